@@ -123,12 +123,19 @@ def called_off(make):
         # With no wait, a leader may take these into its log.
         tell(world, witness, dict(move=home | dict(address="127.1.1.1:7400")))
         tell(world, old, dict(drain=listed(witness, other)["entry"]["uid"]))
-        answer = world.admin("call-off")
+        words = [HAWSER, "admin", "--federation", world.federation, "call-off"]
+        command = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        world.children.append(command)
+        assert any(line.startswith("Waiting") for line in command.stderr)
         world.start()
+        said = command.communicate(timeout=120)[1]
         world.order("wait")
         time.sleep(5)
-        holds = answer.code == 0 and within(30, lambda: all(listed(it, old)["entry"] == home for it in world.nodes) and standings(world.nodes, other) == {"active"})
-        expect("D103", f"a `move` and a `drain` that were ordered while 3 of 5 were {how} are withdrawn", holds, answer)
+        kept = {old: all(listed(it, old)["entry"] == home for it in world.nodes), other: standings(world.nodes, other) == {"active"}}
+        holds = (command.returncode == 0) == all(kept.values()) and all(same != (it.name in said) for it, same in kept.items())
+        expect("D103", f"a `move` and a `drain` that were ordered while 3 of 5 were {how} are withdrawn, or named as made", holds, said)
+        world.order("move", f"{old.name},{home['address']}")
+        world.order("add", other.name)
     ana.say(group, "after")
     expect("P9", "every message arrives", ben.texts(group) == ["before", "after"])
 

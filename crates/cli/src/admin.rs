@@ -2,6 +2,7 @@
 
 mod accounts;
 mod addresses;
+mod call_off;
 mod certificates;
 mod console;
 mod disks;
@@ -97,8 +98,10 @@ enum Command {
         #[command(flatten)]
         mode: Mode,
     },
-    /// Call off every addition and removal that is not complete, and any move or drain that is not recorded yet. Interrupt its command first
+    /// Call off every addition and removal that is not complete, and any move or drain that is not recorded yet
     CallOff,
+    /// Stop reporting a change that the cluster called off by itself, if you will not repeat it
+    AcknowledgeCallOff,
     /// Strike off, at once and for good, nodes that will never run again
     DeclareDead {
         #[arg(required = true)]
@@ -226,7 +229,8 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
             nodes::change(console(directory)?, all(Goal::Removed, nodes), mode)
         }
         Command::Replace { pairs, mode } => nodes::replace(console(directory)?, pairs, mode),
-        Command::CallOff => nodes::call_off(console(directory)?),
+        Command::CallOff => call_off::run(console(directory)?),
+        Command::AcknowledgeCallOff => call_off::acknowledge(console(directory)?),
         Command::DeclareDead { nodes, accept_loss, mode } => {
             nodes::change(console(directory)?, all(Goal::Dead { accept_loss }, nodes), mode)
         }

@@ -12,6 +12,7 @@ use crate::lane::{Lane, Outbox};
 use crate::membership::majority;
 use crate::peer::Peer;
 use crate::placement::Placement;
+use crate::request::{Action, Request};
 use crate::roster::{Change, ChangeError, Node, Roster, Standing};
 use crate::storage::{DiskError, Job};
 use crate::wire::Beacon;
@@ -30,12 +31,8 @@ pub(crate) struct Context {
     /// The newest list known to be committed.
     pub(crate) roster: Roster,
     pub(crate) placement: Placement,
-    /// Changes that the operator asked this node for, and that `roster` does not yet show.
-    pub(crate) requests: Vec<Change>,
-    /// Those that were called off under this version of the list. A leader may have had them already.
-    withdrawn: Vec<Change>,
-    /// The requests that undo withdrawn ones. They are not withdrawn in their turn.
-    undoings: Vec<Change>,
+    /// What the operator asked this node for, until `roster` records it or makes it void.
+    pub(crate) requests: Vec<Request>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
@@ -76,8 +73,6 @@ impl Context {
             roster,
             config,
             requests: Vec::new(),
-            withdrawn: Vec::new(),
-            undoings: Vec::new(),
             peers: BTreeMap::new(),
             leavers: BTreeSet::new(),
             has_listened: false,
@@ -229,34 +224,16 @@ impl Context {
     pub(crate) fn learn(&mut self, roster: &Roster) {
         if roster.succeeds(&self.roster) {
             // The configuration may have given a request's id to another node than the cluster did.
-            let (mut requests, known) = (std::mem::take(&mut self.requests), self.roster.version);
-            requests.retain(|change| {
-                let id = change.subject();
-                let (meant, listed) =
-                    (self.known_nodes().find(|it| it.id == id), roster.nodes.get(&id));
-                // The operator may have had a later word, through another node. No word undoes a death.
-                // A node that has entered the list since has the addresses of its addition.
-                let has_entered = !self.roster.is_member(id) && roster.is_member(id);
-                let is_readdressed = has_entered && matches!(change, Change::Move(_));
-                let stands = !(roster.has_overtaken(change, known) || is_readdressed)
-                    || matches!(change, Change::DeclareDead(_));
+            let is_meant = |change: &Change| {
+                let meant = self.known_nodes().find(|it| it.id == change.subject());
+                let listed = roster.nodes.get(&change.subject());
                 meant.zip(listed).is_none_or(|(meant, (listed, _))| meant.uid == listed.uid)
-                    && stands
-                    && roster.granting(change, self.config.id).is_some()
-            });
-            for change in requests.iter_mut().chain(&mut self.undoings) {
-                roster.apply_later_move(change, known);
-            }
-            // A leader takes a request only as the version after the one under which it was sent.
-            // If another node asked, the operator may have given the order again.
-            let own = Some((known + 1, Some(self.config.id)));
-            let recorded = self.withdrawn.drain(..).filter(|it| roster.last_ordered(it) == own);
-            for undoing in recorded.filter_map(|change| roster.undoing(&change, &self.roster)) {
-                self.undoings.push(undoing.clone());
-                requests.push(undoing);
-            }
-            self.undoings.retain(|it| requests.contains(it));
-            self.requests = requests;
+            };
+            let stands = |request: &&Request| {
+                request.changes().iter().all(is_meant)
+                    && matches!(request.apply(roster), Ok(Some(_)))
+            };
+            self.requests = self.requests.iter().filter(stands).cloned().collect();
             self.roster = roster.clone();
             self.placement =
                 Placement::new(roster, &self.config.homes, self.placement.nodes_per_leader());
@@ -264,53 +241,54 @@ impl Context {
         }
     }
 
-    /// With `since`, even a change that the list shows is asked for, unless a later version has recorded it.
+    /// Takes a request to pass on to shard 0's leader, unless it is on record, and says if it is.
     pub(crate) fn request(
         &mut self,
-        change: Change,
-        since: Option<u64>,
-    ) -> Result<(), ChangeError> {
-        let recorded = self.roster.last_ordered(&change).map(|(version, _)| version);
-        let is_due = since.is_some() && recorded <= since || self.roster.is_unconfirmed(&change);
-        let needed = match (self.roster.after(&change), &change) {
-            // A cold start also waits for nodes that only the configuration lists.
-            (Err(ChangeError::Unknown(_)), Change::DeclareDead(id))
-                if self.config.nodes.iter().any(|node| node.id == *id) =>
-            {
-                true
+        since: u64,
+        changes: Vec<Change>,
+    ) -> Result<bool, ChangeError> {
+        // Each death counts by itself, whatever becomes of the rest.
+        let (deaths, others): (Vec<_>, _) =
+            changes.into_iter().partition(|it| matches!(it, Change::DeclareDead(_)));
+        let mut is_recorded = true;
+        for changes in deaths.into_iter().map(|death| vec![death]).chain([others]) {
+            let request = Request { since, action: Action::Change(changes) };
+            let is_due = match request.apply(&self.roster) {
+                // A cold start also waits for nodes that only the configuration lists.
+                Err(ChangeError::Unknown(id))
+                    if request.is_death() && self.known_nodes().any(|node| node.id == id) =>
+                {
+                    true
+                }
+                next => next?.is_some(),
+            };
+            if is_due {
+                request.changes().iter().for_each(|it| self.drop_requests_about(it.subject()));
+                self.requests.push(request);
             }
-            (Err(ChangeError::Unknown(_)), Change::Move(_)) if since.is_some() => is_due,
-            (next, _) => {
-                next?.is_some() || is_due && self.roster.granting(&change, self.config.id).is_some()
-            }
-        };
-        // The operator's latest word on a node stands.
-        self.requests.retain(|earlier| !change.supersedes(earlier));
-        self.withdrawn.retain(|earlier| !change.supersedes(earlier));
-        self.undoings.retain(|earlier| !change.supersedes(earlier));
-        if needed {
-            self.requests.push(change);
+            is_recorded &= !is_due;
         }
-        Ok(())
+        Ok(is_recorded)
     }
 
-    /// Drops the requests that would have a node begin to join or leave, begin or end its drain, or
-    /// move it, and counts them.
-    pub(crate) fn withdraw_requests(&mut self) -> usize {
-        let begins = |change: &mut Change| {
-            let next = self.roster.after(change).ok().flatten();
-            next.is_some_and(|next| next.undoing(change, &self.roster).is_some())
-                && !self.undoings.contains(change)
-        };
-        let before = self.withdrawn.len();
-        self.withdrawn.extend(self.requests.extract_if(.., begins));
-        self.withdrawn.len() - before
+    pub(crate) fn drop_requests_about(&mut self, node: NodeId) {
+        self.requests.retain(|it| it.changes().iter().all(|change| change.subject() != node));
+    }
+
+    /// Asks for a call-off in place of the requests that it would make void, and counts their changes.
+    pub(crate) fn call_off(&mut self, since: u64) -> usize {
+        let void = self.requests.extract_if(.., |it| it.since <= since && !it.is_death());
+        let count = void.map(|request| request.changes().len()).sum();
+        if self.roster.version <= since {
+            self.requests.push(Request { since, action: Action::CallOff });
+        }
+        count
     }
 
     /// The nodes that this one has been told are dead, though the list does not show it yet.
     pub(crate) fn declared_dead(&self) -> Vec<NodeId> {
-        let deaths = self.requests.iter().filter(|change| matches!(change, Change::DeclareDead(_)));
-        deaths.map(Change::subject).collect()
+        let deaths = self.requests.iter().filter(|request| request.is_death());
+        deaths.flat_map(Request::changes).map(Change::subject).collect()
     }
 
     /// Takes the node out, for good.

@@ -57,6 +57,7 @@ mod log;
 mod membership;
 mod peer;
 mod placement;
+mod request;
 mod roster;
 mod shard;
 #[cfg(feature = "sim")]

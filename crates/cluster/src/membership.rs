@@ -11,6 +11,10 @@ use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId};
 use crate::roster::Roster;
 
+/// A stored membership begins with a zero and this number. Format 6, which release 0.1.0 wrote,
+/// begins with its count of voters, which is never zero. Both are read, and nothing is rewritten.
+const FORMAT: u8 = 7;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Membership {
     /// At most one for each node.
@@ -88,6 +92,8 @@ impl Membership {
     }
 
     pub(crate) fn encode(&self, out: &mut Writer) {
+        out.byte(0);
+        out.byte(FORMAT);
         for set in [&self.voters, &self.outgoing] {
             out.varint(set.len() as u64);
             for id in set {
@@ -101,16 +107,44 @@ impl Membership {
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let is_v6 = input.0.first() != Some(&0);
+        if !is_v6 && [input.byte()?, input.byte()?] != [0, FORMAT] {
+            return Err(Malformed("membership format"));
+        }
         let replica = |input: &mut Reader| input.node().and_then(|node| input.nonce(node));
         let voters: BTreeSet<_> = input.list(replica)?;
         if voters.is_empty() {
             return Err(Malformed("membership"));
         }
-        let (outgoing, roster) = (input.list(replica)?, Roster::decode(input)?);
+        let outgoing = input.list(replica)?;
+        let roster = if is_v6 { Roster::decode_v6(input)? } else { Roster::decode(input)? };
         Ok(Self { voters, outgoing, roster, lineage: input.varint()?, cold: input.flag()? })
     }
 }
 
 pub(crate) fn majority(count: usize) -> usize {
     count / 2 + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::roster::Standing::{Active, Draining, Joining, Leaving, Removed};
+
+    /// Release 0.1.0 logged this after it had drained node 1, moved it, and begun to replace it by node 3.
+    #[test]
+    fn a_membership_of_format_6_keeps_a_change_that_is_half_done() {
+        let mut input =
+            Reader(Bytes::from_static(include_bytes!("../tests/stored/membership-6.bin")));
+        let old = Membership::decode(&mut input).unwrap();
+        assert!(input.is_empty());
+        let standings = |roster: &Roster| Vec::from_iter(roster.nodes.values().map(|it| it.1));
+        assert_eq!((old.voters.len(), old.roster.version), (3, 6));
+        assert_eq!(standings(&old.roster), [Active, Leaving, Active, Joining]);
+        assert_eq!(standings(&old.roster.called_off()), [Active, Draining, Active, Removed]);
+        assert_eq!([0, 1, 3].map(|node| old.roster.last_touched(NodeId(node))), [0, 6, 5]);
+        assert_eq!(Membership::from_entry(&old.to_entry()), Ok(Some(old)));
+    }
 }

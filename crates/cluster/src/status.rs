@@ -10,6 +10,8 @@ pub struct Status {
     pub serving: bool,
     /// The version of the list of nodes. Zero until the cluster has agreed on one.
     pub list_version: u64,
+    /// The last version of that list that called changes off, or zero.
+    pub called_off_in: u64,
     /// Every node that is or was a member.
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.
@@ -45,6 +47,8 @@ pub struct NodeStatus {
     pub current: bool,
     /// In how many shards it has a vote. A removed node may be switched off once this is zero.
     pub votes: usize,
+    /// Whether the cluster called off its joining or leaving, and the operator has yet to answer that.
+    pub change_aborted: bool,
 }
 
 /// How this node's replica of one shard stands.

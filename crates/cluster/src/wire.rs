@@ -13,19 +13,20 @@ use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
-use crate::roster::{Change, Roster};
+use crate::request::Request;
+use crate::roster::Roster;
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 11;
+pub(crate) const VERSION: u8 = 12;
 
 pub(crate) enum Item {
     Beacon(Beacon),
     Datagram(Bytes),
     /// A committed list of nodes, for a peer that has an older one.
     Roster(Roster),
-    /// Asks shard 0's leader to make a change, if the list is still at this version.
-    Request(u64, Change),
+    /// Asks shard 0's leader to change the list of nodes.
+    Request(Request),
     /// The removed nodes that still vote, and so may lead, for a peer whose log may not show that.
     Leavers(Vec<NodeId>),
     Shard(ShardId, ShardItem),
@@ -160,10 +161,9 @@ impl Item {
                 out.varint(nodes.len() as u64);
                 nodes.iter().for_each(|node| out.node(*node));
             }
-            Self::Request(version, change) => {
+            Self::Request(request) => {
                 out.byte(3);
-                out.varint(*version);
-                change.encode(out);
+                request.encode(out);
             }
             Self::Shard(shard, item) => {
                 out.byte(item.tag());
@@ -191,7 +191,7 @@ impl Item {
             }),
             1 => Self::Datagram(input.bytes()?),
             2 => Self::Roster(Roster::decode(input)?),
-            3 => Self::Request(input.varint()?, Change::decode(input)?),
+            3 => Self::Request(Request::decode(input)?),
             8 => Self::Leavers(input.list(Reader::node)?),
             tag => Self::Shard(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })

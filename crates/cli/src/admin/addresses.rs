@@ -26,7 +26,16 @@ pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
     let arrived = find_at_new_addresses(&mut console, &moved)?;
     check_one_at_a_time(&mut console, &moved, &arrived)?;
 
-    record(&mut console, &moved, Console::checked_survey)?;
+    // Only the directory has the addresses of a node that was never added. An `add` that reads the
+    // list after this move is recorded must find them there.
+    let survey = console.checked_survey(&[])?;
+    let (_, view) = survey.best()?;
+    let new = Vec::from_iter(moved.iter().filter(|node| view.node(&node.name).is_none()).cloned());
+    if !new.is_empty() {
+        console.directory.update(&new)?;
+        console.directory.save()?;
+    }
+    record(&mut console, view.list_version, &moved, Console::checked_survey)?;
     // Other commands may have added, moved or forgotten these nodes during the wait.
     console.directory.save()?;
     let moved = all_moved(&console)?;
@@ -91,21 +100,18 @@ fn check_one_at_a_time(console: &mut Console, moved: &[Member], arrived: &Survey
 /// cancels an addition which waits on a node that is cut off.
 pub(super) fn record(
     console: &mut Console,
+    since: u64,
     nodes: &[Member],
     survey: fn(&mut Console, &[String]) -> Result<Survey>,
 ) -> Result<()> {
-    let mut since = None;
     for attempt in 0.. {
         let survey = survey(console, &[])?;
         let (asked, view) = survey.best()?;
-        let mut is_done = view.ready;
-        // The list of a node that is not ready may be out of date.
-        since = since.or(view.ready.then_some(view.list_version));
-        for node in nodes.iter().filter(|node| !is_taken(view, node)) {
-            let order = Order::Since(since.unwrap_or(0), Order::Move(node.clone()).into());
-            is_done &= give(console, asked, node, &order)? && shows(view, node);
-        }
-        if is_done {
+        let free = || nodes.iter().filter(|node| !is_taken(view, node));
+        let names = || Vec::from_iter(free().map(|node| node.name.as_str())).join(", ");
+        let orders = free().cloned().map(Order::Move).collect();
+        let is_recorded = give(console, asked, since, orders).with_context(names)?;
+        if is_recorded && view.ready && free().all(|node| shows(view, node)) {
             break;
         }
         if attempt == 10 {

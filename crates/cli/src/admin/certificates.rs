@@ -34,8 +34,8 @@ pub(super) fn certify(
 }
 
 pub(super) fn forget(mut console: Console, names: &[String]) -> Result<()> {
-    let nodes = never_added(&mut console, names)?;
-    addresses::record(&mut console, &nodes, Console::reconcile)?;
+    let (since, nodes) = never_added(&mut console, names)?;
+    addresses::record(&mut console, since, &nodes, Console::reconcile)?;
     // An addition that was waiting has now been either recorded or cancelled.
     never_added(&mut console, names)?;
     for name in names {
@@ -48,7 +48,8 @@ pub(super) fn forget(mut console: Console, names: &[String]) -> Result<()> {
     console.reconcile(&[]).map(drop)
 }
 
-fn never_added(console: &mut Console, names: &[String]) -> Result<Vec<Member>> {
+/// These nodes, and a version of the list that has never had any of them.
+fn never_added(console: &mut Console, names: &[String]) -> Result<(u64, Vec<Member>)> {
     let survey = console.reconcile(&[])?;
     let (_, view) = survey.best().context("only the cluster knows which nodes it has had")?;
     let check = |name: &String| {
@@ -57,7 +58,7 @@ fn never_added(console: &mut Console, names: &[String]) -> Result<Vec<Member>> {
         ensure!(!was_added, "{name} is or was a member, so its name and id stay taken");
         Ok(node.clone())
     };
-    names.iter().map(check).collect()
+    Ok((view.list_version, names.iter().map(check).collect::<Result<_>>()?))
 }
 
 pub(super) fn renew(

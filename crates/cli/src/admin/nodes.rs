@@ -1,12 +1,13 @@
-//! `hawser admin add`, `drain`, `remove`, `replace`, `declare-dead` and `call-off`.
+//! `hawser admin add`, `drain`, `remove`, `replace` and `declare-dead`.
 //!
 //! Each names a goal for some nodes, checks that the cluster could work once it is reached, and
-//! repeats its orders until the cluster's list shows them. The nodes do the rest by themselves.
+//! gives one order, which holds only if no other has touched those nodes since the list was read.
+//! The nodes do the rest by themselves.
 
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hawser_relay::admin::{NodeStatus, Order, OrderError, Standing, Status};
 use hawser_relay::federation::Member;
 use indicatif::DecimalBytes;
@@ -18,15 +19,13 @@ use super::forecast::{Estimate, exposed_bytes};
 use super::{holdings, returning};
 use crate::exit::usage;
 
-const PAUSE: Duration = Duration::from_millis(300);
+pub(super) const PAUSE: Duration = Duration::from_millis(300);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Goal {
     Active,
     /// No longer leaving, whether it runs or not.
-    Kept {
-        ends_drain: bool,
-    },
+    Kept,
     Drained,
     Removed,
     Dead {
@@ -54,48 +53,20 @@ pub(super) fn replace(console: Console, pairs: Vec<String>, mode: Mode) -> Resul
     change(console, new.chain(old).collect(), mode)
 }
 
-pub(super) fn call_off(mut console: Console) -> Result<()> {
-    // An order that the cluster could not record yet waits on whichever node was given it.
-    let mut withdrawn = 0;
-    for (node, status) in &console.checked_survey(&[])?.0 {
-        match status {
-            Ok(_) => withdrawn += console.order::<usize>(node, &Order::Withdraw)?,
-            Err(_) => eprintln!(
-                "{} does not answer. If it was given an order and has not restarted, call that off \
-                 again when it is back.",
-                node.name
-            ),
-        }
-    }
-    let survey = console.checked_survey(&[])?;
-    let (_, view) = survey.best()?;
-    let undo = |standing, goal| {
-        let nodes = view.nodes.iter().filter(move |node| node.standing == standing);
-        nodes.map(move |node| (node.name.clone(), goal))
-    };
-    let goals = undo(Standing::Leaving, Goal::Kept { ends_drain: false })
-        .chain(undo(Standing::Joining, Goal::Removed));
-    match Vec::from_iter(goals) {
-        goals if goals.is_empty() && withdrawn > 0 => console.say(
-            json!({ "withdrawn": withdrawn }),
-            "The change had not been recorded yet, and is withdrawn.",
-        ),
-        goals if goals.is_empty() => bail!("no node is joining or leaving"),
-        goals => change(console, goals, Mode::default()),
-    }
-}
-
 pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mode) -> Result<()> {
     let names: Vec<_> = goals.iter().map(|(name, _)| name.clone()).collect();
     let before = console.directory.federation.clone();
     let survey = console.checked_survey(&names)?;
     console.skip_silent(&survey);
     let (_, view) = survey.best()?;
+    // A `move` saves a new node's addresses before it is recorded. So they are either read here, or
+    // recorded after this version, which makes the order void.
+    let since = view.list_version;
+    console.directory.reload()?;
     let find = |(name, goal): (String, Goal)| {
         let leaves =
             view.node(&name).is_some_and(|it| it.standing == Standing::Leaving && !it.live);
-        let goal =
-            if goal == Goal::Active && leaves { Goal::Kept { ends_drain: true } } else { goal };
+        let goal = if goal == Goal::Active && leaves { Goal::Kept } else { goal };
         Ok((member(&console.directory.federation, &name)?.clone(), goal))
     };
     let goals = goals.into_iter().map(find).collect::<Result<Vec<_>>>()?;
@@ -121,25 +92,25 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
             && view.node(&node.name).is_some_and(|it| it.standing != Standing::Joining)
     });
 
-    let (mut said, mut since) = (String::new(), view.ready.then_some(view.list_version));
+    let orders = Vec::from_iter(goals.iter().map(|(node, goal)| goal.order(node)));
+    let mut said = String::new();
     loop {
         let survey = console.checked_survey(&names)?;
         console.skip_silent(&survey);
         let progress = match survey.best() {
-            Ok((asked, view))
-                if goals.iter().all(|(node, goal)| goal.is_reached(node, &survey)) =>
-            {
-                let since = *since.get_or_insert(view.list_version);
+            Ok((asked, view)) => {
+                let is_recorded = give(&console, asked, since, orders.clone())
+                    .with_context(|| names.join(", "))?;
+                let is_reached = goals.iter().all(|(node, goal)| goal.is_reached(node, &survey));
                 match exposed_bytes(view) {
+                    _ if !is_recorded || !is_reached => obstacle(view, is_recorded),
                     bytes @ 1.. if removes_votes => format!(
                         "the votes have changed, and {} of history is still to be recoded",
                         DecimalBytes(roughly(bytes))
                     ),
-                    _ if confirm(&console, asked, &goals, since)? => break,
-                    _ => "the cluster has yet to confirm the change".into(),
+                    _ => break,
                 }
             }
-            Ok((asked, view)) => pursue(&console, asked, view, &goals)?,
             Err(error) => format!("{error:#}"),
         };
         if progress != said {
@@ -184,9 +155,7 @@ fn check_drain(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
 /// a change can always be repeated or called off, and the dead can always be declared.
 fn estimate(survey: &Survey, goals: &[(Member, Goal)]) -> Result<Option<Estimate>> {
     let (_, view) = survey.best()?;
-    if !view.ready
-        || goals.iter().any(|(_, goal)| matches!(goal, Goal::Drained | Goal::Kept { .. }))
-    {
+    if !view.ready || goals.iter().any(|(_, goal)| matches!(goal, Goal::Drained | Goal::Kept)) {
         return Ok(None);
     }
     let nodes = |stay| goals.iter().filter(move |(_, goal)| goal.stays() == stay).map(|it| &it.0);
@@ -208,63 +177,28 @@ fn roughly(bytes: u64) -> u64 {
     bytes.next_multiple_of(10u64.pow(bytes.max(10).ilog10() - 1))
 }
 
-/// Gives an order about a node, and says whether it is on record, where only a later one can undo it.
+/// Gives orders that were decided on this version of the list, and says whether they are on record.
+/// Fails if a later version has overruled them.
 pub(super) fn give(
     console: &Console,
     asked: &Member,
-    node: &Member,
-    order: &Order,
+    since: u64,
+    orders: Vec<Order>,
 ) -> Result<bool> {
-    match console.order(asked, order) {
-        Err(OrderError::Refused(why)) => bail!("{}: {why}", node.name),
+    match console.order(asked, &Order::Since(since, orders)) {
+        Err(OrderError::Refused(why)) => bail!(why),
         answer => Ok(answer.unwrap_or(false)),
     }
 }
 
-/// Repeats the orders that the list shows, and says whether all have been recorded since this version
-/// of it. A node that is cut off may have yet to undo an earlier one, or be asking for the opposite.
-fn confirm(
-    console: &Console,
-    asked: &Member,
-    goals: &[(Member, Goal)],
-    since: u64,
-) -> Result<bool> {
-    let mut all = true;
-    for (node, goal) in goals {
-        if let order @ (Order::Add(_) | Order::Drain(_) | Order::Remove(_)) = goal.order(node) {
-            all &= give(console, asked, node, &Order::Since(since, order.into()))?;
-        }
-    }
-    Ok(all)
-}
-
-/// Gives the orders that the list does not show yet, and says what is left to happen.
-fn pursue(
-    console: &Console,
-    asked: &Member,
-    view: &Status,
-    goals: &[(Member, Goal)],
-) -> Result<String> {
-    let mut unheard = false;
-    for (node, goal) in
-        goals.iter().filter(|(node, goal)| !goal.is_under_way(view.node(&node.name)))
-    {
-        unheard = true;
-        let is_leaving = view.node(&node.name).is_some_and(|it| it.standing == Standing::Leaving);
-        ensure!(
-            !matches!(goal, Goal::Kept { .. }) || is_leaving,
-            "too late: {} has left already",
-            node.name
-        );
-        give(console, asked, node, &goal.order(node))?;
-    }
-    let changing = |it: &&NodeStatus| matches!(it.standing, Standing::Joining | Standing::Leaving);
+/// What a change is waiting for.
+fn obstacle(view: &Status, is_recorded: bool) -> String {
     let absent = view.nodes.iter().find(|it| it.standing == Standing::Joining && !it.live);
     let safe =
         view.shards.iter().filter(|it| it.history.is_some_and(|it| it.allows_change)).count();
-    Ok(match (absent, view.nodes.iter().find(changing)) {
+    match (absent, view.nodes.iter().find(|it| it.standing.is_changing())) {
         _ if !view.awaited.is_empty() => format!("a cold start needs {}", view.awaited.join(", ")),
-        _ if unheard => "the cluster has yet to record the change".into(),
+        _ if !is_recorded => "the cluster has yet to record the change".into(),
         (Some(node), _) => format!("{} is not in touch with {}", node.name, view.name),
         (_, Some(_)) => {
             let remedy = remedy_for_absence(view).map(|it| format!(", and nodes are down. {it}"));
@@ -272,7 +206,7 @@ fn pursue(
             format!("history is safe in {safe} of {shards} shards{remedy}")
         }
         _ => "votes and leadership are moving".into(),
-    })
+    }
 }
 
 /// Refuses what would stop the cluster, or could lose what it has acknowledged.
@@ -280,14 +214,26 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
     let (_, view) = survey.best()?;
     let goal_of = |name: &str| goals.iter().find(|(node, _)| node.name == name).map(|it| it.1);
     let members: Vec<_> = view.nodes.iter().filter(|node| node.standing.is_member()).collect();
-    for (Member { name, admin_address, .. }, goal) in goals {
+    for (node @ Member { name, admin_address, .. }, goal) in goals {
         ensure!(goal_of(name) == Some(*goal), "{name} cannot replace itself");
         let running = survey.of(name).is_some() || view.node(name).is_some_and(|node| node.live);
         match goal {
-            Goal::Active => ensure!(
-                survey.of(name).is_some(),
-                "start {name} first: nothing answers at {admin_address}"
-            ),
+            Goal::Active => {
+                let mut answered = survey.0.iter().filter(|(_, status)| status.is_ok());
+                ensure!(
+                    answered.any(|(it, _)| it.name == *name && it.admin_address == *admin_address),
+                    "start {name} first: nothing answers at {admin_address}"
+                );
+                // Adding a removed node sets its addresses, which must not undo a `move`.
+                let removed = view.node(name).filter(|it| it.standing == Standing::Removed);
+                if let Some(listed) = removed.filter(|it| it.entry.address != node.address) {
+                    bail!(
+                        "{name} runs at {}, but is listed at {}: start it there, or `move` it first",
+                        node.address,
+                        listed.entry.address
+                    );
+                }
+            }
             Goal::Dead { accept_loss } => {
                 ensure!(
                     !running,
@@ -306,7 +252,7 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
                      bring some back, or give --accept-loss"
                 );
             }
-            Goal::Kept { .. } | Goal::Drained | Goal::Removed => {}
+            Goal::Kept | Goal::Drained | Goal::Removed => {}
         }
     }
     // A node's own word is newer than what its peers have heard.
@@ -347,8 +293,7 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
 impl Goal {
     fn order(self, node: &Member) -> Order {
         match self {
-            Self::Active | Self::Kept { ends_drain: true } => Order::Add(node.clone()),
-            Self::Kept { ends_drain: false } => Order::Keep(node.uid),
+            Self::Active | Self::Kept => Order::Add(node.clone()),
             Self::Drained => Order::Drain(node.uid),
             Self::Removed => Order::Remove(node.uid),
             Self::Dead { .. } => Order::DeclareDead(node.uid),
@@ -356,7 +301,7 @@ impl Goal {
     }
 
     fn stays(self) -> bool {
-        matches!(self, Self::Active | Self::Kept { .. } | Self::Drained)
+        matches!(self, Self::Active | Self::Kept | Self::Drained)
     }
 
     fn is_under_way(self, node: Option<&NodeStatus>) -> bool {
@@ -364,8 +309,7 @@ impl Goal {
         matches!(
             (self, node.map(|node| node.standing)),
             (Self::Active, Some(Active | Joining))
-                | (Self::Kept { .. }, Some(Active))
-                | (Self::Kept { ends_drain: false }, Some(Draining))
+                | (Self::Kept, Some(Active))
                 | (Self::Drained, Some(Draining | Leaving))
                 | (Self::Removed, Some(Leaving | Removed | Dead))
                 | (Self::Dead { .. }, Some(Dead))
@@ -381,7 +325,7 @@ impl Goal {
             let leads = view.shards.iter().any(|it| it.leader.as_ref() == Some(&node.name));
             match self {
                 Self::Active => seen.serving && seen.votes == view.shards.len(),
-                Self::Kept { .. } => true,
+                Self::Kept => true,
                 Self::Drained => !seen.serving && !leads,
                 Self::Removed | Self::Dead { .. } => !seen.standing.is_member() && seen.votes == 0,
             }
@@ -394,7 +338,7 @@ impl Goal {
     fn outcome(self) -> &'static str {
         match self {
             Self::Active => "votes and takes devices",
-            Self::Kept { .. } => "is no longer leaving",
+            Self::Kept => "is no longer leaving",
             Self::Drained => "is drained",
             Self::Removed => "is removed, and may be switched off",
             Self::Dead { .. } => "is dead, and must never be started again",

@@ -9,7 +9,7 @@ use hawser_relay::admin::{NodeStatus, Order, Readability, Status};
 use serde_json::{Map, Value, json};
 
 use super::console::{Console, Survey, joiners};
-use super::{rollback, warnings};
+use super::{call_off, rollback, warnings};
 use crate::exit::Stop;
 
 const HEADINGS: [&str; 9] =
@@ -60,7 +60,8 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
     stopped.map_or(Ok(()), |why| Err(Stop::WritesStopped(why)))?;
     ensure!(!unreadable, "some acknowledged history cannot be read");
     check_one_list(console, survey)?;
-    check_not_rolled_back(survey)
+    check_not_rolled_back(survey)?;
+    call_off::check_none_aborted(view)
 }
 
 /// For scripts: waits for every node at once, and for history to be safe under the present list.

@@ -384,7 +384,6 @@ fn a_renewal_waits_for_another_that_is_under_way() {
 /// Bug N196. `add` prints its forecast between reading the node's entry and giving its order, so
 /// a full standard error holds it there.
 #[test]
-#[should_panic(expected = "the move is lost")]
 fn a_confirmed_move_outlasts_an_addition_that_overlaps_it() {
     let mut fleet = Fleet::start(1, "");
     fleet.spare();
@@ -410,6 +409,20 @@ fn a_confirmed_move_outlasts_an_addition_that_overlaps_it() {
     std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
     eventually("the addition to end", || add.try_wait().unwrap());
     let is_added = add.wait().unwrap().success();
-    let listed = fleet.status(0)["nodes"][1]["entry"]["address"].take();
+    let listed = fleet.status(0)["nodes"][1]["entry"]["address"].clone();
     assert!(!is_added || listed == fleet.address(7), "the move is lost: n1 is at {listed}");
+}
+
+/// An `add` lists a node that a `move` has given new addresses since the `add` read the folder.
+#[test]
+fn a_command_that_lists_a_node_keeps_the_addresses_that_another_has_saved() {
+    let fleet = Fleet::init(1, "");
+    fleet.admin(&["certify", "n1,r0,127.0.0.1:1"]);
+    let [mut adding, mut moving] = [(); 2].map(|()| Directory::open(fleet.dir.path()).unwrap());
+    moving.federation.nodes[1].address = "127.0.0.1:11".into();
+    moving.save().unwrap();
+    adding.federation.nodes[1].listed = true;
+    adding.save().unwrap();
+    let saved = Directory::open(fleet.dir.path()).unwrap().federation.nodes.remove(1);
+    assert_eq!((saved.address.as_str(), saved.listed), ("127.0.0.1:11", true));
 }

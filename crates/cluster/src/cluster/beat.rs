@@ -145,11 +145,10 @@ impl Cluster {
 
     fn forward_requests(&mut self) {
         let (context, first) = (&mut self.context, &mut self.shards[0]);
-        let version = context.roster.version;
-        for change in context.requests.clone() {
+        for request in context.requests.clone() {
             match first.leader().and_then(|leader| context.outbox(leader, Lane::Log)) {
-                Some(outbox) => outbox.push(&Item::Request(version, change)),
-                None => first.change_roster(context.config.id, version, &change, context),
+                Some(outbox) => outbox.push(&Item::Request(request)),
+                None => first.change_roster(&request, context),
             }
         }
     }

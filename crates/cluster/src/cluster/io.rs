@@ -64,9 +64,7 @@ impl Cluster {
                 Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
                 Item::Roster(roster) => context.learn(&roster),
                 Item::Leavers(nodes) => context.leavers.extend(nodes),
-                Item::Request(version, change) => {
-                    self.shards[0].change_roster(from, version, &change, context);
-                }
+                Item::Request(request) => self.shards[0].change_roster(&request, context),
                 // Raft allows any message to be lost. Taking these would only fill memory.
                 Item::Shard(..) if context.disk_is_full => {}
                 Item::Shard(shard, item) => {

@@ -23,7 +23,7 @@ use crate::egress::Egress;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError};
-use crate::roster::{Change, ChangeError, Node, Standing};
+use crate::roster::{Change, ChangeError, Node, Roster, Standing};
 use crate::shard::{ProposeError, Shard};
 use crate::status::{NodeStatus, Status};
 use crate::storage::{DiskError, Recovered};
@@ -327,29 +327,48 @@ impl Cluster {
         self.context.known_nodes().find(|node| node.uid == uid)
     }
 
-    /// Asks for a change to the list of nodes. Any node may ask, and it goes on asking for as long
-    /// as it runs, unless another change to the same node is recorded first. [`status`](Self::status)
-    /// shows when the change has been made.
+    /// Asks for changes to the list of nodes, all in one version, and says whether they are on record.
+    ///
+    /// This is a compare-and-set: `since` is the version that the operator read, and the request is
+    /// refused once a later one has touched any of its nodes otherwise. Until then, or until it is
+    /// recorded, this node goes on passing it to the leader. Repeat the call to learn the outcome.
+    pub fn request_changes(
+        &mut self,
+        since: u64,
+        changes: Vec<Change>,
+    ) -> Result<bool, ChangeError> {
+        self.context.request(since, changes)
+    }
+
+    /// [Requests](Self::request_changes) one change to the list as this node has it, unless that
+    /// shows the change already.
     pub fn change_nodes(&mut self, change: Change) -> Result<(), ChangeError> {
-        self.context.request(change, None)
+        if self.shows(&change)? {
+            self.context.drop_requests_about(change.subject());
+            return Ok(());
+        }
+        self.request_changes(self.context.roster.version, vec![change]).map(drop)
     }
 
-    /// Likewise, but has the change recorded in a version of the list after `since` even if the list
-    /// shows it. That cancels the opposite changes that nodes which are cut off are still asking for.
-    pub fn confirm_change(&mut self, change: Change, since: u64) -> Result<(), ChangeError> {
-        self.context.request(change, Some(since))
+    /// Whether the list, as this node has it, needs no such change.
+    pub fn shows(&self, change: &Change) -> Result<bool, ChangeError> {
+        match (change, self.standing(change.subject())) {
+            (Change::Move(node), None) => Err(ChangeError::Unknown(node.id)),
+            (_, None) => Ok(false),
+            _ => self.context.roster.shows(change),
+        }
     }
 
-    /// Whether this node is still asking for the change. It asks even for an addition, a drain or
-    /// a move that the list shows, if a node that has withdrawn that order could yet undo it.
-    pub fn is_asking_for(&self, change: &Change) -> bool {
-        self.context.requests.contains(change)
+    /// Asks that no node join or leave after all, if the list is still at version `since`. That
+    /// also voids every earlier request but a death. Returns how many changes were waiting here.
+    pub fn call_off(&mut self, since: u64) -> usize {
+        self.context.call_off(since)
     }
 
-    /// Stops asking for nodes to join, leave, drain, end a drain or move, and says how many were waiting. If
-    /// one of them is recorded all the same, as a leader already had it, this node asks to undo it.
-    pub fn withdraw_changes(&mut self) -> usize {
-        self.context.withdraw_requests()
+    /// Calls off the joining and leaving without an operator, and marks those nodes in the
+    /// [status](NodeStatus::change_aborted). Only shard 0's leader acts, so call it on every node.
+    pub fn abort_changes(&mut self) {
+        self.shards[0].replace_roster(Roster::after_abort, &mut self.context);
     }
 
     /// Gives the joining nodes their votes, and takes the leaving nodes'. Call it, on every node,
@@ -388,11 +407,13 @@ impl Cluster {
                 Some(peer) => peer.is_current(),
                 None => node.id == self.id() && self.is_current(),
             },
+            change_aborted: context.roster.aborted.contains(&node.id),
             votes: self.shards.iter().filter(|shard| shard.has_voter_on(node.id)).count(),
         });
         Status {
             serving: context.serving,
             list_version: context.roster.version,
+            called_off_in: context.roster.called_off_in,
             nodes: nodes.collect(),
             shards: self.shards.iter().map(Shard::status).collect(),
             spare_nodes: self.shards.iter().map(|s| s.spare_nodes(context)).min().unwrap_or(0),

@@ -10,40 +10,50 @@ use super::snapshots::sync_dir;
 use crate::config::Config;
 use crate::storage::DiskError;
 
-/// The version of everything in the directory. Any other is refused.
-const FORMAT: u8 = 6;
+/// The version of everything in the directory.
+const FORMAT: u8 = 7;
+/// Release 0.1.0's, which differs only in its memberships, and those are still read. Any other is refused.
+const V6: u8 = 6;
 const FILE: &str = "identity";
 
 /// Checks that `dir` holds this node's log, and says whether it holds any.
 pub(super) fn check(dir: &Path, config: &Config) -> Result<bool, DiskError> {
+    Ok(stored_format(dir, config)?.is_some())
+}
+
+fn stored_format(dir: &Path, config: &Config) -> Result<Option<u8>, DiskError> {
     let damaged = |how| DiskError::Damaged(format!("its identity {how}"));
     let bytes = match fs::read(dir.join(FILE)) {
         Ok(bytes) => bytes,
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(failed(error)),
         Err(_) if dir.join("entries").exists() => return Err(damaged("is missing")),
-        Err(_) => return Ok(false),
+        Err(_) => return Ok(None),
     };
     let text = String::from_utf8_lossy(&bytes);
-    let (found, expected) = (text.lines().next().unwrap_or_default(), describe(config));
+    let found = text.lines().next().unwrap_or_default();
     if text != with_checksum(found) {
         return Err(damaged("fails its checksum"));
     }
-    if found != expected {
-        return Err(DiskError::Unsuitable(format!("it is for {found}, not {expected}")));
+    match [FORMAT, V6].into_iter().find(|format| found == describe(config, *format)) {
+        None => Err(DiskError::Unsuitable(format!(
+            "it is for {found}, not {}",
+            describe(config, FORMAT)
+        ))),
+        format => Ok(format),
     }
-    Ok(true)
 }
 
 /// Makes `dir` this node's, unless it is already. Nothing else may be written there before.
+/// That also raises an old format's number, or the old release would take new entries for damage.
 pub(super) fn claim(dir: &Path, config: &Config) -> Result<(), DiskError> {
-    if check(dir, config)? {
+    if stored_format(dir, config)? == Some(FORMAT) {
         return Ok(());
     }
     let write = || {
         let draft = dir.join(FILE).with_extension("new");
         fs::create_dir_all(dir)?;
         let mut file = File::create(&draft)?;
-        file.write_all(with_checksum(&describe(config)).as_bytes())?;
+        file.write_all(with_checksum(&describe(config, FORMAT)).as_bytes())?;
         file.sync_all()?;
         fs::rename(&draft, dir.join(FILE))?;
         sync_dir(dir)
@@ -51,10 +61,10 @@ pub(super) fn claim(dir: &Path, config: &Config) -> Result<(), DiskError> {
     write().map_err(failed)
 }
 
-fn describe(config: &Config) -> String {
+fn describe(config: &Config, format: u8) -> String {
     let (id, uid, shards) = (config.id, config.uid(), config.homes.len());
     let homes = config.homes_checksum();
-    format!("format {FORMAT}, node {id} (uid {uid:016x}), {shards} shards (regions {homes:08x})")
+    format!("format {format}, node {id} (uid {uid:016x}), {shards} shards (regions {homes:08x})")
 }
 
 fn with_checksum(line: &str) -> String {

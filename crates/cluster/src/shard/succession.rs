@@ -13,18 +13,16 @@ use super::leader::Phase;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::membership::Membership;
-use crate::roster::{Change, Roster};
+use crate::request::Request;
+use crate::roster::Roster;
 
 impl Shard {
-    /// Makes a change to the list of nodes, if that is still at `version`. For shard 0 only.
-    pub(crate) fn change_roster(
-        &mut self,
-        asker: NodeId,
-        version: u64,
-        change: &Change,
-        context: &mut Context,
-    ) {
-        self.replace_roster(version, |roster| roster.granting(change, asker), context);
+    /// Records a request in the list of nodes, unless it is void. For shard 0 only.
+    pub(crate) fn change_roster(&mut self, request: &Request, context: &mut Context) {
+        // Recording a request that names a version still to come would not settle it.
+        if request.since <= context.roster.version || request.is_death() {
+            self.replace_roster(|roster| request.apply(roster).ok()?, context);
+        }
     }
 
     /// Completes the changes that the list now shows. For shard 0 only.
@@ -32,18 +30,18 @@ impl Shard {
         // Until the votes follow, a minority of the new list may be a majority of the voters.
         let next = context.roster.completed();
         if next.is_some_and(|next| self.voters_on(next.voters()).is_some()) {
-            self.replace_roster(context.roster.version, Roster::completed, context);
+            self.replace_roster(Roster::completed, context);
         }
     }
 
-    fn replace_roster(
+    /// Proposes the version after the newest, if this replica leads. For shard 0 only.
+    pub(crate) fn replace_roster(
         &mut self,
-        version: u64,
         next: impl FnOnce(&Roster) -> Option<Roster>,
         context: &mut Context,
     ) {
-        if self.membership.roster.version == version
-            && context.roster.version == version
+        if self.is_steady()
+            && self.membership.roster.version == context.roster.version
             && let Some(next) = next(&self.membership.roster)
         {
             self.change_voters(Some(next), context);

@@ -245,9 +245,9 @@ impl Chaos {
         let Some(change) = self.change.clone() else { return };
         let shards = self.world.histories.len();
         let (subject, standing, votes) = match change {
-            Change::Add(Node { id, .. }) | Change::Move(Node { id, .. }) | Change::Keep(id) => {
-                (id, Standing::Active, shards)
-            }
+            Change::Add(Node { id, .. })
+            | Change::Move(Node { id, .. })
+            | Change::Acknowledge(id) => (id, Standing::Active, shards),
             Change::Drain(id) => (id, Standing::Draining, shards),
             Change::Remove(id) => (id, Standing::Removed, 0),
             Change::DeclareDead(id) => (id, Standing::Dead, 0),

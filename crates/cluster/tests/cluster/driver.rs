@@ -157,8 +157,23 @@ fn another_nodes_directory_is_refused_and_left_alone() {
     rack.stop(0);
     fs::rename(rack.dir(0), rack.dir(1)).unwrap();
     let error = rack.start_with(1, rack.authority.issue("relay-1", true)).unwrap_err();
-    assert!(error.to_string().contains("it is for format 6, node 0 (uid "), "{error}");
+    assert!(error.to_string().contains("it is for format 7, node 0 (uid "), "{error}");
     assert!(!rack.dir(1).join("damaged").exists());
+}
+
+#[test]
+fn a_directory_of_format_6_is_opened_and_marked_so_that_its_release_refuses_it() {
+    let mut rack = Rack::new(2);
+    rack.start(0);
+    rack.stop(0);
+    let path = rack.dir(0).join("log/identity");
+    let text = fs::read_to_string(&path).unwrap();
+    let line = format!("format 6,{}", text.lines().next().unwrap().split_once(',').unwrap().1);
+    fs::write(&path, format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()))).unwrap();
+    // An earlier attempt was killed.
+    fs::write(path.with_extension("new"), "form").unwrap();
+    rack.start(0);
+    assert_eq!(fs::read_to_string(&path).unwrap(), text);
 }
 
 /// In that format the keys of the writes that replaced entries were reused, so a sound log could look damaged.

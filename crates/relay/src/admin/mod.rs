@@ -39,16 +39,17 @@ pub enum Order {
     Drain(Uid),
     /// Has a node leave, once history is safe without it.
     Remove(Uid),
-    /// Ends a node's leaving, and not its draining.
-    Keep(Uid),
+    /// Accepts that the cluster has called off a node's joining or leaving.
+    Acknowledge(Uid),
     /// Strikes a node off at once, and for good.
     DeclareDead(Uid),
-    /// Gives an addition, a move, a drain or a removal, which is on record only once a later version
-    /// of the list than this has recorded it. That cancels opposite orders that wait on other nodes.
-    Since(u64, Box<Order>),
-    /// Withdraws the additions, removals, drains and moves that this node was given and that the
-    /// cluster has yet to record. Answered with how many there were.
-    Withdraw,
+    /// Gives changes of the nodes as one compare-and-set on the version of the list that the operator
+    /// read. They are refused if a later version has touched any of their nodes. A change that is
+    /// given by itself goes by the version that the node has.
+    Since(u64, Vec<Order>),
+    /// Calls off every joining and leaving, and voids the changes that are not recorded yet, if the
+    /// list is still at this version. Answered with how many of those were waiting on the node.
+    CallOff(u64),
     /// Ends the report of the [`Rollback`]s that had ended by this time, in the shards that the node leads.
     AcknowledgeRollbacks(u64),
     /// Answered with a [`GroupReport`], if there is such a group.

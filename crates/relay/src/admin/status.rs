@@ -63,6 +63,9 @@ pub struct Status {
     /// The version of its list of nodes, which rises with every change.
     #[serde(default)]
     pub list_version: u64,
+    /// The last version of that list that called changes off, or zero.
+    #[serde(default)]
+    pub called_off_in: u64,
     /// Every node that is or was a member.
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.
@@ -112,6 +115,9 @@ pub struct NodeStatus {
     pub current: bool,
     /// In how many shards it has a vote.
     pub votes: usize,
+    /// Whether the cluster called off its joining or leaving, and the operator has yet to answer that.
+    #[serde(default)]
+    pub change_aborted: bool,
     /// What it last said of its disk, if the node that was asked has heard.
     pub disk: Option<DiskSpace>,
 }
@@ -198,9 +204,8 @@ impl Status {
             Some("no node takes devices".into())
         } else if self.spare_in_next_list().is_some_and(|spare| spare < 0) {
             Some(
-                "most nodes of the next list are down or full, so files wait, and messages do once \
-                 the backlog is full. Mend those nodes, or interrupt the change's command and run \
-                 `hawser admin call-off`"
+                "most nodes of the next list are down or full, so files wait. Mend those nodes, or \
+                 run `hawser admin call-off`, as the cluster will once the backlog is half full"
                     .into(),
             )
         } else if stalled > 0 {
@@ -225,13 +230,14 @@ impl Status {
     /// During a change, nothing is archived unless more than a minority of the next list take
     /// fragments. This is how many more of them do.
     fn spare_in_next_list(&self) -> Option<i32> {
-        let changes =
-            |it: &NodeStatus| matches!(it.standing, Standing::Joining | Standing::Leaving);
         let next = self.list_without(Standing::Leaving);
         let is_usable =
             |it: &&NodeStatus| it.live && it.disk.is_none_or(|disk| disk.takes_fragments());
         let usable = next.clone().filter(is_usable).count() as i32;
-        self.nodes.iter().any(changes).then(|| usable - next.count().div_ceil(2) as i32)
+        self.nodes
+            .iter()
+            .any(|it| it.standing.is_changing())
+            .then(|| usable - next.count().div_ceil(2) as i32)
     }
 
     fn list_without(&self, left_out: Standing) -> impl Iterator<Item = &NodeStatus> + Clone {
@@ -286,6 +292,11 @@ impl Status {
 }
 
 impl Standing {
+    /// Whether a node of this standing is joining or leaving.
+    pub fn is_changing(self) -> bool {
+        matches!(self, Self::Joining | Self::Leaving)
+    }
+
     /// Whether a node of this standing follows the logs.
     pub fn is_member(self) -> bool {
         !matches!(self, Self::Removed | Self::Dead)

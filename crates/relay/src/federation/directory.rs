@@ -174,14 +174,19 @@ impl Directory {
         Ok(config)
     }
 
-    /// Takes the lock, reads the file again, and makes in it the changes that are not yet saved.
     fn lock_and_merge(&mut self) -> Result<File, DirectoryError> {
         let lock = lock(&self.path)?;
+        self.reload().map(|()| lock)
+    }
+
+    /// Reads the file again, and keeps this command's changes that are not yet saved.
+    pub fn reload(&mut self) -> Result<(), DirectoryError> {
         let mut merged = Self::open(&self.path)?;
         merged.edit(|members| {
             for ours in self.federation.nodes.iter().filter(|node| !self.base.contains(node)) {
                 if let Some(theirs) = members.iter_mut().find(|node| node.uid == ours.uid) {
-                    *theirs = ours.clone();
+                    let base = self.base.iter().find(|node| node.uid == ours.uid);
+                    *theirs = base.map_or_else(|| ours.clone(), |base| merge(base, ours, theirs));
                 } else if !members.iter().any(|node| node.clashes_with(ours)) {
                     // One that clashes is a conflict with the cluster, and is reported as such.
                     members.insert(members.partition_point(|it| it.id < ours.id), ours.clone());
@@ -189,7 +194,7 @@ impl Directory {
             }
         })?;
         *self = merged;
-        Ok(lock)
+        Ok(())
     }
 
     /// Writes the public file here, and in the folder of every node that still has one here.
@@ -215,6 +220,13 @@ impl Directory {
     fn root(&self) -> Result<Root, DirectoryError> {
         Ok(Root::with_key(&self.federation.name, &file::read(&self.path.join(ROOT_KEY))?)?)
     }
+}
+
+/// A three-way merge of one node's entry. Its addresses and whether it is listed change separately.
+fn merge(base: &Member, ours: &Member, theirs: &Member) -> Member {
+    let has_moved = *base != Member { listed: base.listed, ..ours.clone() };
+    let listed = if ours.listed == base.listed { theirs.listed } else { ours.listed };
+    Member { listed, ..if has_moved { ours } else { theirs }.clone() }
 }
 
 /// Makes the folder if need be, and keeps other commands from writing anywhere in it until the

@@ -3,6 +3,11 @@
 //! More voters make a larger minority, and fewer leave fewer fragments. So a node that is added or
 //! removed is first only joining or leaving, and the votes change once the archive finds every
 //! shard's history safe enough under the new list.
+//!
+//! Meanwhile nothing is archived unless half of the new list takes fragments. Before that can stop
+//! writes, the change is called off.
+
+use std::time::{Duration, Instant};
 
 use hawser_archive::{Role, ShardId};
 use hawser_cluster::Standing;
@@ -11,6 +16,20 @@ use hawser_protocol::wire::Relay;
 use super::service::Service;
 use super::{Node, archive_id};
 use crate::link::Update;
+
+/// Times how long a change of the nodes has kept the archive from storing anything.
+#[derive(Default)]
+pub(super) struct ChangeTimeout(Option<Instant>);
+
+impl ChangeTimeout {
+    /// Long enough for nodes to restart.
+    const LIMIT: Duration = Duration::from_secs(30);
+
+    fn has_expired(&mut self, now: Instant, is_blocked: bool) -> bool {
+        self.0 = is_blocked.then(|| self.0.unwrap_or(now));
+        self.0.is_some_and(|since| now >= since + Self::LIMIT)
+    }
+}
 
 impl Node {
     pub(super) fn list_nodes(&mut self) {
@@ -57,6 +76,27 @@ impl Node {
             if !self.relays.is_empty() {
                 self.updates.push_back(Update::Relays(self.relays.as_slice().into()));
             }
+        }
+    }
+
+    /// Calls off a change that is about to stop writes. It may have taken hours so far, so it is
+    /// given until some shard's backlog is half full.
+    pub(super) fn abort_blocking_changes(&mut self) {
+        let cluster = &self.cluster;
+        let standings = || cluster.members().map(|it| (it.id, cluster.standing(it.id)));
+        let is_changing =
+            standings().any(|(_, it)| matches!(it, Some(Standing::Joining | Standing::Leaving)));
+        let next = || standings().filter(|(_, it)| *it != Some(Standing::Leaving));
+        let usable = next().filter(|(id, _)| {
+            cluster.is_live(*id) && self.disk_space(*id).is_none_or(|it| it.takes_fragments())
+        });
+        let is_blocked = 2 * usable.count() < next().count() && is_changing;
+        let is_half_full =
+            |shard| 2 * self.archive.unstored_bytes(ShardId(shard)) > self.settings.backlog_bytes;
+        if self.change_timeout.has_expired(self.now.instant, is_blocked)
+            && (0..self.settings.layout.shards()).any(is_half_full)
+        {
+            self.cluster.abort_changes();
         }
     }
 

@@ -112,6 +112,7 @@ pub struct Node {
     lookups: Lookups,
     offers: OfferQueue,
     service: Service,
+    change_timeout: members::ChangeTimeout,
     space: space::Space,
     started: Instant,
     /// Its `wall_ms` is the cluster's time, never this machine's.
@@ -154,6 +155,7 @@ impl Node {
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
             service: Service::Closed,
+            change_timeout: members::ChangeTimeout::default(),
             space: space::Space::default(),
             started: now.instant,
             now: Now { wall_ms: 0, ..now },
@@ -490,6 +492,7 @@ impl Node {
         self.forget_idle_transfers();
         self.links.forget_idle(&self.cluster);
         self.complete_changes();
+        self.abort_blocking_changes();
         self.review_balance();
     }
 }

@@ -174,7 +174,12 @@ fn nodes_that_disagree_on_how_many_lead_found_a_cluster_and_keep_its_leaders() {
     assert_eq!(world.elections, elections);
 }
 
-/// The leader has appended the removal, but the others' answers are lost until it is withdrawn.
+/// Calls off by the list that this node has, and counts the changes that were waiting on it.
+fn call_off(cluster: &mut Cluster) -> usize {
+    cluster.call_off(cluster.status().list_version)
+}
+
+/// The leader has the removal, but its answers are lost. The operator calls off until that is recorded.
 #[test]
 fn a_withdrawn_change_that_is_recorded_all_the_same_is_undone() {
     let mut world = World::serving(26, 3, 1);
@@ -183,32 +188,64 @@ fn a_withdrawn_change_that_is_recorded_all_the_same_is_undone() {
     world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(2))).unwrap();
     world.run(secs(5));
     assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(Standing::Leaving));
-    assert_eq!(world.cluster(NodeId(0)).withdraw_changes(), 1);
+    assert_eq!(call_off(world.cluster(NodeId(0))), 1);
     world.hardware.heal();
+    world.run(secs(5));
+    assert_eq!(world.cluster(NodeId(0)).status().called_off_in, 0, "it named an old version");
+    call_off(world.cluster(NodeId(0)));
     world.run(secs(5));
     assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(Standing::Active));
 }
 
 #[test]
-fn a_move_or_a_drain_is_withdrawn_whether_or_not_its_leader_had_it() {
-    let moved = Change::Move(Node { address: "elsewhere".into(), ..node(2) });
-    for change in [moved, Change::Drain(NodeId(2))] {
-        for leader_is_heard in [false, true] {
+fn a_call_off_voids_every_order_that_waits_whether_or_not_its_node_is_told() {
+    let moved = Change::Move(Node { address: "elsewhere".into(), ..node(1) });
+    let [add, end_drain] = [3, 2].map(|id| Change::Add(node(id)));
+    for change in [moved, Change::Drain(NodeId(1)), Change::Remove(NodeId(1)), add, end_drain] {
+        for told in ids(0..2) {
             let mut world = World::serving(26, 3, 1);
-            world.partition(&[NodeId(0)], !leader_is_heard, true);
-            world.cluster(NodeId(0)).change_nodes(change.clone()).unwrap();
+            world.cluster(NodeId(0)).change_nodes(Change::Drain(NodeId(2))).unwrap();
             world.run(secs(5));
-            let is_as_before = |world: &mut World| {
-                let entry = world.cluster(NodeId(1)).status().nodes.remove(2);
-                (entry.node, entry.standing) == (node(2), Standing::Active)
+            let list = |world: &mut World| {
+                let nodes = world.cluster(NodeId(1)).status().nodes.into_iter();
+                Vec::from_iter(nodes.map(|it| (it.node, it.standing)))
             };
-            assert_eq!(is_as_before(&mut world), !leader_is_heard);
-            let withdrawn = world.cluster(NodeId(0)).withdraw_changes();
+            let ask = |world: &mut World| {
+                world.cluster(NodeId(0)).request_changes(2, vec![change.clone()])
+            };
+            let before = list(&mut world);
+            world.partition(&[NodeId(0)], true, true);
+            assert_eq!(ask(&mut world), Ok(false));
+            world.run(secs(5));
+            assert_eq!(call_off(world.cluster(told)), usize::from(told == NodeId(0)));
+            world.run(secs(5));
             world.hardware.heal();
             world.run(secs(5));
-            assert_eq!((withdrawn, is_as_before(&mut world)), (1, true), "{change:?}");
+            assert_eq!(list(&mut world), before, "{change:?}");
+            assert!(matches!(ask(&mut world), Err(ChangeError::Conflict(_))), "{change:?}");
         }
     }
+}
+
+#[test]
+fn a_replacement_is_recorded_whole_or_not_at_all_and_not_again_after_a_call_off() {
+    let mut world = World::serving(26, 3, 1);
+    world.holds_changes = true;
+    let ask = |world: &mut World, since, changes: &[Change]| {
+        _ = world.cluster(NodeId(1)).request_changes(since, changes.into());
+        world.run(secs(2));
+        let cluster = world.cluster(NodeId(1));
+        (cluster.request_changes(since, changes.into()), cluster.status().list_version)
+    };
+    let replace = [Change::Add(node(3)), Change::Remove(NodeId(2))];
+    let conflict = Err(ChangeError::Conflict(NodeId(3)));
+    assert_eq!(ask(&mut world, 1, &[Change::Move(node(3))]), (Ok(true), 2));
+    assert_eq!(ask(&mut world, 1, &replace), (conflict, 2));
+    // A change of another node is no conflict.
+    assert_eq!(ask(&mut world, 1, &[Change::Drain(NodeId(0))]), (Ok(true), 3));
+    assert_eq!(ask(&mut world, 2, &replace), (Ok(true), 4));
+    call_off(world.cluster(NodeId(2)));
+    assert_eq!(ask(&mut world, 2, &replace), (conflict, 5));
 }
 
 /// Node 4 is given an order just as it is cut off. The operator goes on through node 0, and node 4
@@ -251,7 +288,7 @@ fn an_order_that_waited_on_a_cut_off_node_does_not_undo_a_later_one() {
     }
 }
 
-/// Adding a node that has been removed also sets its addresses.
+/// Adding a node that has been removed also sets its addresses. Either way the move voids the addition.
 #[test]
 fn an_addition_that_waited_on_a_cut_off_node_does_not_undo_a_later_move() {
     for is_removed in [false, true] {
@@ -267,7 +304,7 @@ fn an_addition_that_waited_on_a_cut_off_node_does_not_undo_a_later_move() {
         world.hardware.heal();
         world.run(secs(10));
         let entry = world.cluster(NodeId(0)).status().nodes.remove(1);
-        let standing = if is_removed { Standing::Removed } else { Standing::Active };
+        let standing = if is_removed { Standing::Removed } else { Standing::Draining };
         assert_eq!((entry.node.address.as_str(), entry.standing), ("new", standing));
     }
 }
@@ -300,7 +337,7 @@ fn a_move_that_waited_on_a_cut_off_node_does_not_undo_the_addresses_of_a_later_a
     world.partition(&[NodeId(4)], true, true);
     let moved = Change::Move(Node { address: "wrong".into(), ..node(5) });
     let since = world.cluster(NodeId(4)).status().list_version;
-    world.cluster(NodeId(4)).confirm_change(moved, since).unwrap();
+    world.cluster(NodeId(4)).request_changes(since, vec![moved]).unwrap();
     world.cluster(NodeId(0)).change_nodes(Change::Add(node(5))).unwrap();
     world.run(secs(10));
     world.hardware.heal();
@@ -350,7 +387,7 @@ fn an_order_that_changes_nothing_cancels_its_opposite_on_a_cut_off_node_and_is_r
         world.partition(&[NodeId(4)], true, true);
         world.cluster(NodeId(4)).change_nodes(waiting.clone()).unwrap();
         for id in [0, 2, 0].map(NodeId) {
-            world.cluster(id).confirm_change(wanted.clone(), since).unwrap();
+            world.cluster(id).request_changes(since, vec![wanted.clone()]).unwrap();
             world.run(secs(5));
         }
         world.hardware.heal();
@@ -363,7 +400,7 @@ fn an_order_that_changes_nothing_cancels_its_opposite_on_a_cut_off_node_and_is_r
 fn an_order_that_was_withdrawn_on_a_cut_off_node_does_not_call_off_a_later_one() {
     let give = |cluster: &mut Cluster| {
         cluster.change_nodes(Change::Remove(NodeId(1))).unwrap();
-        assert_eq!(cluster.withdraw_changes(), 1);
+        assert_eq!(call_off(cluster), 1);
     };
     let later = [Change::Drain(NodeId(1)), Change::Remove(NodeId(1))];
     let entries = return_with_an_old_order(1, give, &later, true);
@@ -382,7 +419,7 @@ fn an_order_that_was_withdrawn_on_one_node_is_not_undone_if_it_is_given_again_on
     ] {
         let give = |cluster: &mut Cluster| {
             cluster.change_nodes(change.clone()).unwrap();
-            assert_eq!(cluster.withdraw_changes(), 1);
+            assert_eq!(call_off(cluster), 1);
         };
         let entries = return_with_an_old_order(1, give, std::slice::from_ref(&change), true);
         assert_eq!(entries, [(); 2].map(|()| (standing, address.into())), "after {change:?}");
@@ -396,7 +433,7 @@ fn an_order_that_was_recorded_and_withdrawn_is_not_undone_if_it_is_given_again()
     world.partition(&[NodeId(0)], false, true);
     world.cluster(NodeId(0)).change_nodes(Change::Drain(NodeId(2))).unwrap();
     world.run(secs(5));
-    assert_eq!(world.cluster(NodeId(0)).withdraw_changes(), 1);
+    assert_eq!(call_off(world.cluster(NodeId(0))), 1);
     world.cluster(NodeId(1)).change_nodes(Change::Drain(NodeId(2))).unwrap();
     let drained = [(); 2].map(|()| {
         world.run(secs(5));
@@ -408,72 +445,19 @@ fn an_order_that_was_recorded_and_withdrawn_is_not_undone_if_it_is_given_again()
 }
 
 #[test]
-fn a_change_that_is_given_again_and_again_is_confirmed_once() {
-    let moved = Change::Move(Node { address: "elsewhere".into(), ..node(2) });
-    let mut world = World::serving(26, 3, 1);
-    for change in [moved, Change::Drain(NodeId(2)), Change::Add(node(2))] {
-        let before = world.cluster(NodeId(0)).status().list_version;
-        let asks = [0, 1, 2, 0].map(NodeId).map(|id| {
-            world.cluster(id).change_nodes(change.clone()).unwrap();
-            let asks = world.cluster(id).is_asking_for(&change);
-            world.run(secs(5));
-            asks
-        });
-        assert_eq!(asks, [true, true, false, false], "{change:?}");
-        assert_eq!(world.cluster(NodeId(0)).status().list_version, before + 2);
-    }
-}
-
-#[test]
 fn a_node_that_is_drained_while_it_leaves_stays_drained_when_it_is_kept() {
     let mut world = World::serving(26, 3, 1);
     world.holds_changes = true;
-    let standings = [Change::Remove, Change::Drain, Change::Keep].map(|change| {
-        world.cluster(NodeId(0)).change_nodes(change(NodeId(2))).unwrap();
-        world.run(secs(5));
-        world.cluster(NodeId(1)).standing(NodeId(2)).unwrap()
-    });
+    let standings =
+        [Some(Change::Remove(NodeId(2))), Some(Change::Drain(NodeId(2))), None].map(|change| {
+            match change {
+                Some(change) => world.cluster(NodeId(0)).change_nodes(change).unwrap(),
+                None => _ = call_off(world.cluster(NodeId(0))),
+            }
+            world.run(secs(5));
+            world.cluster(NodeId(1)).standing(NodeId(2)).unwrap()
+        });
     assert_eq!(standings, [Standing::Leaving, Standing::Leaving, Standing::Draining]);
-}
-
-#[test]
-fn the_end_of_a_drain_is_withdrawn_whether_or_not_its_leader_had_it() {
-    for leader_is_heard in [false, true] {
-        let mut world = World::serving(26, 3, 1);
-        world.cluster(NodeId(0)).change_nodes(Change::Drain(NodeId(2))).unwrap();
-        world.run(secs(5));
-        world.partition(&[NodeId(0)], !leader_is_heard, true);
-        world.cluster(NodeId(0)).change_nodes(Change::Add(node(2))).unwrap();
-        world.run(secs(5));
-        let is_drained = |world: &mut World| {
-            world.cluster(NodeId(1)).standing(NodeId(2)) == Some(Standing::Draining)
-        };
-        assert_eq!(is_drained(&mut world), !leader_is_heard);
-        let withdrawn = world.cluster(NodeId(0)).withdraw_changes();
-        world.hardware.heal();
-        world.run(secs(5));
-        assert_eq!((withdrawn, is_drained(&mut world)), (1, true));
-    }
-}
-
-/// The operator goes on calling off while the node returns, and asks to undo what was recorded.
-#[test]
-fn the_undoing_of_a_withdrawn_order_is_not_withdrawn() {
-    let moved = Change::Move(Node { address: "elsewhere".into(), ..node(2) });
-    for change in [moved, Change::Drain(NodeId(2))] {
-        let mut world = World::serving(26, 3, 1);
-        world.partition(&[NodeId(0)], false, true);
-        world.cluster(NodeId(0)).change_nodes(change.clone()).unwrap();
-        world.run(secs(5));
-        world.hardware.heal();
-        let mut withdrawn = 0;
-        for _ in 0..5000 {
-            withdrawn += world.cluster(NodeId(0)).withdraw_changes();
-            world.run(secs(1) / 1000);
-        }
-        let entry = world.cluster(NodeId(1)).status().nodes.remove(2);
-        assert_eq!((entry.node, entry.standing, withdrawn), (node(2), Standing::Active, 1));
-    }
 }
 
 /// Nodes 1 and 2 give way to 3 and 4. Node 0 is then emptied, and started with this configuration.

@@ -1,6 +1,8 @@
 //! Carrying out an operator's orders.
 
-use hawser_cluster::{Change, NodeId};
+use std::error::Error;
+
+use hawser_cluster::{Change, Cluster};
 use hawser_protocol::wire::Request;
 use hawser_protocol::wire::list_entry::Event;
 
@@ -9,7 +11,6 @@ use super::report::Report;
 use crate::admin::Order;
 use crate::config::Config;
 use crate::federation::Uid;
-use crate::node::Node;
 use crate::runtime::shared::Shared;
 
 /// `None` if the node is stuck.
@@ -19,17 +20,9 @@ pub(super) fn obey(
     report: impl FnOnce() -> Option<Report>,
     shared: &Shared,
 ) -> Option<Response> {
-    let (order, since) = match serde_json::from_slice(body) {
-        Ok(Order::Since(version, order)) => (*order, Some(version)),
-        Ok(order) => (order, None),
+    let order = match serde_json::from_slice(body) {
+        Ok(order) => order,
         Err(error) => return Some(Response::text(400, format!("unknown order: {error}"))),
-    };
-    let change = |change| shared.visit(move |node| change_nodes(node, change, since));
-    let change_one = |uid: Uid, change: fn(NodeId) -> Change| {
-        shared.visit(move |node| match node.cluster().find_node(uid.into()) {
-            Some(found) => change_nodes(node, change(found.id), since),
-            None => Response::text(409, "the cluster has never had that node"),
-        })
     };
     let submit = |event, request: Request| match config.federation.trust().verify_event(&event) {
         Ok(()) => Some(Response::json(&shared.visit(|node| node.submit_for_operator(request))?)),
@@ -37,19 +30,22 @@ pub(super) fn obey(
     };
     match order {
         Order::Status => Some(Response::json(&report()?.status)),
-        Order::Add(node) if !config.federation.regions.contains(&node.region) => {
-            Some(Response::text(409, format!("there is no region {}", node.region)))
+        Order::Add(_)
+        | Order::Move(_)
+        | Order::Drain(_)
+        | Order::Remove(_)
+        | Order::Acknowledge(_)
+        | Order::DeclareDead(_)
+        | Order::Since(..) => {
+            let regions = config.federation.regions.clone();
+            shared.visit(move |node| match change_nodes(node.cluster_mut(), order, &regions) {
+                Ok(is_recorded) => Response::json(&is_recorded),
+                Err(error) => Response::text(409, error),
+            })
         }
-        Order::Add(node) => change(Change::Add((&node).into())),
-        Order::Move(node) => change(Change::Move((&node).into())),
-        Order::Drain(uid) => change_one(uid, Change::Drain),
-        Order::Remove(uid) => change_one(uid, Change::Remove),
-        Order::Keep(uid) => change_one(uid, Change::Keep),
-        Order::DeclareDead(uid) => change_one(uid, Change::DeclareDead),
-        Order::Since(..) => Some(Response::text(400, "an order names at most one version")),
-        Order::Withdraw => {
-            tracing::info!("an operator called off the changes of nodes that were waiting");
-            Some(Response::json(&shared.visit(|node| node.cluster_mut().withdraw_changes())?))
+        Order::CallOff(since) => {
+            tracing::info!(since, "an operator called off the changes of nodes");
+            Some(Response::json(&shared.visit(move |node| node.cluster_mut().call_off(since))?))
         }
         Order::AcknowledgeRollbacks(until_ms) => {
             tracing::info!(until_ms, "an operator acknowledged a rollback");
@@ -83,15 +79,41 @@ pub(super) fn obey(
     }
 }
 
-/// Answers whether the change is on record, where only a later order can undo it.
-fn change_nodes(node: &mut Node, change: Change, since: Option<u64>) -> Response {
-    tracing::info!(?change, "an operator asked for a change of nodes");
-    let asked = match since {
-        Some(version) => node.cluster_mut().confirm_change(change.clone(), version),
-        None => node.cluster_mut().change_nodes(change.clone()),
+/// Says whether the order is on record, where only a later one can undo it.
+fn change_nodes(
+    cluster: &mut Cluster,
+    order: Order,
+    regions: &[String],
+) -> Result<bool, Box<dyn Error>> {
+    let is_recorded = if let Order::Since(since, orders) = &order {
+        let changes = orders.iter().map(|order| change(cluster, order, regions));
+        cluster.request_changes(*since, changes.collect::<Result<_, _>>()?)?
+    } else {
+        let change = change(cluster, &order, regions)?;
+        cluster.change_nodes(change.clone())?;
+        cluster.shows(&change)?
     };
-    match asked {
-        Ok(()) => Response::json(&!node.cluster().is_asking_for(&change)),
-        Err(error) => Response::text(409, error),
+    if !is_recorded {
+        tracing::info!(?order, "an operator asked for a change of nodes");
     }
+    Ok(is_recorded)
+}
+
+fn change(cluster: &Cluster, order: &Order, regions: &[String]) -> Result<Change, String> {
+    let id = |uid: &Uid| {
+        let found = cluster.find_node((*uid).into());
+        found.map(|node| node.id).ok_or("the cluster has never had that node")
+    };
+    Ok(match order {
+        Order::Add(node) if !regions.contains(&node.region) => {
+            return Err(format!("there is no region {}", node.region));
+        }
+        Order::Add(node) => Change::Add(node.into()),
+        Order::Move(node) => Change::Move(node.into()),
+        Order::Drain(uid) => Change::Drain(id(uid)?),
+        Order::Remove(uid) => Change::Remove(id(uid)?),
+        Order::Acknowledge(uid) => Change::Acknowledge(id(uid)?),
+        Order::DeclareDead(uid) => Change::DeclareDead(id(uid)?),
+        _ => return Err("only a change of the nodes can name a version".into()),
+    })
 }

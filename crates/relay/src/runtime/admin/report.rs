@@ -113,6 +113,7 @@ impl Report {
             certificate_expires_s: certificate.expires_s(),
             nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
             list_version: inside.cluster.list_version,
+            called_off_in: inside.cluster.called_off_in,
             nodes: inside.nodes(),
             shards: inside.shards(config),
         };
@@ -221,6 +222,7 @@ impl Inside {
             region: it.node.region.clone(),
             entry: Member::from_cluster(&it.node, it.standing.votes()),
             standing: it.standing.into(),
+            change_aborted: it.change_aborted,
             live: it.live,
             serving: it.serving,
             current: it.current,

@@ -1,0 +1,120 @@
+//! `hawser admin call-off` and `acknowledge-call-off`.
+
+use std::collections::BTreeMap;
+use std::thread::sleep;
+
+use anyhow::{Result, ensure};
+use hawser_relay::admin::{NodeStatus, Order, Standing, Status};
+use serde_json::json;
+
+use super::console::Console;
+use super::nodes::{PAUSE, give};
+
+pub(super) fn run(mut console: Console) -> Result<()> {
+    // Each node as it was first seen, or as it was last seen joining or leaving.
+    let mut before = BTreeMap::new();
+    let (mut withdrawn, mut since, mut attempts) = (0, None, 0);
+    let after = loop {
+        let survey = console.checked_survey(&[])?;
+        console.skip_silent(&survey);
+        let (_, view) = survey.best()?;
+        // The list of a node that is not ready may be out of date.
+        since = since.or(view.ready.then_some(view.list_version));
+        let shows = |it: &Status| since.is_some_and(|since| it.called_off_in > since);
+        if !shows(view) {
+            for node in &view.nodes {
+                if node.standing.is_changing() || !before.contains_key(&node.id) {
+                    before.insert(node.id, node.clone());
+                }
+            }
+            // Every node is told, so that no order that waits on one can be recorded first.
+            let order = Order::CallOff(view.list_version);
+            for (node, _) in survey.0.iter().filter(|(_, status)| status.is_ok()) {
+                withdrawn += console.order::<usize>(node, &order).unwrap_or(0);
+            }
+        } else if survey.statuses().filter(|it| it.ready).all(shows) {
+            break view.clone();
+        }
+        attempts += 1;
+        if attempts == if since.is_some() { 10 } else { 1 } {
+            eprintln!("Waiting: the cluster has yet to record that, which takes a majority.");
+        }
+        sleep(PAUSE);
+    };
+    report(&mut console, before.into_values(), &after, withdrawn)
+}
+
+/// Says what was called off, and fails if the cluster made a change first.
+fn report(
+    console: &mut Console,
+    before: impl Iterator<Item = NodeStatus>,
+    after: &Status,
+    withdrawn: usize,
+) -> Result<()> {
+    use Standing::{Active, Dead, Draining, Joining, Leaving, Removed};
+    let (mut missed, mut undone) = (Vec::new(), 0);
+    for was in before {
+        let Some(node) = after.node(&was.name) else { continue };
+        let outcome = match (was.standing, node.standing) {
+            (Leaving, Active | Draining) => "is no longer leaving",
+            (Joining, Removed) => "is removed, and may be switched off",
+            (_, Dead) => continue,
+            (old, new) => {
+                let has_changed = old != new || was.entry.address != node.entry.address;
+                missed.extend(has_changed.then_some(was.name));
+                continue;
+            }
+        };
+        undone += 1;
+        console.directory.set_listed(&node.name, node.standing.is_member())?;
+        console.say(
+            json!({ "node": node.name, "outcome": outcome }),
+            format!("{} {outcome}.", node.name),
+        )?;
+    }
+    ensure!(
+        missed.is_empty(),
+        "too late for {}: the cluster made that change first. See `hawser admin status`",
+        missed.join(", ")
+    );
+    if undone > 0 {
+        return Ok(());
+    }
+    ensure!(withdrawn > 0, "no node is joining or leaving");
+    console.say(
+        json!({ "withdrawn": withdrawn }),
+        "The change had not been recorded yet, and is withdrawn.",
+    )
+}
+
+/// Fails if the cluster has called off a change by itself, and the operator has yet to answer that.
+pub(super) fn check_none_aborted(view: &Status) -> Result<()> {
+    let names = Vec::from_iter(aborted(view).map(|node| node.name.as_str()));
+    ensure!(
+        names.is_empty(),
+        "the cluster CALLED OFF the addition or removal of {}, as most nodes of the next list were \
+         down or full. Repeat the command, or run `hawser admin acknowledge-call-off`",
+        names.join(", ")
+    );
+    Ok(())
+}
+
+pub(super) fn acknowledge(mut console: Console) -> Result<()> {
+    let mut survey = console.checked_survey(&[])?;
+    let view = survey.best()?.1.clone();
+    let orders = Vec::from_iter(aborted(&view).map(|node| Order::Acknowledge(node.entry.uid)));
+    while !give(&console, survey.best()?.0, view.list_version, orders.clone())? {
+        sleep(PAUSE);
+        survey = console.checked_survey(&[])?;
+    }
+    let names = Vec::from_iter(aborted(&view).map(|node| node.name.as_str()));
+    let text = match names.is_empty() {
+        true => "The cluster has called off no change.".into(),
+        false => format!("Acknowledged that the change of {} was called off.", names.join(", ")),
+    };
+    console.say(json!({ "acknowledged": names }), text)
+}
+
+fn aborted(view: &Status) -> impl Iterator<Item = &NodeStatus> {
+    view.nodes.iter().filter(|node| node.change_aborted)
+}

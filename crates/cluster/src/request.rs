@@ -1,0 +1,80 @@
+//! An operator's requests to change the list of nodes.
+//!
+//! A request is a compare-and-set. It names the version of the list that the operator read, and is
+//! void once a later version has touched a node that it is about. So it may be repeated, or wait
+//! on a node that is cut off, for any length of time, and still cannot undo a later one.
+
+use crate::codec::{Malformed, Reader, Writer};
+use crate::roster::{Change, ChangeError, Roster};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Request {
+    /// The version of the list that the operator read.
+    pub(crate) since: u64,
+    pub(crate) action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    /// Makes all of these changes in one version, or none.
+    Change(Vec<Change>),
+    /// See [`Roster::called_off`]. It is about every node, so any later version makes it void.
+    CallOff,
+}
+
+impl Request {
+    pub(crate) fn changes(&self) -> &[Change] {
+        match &self.action {
+            Action::Change(changes) => changes,
+            Action::CallOff => &[],
+        }
+    }
+
+    /// Whether it only declares nodes dead, which no later word undoes.
+    pub(crate) fn is_death(&self) -> bool {
+        matches!(self.changes(), [Change::DeclareDead(_)])
+    }
+
+    /// The version after `roster` that records this request, or `None` if there is no more to do.
+    ///
+    /// A change that the list showed already is recorded too, as that voids its opposites.
+    pub(crate) fn apply(&self, roster: &Roster) -> Result<Option<Roster>, ChangeError> {
+        if self.action == Action::CallOff {
+            return Ok((roster.version <= self.since).then(|| roster.called_off()));
+        }
+        let mut next = None;
+        for change in self.changes() {
+            let id = change.subject();
+            let is_touched = roster.last_touched(id) > self.since;
+            let is_due = match change {
+                Change::DeclareDead(_) => !roster.shows(change)?,
+                _ if !is_touched && roster.called_off_in <= self.since => true,
+                _ if is_touched && roster.shows(change)? => false,
+                _ if roster.aborted.contains(&id) => return Err(ChangeError::Aborted(id)),
+                _ => return Err(ChangeError::Conflict(id)),
+            };
+            if is_due {
+                next.get_or_insert_with(|| roster.successor()).apply(change)?;
+            }
+        }
+        Ok(next)
+    }
+
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        out.varint(self.since);
+        out.byte((self.action == Action::CallOff).into());
+        if let Action::Change(changes) = &self.action {
+            out.varint(changes.len() as u64);
+            changes.iter().for_each(|change| change.encode(out));
+        }
+    }
+
+    pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let since = input.varint()?;
+        let action = match input.flag()? {
+            true => Action::CallOff,
+            false => Action::Change(input.list(Change::decode)?),
+        };
+        Ok(Self { since, action })
+    }
+}
