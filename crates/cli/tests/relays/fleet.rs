@@ -70,6 +70,15 @@ impl Fleet {
         fleet
     }
 
+    /// The relays of a federation that is already laid out and configured.
+    pub(crate) fn in_folder(dir: TempDir) -> Self {
+        let host = Ipv4Addr::from_bits(NEXT_HOST.fetch_add(1, Ordering::Relaxed)).to_string();
+        let federation = Federation::load(&dir.path().join("federation.toml")).unwrap();
+        let processes = federation.nodes.iter().map(|_| None).collect();
+        let (environment, tables, invited) = Default::default();
+        Self { federation, dir, environment, tables, host, processes, invited }
+    }
+
     fn configure(&mut self, node: usize) {
         let mut config = File::options().append(true).open(self.path(node, "relay.toml")).unwrap();
         writeln!(config, "[threads]\ngateways = 2\nworkers = 1\n{}", self.tables).unwrap();
@@ -211,10 +220,14 @@ impl Fleet {
     /// Sends a signal, and waits for the relay to exit.
     pub(crate) fn end(&mut self, node: usize, signal: &str) -> ExitStatus {
         self.signal(node, signal);
-        let process = self.processes[node].as_mut().unwrap();
-        let status = eventually("the relay to exit", || process.try_wait().unwrap());
+        eventually("the relay to exit", || self.exit(node))
+    }
+
+    /// How a relay ended, if it has.
+    pub(crate) fn exit(&mut self, node: usize) -> Option<ExitStatus> {
+        let status = self.processes[node].as_mut().unwrap().try_wait().unwrap()?;
         self.processes[node] = None;
-        status
+        Some(status)
     }
 
     /// The status code and body of an administrative request.

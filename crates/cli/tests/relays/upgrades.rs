@@ -1,0 +1,241 @@
+//! What release 0.1.0 stored opens whole, even if the first opening is killed.
+//!
+//! `fixtures/write-federation` wrote it, and shows what each person did.
+
+use std::fs;
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
+use std::time::SystemTime;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::fleet::{Fleet, eventually};
+use crate::member::{Member, said, text};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
+/// When the fixture was written.
+const WRITTEN_S: i64 = 1_780_315_200;
+const NODES: usize = 5;
+const SIGKILL: i32 = 9;
+const OFFICE: &str = "Büro ⚓";
+/// The messages in Quay that the relays hold, and then those that Ada has queued.
+const SAVED: [&str; 5] =
+    ["ada: first", "bram: secnod", "ada: archived file", "bram: unread", "bram: logged file"];
+const QUEUED: [&str; 3] = ["ada: queued one", "ada: queued file", "ada: queued two"];
+
+/// A copy of the fixture, with nothing running, and with clocks that show so many minutes later.
+fn fixture(minutes: i64) -> Fleet {
+    let dir = TempDir::new().unwrap();
+    extract(&dir, &[]);
+    let (source, shim) = (format!("{FIXTURES}/shim.c"), dir.path().join("shim.so"));
+    let flags = ["-shared", "-fPIC", "-U_FORTIFY_SOURCE", &source, "-ldl", "-o"];
+    assert!(Command::new("cc").args(flags).arg(&shim).status().unwrap().success());
+    let mut fleet = Fleet::in_folder(dir);
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs().cast_signed();
+    fleet.environment = vec![
+        ("LD_PRELOAD", shim),
+        ("FIXTURE_CLOCK", (WRITTEN_S + 60 * minutes - now_s).to_string().into()),
+        ("FIXTURE_HOST", fleet.address(0).split_once(':').unwrap().0.into()),
+        ("HAWSER_FEDERATION", fleet.dir.path().into()),
+    ];
+    fleet
+}
+
+/// Puts back these folders as the release left them, or all if none is named.
+fn extract(dir: &TempDir, folders: &[&str]) {
+    folders.iter().for_each(|folder| fs::remove_dir_all(dir.path().join(folder)).unwrap());
+    let mut tar = Command::new("tar");
+    tar.args(["xf", &format!("{FIXTURES}/0.1.0/federation.tar.xz")]).args(folders);
+    assert!(tar.current_dir(dir).status().unwrap().success());
+}
+
+fn read(fleet: &Fleet, path: &str) -> String {
+    fs::read_to_string(fleet.dir.path().join(path)).unwrap()
+}
+
+/// What one of the release's commands printed.
+fn printed(fleet: &Fleet, name: &str) -> Value {
+    let lines = read(fleet, &format!("printed/{name}"));
+    lines.lines().map(|line| line.parse::<Value>().unwrap()).collect()
+}
+
+/// Whether the two are equal, but for fields that `now` has gained.
+fn extends(now: &Value, then: &Value) -> bool {
+    match (now, then) {
+        (Value::Object(now), Value::Object(then)) => {
+            then.iter().all(|(key, then)| now.get(key).is_some_and(|now| extends(now, then)))
+        }
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| extends(now, then))
+        }
+        _ => now == then,
+    }
+}
+
+#[track_caller]
+fn assert_prints_as_before(fleet: &Fleet, person: &str, args: &[&str], name: &str) {
+    let (now, then) = (Value::from(Member::at(fleet, person).ok(args)), printed(fleet, name));
+    assert!(extends(&now, &then), "{name} was\n{then}\nand is now\n{now}");
+}
+
+/// The relays must be down.
+#[track_caller]
+fn assert_device_is_as_before(fleet: &Fleet, person: &str) {
+    for args in [&["groups"][..], &["show", "Quay"], &["read", "Quay", "--all"]] {
+        let name = format!("{person}-{}", args[0]);
+        assert_prints_as_before(fleet, person, &[args, &["--timeout=1ms"]].concat(), &name);
+    }
+}
+
+/// Each relay must have opened its own disk, and not been repaired by the others.
+#[track_caller]
+fn assert_relays_are_as_before(fleet: &Fleet) {
+    for list in ["people", "invitations", "retention"] {
+        assert_prints_as_before(fleet, "operator", &["admin", list], &format!("admin-{list}"));
+    }
+    let erin = Member::at(fleet, "erin");
+    let quay = quay(fleet);
+    eventually("the Welcome", || erin.ok(&["requests"]).pop());
+    erin.ok(&["accept", &quay]);
+    erin.expect(&quay, &SAVED);
+    erin.sees("Quay", "topic", "Berths and cranes");
+    ["archived", "logged"].into_iter().for_each(|file| assert_saves(fleet, &erin, file));
+    for node in 0..NODES {
+        for metric in ["damaged_logs", "skipped_entries_total", "archive_damaged_fragments_total"] {
+            assert_eq!(fleet.metric(node, metric), 0, "{metric} on n{node}");
+        }
+    }
+}
+
+fn quay(fleet: &Fleet) -> String {
+    text(&printed(fleet, "ada-show")[0]["group"]).into()
+}
+
+#[track_caller]
+fn assert_saves(fleet: &Fleet, member: &Member, file: &str) {
+    let (quay, name, to) = (quay(fleet), format!("{file}.txt"), TempDir::new().unwrap());
+    let entry = member.timeline(&quay).into_iter().find(|it| it["file"]["name"] == name).unwrap();
+    member.ok(&["save", &quay, &entry["record"].to_string(), to.path().to_str().unwrap()]);
+    let saved = fs::read_to_string(to.path().join(&name)).unwrap();
+    assert!(saved == read(fleet, &format!("files/{name}")), "{name} differs");
+}
+
+/// Ada connects, and all that she had queued is done once.
+#[track_caller]
+fn assert_queued_work_is_done(fleet: &Fleet) {
+    let [ada, bram, cleo] = ["ada", "bram", "cleo"].map(|it| Member::at(fleet, it));
+    let quay = quay(fleet);
+    ada.ok(&["send", &quay, "--once", "second-key", "queued two"]);
+    eventually("the addition and the removal", || {
+        let shown = ada.ok(&["show", &quay]).remove(0);
+        let people = shown["members"].as_array()?.iter().map(|it| text(&it["person"]));
+        let mut people = Vec::from_iter(people);
+        people.sort_unstable();
+        (people == ["ada", "bram", "dara", "erin"]).then_some(())
+    });
+    for member in [&ada, &bram] {
+        member.expect(&quay, &[&SAVED[..], &QUEUED].concat());
+        member.sees(&quay, "name", "North quay");
+        member.sees(&quay, "topic", "Berths and cranes");
+    }
+    assert_saves(fleet, &bram, "queued");
+    cleo.sees(&quay, "status", "removed");
+}
+
+#[test]
+fn a_released_federation_opens_whole_and_goes_on_talking() {
+    let fleet = fixture(10);
+    ["ada", "bram"].into_iter().for_each(|person| assert_device_is_as_before(&fleet, person));
+    let office = Member::at(&fleet, "bram").ok(&["read", OFFICE, "--all", "--timeout=1ms"]);
+    assert_eq!(said(&office), ["ada: gone in half an hour", "ada: gone in a week"]);
+
+    let fleet = fixture(60);
+    let [ada, bram, dara, erin, finn, lost, operator] =
+        ["ada", "bram", "dara", "erin", "finn", "lost", "operator"]
+            .map(|it| Member::at(&fleet, it));
+    let config = format!("--config={}", fleet.path(0, "relay.toml").display());
+    assert!(operator.plain(&["relay", "--check", &config]).output().unwrap().status.success());
+    let mut fleet = fleet.launched();
+    assert_relays_are_as_before(&fleet);
+    assert_queued_work_is_done(&fleet);
+    lost.fails(&["status"], 3, "revoked");
+
+    // One message's half hour is over. The other's week is not, and is still Ada's setting.
+    ada.ok(&["send", OFFICE, "new"]);
+    let office = || Some(bram.ok(&["read", OFFICE, "--all"])).filter(|it| said(it).len() > 1);
+    let office = eventually("the new message", office);
+    assert_eq!(said(&office), ["ada: gone in a week", "ada: new"]);
+    let gaps = office.iter().filter(|it| it["kind"] == "gap").map(|it| text(&it["reason"]));
+    assert_eq!(Vec::from_iter(gaps), ["one from ada disappeared before it was read"]);
+    let messages = office.iter().filter(|it| it["kind"] == "message");
+    assert_eq!(Vec::from_iter(messages.map(|it| it["lifetime_s"].clone())), [7 * 86_400; 2]);
+    assert_eq!(bram.ok(&["show", OFFICE])[0]["policy"]["add"], json!("admins"));
+
+    let quay = quay(&fleet);
+    finn.ok(&["enrol", read(&fleet, "invitation").trim()]);
+    ada.ok(&["add", &quay, "finn"]);
+    assert!(operator.plain(&["invite", "gita"]).output().unwrap().status.success());
+    // The disks now hold both releases' formats.
+    (0..NODES).for_each(|node| _ = fleet.end(node, "KILL"));
+    let _fleet = fleet.launched();
+    for (newcomer, requests) in [(&dara, 2), (&finn, 1)] {
+        eventually("the Welcome", || (newcomer.ok(&["requests"]).len() == requests).then_some(()));
+        newcomer.ok(&["send", &quay, "hello"]);
+    }
+    erin.expect(&quay, &[&SAVED[..], &QUEUED, &["dara: hello", "finn: hello"]].concat());
+    assert_eq!(said(&finn.timeline(&quay)), ["dara: hello", "finn: hello"]);
+}
+
+#[test]
+fn released_relays_open_whole_after_a_kill_at_each_early_write() {
+    let mut fleet = fixture(10);
+    // A relay makes about 25 writes before it is ready.
+    for first_write in (1..=30).step_by(NODES) {
+        extract(&fleet.dir, &["nodes", "homes"]);
+        for node in 0..NODES {
+            fleet.launch_after(node, &format!("export FIXTURE_KILL_AT={}", first_write + node));
+        }
+        // One that becomes ready before that write is killed then.
+        let mut armed = Vec::from_iter(0..NODES);
+        eventually("each relay's kill", || {
+            armed.retain(|&node| {
+                let is_ready = fleet.get(node, "/readyz").is_some_and(|(code, _)| code == 200);
+                assert!(!is_ready || first_write + node > 1, "the shim kills nothing");
+                let ended = if is_ready { Some(fleet.end(node, "KILL")) } else { fleet.exit(node) };
+                let Some(ended) = ended else { return true };
+                assert_eq!(ended.signal(), Some(SIGKILL));
+                fleet.launch(node);
+                false
+            });
+            armed.is_empty().then_some(())
+        });
+        (0..NODES).for_each(|node| fleet.await_ready(node));
+        assert_relays_are_as_before(&fleet);
+        (0..NODES).for_each(|node| _ = fleet.end(node, "KILL"));
+    }
+}
+
+#[test]
+fn a_released_device_opens_whole_after_a_kill_at_any_write() {
+    let fleet = fixture(10);
+    let ada = Member::at(&fleet, "ada");
+    let is_killed_at = |write: usize, args: &[&str]| {
+        let output = ada.command(args).env("FIXTURE_KILL_AT", write.to_string()).output().unwrap();
+        assert!(output.status.success() || output.status.signal() == Some(SIGKILL), "{output:?}");
+        !output.status.success()
+    };
+    let kills = (1..).take_while(|write| {
+        extract(&fleet.dir, &["homes/ada"]);
+        let is_killed = is_killed_at(*write, &["groups", "--timeout=1ms"]);
+        assert_device_is_as_before(&fleet, "ada");
+        is_killed
+    });
+    assert!(kills.count() > 3);
+
+    // Now each run goes on from what the last left, with the relays up.
+    extract(&fleet.dir, &["homes/ada"]);
+    let fleet = fleet.launched();
+    assert!((1..).step_by(7).take_while(|write| is_killed_at(*write, &["status"])).count() > 3);
+    assert_queued_work_is_done(&fleet);
+}
