@@ -43,6 +43,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [All damage to a log is found when the node starts, and costs it only that log](damage-is-found-at-the-start.md)
 - [Replicas compare logs before anyone stands](candidates-stand-in-turn.md)
 - [Votes change only when history has moved, and the nodes decide when that is](votes-wait-for-history.md)
+- [An operator's order is a compare-and-set on the list's version](orders-are-compare-and-set.md)
 - [A verdict on history is dated, and the operator waits for one newer than the question](verdicts-are-dated.md)
 - [A node is not ready, and has no vote, until it holds its share of history](ready-means-repaired.md)
 - [A repair lasts as long as it makes progress, and a holder that cannot look says nothing](repair-under-strain.md)

@@ -13,6 +13,8 @@ was recorded when the outage ended. A `drain` that had not been recorded was lef
 
 **Cost.** The list's format has changed, and the administrative port takes one more order.
 
-**Tests.** `a_drained_node_stays_drained_when_its_removal_is_called_off` and `a_move_or_a_drain_is_withdrawn_whether_or_not_its_leader_had_it` fail without the fix.
+**Tests.** `a_drained_node_stays_drained_when_its_removal_is_called_off` and a test of withdrawn moves and drains fail without the fix.
 
 **Independent check.** Withdrawing moves and drains let [a withdrawn order undo its repetition](n125-a-withdrawn-order-undid-its-repetition.md) after its command had ended.
+
+This fix has since been replaced by [one rule for all orders](orders-are-compare-and-set.md).

@@ -18,8 +18,10 @@ on record in that way, and `add`, `replace`, `drain` and `move` repeat theirs un
 Those commands take one more version of the list for each node, and at least 300 ms more. The administrative port answers such orders with a boolean, where it gave `null`.
 
 **Tests.** `an_order_that_was_withdrawn_on_one_node_is_not_undone_if_it_is_given_again_on_another`, `an_order_that_was_recorded_and_withdrawn_is_not_undone_if_it_is_given_again` and
-`a_change_that_is_given_again_and_again_is_confirmed_once` fail without the fix. On real relays, `a_command_whose_change_the_list_shows_already_has_it_confirmed` shows that the commands wait.
+a test of repeated confirmations fail without the fix. On real relays, `a_command_whose_change_the_list_shows_already_has_it_confirmed` shows that the commands wait.
 `a_drained_node_stays_drained_when_its_removal_is_called_off` now reads the boolean, and asserts what it did. `another_nodes_directory_is_refused_and_left_alone` names the new format.
 
 **Independent check.** The first half of the fix had changed the list's format without a new version number. The second half, which confirms orders, came from that check.
 A second check saw three of the tests fail without that half, and found [N142](n142-an-order-that-changed-nothing-cancelled-nothing.md). The two changed tests are as strict as before: one has only a new number, and the other only the answer's type.
+
+This fix has since been replaced by [one rule for all orders](orders-are-compare-and-set.md).

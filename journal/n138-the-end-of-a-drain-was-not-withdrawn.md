@@ -13,6 +13,8 @@ And a node that was asking to undo a withdrawn `move` dropped that request if it
 
 **Cost.** None.
 
-**Tests.** `the_end_of_a_drain_is_withdrawn_whether_or_not_its_leader_had_it` and `the_undoing_of_a_withdrawn_order_is_not_withdrawn` fail without the fix.
+**Tests.** A test of the withdrawal and one of its undoing fail without the fix.
 
 **Checked independently.** Both tests fail without the fix. Nothing else was found by reading.
+
+This fix has since been replaced by [one rule for all orders](orders-are-compare-and-set.md).

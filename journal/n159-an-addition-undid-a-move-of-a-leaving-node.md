@@ -16,3 +16,5 @@ That breaks promise D102.
 **Test.** `an_addition_that_waited_does_not_undo_a_move_that_was_made_while_the_node_was_leaving` fails without the fix.
 
 **Attacked independently** on real relays. Nothing was found. Since N170, `move` refuses the order by which this first showed, so a later rerun did not reach the case.
+
+This fix has since been replaced by [one rule for all orders](orders-are-compare-and-set.md).

@@ -4,7 +4,7 @@ Bug: N166
 
 Found by: an independent tester of the promises.
 
-Open: If most nodes of the next list are down while nodes are being added, removed or replaced, files wait, and so do all other writes once the archive's backlog is full, although a majority of the voters is up; nothing is lost, `hawser admin status` reports it, and it ends when those nodes return or the change is called off.
+Open: If most nodes of the next list are down while nodes are being added, removed or replaced, files and the messages queued behind them wait, although a majority of the voters is up; nothing is lost, `hawser admin status` reports it, and it ends when those nodes return or the change is called off, which the cluster does by itself before other writes would stop.
 
 **How it showed.** On real relays, two of five nodes were leaving and two others died. In another run, two of three were being replaced and both new nodes died. Every shard had a leader, but no file could be sent,
 and messages were refused once `archive.backlog_mib` was used up. `hawser admin status` exited with 0, and said that writes went on. That breaks promises D2, P2 and D18.
@@ -20,7 +20,7 @@ The completion of a change is an entry in shard 0's log, which rests on verdicts
 A segment that it stores meanwhile may be on only one node of the next list when that list takes over. That is the loss of [R6](r6-running-nodes-left-while-another-was-cut-off.md), so the attempt was undone.
 
 A sound fix has to suspend the change in a version of the list, which a completion could not follow, and have the verdicts after it resumes cover every segment that was placed meanwhile.
-That changes the list's format and the rule for completing a change, and has not been tried.
+That changes the list's format and the rule for completing a change, and has not been tried. Instead [the cluster now calls the change off](orders-are-compare-and-set.md) before the backlog is full, so only files wait.
 
 **Cost.** Status says that writes have stopped while only files wait, and the messages that their senders wrote after them. `/status` has one more field for each shard.
 
