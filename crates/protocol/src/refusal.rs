@@ -15,6 +15,14 @@ pub struct Denial {
     pub detail: String,
 }
 
+impl Denial {
+    /// The "not now" for a commit by a person whom an operator has suspended. Unlike any other, it
+    /// may last for good, so a device recognises it.
+    pub fn suspended_by_operator() -> Self {
+        Reason::Overloaded.because("an operator has suspended this person's commits")
+    }
+}
+
 impl Reason {
     /// A denial for this reason.
     pub fn because(self, detail: impl fmt::Display) -> Denial {

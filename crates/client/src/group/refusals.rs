@@ -130,6 +130,8 @@ impl Group {
         if !matches!(denial.reason, Reason::Queued | Reason::WrongEpoch | Reason::Full) {
             self.note_refusal(refusal);
         }
+        self.turns.must_leave_without_keys |=
+            self.wishes.has_leave() && denial == Denial::suspended_by_operator();
         match (refusal.subject(), denial.reason.is_final()) {
             (Subject::Post, _) if self.outbox.is_misnumbered(refusal) => self.recount(cx),
             (Subject::Post, _) => self.outbox.refused(refusal, epoch.unwrap_or_default(), cx),

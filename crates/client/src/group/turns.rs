@@ -27,6 +27,8 @@ pub(super) struct Turns {
     turn: Option<Box<Turn>>,
     /// Whether such offers have come to nothing on this connection.
     pub(super) has_offered: bool,
+    /// Whether an operator's suspension has barred a rejoin in this epoch, since a leave was asked for.
+    pub(super) must_leave_without_keys: bool,
     pub(super) repeat: Repeat,
 }
 
@@ -41,6 +43,7 @@ impl Turns {
 
     pub(super) fn next_epoch(&mut self) {
         self.rewind();
+        self.must_leave_without_keys = false;
         self.repeat.reset();
     }
 
@@ -184,7 +187,7 @@ impl Group {
         self.turns.ask(need, &agenda, additions, epoch, cx);
     }
 
-    /// Declines every invitation, as a device that is in doubt must. All that it may do is leave.
+    /// Declines every invitation, as a device that is in doubt or may not rejoin must. It can only leave.
     pub(super) fn stand_aside(&mut self, cx: &mut Scope) {
         let Some(roster) = self.roster().cloned() else { return };
         let epoch = roster.epoch();
@@ -224,6 +227,10 @@ impl Group {
     }
 
     fn rejoin(&mut self, cx: &mut Scope) {
+        if self.turns.must_leave_without_keys && self.wishes.has_leave() {
+            // What is queued before the leave cannot be sent, and fails when the seat ends.
+            return self.stand_aside(cx);
+        }
         let Standing::Watching { roster, blind, .. } = &mut self.standing else { return };
         if let (_, Some(turn)) = self.turns.invitations(roster.epoch()) {
             match external_commit(roster, &turn, &mut self.offers, cx) {

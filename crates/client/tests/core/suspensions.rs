@@ -1,6 +1,6 @@
 //! What false reports of poison can do to an honest person.
 
-use hawser_client::{Outcome, Wish};
+use hawser_client::{Event, GroupEvent, Outcome, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who, notice};
 use hawser_sequencer::{Origin, Output};
@@ -59,10 +59,8 @@ fn a_person_whom_an_operator_has_suspended_removes_nobody_else_but_may_leave() {
     assert_eq!([0, 1].map(|it| world.view(2, group).is_staying(world.id(it))), [false, true]);
 }
 
-/// Bug N189. A leave begins only once the device has rejoined, which the suspension bars.
-#[test]
-#[should_panic(expected = "the suspended person is still a member")]
-fn a_suspended_person_whose_device_must_rejoin_may_leave() {
+/// Phone 0 must rejoin, and an operator has suspended its person.
+fn suspended_and_restored() -> (World, GroupId) {
     let (mut world, group) = World::with_group(4);
     let backup = world.phones[0].disk.clone();
     world.grant(0, group, Wish::Rotate);
@@ -71,9 +69,35 @@ fn a_suspended_person_whose_device_must_rejoin_may_leave() {
     world.run(1000);
     world.restore(0, backup);
     world.run(5000);
+    (world, group)
+}
+
+#[test]
+fn a_suspended_person_whose_device_must_rejoin_may_leave() {
+    let (mut world, group) = suspended_and_restored();
     world.wish(0, group, Wish::Leave);
     world.run(30_000);
-    assert!(!world.view(2, group).is_staying(device), "the suspended person is still a member");
+    assert!(
+        !world.view(2, group).is_staying(world.id(0)),
+        "the suspended person is still a member"
+    );
+}
+
+#[test]
+fn a_suspension_that_bars_a_rejoin_fails_queued_messages_only_for_a_leave() {
+    let (mut world, group) = suspended_and_restored();
+    let failures = |world: &World| {
+        let is_failure = |it: &&Event| matches!(it, Event::Group(_, GroupEvent::Failed { .. }));
+        world.phones[0].history.iter().filter(is_failure).count()
+    };
+    world.phones[0].device.send(group, "goodbye".into(), world.now_ms).unwrap();
+    world.run(60_000);
+    assert_eq!((world.view(0, group).unsent().count(), failures(&world)), (1, 0));
+    let leave = world.wish(0, group, Wish::Leave);
+    world.run(30_000);
+    let outcome = world.phones[0].outcome(group, leave);
+    assert!(matches!(outcome, Some(Outcome::Done { .. })), "{outcome:?}");
+    assert_eq!((world.view(0, group).unsent().count(), failures(&world)), (0, 1));
 }
 
 #[test]

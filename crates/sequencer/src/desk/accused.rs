@@ -115,6 +115,11 @@ impl Accused {
 }
 
 impl Desk {
+    /// Whether an operator has suspended this person.
+    pub(super) fn is_barred(&self, owner: Owner, state: &State, now: Now) -> bool {
+        self.recovery.barred(now.wall_ms).any(|device| Owner::of(state, device) == owner)
+    }
+
     /// Refuses a removal of other people by a person whom an operator has suspended.
     pub(crate) fn check_may_remove(
         &self,
@@ -124,7 +129,7 @@ impl Desk {
     ) -> Result<(), Denial> {
         let owner = |device| Owner::of(state, device);
         let asker = owner(removal.asker);
-        let is_barred = self.recovery.barred(now.wall_ms).any(|it| owner(it) == asker);
+        let is_barred = self.is_barred(asker, state, now);
         if is_barred && self.tip.targets(removal).any(|it| owner(it) != asker) {
             // A device takes `Forbidden` for a policy that it has yet to read, and would go on asking.
             return Err(Reason::Invalid.because("an operator has suspended you in this group"));

@@ -397,7 +397,9 @@ impl Desk {
         state: &State,
         now: Now,
     ) -> Result<(), Denial> {
-        if self.suspended(state, now.wall_ms).contains(&owner) {
+        if self.is_barred(owner, state, now) {
+            return Err(Denial::suspended_by_operator());
+        } else if self.suspended(state, now.wall_ms).contains(&owner) {
             return Err(Reason::Overloaded.because("this person's commits are suspended"));
         }
         match self.pacing.wait(owner, now.instant).map(|wait| wait.as_millis() + 1) {
