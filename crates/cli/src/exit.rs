@@ -15,7 +15,7 @@ Exit codes:
   3  refused, by the relays or by the group's rules
   4  queued: safe on this device, and will be done when it next connects; do not repeat it.
      If the relays or the group's rules refuse it by then, the command that finds out says so
-  5  no relay answered in time
+  5  no relay answered in time, or a group did not catch up in time
   6  the device cannot be opened
   7  the agreement codes differ
   8  unknown: what was asked for may or may not be done, and this device cannot find out
@@ -33,6 +33,8 @@ pub(crate) enum Stop {
     Full,
     #[error("no relay answered in time")]
     Offline,
+    #[error("{0}")]
+    Behind(String),
     #[error("the codes DIFFER: the two of you do not hold the same keys")]
     Mismatch,
     #[error("{0}")]
@@ -120,6 +122,7 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
         (Some(Stop::Offline), _) => {
             (5, "Check the network and try again, or allow a longer --timeout.")
         }
+        (Some(Stop::Behind(_)), _) => (5, "Try again, or allow a longer --timeout."),
         (Some(Stop::Mismatch), _) => (
             7,
             "Check the digits, and that you both used the same epoch. If they still differ, say \

@@ -32,6 +32,7 @@
 //! [`tokio::time::timeout`].
 
 mod alerts;
+mod catch_up;
 mod client;
 mod driver;
 mod error;
@@ -49,6 +50,7 @@ mod tenure;
 mod tls;
 
 pub use alerts::Alerts;
+pub use catch_up::CatchUp;
 pub use client::{Client, Ticket};
 pub use error::Error;
 pub use habits::Habit;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_client::native::{Error, Ticket};
+use hawser_client::native::{CatchUp, Error, Ticket};
 use hawser_client::{CommandError, Device, Label, Wish};
 use hawser_protocol::GroupId;
 use serde_json::json;
@@ -117,11 +117,11 @@ pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
         move |it: &Device| it.group(group).is_some_and(|group| group.is_departing(it.id()));
     // An earlier departure says nothing if the device has been added again since.
     if client.inspect(departing).await? {
-        session.ask(client.catch_up()).await?;
+        session.catch_up().await?;
     }
     let ticket = client.wish(group, Wish::Leave).await?;
     let logged = async {
-        client.catch_up().await?;
+        client.catch_up_on(CatchUp::Group(group)).await?;
         while !client.inspect(departing).await? {
             tokio::time::sleep(Duration::from_millis(250)).await;
         }

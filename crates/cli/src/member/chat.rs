@@ -192,7 +192,7 @@ impl Chat<'_> {
 }
 
 fn prompt(state: &State, group: GroupId, pending: usize) -> String {
-    let (done, total) = progress(state);
+    let (done, total) = progress(state, Some(group));
     let notes = [
         (state.running && state.relay.is_none()).then(|| "connecting".into()),
         state.relays_full.then(|| "the relays' disks are full".into()),

@@ -182,7 +182,7 @@ async fn link(
 
 async fn share(device: DeviceId, session: &Session) -> Result<()> {
     let client = &session.client;
-    session.ask(client.catch_up()).await?;
+    session.catch_up().await?;
     let lacking = move |it: &Device| -> Vec<GroupId> {
         let me = it.id();
         let groups = it.groups().filter(|it| {
@@ -317,7 +317,7 @@ pub(super) fn warn(text: String) -> Result<()> {
 
 pub(super) async fn status(session: &Session) -> Result<()> {
     let client = &session.client;
-    let reached = session.ask(client.catch_up()).await;
+    let reached = session.catch_up().await;
     if reached.is_ok() {
         session.flush().await?;
     }

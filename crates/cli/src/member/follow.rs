@@ -7,15 +7,14 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::time::SystemTime;
 
-use hawser_client::Device;
-use hawser_client::native::{Client, Error};
+use hawser_client::native::{CatchUp, Client, Error};
 use hawser_client::timeline::{Entry, Kind, Position};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use hawser_protocol::wire::payload::Kind as Says;
 use tokio::time::timeout;
 
-use super::session::{PATIENCE, SHORT_PATIENCE, Session};
+use super::session::{SHORT_PATIENCE, Session};
 
 const PAGE: usize = 256;
 /// A message whose time ran out while this was following is shown if that was no longer ago than
@@ -45,10 +44,9 @@ impl Follower {
     pub(super) fn new(session: &Session, group: GroupId, after: Position) -> Self {
         let (client, began_ms) = (session.client.clone(), now_ms());
         let cursor = Cursor { client, group, began_ms, fetched: after, checked: after };
-        let patience = session.options.timeout.unwrap_or(SHORT_PATIENCE);
+        let connecting = connect(session, CatchUp::Group(group));
         let first = async move {
-            // With no relay it shows what the device has. A lasting failure is met again below.
-            drop(timeout(patience, cursor.client.catch_up()).await);
+            connecting.await;
             cursor.fetch().await
         };
         Self { page: Page::new(), fetch: Box::pin(first) }
@@ -72,6 +70,13 @@ impl Follower {
     }
 }
 
+/// Gives a relay time to begin a backlog, which may delete what the device already has. With no relay,
+/// that is shown. A lasting failure is met again by whatever reads next.
+pub(super) fn connect(session: &Session, on: CatchUp) -> impl Future<Output = ()> + use<> {
+    let (client, patience) = (session.client.clone(), session.options.timeout);
+    async move { drop(timeout(patience.unwrap_or(SHORT_PATIENCE), client.catch_up_on(on)).await) }
+}
+
 impl Cursor {
     async fn fetch(mut self) -> (Self, Result<Page, Error>) {
         let page = self.next_page().await;
@@ -80,9 +85,8 @@ impl Cursor {
 
     async fn next_page(&mut self) -> Result<Page, Error> {
         if self.fetched == self.checked {
-            self.client.follow(Some(self.group), self.fetched).next().await?;
-            self.await_backlog().await?;
-            self.check().await?;
+            let end = self.client.caught_up_past(Some(self.group), self.checked).await?;
+            self.check(end).await?;
         }
         let mut page = self.client.entries_after(Some(self.group), self.fetched, PAGE).await?;
         page.retain(|(position, _)| *position <= self.checked);
@@ -90,37 +94,14 @@ impl Cursor {
         Ok(page.into())
     }
 
-    /// Waits for as long as more of a backlog is coming, as a deletion may be at its end.
-    async fn await_backlog(&self) -> Result<(), Error> {
-        let (group, mut state) = (self.group, self.client.state());
-        let is_coming = move |device: &Device| {
-            device.group(group).is_some_and(|group| {
-                group.trouble().is_none() && !group.request().is_some_and(|it| it.paused)
-            })
-        };
-        loop {
-            let progress = state.borrow().backlogs.get(&group).copied();
-            if progress.is_none() || !self.client.inspect(is_coming).await? {
-                return Ok(());
-            }
-            let moved = state.wait_for(|it| it.backlogs.get(&group).copied() != progress);
-            if !matches!(timeout(PATIENCE, moved).await, Ok(Ok(_))) {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Erases what is gone from the entries that the device has now.
-    async fn check(&mut self) -> Result<(), Error> {
+    /// Erases what is gone from the entries up to a position.
+    async fn check(&mut self, end: Position) -> Result<(), Error> {
         let stale_ms = self.began_ms.max(now_ms().saturating_sub(GRACE_MS));
         let mut must_fold = false;
-        loop {
+        while self.checked < end {
             let page = self.client.entries_after(Some(self.group), self.checked, PAGE).await?;
             must_fold |= page.iter().any(|(_, entry)| may_erase(entry, stale_ms));
-            self.checked = page.last().map_or(self.checked, |(position, _)| *position);
-            if page.len() < PAGE {
-                break;
-            }
+            self.checked = page.last().map_or(end, |(position, _)| end.min(*position));
         }
         if must_fold {
             self.client.conversation_at(self.group, stale_ms.min(now_ms())).await?;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use hawser_client::habits::Unread;
+use hawser_client::native::CatchUp;
 use hawser_client::{Device, GroupView, Status, Wish};
 use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{DeviceId, GroupId};
@@ -22,16 +23,24 @@ pub(crate) struct Which {
 
 impl Which {
     /// Anyone can give a group any name, so a name that fits two groups picks neither.
+    /// From here on, the session waits for no other group.
     pub(super) async fn find(&self, session: &Session) -> Result<GroupId> {
         let search = || {
             let wanted = self.group.to_lowercase();
             session.client.inspect(move |device| matching(device, &wanted))
         };
         let mut found = search().await?;
-        if found.is_empty() {
-            session.freshen().await?;
-            found = search().await?;
+        // The name may be in a Welcome, or else in any group's backlog.
+        for on in [CatchUp::Welcomes, CatchUp::All] {
+            if found.is_empty() {
+                let is_fresh = session.try_catch_up(on).await?;
+                found = search().await?;
+                if !is_fresh {
+                    break;
+                }
+            }
         }
+        session.named.set(found.first().copied());
         let name = &self.group;
         match found[..] {
             [group] => Ok(group),

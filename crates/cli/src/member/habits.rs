@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_client::habits::Alert;
-use hawser_client::native::Habit;
+use hawser_client::native::{CatchUp, Habit};
 use hawser_protocol::GroupId;
 use serde_json::json;
 
-use super::devices;
 use super::groups::Which;
 use super::session::Session;
 use super::text::{self, BOLD};
+use super::{devices, follow};
 
 /// The bookmark of the last message that `hawser notify` told of.
 const TOLD: &str = "notify";
@@ -54,6 +54,7 @@ pub(super) async fn disappear(args: Disappear, session: &Session) -> Result<()> 
 
 pub(super) async fn notify(session: &Session) -> Result<()> {
     let client = &session.client;
+    follow::connect(session, CatchUp::All).await;
     let mut alerts = client.alerts(client.bookmark(TOLD).await?).await?;
     let mut state = client.state();
     loop {

@@ -20,7 +20,7 @@ pub(crate) struct Options {
     /// The key that seals it, kept apart [default: ~/.config/hawser/key]
     #[arg(long, global = true, value_name = "FILE", env = "HAWSER_KEY_FILE")]
     key_file: Option<PathBuf>,
-    /// How long to wait for the relays [default: 30s, or 5s where old news will do]
+    /// How long to wait for the relays [default: 30s without progress, or 5s where old news will do]
     #[arg(long, global = true, value_name = "TIME", env = "HAWSER_TIMEOUT")]
     #[arg(value_parser = humantime::parse_duration)]
     pub(super) timeout: Option<Duration>,

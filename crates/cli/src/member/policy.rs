@@ -51,7 +51,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     match asking {
         true => session.freshen().await?,
         // The names are checked against the group as it is.
-        false => session.ask(session.client.catch_up()).await?,
+        false => session.catch_up().await?,
     }
     let (policy, admins) = shown(group, session).await?;
     if asking {

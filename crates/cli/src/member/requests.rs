@@ -67,12 +67,16 @@ pub(super) async fn accept(group: GroupId, session: &Session) -> Result<()> {
 }
 
 pub(super) async fn decline(Decline { group, from }: Decline, session: &Session) -> Result<()> {
+    let named = match group {
+        Some(group) => Some(Which { group }.find(session).await?),
+        None => None,
+    };
     session.freshen().await?;
     let is_theirs =
         move |it: &GroupView| it.request().is_some_and(|it| Some(it.adder.person) == from);
     let theirs = move |it: &Device| it.groups().filter(is_theirs).map(|it| it.id()).collect();
-    let groups: Vec<GroupId> = match group {
-        Some(group) => vec![Which { group }.find(session).await?],
+    let groups: Vec<GroupId> = match named {
+        Some(group) => vec![group],
         None => session.client.inspect(theirs).await?,
     };
     for group in &groups {

@@ -1,17 +1,17 @@
 //! An open device, and waiting for the relays on a person's behalf.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_client::native::{Client, Error, Secret, State, Ticket};
+use hawser_client::native::{CatchUp, Client, Error, Secret, State, Ticket};
 use hawser_client::timeline::{Entry, Errand, Kind};
 use hawser_client::{CommandError, Device, GroupView, Status};
 use hawser_protocol::GroupId;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::options::{Options, passphrase};
 use crate::exit::{Stop, is_queued};
@@ -19,18 +19,23 @@ use crate::exit::{Stop, is_queued};
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// How long to look for a relay when what the device already has would do.
 pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a command that names one group stays for what is queued in the others.
+const OTHER_GROUPS: Duration = Duration::from_secs(2);
 /// Quicker work than this shows no spinner.
 const QUIET: Duration = Duration::from_millis(400);
 const SPIN: Duration = Duration::from_millis(100);
-/// The bookmark of the last entry that was searched for failures, and how many are read at once.
+/// The bookmark of the last entry that was searched for failures.
 const FAILURES: &str = "failures";
-const PAGE: usize = 256;
 
 pub(super) struct Session {
     pub(super) client: Client,
     pub(super) options: Options,
     /// The requests of this command's own that it has seen fail.
     failed: RefCell<HashSet<Ticket>>,
+    /// The group that the command names, which is the only one that it waits for.
+    pub(super) named: Cell<Option<GroupId>>,
+    /// How much of `--timeout` has gone since the relays last answered a request of the user's.
+    waited: Cell<Duration>,
 }
 
 impl Session {
@@ -41,11 +46,13 @@ impl Session {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
-        let session = Self { client: client?, options, failed: RefCell::default() };
+        let (failed, named, waited) = Default::default();
+        let session = Self { client: client?, options, failed, named, waited };
         // Another process may have the device, and a person should see why nothing happens.
         if session.wait(PATIENCE, session.client.inspect(|_| ())).await.transpose()?.is_none() {
             session.client.inspect(|_| ()).await?;
         }
+        session.waited.take();
         Ok(session)
     }
 
@@ -64,7 +71,9 @@ impl Session {
 
     /// Waits for an answer from the relays.
     pub(super) async fn ask<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T> {
-        Ok(self.wait(PATIENCE, work).await.ok_or(Stop::Offline)??)
+        let answer = self.wait(PATIENCE, work).await.ok_or(Stop::Offline)?;
+        self.waited.take();
+        Ok(answer?)
     }
 
     /// Waits for something that will be done even if this gives up.
@@ -74,7 +83,9 @@ impl Session {
     ) -> Result<T> {
         let queued =
             || if self.client.state().borrow().relays_full { Stop::Full } else { Stop::Queued };
-        match self.wait(PATIENCE, work).await.ok_or_else(queued)? {
+        let ended = self.wait(PATIENCE, work).await.ok_or_else(queued)?;
+        self.waited.take();
+        match ended {
             Err(error @ Error::Rejected(_)) => Err(Stop::Unheard(error).into()),
             ended => Ok(ended?),
         }
@@ -129,21 +140,45 @@ impl Session {
         Ok(())
     }
 
+    /// Catches up on the group that the command names, or else on all.
+    pub(super) async fn catch_up(&self) -> Result<()> {
+        self.catch_up_on(self.scope(), PATIENCE).await
+    }
+
     /// Catches up if it can, and otherwise warns that what follows may be old.
     pub(super) async fn freshen(&self) -> Result<()> {
-        let problem = match self.wait(SHORT_PATIENCE, self.client.catch_up()).await {
-            Some(Ok(())) => return self.flush().await,
-            Some(Err(error @ Error::Rejected(_))) => error.to_string(),
-            Some(Err(error)) => return Err(error).context("cannot catch up"),
-            None => Stop::Offline.to_string(),
-        };
-        eprintln!("hawser: {}, so this may be out of date", super::text::line(&problem));
-        Ok(())
+        if self.try_catch_up(self.scope()).await? { self.flush().await } else { Ok(()) }
+    }
+
+    /// Returns whether it has caught up, and warns if not.
+    pub(super) async fn try_catch_up(&self, on: CatchUp) -> Result<bool> {
+        let Err(error) = self.catch_up_on(on, SHORT_PATIENCE).await else { return Ok(true) };
+        if error.downcast_ref().is_some_and(|it| !matches!(it, Error::Rejected(_))) {
+            return Err(error).context("cannot catch up");
+        }
+        eprintln!("hawser: {}, so this may be out of date", super::text::line(&error.to_string()));
+        Ok(false)
+    }
+
+    async fn catch_up_on(&self, on: CatchUp, patience: Duration) -> Result<()> {
+        match self.wait(patience, self.client.catch_up_on(on)).await {
+            Some(result) => Ok(result?),
+            None => {
+                let behind = self.client.inspect(move |device| behind(device, on)).await?;
+                Err(behind.unwrap_or(Stop::Offline).into())
+            }
+        }
+    }
+
+    fn scope(&self) -> CatchUp {
+        self.named.get().map_or(CatchUp::All, CatchUp::Group)
     }
 
     /// Gives what earlier commands left queued its chance to go out.
     pub(super) async fn flush(&self) -> Result<()> {
-        for ticket in self.client.inspect(queued).await? {
+        let named = self.named.get();
+        let is_own = move |group| named.is_none_or(|named| named == group);
+        for ticket in self.client.inspect(queued).await?.into_iter().filter(|it| is_own(it.group)) {
             if self.view(ticket.group, |it| it.is_rolled_back() || it.is_set_aside()).await? {
                 continue;
             }
@@ -155,19 +190,41 @@ impl Session {
             }
         }
         // What the device sends of its own accord has no ticket.
-        let is_posting = |it: &Device| {
-            let can_post = |it: &GroupView| {
-                it.status() == Status::Member && !it.is_rolled_back() && !it.is_set_aside()
-            };
-            it.groups()
-                .filter(can_post)
-                .any(|group| group.is_posting() && !group.is_departing(it.id()))
+        let is_posting = move |it: GroupView| {
+            is_own(it.id()) && it.status() == Status::Member && it.is_posting()
         };
-        let began = Instant::now();
-        while self.client.inspect(is_posting).await? && began.elapsed() < SHORT_PATIENCE {
+        self.stay_while(SHORT_PATIENCE, is_posting).await?;
+        let has_work = move |it: GroupView| match it.status() {
+            _ if is_own(it.id()) => false,
+            Status::Unconfirmed => false,
+            Status::Creating | Status::Rejoining => it.request().is_none(),
+            _ => it.is_posting() || it.wishes().next().is_some(),
+        };
+        self.stay_while(OTHER_GROUPS, has_work).await
+    }
+
+    /// Stays connected for up to this long, while a group that is able to go on passes this test.
+    async fn stay_while(
+        &self,
+        limit: Duration,
+        test: impl Fn(GroupView) -> bool + Copy + Send + 'static,
+    ) -> Result<()> {
+        let is_working = move |device: &Device| {
+            let can_go_on = |it: &GroupView| {
+                !it.is_rolled_back() && !it.is_set_aside() && !it.is_departing(device.id())
+            };
+            device.groups().filter(can_go_on).any(test)
+        };
+        let (began, left) = (Instant::now(), self.time_left().unwrap_or(limit));
+        while self.client.inspect(is_working).await? && began.elapsed() < limit.min(left) {
             sleep(SPIN).await;
         }
+        self.waited.update(|waited| waited + began.elapsed());
         Ok(())
+    }
+
+    fn time_left(&self) -> Option<Duration> {
+        self.options.timeout.map(|timeout| timeout.saturating_sub(self.waited.get()))
     }
 
     /// Tells the user of each request that has failed since this was last done, as the command that
@@ -178,30 +235,25 @@ impl Session {
             eprintln!("hawser: the display name that was queued has been refused");
         }
         let told = self.client.bookmark(FAILURES).await?;
-        let mut after = told;
-        loop {
-            let page = self.client.entries_after(None, after, PAGE).await?;
-            let Some((last, _)) = page.last() else { break };
-            after = *last;
-            for (_, Entry { group, ends, kind, .. }) in page {
-                let (fate, reason) = match kind {
-                    Kind::Failed { reason, .. } => ("has failed", reason),
-                    Kind::Partial { reason } => ("was done only in part", reason),
-                    Kind::Unknown { reason, .. } => ("may have failed", reason),
-                    _ => continue,
-                };
-                let what = if let Some(Errand::Message(_)) = ends { "message" } else { "change" };
-                let name = self.view(group, |it| it.name().to_owned()).await.unwrap_or_default();
-                let notice = format!("a {what} that was queued for \"{name}\" {fate}: {reason}");
-                let is_own = ends
-                    .is_some_and(|errand| self.failed.borrow().contains(&Ticket { group, errand }));
-                let is_given = matches!(gives, Some(Error::Refused(it) | Error::Partial(it) | Error::Unknown(it)) if *it == reason);
-                if !(is_own && is_given) {
-                    eprintln!("hawser: {}", super::text::line(&notice));
-                }
-                if let Some(Errand::Wish(_)) = ends {
-                    self.client.dismiss_failed_removal(group).await?;
-                }
+        let (failures, after) = self.client.failures_after(told).await?;
+        for Entry { group, ends, kind, .. } in failures {
+            let (fate, reason) = match kind {
+                Kind::Failed { reason, .. } => ("has failed", reason),
+                Kind::Partial { reason } => ("was done only in part", reason),
+                Kind::Unknown { reason, .. } => ("may have failed", reason),
+                _ => continue,
+            };
+            let what = if let Some(Errand::Message(_)) = ends { "message" } else { "change" };
+            let name = self.view(group, |it| it.name().to_owned()).await.unwrap_or_default();
+            let notice = format!("a {what} that was queued for \"{name}\" {fate}: {reason}");
+            let is_own =
+                ends.is_some_and(|errand| self.failed.borrow().contains(&Ticket { group, errand }));
+            let is_given = matches!(gives, Some(Error::Refused(it) | Error::Partial(it) | Error::Unknown(it)) if *it == reason);
+            if !(is_own && is_given) {
+                eprintln!("hawser: {}", super::text::line(&notice));
+            }
+            if let Some(Errand::Wish(_)) = ends {
+                self.client.dismiss_failed_removal(group).await?;
             }
         }
         if after > told {
@@ -210,30 +262,45 @@ impl Session {
         Ok(())
     }
 
-    /// Shows progress, and gives up once there has been none for the time allowed.
+    /// Shows progress, and gives up once `--timeout` has gone. Without that, it gives up when there
+    /// has been no progress for this long.
     async fn wait<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
-        let (patience, state) = (self.options.timeout.unwrap_or(patience), self.client.state());
-        let (mut work, began) = (std::pin::pin!(work), Instant::now());
+        let began = Instant::now();
+        let done = match self.time_left() {
+            // An answer that the device already has takes a moment too.
+            Some(left) => timeout(left.max(SPIN), self.watch(None, work)).await.ok().flatten(),
+            None => self.watch(Some(patience), work).await,
+        };
+        self.waited.update(|waited| waited + began.elapsed());
+        done
+    }
+
+    async fn watch<T>(
+        &self,
+        patience: Option<Duration>,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (mut work, began, state) = (std::pin::pin!(work), Instant::now(), self.client.state());
         let (mut since, mut backlog) = (began, Default::default());
         let spinner = ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
         loop {
             tokio::select! {
                 biased;
                 done = &mut work => return Some(done),
-                () = sleep(SPIN.min(patience)) => {}
+                () = sleep(SPIN) => {}
             }
             let state = state.borrow();
-            let now = (progress(&state), transferred(&state));
+            let now = (progress(&state, self.named.get()), transferred(&state));
             if std::mem::replace(&mut backlog, now) != now {
                 since = Instant::now();
             }
             // Room will hardly come soon, but a removal needs none, and may still be on its way.
-            let hopeless = state.relays_full && self.options.timeout.is_none();
-            if since.elapsed() >= if hopeless { SHORT_PATIENCE } else { patience } {
+            let patience = patience.map(|it| if state.relays_full { SHORT_PATIENCE } else { it });
+            if patience.is_some_and(|patience| since.elapsed() >= patience) {
                 return None;
             }
             if began.elapsed() > QUIET {
-                spinner.set_message(doing(&state));
+                spinner.set_message(doing(&state, self.named.get()));
                 spinner.tick();
             }
         }
@@ -251,9 +318,22 @@ pub(super) fn queued(device: &Device) -> Vec<Ticket> {
     tickets.collect()
 }
 
-/// Records done and waiting, over all groups that are catching up.
-pub(super) fn progress(state: &State) -> (u64, u64) {
-    state.backlogs.values().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
+/// Names a group that has not caught up, unless that is for want of a relay.
+fn behind(device: &Device, on: CatchUp) -> Option<Stop> {
+    let group = device.serving_relay().and(on.pending(device).next())?;
+    let what = match group.status() {
+        Status::Rejoining if group.is_caught_up() => "rejoin",
+        Status::Joining => "join",
+        Status::Creating => "create",
+        _ => "catch up on",
+    };
+    Some(Stop::Behind(format!("this device has yet to {what} \"{}\"", super::text::title(group))))
+}
+
+/// Records done and waiting, in one group or over all that are catching up.
+pub(super) fn progress(state: &State, group: Option<GroupId>) -> (u64, u64) {
+    let backlogs = state.backlogs.iter().filter(|(id, _)| group.is_none_or(|it| it == **id));
+    backlogs.fold((0, 0), |sum, (_, it)| (sum.0 + it.0, sum.1 + it.1))
 }
 
 /// Bytes done and in all, over the files that are on their way.
@@ -261,8 +341,8 @@ fn transferred(state: &State) -> (u64, u64) {
     state.transfers.iter().fold((0, 0), |sum, it| (sum.0 + it.done, sum.1 + it.total))
 }
 
-fn doing(state: &State) -> String {
-    match (&state.relay, progress(state)) {
+fn doing(state: &State, group: Option<GroupId>) -> String {
+    match (&state.relay, progress(state, group)) {
         _ if !state.running => "Waiting for the other hawser that is using this device".into(),
         (None, _) => "Looking for a relay".into(),
         (Some(_), (_, 0)) if state.relays_full => "Waiting: the relays' disks are full".into(),

@@ -148,9 +148,8 @@ fn status_posts_the_repeat_of_a_name_and_a_topic_before_it_ends() {
     assert_eq!([&shown["name"], &shown["topic"]], ["Dock", "Cranes"]);
 }
 
-/// Bug N199. A suspension stands in for a slow link, and keeps the rejoin from ending.
+/// A suspension stands in for a slow link, and keeps the rejoin from ending.
 #[test]
-#[should_panic(expected = "it has ended before the rejoin")]
 fn a_leave_that_waits_in_one_group_does_not_end_the_wait_for_a_rejoin_of_another() {
     let fleet = Fleet::start(1, "");
     let (ada, _bram) = (Member::enrol(&fleet, "ada", 0), Member::enrol(&fleet, "bram", 0));
@@ -165,9 +164,13 @@ fn a_leave_that_waits_in_one_group_does_not_end_the_wait_for_a_rejoin_of_another
     fs::remove_dir_all(&ada.home).unwrap();
     fs::rename(backup, &ada.home).unwrap();
 
-    let status = ada.command(&["status"]).output().unwrap();
-    assert_eq!(ada.ok(&["show", "Quay"])[0]["status"], "rejoining");
-    assert!(!status.status.success(), "it has ended before the rejoin");
+    eventually("status to name the group", || {
+        let status = ada.plain(&["status", "--timeout=3s"]).output().unwrap();
+        assert_eq!(status.status.code(), Some(5), "it has ended before the rejoin");
+        String::from_utf8_lossy(&status.stderr).contains("yet to rejoin \"Quay\"").then_some(())
+    });
+    assert_eq!(ada.ok(&["show", "Quay", "--timeout=1s"])[0]["status"], "rejoining");
+    assert_eq!(ada.ok(&["leave", "Quay"])[0]["changed"], true);
 }
 
 #[test]

@@ -56,6 +56,24 @@ fn following_prints_nothing_that_went_while_it_had_no_relay() {
     assert_eq!(secrets(&reader), [""; 0]);
 }
 
+/// Only one of the two holds the device, and so hears from the relay how long the backlog is.
+#[test]
+fn two_followers_on_one_device_print_nothing_that_a_backlog_deletes() {
+    let mut fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.ok(&["send", "Quay", "here"]);
+    let secret = ada.ok(&["send", "Quay", "a secret"])[0]["record"].to_string();
+    crate::backlogs::fill(&ada, "Quay", 1000, 4000);
+    ada.ok(&["delete", "Quay", &secret]);
+    ada.ok(&["send", "Quay", "the end"]);
+    fleet.end(0, "TERM");
+    let readers = [(); 2].map(|()| bram.spawn(&["read", "Quay", "--follow", "--timeout=1s"]));
+    readers.iter().for_each(|it| assert_eq!(it.next_messages(1), ["bram: here"]));
+    fleet.launch(0);
+    readers.iter().for_each(|it| assert_eq!(secrets(it), [""; 0]));
+}
+
 #[test]
 fn chat_shows_nothing_that_was_gone_before_it_began() {
     let (_fleet, bram) = scene();
@@ -100,9 +118,8 @@ fn an_edit_of_another_message_does_not_hide_one_that_has_just_run_out() {
     assert!(secrets(&reader).len() == 1 || began.elapsed() > Duration::from_secs(10));
 }
 
-/// Bug N190. The deletion is on the disk already, but in a later page of the timeline.
+/// The deletion is on the disk already, but in a later page of the timeline.
 #[test]
-#[should_panic(expected = "it printed deleted words")]
 fn notify_prints_nothing_that_is_deleted_later_in_a_backlog() {
     let (_fleet, bram) = scene();
     bram.ok(&["status"]);

@@ -245,13 +245,23 @@ impl Device {
 
     /// Whether it is connected and up to date, waits for nothing, and has nothing unsaved.
     pub fn is_settled(&self) -> bool {
-        self.cx.connected
+        self.is_account_settled()
             && self.unsettled.is_empty()
+            && self.groups().all(|group| group.trouble().is_none())
+    }
+
+    /// Whether it waits for nothing in this group.
+    pub fn is_group_settled(&self, group: GroupId) -> bool {
+        !self.unsettled.contains(&group)
+    }
+
+    /// Whether it is [settled](Self::is_settled), its groups apart.
+    pub fn is_account_settled(&self) -> bool {
+        self.cx.connected
             && !self.shelf.is_stocking()
             && self.account.is_settled()
             && !self.directory.is_waiting()
             && self.cx.outlet.is_saved()
-            && self.groups().all(|group| group.trouble().is_none())
     }
 
     /// Every group that it knows, including those that it is no longer in, but for declined requests.

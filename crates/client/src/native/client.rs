@@ -11,7 +11,7 @@ use super::driver::Opening;
 use super::handle::Handle;
 use super::store::{End, Store};
 use super::tenure::{Question, REFUSED_NAME, Tenure};
-use super::{Alerts, Error, Habit, Reader, Secret, State, habits};
+use super::{Alerts, CatchUp, Error, Habit, Reader, Secret, State, habits, reader};
 use crate::conversation::Conversation;
 use crate::habits::{Habits, Unread};
 use crate::timeline::{Entry, Errand, Kind, Position};
@@ -101,9 +101,14 @@ impl Client {
 
     /// Waits until the device has joined and read all that its relay held when it connected.
     pub async fn catch_up(&self) -> Result<(), Error> {
-        let asking = self.handle.ask(|tenure, reply| {
+        self.catch_up_on(CatchUp::All).await
+    }
+
+    /// The same, for only a part of that.
+    pub async fn catch_up_on(&self, on: CatchUp) -> Result<(), Error> {
+        let asking = self.handle.ask(move |tenure, reply| {
             let person = tenure.device.person().to_owned();
-            Question::Seats(tenure.device.lookup(&person, false, tenure.now_ms()), reply)
+            Question::Seats(tenure.device.lookup(&person, false, tenure.now_ms()), on, reply)
         });
         asking.await
     }
@@ -268,6 +273,36 @@ impl Client {
     /// Follows the timeline of one group, or of all, from just after a position.
     pub fn follow(&self, group: Option<GroupId>, after: Position) -> Reader {
         Reader::new(self.handle.clone(), group, after)
+    }
+
+    /// Waits until the timeline has grown past a position, and is not in the middle of a backlog of
+    /// this group, or of any. Returns its last position.
+    pub async fn caught_up_past(
+        &self,
+        group: Option<GroupId>,
+        after: Position,
+    ) -> Result<Position, Error> {
+        reader::caught_up_past(&self.handle, group, after).await
+    }
+
+    /// The entries after a position that say of an errand that it did not succeed, and the last
+    /// position that was searched.
+    pub async fn failures_after(&self, after: Position) -> Result<(Vec<Entry>, Position), Error> {
+        let search = move |store: &Store| {
+            let (mut failures, mut after, end) = (Vec::new(), after, store.newest()?);
+            while after < end {
+                let page = store.endings(after + 1..=end, PAGE)?;
+                after = page.last().map_or(end, |(position, _)| *position);
+                failures.extend(page.into_iter().map(|(_, entry)| entry).filter(|it| {
+                    matches!(
+                        it.kind,
+                        Kind::Failed { .. } | Kind::Partial { .. } | Kind::Unknown { .. }
+                    )
+                }));
+            }
+            Ok((failures, after))
+        };
+        self.handle.read(search).await
     }
 
     /// The first `limit` entries after a position, without waiting for more.

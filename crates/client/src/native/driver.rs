@@ -2,6 +2,9 @@
 //!
 //! Cryptography and syncs block, so they stay off the caller's runtime. All that arrives during
 //! one transaction goes into the next, so a busy device syncs no more often than an idle one.
+//!
+//! A backlog's transactions are long. So after each, a caller's calls are served one after another,
+//! for up to as long again, and do not wait for a transaction apiece.
 
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
@@ -14,7 +17,7 @@ use tokio::sync::watch;
 use super::lock::Lock;
 use super::store::Store;
 use super::tenure::{Reply, Tenure};
-use super::{Error, Secret, State};
+use super::{Error, Secret, State, catch_up};
 
 /// How often to look at what other processes are doing, and how often while waiting on one.
 const GLANCE: Duration = Duration::from_millis(50);
@@ -96,17 +99,30 @@ impl Driver {
         watch: &watch::Sender<State>,
     ) -> Result<(), Error> {
         let mut state = State::default();
+        // While this is set, callers go ahead of the network.
+        let mut calls_until: Option<Instant> = None;
         loop {
-            self.turn(&mut state)?;
+            let began = Instant::now();
+            self.turn(&mut state, calls_until.is_none())?;
+            if calls_until.is_none() && !state.backlogs.is_empty() {
+                calls_until = Some(Instant::now() + began.elapsed());
+            }
             state.newest = self.store.newest()?;
+            state.partial_backlogs = catch_up::backlogs(&self.store)?;
             watch.send_if_modified(|shown| {
                 let changed = shown.differs_from(&state);
                 shown.clone_from(&state);
                 changed
             });
-            let glance = if self.waiting.is_empty() { GLANCE } else { URGENT_GLANCE };
+            let is_urgent = !self.waiting.is_empty() || calls_until.is_some();
+            let glance = if is_urgent { URGENT_GLANCE } else { GLANCE };
             let slack = self.tenure.as_ref().map_or(glance, |tenure| tenure.slack().min(glance));
-            let first = inputs.recv_timeout(slack).ok();
+            let deadline = Instant::now() + slack;
+            let next =
+                || inputs.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok();
+            let first = std::iter::from_fn(next)
+                .find(|input| calls_until.is_none() || !matches!(input, Input::Bell));
+            calls_until.take_if(|until| first.is_none() || *until <= Instant::now());
             if self.waiting.is_empty() {
                 self.waiting_since = Instant::now();
             }
@@ -121,7 +137,7 @@ impl Driver {
         }
     }
 
-    fn turn(&mut self, state: &mut State) -> Result<(), Error> {
+    fn turn(&mut self, state: &mut State, listens: bool) -> Result<(), Error> {
         if self.tenure.is_none() && self.lock.take(!self.waiting.is_empty())? {
             let bell = self.bell.clone();
             let bell = Arc::new(move || drop(bell.send(Input::Bell)));
@@ -136,6 +152,9 @@ impl Driver {
             return Ok(());
         };
         self.waiting.drain(..).for_each(|command| command(Ok((tenure, &self.store))));
+        if listens {
+            tenure.listen();
+        }
         tenure.turn(&mut self.store, state)?;
         if tenure.may_end() && self.lock.is_wanted()? {
             self.tenure = None;

@@ -50,20 +50,24 @@ impl Handle {
         }
     }
 
-    /// Reads again whenever the timeline grows, until there is something.
+    /// Reads again whenever the timeline grows or a backlog ends, until there is something.
     pub(super) async fn read_until<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Store) -> Result<Option<T>, Error> + Copy + Send + 'static,
     ) -> Result<T, Error> {
         let mut state = self.state.clone();
         loop {
-            let State { newest, failure, .. } = state.borrow_and_update().clone();
+            let State { newest, partial_backlogs, failure, .. } = state.borrow_and_update().clone();
             if let Some(found) = self.read(read).await? {
                 return Ok(found);
             }
             failure.map_or(Ok(()), Err)?;
+            let has_changed = |it: &State| {
+                (it.newest, it.partial_backlogs) != (newest, partial_backlogs)
+                    || it.failure.is_some()
+            };
             // If the driver has stopped, the next read says why.
-            drop(state.wait_for(|state| state.newest > newest || state.failure.is_some()).await);
+            drop(state.wait_for(has_changed).await);
         }
     }
 

@@ -21,6 +21,8 @@ pub struct State {
     pub relays_full: bool,
     /// For each group that is catching up: the records done, and how many there were.
     pub backlogs: BTreeMap<GroupId, (u64, u64)>,
+    /// How many groups' backlogs the timeline has only in part, whichever process is fetching them.
+    pub partial_backlogs: usize,
     /// The groups that are in [trouble](crate::GroupView::trouble).
     pub troubled: BTreeMap<GroupId, Trouble>,
     /// The files that this process is sending or fetching.
@@ -36,6 +38,6 @@ impl State {
         (self.newest, self.running, &self.relay, &self.backlogs, self.failure.is_some())
             != (other.newest, other.running, &other.relay, &other.backlogs, other.failure.is_some())
             || (&self.transfers, self.relays_full) != (&other.transfers, other.relays_full)
-            || self.troubled != other.troubled
+            || (&self.troubled, self.partial_backlogs) != (&other.troubled, other.partial_backlogs)
     }
 }

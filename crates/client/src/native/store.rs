@@ -9,7 +9,7 @@ mod copies;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::time::Duration;
 
@@ -187,6 +187,35 @@ impl Store {
         )?;
         let terms = params![group.to_bytes(), code(errand)];
         select.query_and_then(terms, |row| Ok(self.entry(row)?.1))?.next().transpose()
+    }
+
+    /// The same for all that ended in a range, up to `limit`, oldest first.
+    pub(super) fn endings(
+        &self,
+        range: RangeInclusive<Position>,
+        limit: usize,
+    ) -> Result<Vec<(Position, Entry)>, Error> {
+        let mut select = self.db.prepare_cached(
+            "SELECT position, seed, sealed FROM timeline
+             WHERE position BETWEEN ? AND ? AND errand IS NOT NULL ORDER BY position LIMIT ?",
+        )?;
+        let terms = params![range.start(), range.end(), limit];
+        select.query_and_then(terms, |row| self.entry(row))?.collect()
+    }
+
+    /// Makes several reads, with no other process's change between them.
+    pub(super) fn snapshot<T>(&self, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        let _tx = self.db.unchecked_transaction()?;
+        read()
+    }
+
+    /// The rest of the name of each note that begins so and is not 0.
+    pub(super) fn flags(&self, prefix: &str) -> Result<Vec<String>, Error> {
+        let mut select = self.db.prepare_cached(
+            "SELECT substr(name, length(?1) + 1) FROM notes
+             WHERE name >= ?1 AND name < ?1 || '~' AND number != 0",
+        )?;
+        select.query_and_then([prefix], |row| Ok(row.get(0)?))?.collect()
     }
 
     pub(super) fn note(&self, name: &str) -> Result<Option<u64>, Error> {

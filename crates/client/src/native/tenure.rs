@@ -8,6 +8,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+use super::catch_up::{Backlogs, CatchUp};
 use super::links::{Bell, Links, News};
 use super::seal::random;
 use super::store::{Notes, Store};
@@ -15,8 +16,7 @@ use super::{Error, State};
 use crate::store::{decode, encode};
 use crate::timeline::{Errands, Scribe};
 use crate::{
-    CommandError, Config, Device, Event, FetchId, GroupEvent, GroupView, Listing, LookupId,
-    MessageId, Status,
+    CommandError, Config, Device, Event, FetchId, GroupEvent, Listing, LookupId, MessageId,
 };
 
 const REGION: &str = "region";
@@ -34,8 +34,8 @@ pub(super) type Reply<T> = oneshot::Sender<Result<T, Error>>;
 /// What a caller waits to hear from the relay. If the tenure ends first, it asks again.
 pub(super) enum Question {
     /// A relay offers seats just after it greets, so they have all come once it answers a lookup.
-    Seats(LookupId, Reply<()>),
-    CaughtUp(Reply<()>),
+    Seats(LookupId, CatchUp, Reply<()>),
+    CaughtUp(CatchUp, Reply<()>),
     Lookup(LookupId, Reply<Listing>),
     Revoke(DeviceId, Reply<()>),
     Name(Reply<()>),
@@ -48,6 +48,7 @@ pub(super) struct Tenure {
     pub(super) errands: Errands,
     saved_errands: Errands,
     scribe: Scribe,
+    backlogs: Backlogs,
     links: Links,
     began: (Instant, Duration),
     /// What goes into the next transaction, and who is told once it is durable.
@@ -88,6 +89,7 @@ impl Tenure {
             saved_errands: errands.clone(),
             errands,
             scribe: Scribe::new(&device),
+            backlogs: Backlogs::load(store)?,
             links: Links::new(device.federation(), runtime, bell),
             device,
             began: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
@@ -142,10 +144,8 @@ impl Tenure {
         Ok(id)
     }
 
-    /// Gives the device what has arrived, saves what it changed, and only then acts for it.
+    /// Saves what the device has changed, and only then acts for it.
     pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
-        self.device.reseed(random());
-        self.listen();
         while let Some(mut batch) = self.device.poll_batch() {
             let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let mut entries = self.scribe.write(&self.device, &batch.events, wall_ms);
@@ -159,9 +159,13 @@ impl Tenure {
             if batch.events.iter().any(is_refusal) && !self.questions.iter().any(is_asker) {
                 self.notes.insert(REFUSED_NAME.into(), 1);
             }
+            self.backlogs.update(&self.device, &entries, &mut self.notes);
             store.save(batch.changes, &entries, &std::mem::take(&mut self.notes))?;
             self.device.handle_saved();
         }
+        let mut ended = Notes::new();
+        self.backlogs.update(&self.device, &[], &mut ended);
+        ended.iter().try_for_each(|(name, number)| store.set_note(name, *number))?;
         while let Some(action) = self.device.poll_action() {
             self.links.act(action);
         }
@@ -175,7 +179,9 @@ impl Tenure {
         Ok(())
     }
 
-    fn listen(&mut self) {
+    /// Gives the device what has arrived, and the time.
+    pub(super) fn listen(&mut self) {
+        self.device.reseed(random());
         for (link, news) in self.links.take_news() {
             match news {
                 News::Frame(frame, _) => self.device.handle_frame(link, frame, self.now_ms()),
@@ -214,8 +220,8 @@ impl Tenure {
                 let asked = self.questions.extract_if(.., |it| it.lookup() == Some(id)).next();
                 match asked {
                     Some(Question::Lookup(_, reply)) => drop(reply.send(result.map_err(refused))),
-                    Some(Question::Seats(_, reply)) => {
-                        self.questions.push(Question::CaughtUp(reply))
+                    Some(Question::Seats(_, on, reply)) => {
+                        self.questions.push(Question::CaughtUp(on, reply))
                     }
                     _ => {}
                 }
@@ -250,43 +256,19 @@ impl Tenure {
             self.questions
                 .drain(..)
                 .for_each(|it| it.conclude(Err(Error::Rejected(denial.clone()))));
-        } else if !self.questions.is_empty() && self.is_caught_up() {
-            let answered = |it: &mut _| matches!(it, Question::CaughtUp(_));
+        } else {
+            let answered =
+                |it: &mut _| matches!(it, Question::CaughtUp(on, _) if on.is_done(&self.device));
             self.questions.extract_if(.., answered).for_each(|it| it.conclude(Ok(())));
         }
-    }
-
-    /// Whether it has all that the relay had for it. Its own errands may take any time yet: a
-    /// leave, for one, waits until another member is online.
-    fn is_caught_up(&self) -> bool {
-        let read = |group: GroupView| {
-            group.is_caught_up()
-                || group.is_rolled_back()
-                || group.is_set_aside()
-                || group.status() == Status::Removed
-        };
-        // A device that is to be removed may not rejoin, and a stranger can put a rejoin off.
-        let is_kept_out = |group: GroupView| {
-            group.status() == Status::Rejoining
-                && (group.is_departing(self.device.id()) || group.request().is_some())
-        };
-        let busy = |group: GroupView| {
-            group.trouble().is_some()
-                || is_kept_out(group)
-                || group.is_posting()
-                || group.wishes().next().is_some()
-        };
-        let device = &self.device;
-        device.is_settled()
-            || (device.relay().is_some() && device.groups().all(read) && device.groups().any(busy))
     }
 }
 
 impl Question {
     fn lookup(&self) -> Option<LookupId> {
         match self {
-            Self::Seats(id, _) | Self::Lookup(id, _) => Some(*id),
-            Self::CaughtUp(_) | Self::Revoke(..) | Self::Name(_) | Self::Fetch(..) => None,
+            Self::Seats(id, ..) | Self::Lookup(id, _) => Some(*id),
+            Self::CaughtUp(..) | Self::Revoke(..) | Self::Name(_) | Self::Fetch(..) => None,
         }
     }
 
@@ -296,8 +278,8 @@ impl Question {
 
     fn is_abandoned(&self) -> bool {
         match self {
-            Self::Seats(_, reply)
-            | Self::CaughtUp(reply)
+            Self::Seats(.., reply)
+            | Self::CaughtUp(_, reply)
             | Self::Revoke(_, reply)
             | Self::Name(reply) => reply.is_closed(),
             Self::Lookup(_, reply) => reply.is_closed(),
@@ -308,8 +290,8 @@ impl Question {
     /// Ends it without a listing or a file.
     fn conclude(self, result: Result<(), Error>) {
         match self {
-            Self::Seats(_, reply)
-            | Self::CaughtUp(reply)
+            Self::Seats(.., reply)
+            | Self::CaughtUp(_, reply)
             | Self::Revoke(_, reply)
             | Self::Name(reply) => drop(reply.send(result)),
             Self::Lookup(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),

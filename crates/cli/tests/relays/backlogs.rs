@@ -1,0 +1,32 @@
+//! What a command waits for, when one of its device's groups is far behind.
+
+use std::fs::{self, File};
+
+use crate::fleet::Fleet;
+use crate::member::{Member, said};
+
+/// Sends so many messages of so many bytes.
+pub(crate) fn fill(member: &Member, group: &str, messages: usize, bytes: usize) {
+    let path = member.home.with_extension("lines");
+    fs::write(&path, format!("{}\n", "x".repeat(bytes)).repeat(messages)).unwrap();
+    let sent = member.command(&["send", group]).stdin(File::open(path).unwrap()).output().unwrap();
+    assert!(sent.status.success(), "{}", String::from_utf8_lossy(&sent.stderr));
+}
+
+/// The backlog is many times what a relay sends ahead of a device, so it takes many round trips.
+#[test]
+fn a_command_ends_without_another_groups_backlog_and_a_timeout_ends_the_wait_for_its_own() {
+    let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    for name in ["Busy", "Quiet"] {
+        bram.ok(&["create", name, "ada"]);
+    }
+    fill(&ada, "Busy", 60_000, 100);
+    ada.ok(&["send", "Busy", "the end"]);
+
+    bram.ok(&["send", "Quiet", "hello"]);
+    assert_eq!(said(&bram.ok(&["read", "Quiet"])), ["bram: hello"]);
+    let read = bram.plain(&["read", "Busy", "-n1", "--timeout=200ms"]).output().unwrap();
+    assert!(!String::from_utf8_lossy(&read.stdout).contains("the end"), "one of them waited");
+    assert!(String::from_utf8_lossy(&read.stderr).contains("may be out of date"));
+}

@@ -1,0 +1,130 @@
+//! When a device has caught up. Each group is judged by itself, up to the head of its log that
+//! the relay gave on connecting, so no flood can prolong a wait.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use hawser_protocol::GroupId;
+
+use super::Error;
+use super::store::{Notes, Store};
+use crate::timeline::{Entry, Kind, Position};
+use crate::{Device, GroupView, Status};
+
+/// With a group's id, the note that is 1 while the timeline has only part of its backlog.
+const BACKLOG: &str = "backlog/";
+/// How long a backlog may stand still before readers get what has come, with a relay and without.
+const STALL: Duration = Duration::from_secs(30);
+const OFFLINE_STALL: Duration = Duration::from_secs(5);
+
+/// What to [catch up on](super::Client::catch_up_on).
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CatchUp {
+    /// Every group.
+    All,
+    /// One group, however far behind the others are.
+    Group(GroupId),
+    /// The Welcomes that are waiting, and not the messages after them.
+    Welcomes,
+}
+
+impl CatchUp {
+    /// The groups that this still has to wait for.
+    pub fn pending(self, device: &Device) -> impl Iterator<Item = GroupView<'_>> {
+        let named = if let Self::Group(id) = self { device.group(id) } else { None };
+        let others = device.groups().filter(move |group| match self {
+            Self::All => true,
+            Self::Group(_) => false,
+            Self::Welcomes => group.status() == Status::Joining,
+        });
+        named.into_iter().chain(others).filter(|group| !is_caught_up(device, *group))
+    }
+
+    pub(super) fn is_done(self, device: &Device) -> bool {
+        let is_busy = |group| is_busy(device, group);
+        // What holds up a group's work, such as full disks, may hold up the account's too.
+        let is_rest_done = || match self {
+            Self::All => device.is_settled() || device.groups().any(is_busy),
+            Self::Group(id) => device.is_account_settled() || device.group(id).is_some_and(is_busy),
+            Self::Welcomes => true,
+        };
+        device.relay().is_some() && self.pending(device).next().is_none() && is_rest_done()
+    }
+}
+
+/// Whether the device has read a group, and made any rejoin that it may. Its own work there may
+/// take any time yet: a leave, for one, waits until another member is online.
+fn is_caught_up(device: &Device, group: GroupView) -> bool {
+    let awaits_rejoin = group.status() == Status::Rejoining && !is_kept_out(device, group);
+    device.is_group_settled(group.id())
+        || (is_read(group) && is_busy(device, group) && !awaits_rejoin)
+}
+
+/// Whether no more of a group's backlog is coming.
+fn is_read(group: GroupView) -> bool {
+    group.is_caught_up()
+        || group.is_rolled_back()
+        || group.is_set_aside()
+        || group.status() == Status::Removed
+}
+
+fn is_busy(device: &Device, group: GroupView) -> bool {
+    is_kept_out(device, group) || group.is_posting() || group.wishes().next().is_some()
+}
+
+/// A device that is to be removed may not rejoin, and a stranger can put a rejoin off.
+fn is_kept_out(device: &Device, group: GroupView) -> bool {
+    group.trouble().is_some()
+        || (group.status() == Status::Rejoining
+            && (group.is_departing(device.id()) || group.request().is_some()))
+}
+
+/// The groups of whose backlog the timeline has only a part. The rest may delete some of that, so
+/// readers in every process wait for it. This is saved in the transaction that saves the entries.
+pub(super) struct Backlogs {
+    /// Each one's cursor, and when that last moved.
+    moving: BTreeMap<GroupId, (u64, Instant)>,
+}
+
+impl Backlogs {
+    pub(super) fn load(store: &Store) -> Result<Self, Error> {
+        let groups = store.flags(BACKLOG)?.into_iter().filter_map(|id| id.parse().ok());
+        Ok(Self { moving: groups.map(|id| (id, (0, Instant::now()))).collect() })
+    }
+
+    /// Notes the backlogs that these entries begin, and those that have ended or stalled.
+    pub(super) fn update(&mut self, device: &Device, entries: &[Entry], notes: &mut Notes) {
+        let behind = |id| device.group(id).filter(|it| !is_read(*it) && it.trouble().is_none());
+        for &Entry { group, .. } in entries.iter().filter(|it| matches!(it.kind, Kind::Message(_)))
+        {
+            if !self.moving.contains_key(&group) && behind(group).is_some() {
+                self.moving.insert(group, (0, Instant::now()));
+                notes.insert(format!("{BACKLOG}{group}"), 1);
+            }
+        }
+        let stall = if device.relay().is_some() { STALL } else { OFFLINE_STALL };
+        self.moving.retain(|id, (cursor, moved)| {
+            let now = behind(*id).map(|group| group.cursor());
+            if let Some(now) = now.filter(|now| now != cursor) {
+                (*cursor, *moved) = (now, Instant::now());
+            }
+            let is_moving = now.is_some() && moved.elapsed() < stall;
+            notes.extend((!is_moving).then(|| (format!("{BACKLOG}{id}"), 0)));
+            is_moving
+        });
+    }
+}
+
+/// How many backlogs are under way. Readers look again when this changes.
+pub(super) fn backlogs(store: &Store) -> Result<usize, Error> {
+    Ok(store.flags(BACKLOG)?.len())
+}
+
+/// The timeline's last position, unless that is in the middle of this group's backlog, or of any.
+pub(super) fn caught_up_to(
+    store: &Store,
+    group: Option<GroupId>,
+) -> Result<Option<Position>, Error> {
+    let prefix = group.map_or(BACKLOG.into(), |group| format!("{BACKLOG}{group}"));
+    store.snapshot(|| Ok(store.flags(&prefix)?.is_empty().then_some(store.newest()?)))
+}
