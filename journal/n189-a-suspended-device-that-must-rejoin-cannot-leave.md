@@ -4,7 +4,7 @@ Bug: N189
 
 Found by: an independent tester of the fix of N167.
 
-Open: If an operator has suspended a person and her device must rejoin the group, as after being put back from a backup, her `leave` stays queued while the suspension lasts, and `status` wrongly says that no relay answered; a member who may remove her can do so.
+Fixed by [judging each group by itself](catching-up-is-per-group.md). What follows was written before that.
 
 **How it showed.** On real relays, a suspended person's device was restored from before its last change of key. `leave` exited with 4 after 30 s, and she stayed a member. `status` exited with 5, "no relay answered in time", although the relays were up. Without the restore she left at once. That breaks promise D46.
 

@@ -4,7 +4,7 @@ Bug: N190
 
 Found by: an independent tester of the fix of N153.
 
-Open: `notify` can print a message that is deleted later in the same backlog, and so can `read --follow` or `chat` while another command that stays connected is running on the same device.
+Fixed by [judging each group by itself](catching-up-is-per-group.md). What follows was written before that.
 
 **How it showed.** There are three cases.
 

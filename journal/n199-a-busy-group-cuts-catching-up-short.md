@@ -4,7 +4,7 @@ Bug: N199
 
 Found by: an independent tester of the fix of N197.
 
-Open: If a device is put back from a backup while a leave or other work is waiting in one group, a command can end before the device has rejoined its other groups, so it misses what is sent there until its next command; that is shown as a gap.
+Fixed by [judging each group by itself](catching-up-is-per-group.md). What follows was written before that.
 
 **How it showed.** On real relays with a slow link, a restored device had a leave waiting in one group. `status` exited with 0 while the device was still rejoining another, in five runs of five.
 In one round of three with 400 ms on the link, it missed a message that was sent a second later, and in none of twelve with less. With no leave waiting, it had rejoined by the time that the command ended. That breaks promises D51 and D61.

@@ -6,7 +6,7 @@ use std::io::{IsTerminal, Write, stdin, stdout};
 
 use anyhow::Result;
 use hawser_client::native::{Error, Habit, State};
-use hawser_client::timeline::{Entry, Errand, Kind, Position};
+use hawser_client::timeline::{Entry, Errand, Kind};
 use hawser_client::{CommandError, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Text;
@@ -57,9 +57,9 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         (text::title(it), it.unsent().map(|(id, _)| (Errand::Message(id), "")).collect())
     };
     client.conversation(group).await?;
-    let mut reader = Follower::new(session, group, read::back(client, group, HISTORY).await?);
-    let latest = client.entries_before(None, Position::MAX, 1).await?;
-    let mut alerts = client.alerts(latest.first().map_or(0, |(position, _)| *position)).await?;
+    let end = client.newest().await?;
+    let mut reader = Follower::new(session, group, read::back(client, group, end, HISTORY).await?);
+    let mut alerts = client.alerts(end).await?;
     let (name, pending) = session.view(group, look).await?;
     session.options.say_aside(format!("{BOLD}{name}{BOLD:#}  {DIM}/help lists commands{DIM:#}"))?;
     let (mut editor, screen) = Readline::new("> ".into())?;

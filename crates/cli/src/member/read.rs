@@ -46,12 +46,13 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     }
     session.warn(group).await?;
     // What was deleted or has disappeared must not be printed.
+    let end = client.newest().await?;
     client.conversation(group).await?;
     let mut position = match args {
         Args { all: true, .. } => 0,
         Args { new: true, .. } => client.habits(group).await?.read,
         Args { after: Some(position), .. } => position,
-        Args { last, .. } => back(client, group, last).await?,
+        Args { last, .. } => back(client, group, end, last).await?,
     };
     let print = |position, entry: &Entry| {
         session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())
@@ -67,7 +68,8 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         }
     }
     loop {
-        let page = client.entries_after(Some(group), position, PAGE).await?;
+        let mut page = client.entries_after(Some(group), position, PAGE).await?;
+        page.retain(|(position, _)| *position <= end);
         let Some((last, _)) = page.last() else { break };
         page.iter().try_for_each(|(position, entry)| print(*position, entry))?;
         position = *last;
@@ -76,9 +78,14 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     unsent(session, group).await?.iter().try_for_each(|line| session.options.say_aside(line))
 }
 
-/// The position that has this many lines after it.
-pub(super) async fn back(client: &Client, group: GroupId, mut lines: usize) -> Result<Position> {
-    let mut before = Position::MAX;
+/// The position that has this many lines after it, up to `end`.
+pub(super) async fn back(
+    client: &Client,
+    group: GroupId,
+    end: Position,
+    mut lines: usize,
+) -> Result<Position> {
+    let mut before = end + 1;
     loop {
         let page = client.entries_before(Some(group), before, PAGE).await?;
         let Some((first, _)) = page.first() else { return Ok(0) };

@@ -275,6 +275,11 @@ impl Client {
         Reader::new(self.handle.clone(), group, after)
     }
 
+    /// The timeline's last position.
+    pub async fn newest(&self) -> Result<Position, Error> {
+        self.handle.read(Store::newest).await
+    }
+
     /// Waits until the timeline has grown past a position, and is not in the middle of a backlog of
     /// this group, or of any. Returns its last position.
     pub async fn caught_up_past(
@@ -388,7 +393,9 @@ impl Client {
         time_ms: u64,
     ) -> Result<Conversation, Error> {
         let mut conversation = Conversation::new(group);
-        loop {
+        // Otherwise this would follow a backlog to its end.
+        let end = self.newest().await?;
+        while after < end {
             let page = self.entries_after(Some(group), after, PAGE).await?;
             let Some((last, _)) = page.last() else { break };
             after = *last;
