@@ -115,8 +115,24 @@ impl Accused {
 }
 
 impl Desk {
+    /// Refuses a commit by a person who is suspended.
+    pub(super) fn check_not_suspended(
+        &self,
+        owner: Owner,
+        state: &State,
+        now: Now,
+    ) -> Result<(), Denial> {
+        if self.is_barred(owner, state, now) {
+            Err(Denial::suspended_by_operator())
+        } else if self.suspended(state, now.wall_ms).contains(&owner) {
+            Err(Reason::Overloaded.because("this person's commits are suspended"))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Whether an operator has suspended this person.
-    pub(super) fn is_barred(&self, owner: Owner, state: &State, now: Now) -> bool {
+    fn is_barred(&self, owner: Owner, state: &State, now: Now) -> bool {
         self.recovery.barred(now.wall_ms).any(|device| Owner::of(state, device) == owner)
     }
 

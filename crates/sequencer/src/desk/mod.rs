@@ -397,11 +397,7 @@ impl Desk {
         state: &State,
         now: Now,
     ) -> Result<(), Denial> {
-        if self.is_barred(owner, state, now) {
-            return Err(Denial::suspended_by_operator());
-        } else if self.suspended(state, now.wall_ms).contains(&owner) {
-            return Err(Reason::Overloaded.because("this person's commits are suspended"));
-        }
+        self.check_not_suspended(owner, state, now)?;
         match self.pacing.wait(owner, now.instant).map(|wait| wait.as_millis() + 1) {
             Some(wait_ms) => Err(Reason::Overloaded
                 .because(format!("this person changes the group too often; wait {wait_ms} ms"))),
