@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
-use hawser_relay::federation::{NodePlan, Plan, found};
+use anyhow::{Context, Result, bail, ensure};
+use hawser_relay::federation::{Directory, NodePlan, Plan, found};
 
 /// Make a federation: its authority, its certificates and each relay's config
 ///
@@ -29,6 +29,12 @@ pub(crate) struct Args {
     /// Fixed for good, so allow for growth [default: the relays in the largest region]
     #[arg(long, value_name = "COUNT")]
     shards_per_region: Option<u16>,
+    /// A name that you will always keep pointing at some relay, for devices whose relays have all gone
+    // This lets a device that was away find a cluster whose nodes have all been replaced. It is off
+    // because only the operator can supply such a name. Give it for any lasting cluster. See
+    // journal/draining-is-advice.md.
+    #[arg(long, value_name = "HOST[:PORT]")]
+    fallback_address: Option<String>,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -47,7 +53,16 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let folder = args.dir.file_name().map(|name| name.to_string_lossy().into());
     let name = args.name.or(folder).context("give the federation a --name")?;
     let plan = Plan { name, regions, shards_per_region: args.shards_per_region, nodes };
+    let fallback = args.fallback_address.map(|address| node_at("", "", &address, args.port));
+    let fallback = fallback.transpose().context("--fallback-address")?;
+    ensure!(
+        fallback.iter().all(|it| !it.address.starts_with(':')),
+        "--fallback-address needs a host"
+    );
     let founded = found(&args.dir, &plan)?;
+    if let Some(fallback) = fallback {
+        Directory::open(&args.dir)?.set_fallback_address(fallback.address)?;
+    }
 
     let dir = args.dir.display();
     println!("Made the federation \"{}\" in {dir}.\n", plan.name);

@@ -41,7 +41,7 @@ pub struct NodeStatus {
     pub standing: Standing,
     /// Whether it is in touch with this node, both ways.
     pub live: bool,
-    /// Whether it is live and says that it is serving. One that only stands in does not tell its peers.
+    /// Whether it is live and says that it is serving. One that is not active does not tell its peers.
     pub serving: bool,
     /// Whether it is live and says that it has caught up, though it may be drained.
     pub current: bool,

@@ -136,7 +136,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     Ok(())
 }
 
-/// Drained nodes stand in while no active node takes devices, so a drain would then never be done.
+/// Drained nodes stay ready while no active node takes devices, so a drain would then never be done.
 fn check_drain(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
     let (_, view) = survey.best()?;
     let takes_over = |node: &NodeStatus| {
@@ -277,7 +277,7 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
                 (_, Some(Goal::Removed)) | (Standing::Joining, _) => false,
                 (Standing::Active, _) => is_ready(node) || is_outage && is_up,
                 // Named as a new node, it comes back from draining or leaving at once. Otherwise
-                // it is ready only while it stands in, which it goes on doing.
+                // it is ready only while no active node is, and then it stays so.
                 (_, goal) => goal.is_some() && is_up || is_ready(node),
             }
         };

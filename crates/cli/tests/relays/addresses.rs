@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use hawser_protocol::VERSION;
 use hawser_protocol::wire::{Challenge, Message, RelayFrame};
+use hawser_relay::federation::Directory;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
@@ -49,6 +50,33 @@ fn a_device_finds_the_cluster_through_a_new_relay_at_an_address_that_it_knew() {
 }
 
 #[test]
+fn a_device_whose_relays_are_all_lost_finds_the_cluster_at_the_fallback_address() {
+    let mut fleet = Fleet::start(1, "");
+    let mut directory = Directory::open(fleet.dir.path()).unwrap();
+    directory.set_fallback_address(fleet.address(2)).unwrap();
+    let sleeper = Member::enrol(&fleet, "sleeper", 0);
+    (0..2).for_each(|_| fleet.spare());
+    fleet.admin(&["add", "n1", "n2"]);
+    fleet.end(0, "KILL");
+    sleeper.ok(&["people"]);
+}
+
+#[test]
+fn init_saves_a_sound_fallback_address_and_makes_nothing_for_another() {
+    let fleet = Fleet::init(1, "");
+    let init = |address| {
+        let is_made =
+            fleet.hawser(&["init", "other", "--fallback-address", address]).status.success();
+        let saved = Directory::open(&fleet.dir.path().join("other")).ok();
+        assert_eq!(is_made, saved.is_some());
+        saved.map(|it| it.federation.fallback_address.unwrap())
+    };
+    assert_eq!(["", "chat.example:x", "https://chat.example"].map(init), [None, None, None]);
+    assert_eq!(init("chat.example").as_deref(), Some("chat.example:7400"));
+}
+
+/// Bug M9, for a federation with no fallback address.
+#[test]
 #[should_panic(expected = "no relay answered")]
 fn a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minority() {
     let mut fleet = Fleet::start(1, "");
@@ -61,7 +89,6 @@ fn a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minor
 
 /// Bug M9. The only relay that the sleeper knows is running, and knows where the other is.
 #[test]
-#[should_panic(expected = "the sleeper is stranded")]
 fn a_device_that_knows_only_drained_relays_finds_the_one_that_was_added() {
     let mut fleet = Fleet::start(1, "");
     let [sleeper, ada] = ["sleeper", "ada"].map(|name| Member::enrol(&fleet, name, 0));
@@ -70,11 +97,10 @@ fn a_device_that_knows_only_drained_relays_finds_the_one_that_was_added() {
     ada.ok(&["people"]);
     fleet.admin(&["drain", "n0"]);
     ada.ok(&["people"]);
-    let output = sleeper.command(&["people", "--timeout=10s"]).output().unwrap();
-
-    fleet.admin(&["add", "n0"]);
+    sleeper.ok(&["people", "--timeout=10s"]);
+    fleet.admin(&["remove", "n0"]);
+    fleet.end(0, "KILL");
     sleeper.ok(&["people"]);
-    assert!(output.status.success(), "the sleeper is stranded: {output:?}");
 }
 
 /// Whether a device that dials n0 gives its proof to whoever has these credentials, and says that

@@ -178,28 +178,16 @@ impl Cluster {
             context.leavers.clear();
         }
 
-        self.judge_need();
-        let is_meant = self.is_active() || self.stands_in();
-        let context = &mut self.context;
-        let serving = current && is_meant && !context.leaving && context.failure.is_none();
-        if std::mem::replace(&mut context.serving, serving) != serving {
+        let is_active = |node: &NodeId| self.standing(*node) == Some(Standing::Active);
+        let has_active_peer =
+            self.context.peers.iter().any(|(node, peer)| is_active(node) && peer.is_current());
+        let serving = self.is_available() && (self.is_active() || !has_active_peer);
+        if std::mem::replace(&mut self.context.serving, serving) != serving {
             tracing::info!(serving, "this node's health has changed");
         }
     }
 
-    /// Nodes that start or recover together do so a little apart, so the active ones are given time.
-    fn judge_need(&mut self) {
-        let Context { config, now, peers, roster, .. } = &self.context;
-        let is_active = |node: &NodeId| roster.standing(*node) == Some(Standing::Active);
-        let is_spared = peers.iter().any(|(node, peer)| is_active(node) && peer.is_current());
-        if is_spared || !self.current {
-            self.spared_at = *now;
-        }
-        let is_overdue = *now >= self.spared_at + config.timing.touch_timeout();
-        self.is_needed = !is_spared && (self.is_needed || is_overdue);
-    }
-
-    pub(super) fn is_active(&self) -> bool {
+    fn is_active(&self) -> bool {
         self.standing(self.id()) == Some(Standing::Active)
     }
 

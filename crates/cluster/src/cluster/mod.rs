@@ -49,10 +49,6 @@ pub struct Cluster {
     stalled_since: Option<Instant>,
     /// The last heartbeat at which most live peers were no better off than a stalled node.
     others_stalled_at: Instant,
-    /// Whether no active peer serves, as far as this node can tell.
-    is_needed: bool,
-    /// The last heartbeat at which one did, or at which this node could not have.
-    spared_at: Instant,
     strain: Strain,
     egress: Egress,
     round_trip: Duration,
@@ -115,8 +111,6 @@ impl Cluster {
             current: false,
             stalled_since: None,
             others_stalled_at: now,
-            is_needed: false,
-            spared_at: now,
             next_beat: now,
             next_write: now,
             writing_since: None,
@@ -272,7 +266,7 @@ impl Cluster {
     }
 
     /// Whether this node is complete and caught up, votes in every shard, and is in touch with a
-    /// majority. It must also be active, or [stand in](Self::stands_in) for those that are.
+    /// majority. It must also be active, unless it hears of no active node that is caught up.
     ///
     /// It turns false about a second after the node is cut off from a majority or from a leader, in
     /// either direction, but stays true through an ordinary election.
@@ -280,11 +274,10 @@ impl Cluster {
         self.context.serving
     }
 
-    /// Whether this node is meant to serve though it is draining or leaving, as it hears of no
-    /// active node that does. It is no more willing to lead for that.
-    pub fn stands_in(&self) -> bool {
-        self.is_needed
-            && matches!(self.standing(self.id()), Some(Standing::Draining | Standing::Leaving))
+    /// Whether it is able to serve. Draining and leaving are only advice to go elsewhere, so they do
+    /// not count against this.
+    pub fn is_available(&self) -> bool {
+        self.is_current() && !self.context.leaving && self.context.roster.votes(self.id())
     }
 
     /// Whether it would be serving, were it active and not handing over.

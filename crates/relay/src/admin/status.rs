@@ -29,7 +29,7 @@ pub struct Status {
     /// The time on which the nodes' clocks agree, since 1970.
     pub time_ms: u64,
     /// Whether it takes devices, which it does only once it holds its share of history, and
-    /// while its certificate is valid.
+    /// while its certificate is valid. A drained or leaving node that has somewhere to send them is not ready.
     pub ready: bool,
     /// Why not, if it does not.
     pub waiting_for: Option<String>,
@@ -109,7 +109,7 @@ pub struct NodeStatus {
     pub standing: Standing,
     /// Whether the two are in touch, both ways.
     pub live: bool,
-    /// Whether it says that it takes devices. One that only stands in shows so in its own view alone.
+    /// Whether it says that it is ready. One that is not active shows so in its own view alone.
     pub serving: bool,
     /// Whether it says that it has caught up since it started, in history as well as the logs.
     pub current: bool,

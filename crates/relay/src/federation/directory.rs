@@ -129,6 +129,14 @@ impl Directory {
         self.publish()
     }
 
+    /// Sets the [fallback address](Federation::fallback_address) that later invitations carry.
+    pub fn set_fallback_address(&mut self, address: String) -> Result<(), DirectoryError> {
+        let _lock = self.lock_and_merge()?;
+        self.federation.fallback_address = Some(address);
+        self.federation.check().map_err(DirectoryError::Plan)?;
+        self.publish()
+    }
+
     /// Gives a node's folder a new key and certificate.
     pub fn renew(&self, node: &Member, lifetime: Duration) -> Result<(), DirectoryError> {
         let _lock = lock(&self.path)?;

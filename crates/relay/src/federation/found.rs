@@ -75,6 +75,7 @@ fn describe(plan: &Plan, authority: &Authority, tls_root: String) -> Federation 
         shards_per_region: plan.shards_per_region.unwrap_or(largest.max(1)),
         authority_key: authority.public_key().to_vec(),
         tls_root,
+        fallback_address: None,
         nodes: (0..).zip(&plan.nodes).map(|(id, node)| node.member(id, true)).collect(),
     }
 }

@@ -51,6 +51,10 @@ pub struct Federation {
     pub authority_key: Vec<u8>,
     /// The root of the nodes' certificates, in PEM.
     pub tls_root: String,
+    /// A `host:port` that the operator keeps pointing at some relay. Invitations carry it, for
+    /// devices to dial when all the relays that they know are gone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fallback_address: Option<String>,
     /// Every node that was ever certified.
     #[serde(rename = "node")]
     pub nodes: Vec<Member>,
@@ -164,12 +168,25 @@ impl Federation {
             address: node.address.clone(),
             retired: false,
         };
+        // A device accepts any certified relay at an address, so the name is only a label.
+        let fallback = self.fallback_address.iter().map(|address| wire::Relay {
+            name: "fallback.invalid".into(),
+            region: 0,
+            address: address.clone(),
+            retired: true,
+        });
         wire::Federation {
             name: self.name.clone(),
             authority_key: self.authority_key.clone().into(),
             tls_root: self.root().to_vec().into(),
             regions: self.regions.clone(),
-            relays: self.nodes.iter().filter(|node| node.listed).map(relay).collect(),
+            relays: self
+                .nodes
+                .iter()
+                .filter(|node| node.listed)
+                .map(relay)
+                .chain(fallback)
+                .collect(),
         }
     }
 
@@ -186,6 +203,8 @@ impl Federation {
         )?;
         ensure(self.authority_key.len() == 32, "`authority_key` must be 64 hex digits".into())?;
         ensure(!self.root().is_empty(), "`tls_root` must be a certificate in PEM".into())?;
+        let is_sound = self.fallback_address.iter().all(|it| split_address(it).is_some());
+        ensure(is_sound, "`fallback_address` must be host:port".into())?;
         ensure(!self.nodes.is_empty(), "there must be at least one `node`".into())?;
         let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::from([OPERATOR.to_owned()]));
         let mut uids = BTreeSet::new();

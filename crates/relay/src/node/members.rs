@@ -62,14 +62,17 @@ impl Node {
             retired,
         };
         // A device that is on a relay which is not listed keeps dialling those that are.
-        let stand_ins = with(Standing::Draining).chain(with(Standing::Leaving));
-        let serving = with(Standing::Active).chain(stand_ins.filter(|_| cluster.stands_in()));
+        let has_active = with(Standing::Active).next().is_some();
+        let drained = with(Standing::Draining).chain(with(Standing::Leaving));
+        let serving = with(Standing::Active).chain(drained.filter(|_| !has_active));
         let staying = serving.filter(|node| Some(node.id) != going);
         let mut relays: Vec<_> = staying.map(|node| relay(node, false)).collect();
         // Joining nodes are a last resort, in case all that serve now are lost before they take over.
-        // A stand-in lists them as in service, or its list would have the digest of the old one.
+        // A list is sent only if its relays in service differ from the device's. So a node that is
+        // not active, and may be the last that a device can reach, lists them as in service.
+        let is_active = cluster.standing(cluster.id()) == Some(Standing::Active);
         if !relays.is_empty() {
-            relays.extend(with(Standing::Joining).map(|node| relay(node, !cluster.stands_in())));
+            relays.extend(with(Standing::Joining).map(|node| relay(node, is_active)));
         }
         if relays != self.relays {
             self.relays = relays;

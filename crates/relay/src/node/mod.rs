@@ -198,9 +198,9 @@ impl Node {
         &self.archive
     }
 
-    /// Whether the gateways are taking devices.
+    /// Whether the gateways are taking devices, and not only to send them on to an active node.
     pub fn is_serving(&self) -> bool {
-        self.service == Service::Open
+        self.service == Service::Open && self.cluster.serving()
     }
 
     /// For a checker: the records applied since the last call that no gateway was given, because

@@ -4,8 +4,9 @@
 //!
 //! A node that is out of touch takes no more devices but keeps those that it has, since their dials
 //! would only add to an overload. It tells them to look elsewhere, as briskly as that is likely to
-//! help. One that is going by choice tells them of a list without it, and serves them while they
-//! connect elsewhere.
+//! help. One that is shutting down tells them of a list without it, and serves them while they
+//! connect elsewhere. A drained or leaving node gives them that list too, but never turns one away:
+//! it may be the only relay that a device knows.
 
 use std::time::{Duration, Instant};
 
@@ -72,7 +73,7 @@ impl Node {
         let now = self.now.instant;
         match self.service {
             Service::Closed if !self.knows_time() || self.is_restoring() => Service::Closed,
-            _ if self.cluster.serving() => Service::Open,
+            _ if self.cluster.is_available() => Service::Open,
             Service::Open | Service::Stalled(..) if self.cluster.is_current() => {
                 Service::Parting(now + PARTING)
             }

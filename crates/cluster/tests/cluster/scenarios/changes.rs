@@ -345,21 +345,6 @@ fn a_move_that_waited_on_a_cut_off_node_does_not_undo_the_addresses_of_a_later_a
     assert_eq!(world.cluster(NodeId(0)).status().nodes.remove(5).node, node(5));
 }
 
-/// Bug N200.
-#[test]
-#[should_panic(expected = "a drained node serves")]
-fn a_drained_node_takes_no_devices_even_while_no_active_node_does() {
-    let mut world = World::serving(27, 3, 1);
-    for node in [0, 1] {
-        world.cluster(NodeId(2)).change_nodes(Change::Drain(NodeId(node))).unwrap();
-        world.run(secs(10));
-    }
-    assert!(!world.cluster(NodeId(0)).serving());
-    world.partition(&[NodeId(2)], true, true);
-    world.run(secs(20));
-    assert!(!world.cluster(NodeId(0)).serving(), "a drained node serves");
-}
-
 /// The list shows the operator's last word already, and has even had it confirmed before.
 #[test]
 fn an_order_that_changes_nothing_cancels_its_opposite_on_a_cut_off_node_and_is_recorded_once() {
