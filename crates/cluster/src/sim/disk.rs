@@ -25,6 +25,8 @@ static NEXT_STAMP: AtomicU64 = AtomicU64::new(1);
 pub struct Disk {
     /// The most that each half of a job takes: until it happens, and from then until its answer.
     pub latency: Duration,
+    /// What every write of the log takes besides that.
+    pub sync_time: Duration,
     /// Whether every job fails, and every read after the first such job.
     pub broken: bool,
     /// A job that would take the contents beyond this many bytes waits for room.
@@ -92,6 +94,7 @@ impl Default for Disk {
         let (broken, skips_sync, skips_stamps, memory, unanswered) = Default::default();
         Self {
             latency,
+            sync_time: Duration::ZERO,
             broken,
             capacity_bytes,
             skips_sync,

@@ -328,7 +328,9 @@ impl Hardware {
         while let Some(job) = cluster.poll_job(clock) {
             let latency = self.disk(node).latency;
             let mut at = now + self.up_to(latency);
-            if !matches!(job, Job::Write(_)) {
+            if matches!(job, Job::Write(_)) {
+                at += self.disk(node).sync_time;
+            } else {
                 let free = self.machine(node).files_free.get_or_insert(now);
                 at = at.max(*free);
                 *free = at;
