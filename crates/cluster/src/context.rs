@@ -51,6 +51,8 @@ pub(crate) struct Context {
     pub(crate) is_forsaken: bool,
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
+    /// Until when, on the waking clock, operators are told that the disk is slow.
+    pub(crate) slow_disk_until: Duration,
     /// The application's own work on the disk is overdue.
     pub(crate) storage_is_slow: bool,
     /// The write in flight is waiting for room.
@@ -87,6 +89,7 @@ impl Context {
             is_forsaken: false,
             leaving: false,
             disk_is_slow: false,
+            slow_disk_until: Duration::ZERO,
             storage_is_slow: false,
             disk_is_full: false,
             failure: None,
@@ -163,6 +166,14 @@ impl Context {
 
     pub(crate) fn is_serving(&self, node: NodeId) -> bool {
         self.peers.get(&node).map_or(node == self.config.id && self.serving, Peer::is_fit)
+    }
+
+    /// Whether a node that is in touch has lately had a slow disk.
+    pub(crate) fn has_slow_disk(&self, node: NodeId) -> bool {
+        match self.peers.get(&node) {
+            Some(peer) => peer.live && peer.beacon().is_some_and(|it| it.slow_disk),
+            None => node == self.config.id && self.awake < self.slow_disk_until,
+        }
     }
 
     /// Whether this node would rather that another led.

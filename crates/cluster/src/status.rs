@@ -43,6 +43,8 @@ pub struct NodeStatus {
     pub serving: bool,
     /// Whether it is live and says that it has caught up, though it may be drained.
     pub current: bool,
+    /// Whether it is live and says that a write to its disk was overdue in the last ten seconds.
+    pub slow_disk: bool,
     /// In how many shards it has a vote. A removed node may be switched off once this is zero.
     pub votes: usize,
 }

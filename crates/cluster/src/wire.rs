@@ -17,7 +17,7 @@ use crate::roster::{Change, Roster};
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 11;
+pub(crate) const VERSION: u8 = 12;
 
 pub(crate) enum Item {
     Beacon(Beacon),
@@ -62,6 +62,8 @@ pub(crate) struct Beacon {
     pub(crate) current: bool,
     /// Whether the sender is active and serving, on a disk that keeps up.
     pub(crate) fit: bool,
+    /// Whether the sender's disk has lately been slow. This is only for operators.
+    pub(crate) slow_disk: bool,
     pub(crate) roster_version: u64,
     /// The sender's [`Config::nodes_per_leader`](crate::Config::nodes_per_leader).
     pub(crate) nodes_per_leader: u8,
@@ -86,8 +88,10 @@ pub(crate) struct Envelope {
 #[derive(Clone, Debug)]
 pub(crate) struct Report {
     pub(crate) id: ReplicaId,
-    /// Already durable.
+    /// Already durable, unless `syncing`.
     pub(crate) term: u64,
+    /// Whether its term, or a request or an answer in an election, is waiting for its disk.
+    pub(crate) syncing: bool,
     pub(crate) end: Position,
     /// The last entry that it knows to be committed.
     pub(crate) commit: Position,
@@ -100,7 +104,7 @@ pub(crate) struct Report {
     pub(crate) used: bool,
     /// Whether it means to stand in its turn.
     pub(crate) eager: bool,
-    /// The replica for whose cold start, in this term, `id` was drawn.
+    /// The replica for whose cold start, in this term, `id` was drawn. None until the term is durable.
     pub(crate) pledge: Option<ReplicaId>,
     /// Nodes that an operator has declared dead to the sender.
     pub(crate) dead: Vec<NodeId>,
@@ -144,6 +148,7 @@ impl Item {
                 }
                 out.byte(beacon.current.into());
                 out.byte(beacon.fit.into());
+                out.byte(beacon.slow_disk.into());
                 out.varint(beacon.roster_version);
                 out.byte(beacon.nodes_per_leader);
             }
@@ -186,6 +191,7 @@ impl Item {
                 },
                 current: input.flag()?,
                 fit: input.flag()?,
+                slow_disk: input.flag()?,
                 roster_version: input.varint()?,
                 nodes_per_leader: input.byte()?,
             }),
@@ -280,6 +286,7 @@ impl Report {
     fn encode(&self, out: &mut Writer) {
         out.nonce(self.id);
         out.varint(self.term);
+        out.byte(self.syncing.into());
         self.end.encode(out);
         self.commit.encode(out);
         out.varint(self.lineage);
@@ -298,6 +305,7 @@ impl Report {
         Ok(Self {
             id: input.nonce(route.from)?,
             term: input.varint()?,
+            syncing: input.flag()?,
             end: Position::decode(input)?,
             commit: Position::decode(input)?,
             lineage: input.varint()?,

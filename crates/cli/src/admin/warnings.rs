@@ -19,9 +19,21 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(answers().filter_map(|(node, _)| other_address(node, view)));
     warnings.extend(answers().filter_map(|(_, status)| other_layout(federation, status)));
     warnings.extend(mixed_nodes_per_leader(answers().map(|(_, status)| status)));
+    warnings.extend(slow_disks(view));
     warnings.extend(expiring_operator(console.operator_expires_s()));
     warnings.extend(blocked_groups(answers().map(|(_, status)| status.halts.blocked).sum()));
     warnings
+}
+
+fn slow_disks(view: &Status) -> Option<String> {
+    let slow = Vec::from_iter(view.nodes.iter().filter(|it| it.slow_disk).map(|it| &*it.name));
+    (!slow.is_empty()).then(|| {
+        format!(
+            "there is a slow disk on {}. Writes and elections wait for it whenever the other \
+             nodes are no majority.",
+            slow.join(", ")
+        )
+    })
 }
 
 fn blocked_groups(count: u64) -> Option<String> {

@@ -18,6 +18,8 @@ use crate::wire::{Beacon, Item};
 
 /// A write that takes this long has failed.
 const DISK_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a disk is called slow after an overdue write, so that it does not seem well between two.
+const SLOW_DISK_MEMORY: Duration = Duration::from_secs(10);
 /// How many election timeouts a serving node's shard may go without news, as in a slow election.
 const GRACE_TIMEOUTS: u32 = 5;
 
@@ -37,9 +39,11 @@ impl Cluster {
         if writing_for > DISK_TIMEOUT {
             return self.halt(DiskError::Failed(format!("a write has taken {writing_for:.0?}")));
         }
-        context.disk_is_slow = context.disk_is_full
-            || context.storage_is_slow
-            || writing_for > timing.election_timeout;
+        let is_overdue = context.storage_is_slow || writing_for > timing.election_timeout;
+        context.disk_is_slow = context.disk_is_full || is_overdue;
+        if is_overdue && !context.disk_is_full {
+            context.slow_disk_until = context.awake + SLOW_DISK_MEMORY;
+        }
 
         self.forward_requests();
         for shard in &mut self.shards {
@@ -214,6 +218,7 @@ impl Cluster {
             clock: self.clock.tell(context.now),
             current: self.current && !context.leaving,
             fit: context.serving && is_active && !context.disk_is_slow,
+            slow_disk: context.has_slow_disk(context.config.id),
             roster_version: context.roster.version,
             nodes_per_leader: context.config.nodes_per_leader.get(),
         };

@@ -388,6 +388,7 @@ impl Cluster {
                 Some(peer) => peer.is_current(),
                 None => node.id == self.id() && self.is_current(),
             },
+            slow_disk: context.has_slow_disk(node.id),
             votes: self.shards.iter().filter(|shard| shard.has_voter_on(node.id)).count(),
         });
         Status {

@@ -3,6 +3,10 @@
 //! Replicas without a leader tell each other where their logs end. Each can then see whether it
 //! would win, and how many preferred replicas might; it waits half a timeout for each of those.
 //! So one candidate stands, the best placed, and a node that alone is cut off bothers nobody.
+//!
+//! Timeouts measure the network, and never a disk. A replica whose vote is waiting for its disk says
+//! so, and while no quorum can answer without such a replica, nobody stands. So an election takes a
+//! few syncs, however long a sync is. See journal/elections-wait-for-disks.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,7 +38,7 @@ pub(super) struct Election {
     turns_from: Duration,
     /// Tries since there was last a leader. Each makes the next wait longer, for slow disks.
     attempts: u32,
-    /// When this replica last stood, or else lost its leader.
+    /// When this replica last stood, waited for a disk or lost its leader.
     stood: Duration,
     /// Whether it would have won, when it last looked.
     hopeful: bool,
@@ -70,6 +74,12 @@ impl Election {
         self.attempts += 1;
         let wait = timeout * self.attempts.min(5) + context.jitter(timeout / 2);
         self.turns_from = context.awake + wait;
+    }
+
+    /// Starts every wait for a turn afresh, leaving time for votes to arrive first.
+    fn postpone(&mut self, context: &Context) {
+        let after = context.awake + context.config.timing.election_timeout;
+        (self.turns_from, self.stood) = (self.turns_from.max(after), context.awake);
     }
 
     pub(super) fn is_backing_off(&self, context: &Context) -> bool {
@@ -154,6 +164,7 @@ impl Shard {
         Report {
             id: self.id(),
             term: self.node.raft.term,
+            syncing: self.is_syncing(),
             end: self.end(),
             commit: Position { term: self.log().term_at(commit), index: commit },
             lineage: self.log().membership_at(commit).lineage,
@@ -161,14 +172,32 @@ impl Shard {
             lacking: context.completeness == Completeness::Lacking,
             used: self.log().is_used(),
             eager: self.node.raft.promotable() && hears_quorum && !context.is_reluctant(),
-            pledge: self.pledge(),
+            pledge: self.pledge().filter(|_| self.is_term_durable()),
             dead: context.declared_dead(),
             leavers: context.roster.removed().filter(|node| self.has_voter_on(*node)).collect(),
         }
     }
 
+    fn is_term_durable(&self) -> bool {
+        self.writes.durable().term == self.node.raft.term
+    }
+
+    fn is_syncing(&self) -> bool {
+        !self.is_term_durable() || self.writes.holds_votes()
+    }
+
+    /// Whether the election is waiting for this replica's disk, or for one that any quorum needs.
+    fn waits_for_disks(&self, context: &Context) -> bool {
+        let running = |id| self.end_of(id, context).is_some();
+        let syncing =
+            |id: ReplicaId| self.election.report(id.node(), context).is_some_and(|it| it.syncing);
+        self.is_syncing()
+            || self.membership.has_quorum(running)
+                && !self.membership.has_quorum(|id| running(id) && !syncing(id))
+    }
+
     pub(super) fn broadcast_report(&self, context: &mut Context) {
-        if self.leader.is_none() && self.writes.durable().term == self.node.raft.term {
+        if self.leader.is_none() {
             let item = Item::Shard(self.shard, ShardItem::Report(self.own_report(context)));
             for outbox in context.peers.values_mut().map(|peer| peer.outbox(Lane::Log)) {
                 outbox.push_express(&item);
@@ -178,6 +207,9 @@ impl Shard {
     }
 
     pub(super) fn stand_in_turn(&mut self, context: &mut Context) {
+        if self.waits_for_disks(context) {
+            self.election.postpone(context);
+        }
         let log = &self.node.raft.raft_log;
         let ready = !self.dirty && self.writes.is_idle() && log.applied == log.committed;
         if !ready || !self.node.raft.promotable() {

@@ -64,6 +64,23 @@ impl Writes {
         self.durable
     }
 
+    /// Whether a request for a vote, or an answer to one, is waiting for a write.
+    pub(super) fn holds_votes(&self) -> bool {
+        use MessageType::{
+            MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse,
+        };
+        let waiting = self.gathering.iter().map(|(_, waiting)| waiting).chain(&self.syncing);
+        waiting.flat_map(|it| &it.messages).any(|message| {
+            matches!(
+                message.msg_type,
+                MsgRequestPreVote
+                    | MsgRequestPreVoteResponse
+                    | MsgRequestVote
+                    | MsgRequestVoteResponse
+            )
+        })
+    }
+
     fn latest(&mut self) -> Option<&mut Waiting> {
         self.gathering.as_mut().map(|(_, waiting)| waiting).or(self.syncing.as_mut())
     }

@@ -110,6 +110,9 @@ pub struct NodeStatus {
     pub serving: bool,
     /// Whether it says that it has caught up since it started, in history as well as the logs.
     pub current: bool,
+    /// Whether it says that a write to its disk was overdue in the last ten seconds.
+    #[serde(default)]
+    pub slow_disk: bool,
     /// In how many shards it has a vote.
     pub votes: usize,
     /// What it last said of its disk, if the node that was asked has heard.
@@ -190,6 +193,10 @@ impl Status {
         let stalled = self.shards.iter().filter(|shard| shard.archiving_stalled).count();
         if self.space >= SpaceLevel::NoMessages {
             Some("the disks are full".into())
+        } else if let Some(slow) = self.slow_voters()
+            && (self.spare_nodes < 0 || leaderless > 0)
+        {
+            Some(format!("a majority is up, but votes wait for a slow disk on {slow}"))
         } else if self.spare_nodes < 0 {
             Some("too few nodes can vote".into())
         } else if leaderless > 0 {
@@ -208,6 +215,14 @@ impl Status {
         } else {
             None
         }
+    }
+
+    /// The voters with slow disks, if there are any, a majority is up and no cold start is held up.
+    fn slow_voters(&self) -> Option<String> {
+        let voters = self.nodes.iter().filter(|it| it.votes > 0);
+        let slow = Vec::from_iter(voters.clone().filter(|it| it.slow_disk).map(|it| &*it.name));
+        let is_majority_up = 2 * voters.clone().filter(|it| it.live).count() > voters.count();
+        (!slow.is_empty() && is_majority_up && self.awaited.is_empty()).then(|| slow.join(", "))
     }
 
     /// How many more nodes may be lost with writes going on. They take a majority's votes, a

@@ -7,9 +7,6 @@ use hawser_cluster::*;
 use super::ids;
 use crate::world::{World, ms, secs};
 
-/// Up to the minute after which a write counts as failed.
-const SYNC_TIMES_MS: [u64; 9] = [100, 400, 700, 1_000, 2_000, 3_500, 8_000, 20_000, 59_000];
-
 /// How many nodes there are, how many of them are lost, and how many have slow disks.
 const SHAPES: [(u16, usize, usize); 8] =
     [(3, 1, 1), (3, 1, 2), (4, 1, 1), (5, 2, 1), (5, 1, 2), (5, 1, 4), (9, 3, 3), (9, 1, 8)];
@@ -34,29 +31,72 @@ fn strike(seed: u64, shape: (u16, usize, usize), sync: Duration) -> (World, Vec<
     for &id in lost {
         if seed & 4 == 0 { world.cut_power(id) } else { world.stop(id) }
     }
-    world.load = Some(ms(100));
+    world.load = None;
     (world, slow.to_vec())
 }
 
-#[test]
-fn an_election_ends_within_a_few_syncs_however_slow_they_are() {
-    let seeds: u64 = std::env::var("SLOW_SEEDS").map_or(8, |it| it.parse().unwrap());
-    for sync in SYNC_TIMES_MS.map(ms) {
-        let mut line = format!("{sync:>6.1?}");
-        for shape in SHAPES {
-            let (mut worst, mut terms, mut stuck) = (Duration::ZERO, 0, 0);
-            for seed in 0..seeds {
-                let (mut world, slow) = strike(seed, shape, sync);
-                let start = world.elapsed();
-                while world.leader(0).is_none() && world.elapsed() - start < secs(20) + 20 * sync {
-                    world.run(ms(10));
-                }
-                stuck += u32::from(world.leader(0).is_none());
-                worst = worst.max(world.elapsed() - start);
-                terms = terms.max(world.cluster(slow[0]).status().shards[0].term);
-            }
-            line += &format!(" | {:.1}s t{terms} x{stuck}", worst.as_secs_f64());
-        }
-        println!("{line}");
+/// How long it takes until a new leader takes writes.
+fn election_time(seed: u64, shape: (u16, usize, usize), sync: Duration) -> Duration {
+    let (mut world, _) = strike(seed, shape, sync);
+    let what = format!("there is a leader, with seed {seed}, {shape:?} and syncs of {sync:?}");
+    world.run_until(&what, secs(5) + 10 * sync, |world| world.leader(0).is_some())
+}
+
+/// Each shape gets one seed at each sync time, or as many as `SLOW_DISK_SEEDS` says.
+fn elect_with(sync_times_ms: &[u64]) {
+    let seeds: u64 = std::env::var("SLOW_DISK_SEEDS").map_or(1, |it| it.parse().unwrap());
+    for &sync_ms in sync_times_ms {
+        let runs = SHAPES.into_iter().zip(sync_ms / 100..).flat_map(|(shape, first)| {
+            (first..first + seeds).map(move |seed| election_time(seed, shape, ms(sync_ms)))
+        });
+        let mut times = Vec::from_iter(runs);
+        times.sort();
+        let (median, worst) = (times[times.len() / 2], times[times.len() - 1]);
+        println!("syncs of {sync_ms} ms: median {median:.1?}, worst {worst:.1?}");
     }
+}
+
+#[test]
+fn an_election_ends_when_syncs_take_about_a_timeout() {
+    elect_with(&[100, 400, 700, 1_000, 2_000]);
+}
+
+#[test]
+fn an_election_ends_when_syncs_take_many_timeouts() {
+    elect_with(&[3_500, 8_000, 20_000]);
+}
+
+/// After a minute a write counts as failed, and its node leaves.
+#[test]
+fn an_election_ends_when_syncs_take_as_long_as_they_may() {
+    elect_with(&[59_000]);
+}
+
+#[test]
+fn a_slow_disk_that_no_quorum_needs_does_not_delay_an_election() {
+    for seed in 0..16 {
+        let time = election_time(seed, (5, 1, 1), secs(50));
+        assert!(time < secs(2), "seed {seed}: {time:?}");
+    }
+}
+
+#[test]
+fn status_names_the_slow_disk_and_no_cold_start() {
+    let (mut world, slow) = strike(0, (5, 2, 1), secs(3));
+    let running = Vec::from_iter(world.processes.keys().copied());
+    let named = |status: &Status| {
+        Vec::from_iter(status.nodes.iter().filter(|it| it.slow_disk).map(|it| it.node.id))
+    };
+    world.run(secs(1));
+    while world.leader(0).is_none() {
+        for &id in &running {
+            let status = world.cluster(id).status();
+            assert_eq!((named(&status), status.cold_start), (slow.clone(), None));
+        }
+        world.run(ms(100));
+        assert!(world.elapsed() < secs(40), "the election did not end");
+    }
+    world.hardware.disk(slow[0]).sync_time = Duration::ZERO;
+    world.run(secs(14));
+    assert!(running.iter().all(|id| named(&world.cluster(*id).status()).is_empty()));
 }

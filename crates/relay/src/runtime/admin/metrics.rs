@@ -39,6 +39,8 @@ const NODE: &[Metric<Report>] = &[
         |it| (it.status.space >= SpaceLevel::NoMessages).into()),
     ("log_write_blocked", "Whether this node's log is waiting for room on its disk.",
         |it| it.log_blocked.into()),
+    ("disk_slow", "Whether a write to this node's disk was overdue in the last ten seconds.",
+        |it| members(it, |node| node.slow_disk && node.name == it.status.name)),
     ("full_refusals_total", "Requests told to wait for room on the disks.", |it| it.node.full_refusals),
     ("egress_delay_milliseconds", "How long what the node sends waits on its way out.",
         |it| it.egress_delay.as_millis() as u64),

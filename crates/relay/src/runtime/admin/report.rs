@@ -183,6 +183,8 @@ impl Inside {
     fn why_not_ready(&self, config: &Config) -> String {
         use hawser_cluster::Standing::{Dead, Draining, Joining, Leaving, Removed};
         let me = self.cluster.nodes.iter().find(|it| it.node.name == config.file.name);
+        let slow = self.cluster.nodes.iter().filter(|it| it.slow_disk);
+        let slow = Vec::from_iter(slow.map(|it| it.node.name.as_str()));
         match (&self.cluster.cold_start, me.map(|me| me.standing)) {
             (_, Some(Removed | Dead)) => "no longer in the cluster".into(),
             _ if self.log_blocked => "its disk is full: the log is waiting for room".into(),
@@ -196,8 +198,17 @@ impl Inside {
                     self.archive.lacking_fragments.saturating_sub(self.archive.lost_fragments);
                 format!("rebuilding its share of history: {left} fragments to go")
             }
+            _ if !slow.is_empty() && self.is_in_touch() => {
+                format!("catching up or electing, with a slow disk on {}", slow.join(", "))
+            }
             _ => "catching up, stopping, or out of touch with a majority".into(),
         }
+    }
+
+    /// Whether it is in touch with a majority of the nodes that vote.
+    fn is_in_touch(&self) -> bool {
+        let voters = self.cluster.nodes.iter().filter(|it| it.votes > 0);
+        2 * voters.clone().filter(|it| it.live).count() > voters.count()
     }
 
     fn takes_fragments(&self, config: &Config) -> bool {
@@ -224,6 +235,7 @@ impl Inside {
             live: it.live,
             serving: it.serving,
             current: it.current,
+            slow_disk: it.slow_disk,
             votes: it.votes,
             disk: *disk,
         });
