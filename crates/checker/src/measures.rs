@@ -34,6 +34,8 @@ pub(crate) struct Measures {
     pub(crate) slices: Vec<Slice>,
     /// For each fault.
     pub(crate) stalls: Vec<Wait>,
+    /// The longest that a member's send waited, from the first fault on, while a majority was up.
+    pub(crate) majority_stall: Wait,
     /// Of named groups.
     pub(crate) commits: Vec<CommitCost>,
 }
@@ -125,6 +127,7 @@ impl Measures {
             deliveries: vec![DeliveryWaits::default(); SIZE_CLASSES.len() + workload.groups.len()],
             slices: vec![slice; slices],
             stalls: vec![Wait(0); faults],
+            majority_stall: Wait(0),
             ..Self::default()
         }
     }
@@ -157,6 +160,7 @@ impl Measures {
             ours.live += theirs.live;
             ours.catch_up += theirs.catch_up;
         }
+        self.majority_stall = self.majority_stall.max(other.majority_stall);
         self.stalls.resize(self.stalls.len().max(other.stalls.len()), Wait(0));
         self.stalls.iter_mut().zip(other.stalls).for_each(|(a, b)| *a = b.max(*a));
         self.commits.extend(other.commits);

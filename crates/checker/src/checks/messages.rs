@@ -6,6 +6,7 @@ use hawser_workload::{DeviceId, GroupId, Stamp, Time};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::availability::longest_with_majority;
 use super::chain::Chain;
 use super::scope::Scope;
 use super::seat::Seat;
@@ -75,6 +76,7 @@ impl Messages {
                 message.ended_well(scope, seat, pressed);
                 message.is_not_stale(scope, chain, pressed);
                 message.measure(scope, pressed);
+                message.measure_availability(scope, seat, pressed);
             }
         }
         messages
@@ -191,6 +193,20 @@ impl Message {
                  after the removal at epoch {removal} was seen at {accepted}"
             );
             scope.flag(Promise::Immediately, what);
+        }
+    }
+
+    /// A sender that had no seat yet was waiting for another member, and not for the relays.
+    fn measure_availability(&self, scope: &mut Scope<'_>, seat: &Seat<'_>, pressed: Time) {
+        let (faults, longest) = (scope.setting.faults, &mut scope.findings.measures.majority_stall);
+        if let Outcome::Acked(answered) = self.outcome
+            && let Some(from) = faults.first().map(|first| first.at.max(pressed))
+            && Wait::between(from, answered) > *longest
+            && seat.next_seat(pressed).is_none()
+            && scope.plan.online(self.sender, self.stamp.at, answered.min(scope.plan.limit()))
+        {
+            let nodes = scope.plan.workload().cluster.nodes.iter().sum();
+            *longest = longest_with_majority(from..answered, faults, nodes).max(*longest);
         }
     }
 

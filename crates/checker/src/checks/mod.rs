@@ -3,6 +3,7 @@
 //! A record of all the devices is checked exactly. A part's is checked as far as its own devices
 //! can tell, and the rest is left to [`crate::balance`] when the parts are merged.
 
+mod availability;
 mod books;
 mod catch_up;
 mod chain;

@@ -2,10 +2,14 @@
 
 use hawser_workload::FaultKind;
 
-use super::units::{bytes, grouped};
+use super::units::{bytes, grouped, wait};
 use crate::observations::{Attack, Struck};
 use crate::summary::Summary;
 use crate::violation::{Promise, Violations};
+
+/// Twice the goal for the slowest recovery, a cold start, so that only a stall that is no mere miss
+/// of a goal fails a run.
+const LONGEST_STALL_MS: f64 = 20_000.0;
 
 /// Every violation of a run, and how much is owed at its end.
 pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
@@ -65,6 +69,11 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
             let what = format_args!("{attacker} could not read before {epoch}, so proves nothing");
             violations.flag(Promise::RemovedCannotRead, what);
         }
+    }
+    let stall_ms = findings.measures.majority_stall.ms();
+    if stall_ms > LONGEST_STALL_MS {
+        let what = format_args!("sends stalled for {} while a majority was up", wait(stall_ms));
+        violations.flag(Promise::AnyMinority, what);
     }
     if owed > 0 {
         let what = format_args!("{owed} deliveries and requests were still owed after the drain");

@@ -196,6 +196,28 @@ fn a_stall_is_laid_at_the_right_fault() {
 }
 
 #[test]
+fn a_long_stall_fails_a_run_only_if_a_majority_was_up() {
+    use FaultKind::{Kill, SlowDisk};
+    let mut run = Run::sound(&["drain_s=60"]);
+    let outage = Time::from_secs(1.0)..Time::from_secs(26.0);
+    let held_up = |at, _| if outage.contains(&at) { outage.end.since(at) } else { Duration::ZERO };
+    run.lines = model::play(&run.plan, &held_up);
+    let mut fails = |faults: &[(FaultKind, &str, f64)]| {
+        run.observations.faults = Vec::from_iter(faults.iter().map(|&(kind, node, until_s)| {
+            let (at, until) = (outage.start, Some(Time::from_secs(until_s)));
+            Struck { at, until, kind, nodes: vec![node.into()] }
+        }));
+        [run.whole(), run.in_parts()].map(|report| {
+            report.violations().iter().any(|it| it.detail.contains("while a majority was up"))
+        })
+    };
+    assert_eq!(fails(&[(Kill, "a", 26.0)]), [true; 2]);
+    assert_eq!(fails(&[(Kill, "a", 26.0), (SlowDisk, "b", 26.0)]), [true; 2]);
+    assert_eq!(fails(&[(Kill, "a", 26.0), (Kill, "b", 3.0)]), [true; 2]);
+    assert_eq!(fails(&[(Kill, "a", 26.0), (Kill, "b", 8.0)]), [false; 2]);
+}
+
+#[test]
 fn a_wait_that_never_ends_is_written_as_such() {
     let mut run = Run::sound(&[]);
     let device = run.plan.groups()[HALL.index()].founders.iter().copied();
