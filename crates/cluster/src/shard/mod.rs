@@ -11,8 +11,10 @@
 //!   who leads;
 //! - `lease`: for how long a leader can rule out a successor;
 //! - `snapshot`: saving, sending and installing snapshots, and trimming;
-//! - `health`: how up to date this replica is.
+//! - `health`: how up to date this replica is;
+//! - `backports`: fixes that the `raft` crate has yet to release.
 
+mod backports;
 mod cold_start;
 mod election;
 mod health;
@@ -23,6 +25,8 @@ mod replication;
 mod slack;
 mod snapshot;
 mod succession;
+#[cfg(test)]
+mod tests;
 mod tracker;
 
 use std::sync::Arc;
@@ -191,7 +195,9 @@ impl Shard {
         let log = &self.node.raft.raft_log;
         let installing = log.applied + 1 < log.first_index();
         let (kind, from) = (message.msg_type, ReplicaId(message.from));
-        if kind == MessageType::MsgTimeoutNow && installing {
+        if kind == MessageType::MsgTimeoutNow
+            && (installing || backports::campaign_would_read_disk(&self.node))
+        {
             return;
         }
         // Only a machine that was put back with its memory can come to this. Halting ends the witness.
@@ -207,6 +213,9 @@ impl Shard {
         let stamp = message.commit_term;
         // The only error is an answer from a replica that is no longer a member.
         let _ = self.node.step(message);
+        if kind == MessageType::MsgAppendResponse {
+            backports::keep_next_above_matched(&mut self.node, from);
+        }
         self.dirty = true;
         self.observe_role(context);
         if term == self.node.raft.term {

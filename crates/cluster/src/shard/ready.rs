@@ -9,7 +9,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use raft::{GetEntriesContext, Storage};
 
-use super::{Shard, tracker};
+use super::{Shard, backports, tracker};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::ReplicaId;
@@ -140,6 +140,7 @@ impl Shard {
 
         let number = ready.number();
         self.node.advance_append_async(ready);
+        backports::shrink_unstable(&mut self.node);
         match self.writes.latest() {
             Some(waiting) => waiting.ready = number,
             None => self.node.on_persist_ready(number),
