@@ -42,6 +42,8 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A cold start is an election that must be unanimous](cold-starts-are-unanimous.md)
 - [All damage to a log is found when the node starts, and costs it only that log](damage-is-found-at-the-start.md)
 - [Replicas compare logs before anyone stands](candidates-stand-in-turn.md)
+- [Election timers stand still while votes wait for a disk](elections-wait-for-disks.md)
+- [`raft` is pinned at 0.7.0, and three of its later fixes are made outside it](raft-is-pinned.md)
 - [Votes change only when history has moved, and the nodes decide when that is](votes-wait-for-history.md)
 - [A verdict on history is dated, and the operator waits for one newer than the question](verdicts-are-dated.md)
 - [A node is not ready, and has no vote, until it holds its share of history](ready-means-repaired.md)

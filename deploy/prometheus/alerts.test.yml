@@ -469,6 +469,21 @@ tests:
           - { value: 1, labels: '{alertname="HawserCertificateExpiring", severity="ticket", instance="a"}' }
           - { value: 1, labels: '{alertname="HawserCertificateAboutToExpire", severity="page"}' }
 
+  - name: one disk is slow for a moment, and another for good
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x200 }
+      - { series: 'hawser_disk_slow{job="hawser", instance="a"}', values: 0x5 1 0x20 }
+      - { series: 'hawser_disk_slow{job="hawser", instance="b"}', values: 0x5 1x20 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserDiskSlow", severity="ticket", instance="b"}' }
+
   - name: a setting is changed on only one of two nodes
     interval: 1m
     input_series:

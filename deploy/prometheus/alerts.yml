@@ -86,6 +86,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The disk of {{ $labels.instance }} is failing"
+      - alert: HawserDiskSlow
+        expr: avg_over_time(hawser_disk_slow[5m]) > 0.5
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is slow"
       - alert: HawserLogDamaged
         expr: hawser_damaged_logs > 0
         labels: { severity: ticket }

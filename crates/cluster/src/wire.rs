@@ -92,6 +92,8 @@ pub(crate) struct Report {
     pub(crate) term: u64,
     /// Whether its term, or a request or an answer in an election, is waiting for its disk.
     pub(crate) syncing: bool,
+    /// Whether it was `syncing` only lately, by the measure of how long that took.
+    pub(crate) just_synced: bool,
     pub(crate) end: Position,
     /// The last entry that it knows to be committed.
     pub(crate) commit: Position,
@@ -287,6 +289,7 @@ impl Report {
         out.nonce(self.id);
         out.varint(self.term);
         out.byte(self.syncing.into());
+        out.byte(self.just_synced.into());
         self.end.encode(out);
         self.commit.encode(out);
         out.varint(self.lineage);
@@ -306,6 +309,7 @@ impl Report {
             id: input.nonce(route.from)?,
             term: input.varint()?,
             syncing: input.flag()?,
+            just_synced: input.flag()?,
             end: Position::decode(input)?,
             commit: Position::decode(input)?,
             lineage: input.varint()?,

@@ -5,7 +5,7 @@
 //! So one candidate stands, the best placed, and a node that alone is cut off bothers nobody.
 //!
 //! Timeouts measure the network, and never a disk. A replica whose vote is waiting for its disk says
-//! so, and while no quorum can answer without such a replica, nobody stands. So an election takes a
+//! so, and meanwhile nobody stands, unless a quorum has much faster disks. So an election takes a
 //! few syncs, however long a sync is. See journal/elections-wait-for-disks.md.
 
 use std::collections::BTreeMap;
@@ -26,6 +26,9 @@ const MAX_TURNS: usize = 6;
 /// A replica that cannot win still stands this often: its request may bring a voter the news of a
 /// committed membership, and the refusal may bring it the same.
 const HOPELESS_TIMEOUTS: u32 = 4;
+/// A disk is much faster than one that is still syncing, once it has been idle for this many times
+/// as long as its own sync took. Until then a new election would probably end no sooner.
+const SYNC_SPREAD: u32 = 4;
 
 /// All times are on the context's waking clock.
 #[derive(Default)]
@@ -42,6 +45,9 @@ pub(super) struct Election {
     stood: Duration,
     /// Whether it would have won, when it last looked.
     hopeful: bool,
+    /// Since when the election has been waiting for this replica's disk, if it is.
+    syncing_since: Option<Duration>,
+    just_synced_until: Duration,
     reports: BTreeMap<NodeId, (Duration, Report)>,
 }
 
@@ -53,6 +59,7 @@ impl Election {
     pub(super) fn lose_leader(&mut self, context: &Context) {
         (self.leaderless_since, self.turns_from) = (context.awake, context.awake);
         (self.stood, self.attempts, self.hopeful) = (context.awake, 0, false);
+        self.syncing_since = None;
     }
 
     pub(super) fn leaderless_for(&self, context: &Context) -> Duration {
@@ -74,6 +81,13 @@ impl Election {
         self.attempts += 1;
         let wait = timeout * self.attempts.min(5) + context.jitter(timeout / 2);
         self.turns_from = context.awake + wait;
+    }
+
+    fn time_sync(&mut self, is_syncing: bool, now: Duration) {
+        self.syncing_since = is_syncing.then(|| self.syncing_since.unwrap_or(now));
+        if let Some(since) = self.syncing_since {
+            self.just_synced_until = now + SYNC_SPREAD * (now - since);
+        }
     }
 
     /// Starts every wait for a turn afresh, leaving time for votes to arrive first.
@@ -165,6 +179,7 @@ impl Shard {
             id: self.id(),
             term: self.node.raft.term,
             syncing: self.is_syncing(),
+            just_synced: context.awake < self.election.just_synced_until,
             end: self.end(),
             commit: Position { term: self.log().term_at(commit), index: commit },
             lineage: self.log().membership_at(commit).lineage,
@@ -186,14 +201,18 @@ impl Shard {
         !self.is_term_durable() || self.writes.holds_votes()
     }
 
-    /// Whether the election is waiting for this replica's disk, or for one that any quorum needs.
+    /// Whether the election is waiting for this replica's disk, or for another's with no quorum of
+    /// much faster ones to turn to.
     fn waits_for_disks(&self, context: &Context) -> bool {
-        let running = |id| self.end_of(id, context).is_some();
-        let syncing =
-            |id: ReplicaId| self.election.report(id.node(), context).is_some_and(|it| it.syncing);
+        let report =
+            |id: ReplicaId| self.election.report(id.node(), context).filter(|it| it.id == id);
+        let is_fast = |id| match report(id) {
+            Some(report) => !report.syncing && !report.just_synced,
+            None => id == self.id() && context.awake >= self.election.just_synced_until,
+        };
         self.is_syncing()
-            || self.membership.has_quorum(running)
-                && !self.membership.has_quorum(|id| running(id) && !syncing(id))
+            || self.membership.replicas().filter_map(report).any(|it| it.syncing)
+                && !self.membership.has_quorum(is_fast)
     }
 
     pub(super) fn broadcast_report(&self, context: &mut Context) {
@@ -207,6 +226,7 @@ impl Shard {
     }
 
     pub(super) fn stand_in_turn(&mut self, context: &mut Context) {
+        self.election.time_sync(self.is_syncing(), context.awake);
         if self.waits_for_disks(context) {
             self.election.postpone(context);
         }
