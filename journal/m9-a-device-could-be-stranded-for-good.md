@@ -4,7 +4,7 @@ Bug: M9
 
 Found by: the independent review of `48cb672` (the promises, checked from outside; devices).
 
-Open: A device that is offline while relays are added cannot find the cluster if every relay that it knew is then lost or drained, until a relay that takes devices runs at one of those addresses again.
+Open: A device whose invitation had no fallback address, and that is offline while relays are added, cannot find the cluster if every relay that it knew is then lost, until a relay runs at one of those addresses again.
 
 **How it showed.** In two ways. A captured relay sent one list of 128 relays at closed ports, and the device never dialled a true relay
 again, even after a restart. And a device that was offline while every node that it knew was replaced reached nobody, although a new relay
@@ -29,7 +29,7 @@ devices by server name. A list still holds at most 256 relays, so after several 
 `audit/promises/operating.py` demands just that, and still fails, as does
 `a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minority`, which is expected to. The second, in which a new relay has taken over an old address, holds.
 
-**Drained relays strand it too.** An independent tester of the fix of N187 drained two real relays of three and killed the third, so that the two stood in. Once a new node had been added they stopped doing so,
+**Drained relays stranded it too.** An independent tester of the fix of N187 drained two real relays of three and killed the third, so that the two stood in. Once a new node had been added they stopped doing so,
 and a device that had not been connected meanwhile could not send, although two relays that it knew were running. Ending one drain with `hawser admin add` mended that at once, and nothing was lost.
-The likely cause, which was not traced, is that a drained node turns a device away without giving it the list of relays. Unlike the case above, this one may well have a fix, but none was tried, for lack of time.
-`a_device_that_knows_only_drained_relays_finds_the_one_that_was_added` is expected to fail. It shows that a plain `add` and `drain` are enough, with no relay lost.
+A drained node turned a device away without giving it the list of relays. [It no longer does](draining-is-advice.md), and invitations can now carry a fallback address for the case above.
+`a_device_that_knows_only_drained_relays_finds_the_one_that_was_added` fails without that. It shows that a plain `add` and `drain` are enough, with no relay lost.

@@ -20,3 +20,5 @@ Writes pause for the 1.2 s that it waits, and for the election, which [could be 
 The tester's script now holds in both of its cases.
 
 **Attacked independently** on real relays. That found [N192](n192-stand-ins-did-not-name-their-successors.md). In 29 rounds of kills and pauses, all 1,566 messages arrived once and in one order.
+
+The timer has since gone, as [a drained node always accepts devices](draining-is-advice.md).
