@@ -12,6 +12,7 @@ mod holdings;
 mod inspect;
 mod nodes;
 mod reconcile;
+mod resume;
 mod retention;
 mod returning;
 mod rollback;
@@ -49,6 +50,8 @@ enum Command {
     Status,
     /// Wait until every node votes and history outlasts any minority: run it before the next restart
     Wait,
+    /// Let a cluster start that has been down for over a day, if its disks are the latest
+    Resume(resume::Args),
     /// Stop reporting that acknowledged records were lost, once you have acted on it
     AcknowledgeRollback,
     /// Make folders for new nodes. Start them, and then add them
@@ -217,6 +220,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::Status => status::show(&mut console(directory)?),
         Command::Wait => status::wait(&mut console(directory)?),
+        Command::Resume(args) => resume::run(console(directory)?, &args),
         Command::AcknowledgeRollback => rollback::acknowledge(&reconciled(directory)?),
         Command::Add { nodes, mode } => {
             nodes::change(console(directory)?, all(Goal::Active, nodes), mode)

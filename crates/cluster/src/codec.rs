@@ -1,6 +1,7 @@
 //! The primitives of the wire and disk formats: varints and length-prefixed bytes.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
@@ -33,6 +34,10 @@ impl Writer {
 
     pub(crate) fn varint(&mut self, value: u64) {
         put_varint(&mut self.open, value);
+    }
+
+    pub(crate) fn millis(&mut self, time: Duration) {
+        self.varint(time.as_millis() as u64);
     }
 
     pub(crate) fn node(&mut self, node: NodeId) {
@@ -99,6 +104,10 @@ impl Reader {
 
     pub(crate) fn byte(&mut self) -> Result<u8, Malformed> {
         self.0.try_get_u8().map_err(|_| Malformed("ending"))
+    }
+
+    pub(crate) fn millis(&mut self) -> Result<Duration, Malformed> {
+        self.varint().map(Duration::from_millis)
     }
 
     pub(crate) fn flag(&mut self) -> Result<bool, Malformed> {

@@ -31,7 +31,8 @@ pub struct Config {
     pub timing: Timing,
 }
 
-/// Timers. Only the wait for a newer list of nodes, before a cold start, bears on safety. The defaults suit round trips of up to 200 ms.
+/// Timers. Only the list's lifetime, and the wait for a newer list before a cold start, bear on safety.
+/// The defaults suit round trips of up to 200 ms.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     /// The least time between frames to one peer. An idle link sends at once.
@@ -48,6 +49,11 @@ pub struct Timing {
     pub settle: Duration,
     /// How long entries are kept after a snapshot has covered them, for slow followers.
     pub trim_delay: Duration,
+    /// How long a cluster may be down and still start cold without an operator, and how long new
+    /// nodes wait before they may be a majority. Zero turns both off. The same on every node.
+    // This keeps restored images from forming a second cluster. It is off here as it needs true wall
+    // clocks, and a relay turns it on unless it is on loopback. See journal/old-lists-expire.md.
+    pub list_lifetime: Duration,
 }
 
 impl Default for Timing {
@@ -59,6 +65,7 @@ impl Default for Timing {
             election_timeout: Duration::from_millis(600),
             settle: Duration::from_secs(2),
             trim_delay: Duration::from_secs(15),
+            list_lifetime: Duration::ZERO,
         }
     }
 }

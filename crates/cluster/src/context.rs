@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use crate::completeness::Completeness;
 use crate::config::Config;
 use crate::event::Event;
+use crate::expiry::ListExpiry;
 use crate::ids::NodeId;
 use crate::lane::{Lane, Outbox};
 use crate::membership::majority;
@@ -30,6 +31,7 @@ pub(crate) struct Context {
 
     /// The newest list known to be committed.
     pub(crate) roster: Roster,
+    pub(crate) expiry: ListExpiry,
     pub(crate) placement: Placement,
     /// What the operator asked this node for, until `roster` records it or makes it void.
     pub(crate) requests: Vec<Request>,
@@ -72,6 +74,7 @@ impl Context {
             now,
             awake: Duration::ZERO,
             placement: Placement::new(&roster, &config.homes, config.nodes_per_leader),
+            expiry: ListExpiry::new(config.timing.list_lifetime),
             roster,
             config,
             requests: Vec::new(),
@@ -231,8 +234,13 @@ impl Context {
         self.learn(roster);
     }
 
-    /// Takes up a committed list of nodes, if it is a later version of ours.
+    /// Takes up a committed list of nodes, if it is a later version of ours or a renewal of it.
     pub(crate) fn learn(&mut self, roster: &Roster) {
+        let is_same =
+            (roster.version, roster.lineage) == (self.roster.version, self.roster.lineage);
+        if roster.succeeds(&self.roster) || is_same && roster.renewed_at > self.roster.renewed_at {
+            (self.roster.renewed_at, self.expiry.is_waived) = (roster.renewed_at, false);
+        }
         if roster.succeeds(&self.roster) {
             // The configuration may have given a request's id to another node than the cluster did.
             let is_meant = |change: &Change| {

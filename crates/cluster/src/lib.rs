@@ -49,6 +49,7 @@ mod context;
 mod driver;
 mod egress;
 mod event;
+mod expiry;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod ids;

@@ -4,6 +4,7 @@
 //! start from any of them.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use raft::eraftpb::{ConfState, Entry, EntryType};
 
@@ -27,6 +28,8 @@ pub(crate) struct Membership {
     pub(crate) lineage: u64,
     /// Whether a cold start made this. It then binds its voters as soon as they hold it.
     pub(crate) cold: bool,
+    /// See [`Cluster::last_cold_start`](crate::Cluster::last_cold_start). Format 6 has none.
+    pub(crate) last_cold_start: Option<Duration>,
 }
 
 impl Membership {
@@ -104,6 +107,7 @@ impl Membership {
         self.roster.encode(out);
         out.varint(self.lineage);
         out.byte(self.cold.into());
+        out.millis(self.last_cold_start.unwrap_or_default());
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -118,7 +122,9 @@ impl Membership {
         }
         let outgoing = input.list(replica)?;
         let roster = if is_v6 { Roster::decode_v6(input)? } else { Roster::decode(input)? };
-        Ok(Self { voters, outgoing, roster, lineage: input.varint()?, cold: input.flag()? })
+        let (lineage, cold) = (input.varint()?, input.flag()?);
+        let last_cold_start = (!is_v6).then(|| input.millis()).transpose()?;
+        Ok(Self { voters, outgoing, roster, lineage, cold, last_cold_start })
     }
 }
 
@@ -145,6 +151,7 @@ mod tests {
         assert_eq!(standings(&old.roster), [Active, Leaving, Active, Joining]);
         assert_eq!(standings(&old.roster.called_off()), [Active, Draining, Active, Removed]);
         assert_eq!([0, 1, 3].map(|node| old.roster.last_touched(NodeId(node))), [0, 6, 5]);
-        assert_eq!(Membership::from_entry(&old.to_entry()), Ok(Some(old)));
+        let new = Membership::from_entry(&old.to_entry());
+        assert_eq!(new, Ok(Some(Membership { last_cold_start: Some(Duration::ZERO), ..old })));
     }
 }

@@ -1,5 +1,7 @@
 //! A node's view of the cluster, for operators.
 
+use std::time::Duration;
+
 use crate::ids::{NodeId, ShardId};
 use crate::roster::{Node, Standing};
 
@@ -12,6 +14,8 @@ pub struct Status {
     pub list_version: u64,
     /// The last version of that list that called changes off, or zero.
     pub called_off_in: u64,
+    /// How much longer the changes must wait, because new nodes would be a majority.
+    pub completion_delay: Duration,
     /// Every node that is or was a member.
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.
@@ -85,6 +89,8 @@ pub enum ColdStart {
     Foreign(Vec<NodeId>),
     /// No node has a log, and this one may not found a cluster.
     Unfounded,
+    /// Every node is here, but their list is older than its [lifetime](crate::Timing::list_lifetime).
+    Expired,
     /// Nothing: every node is here, and the one with the best log is taking over.
     Resuming,
 }
@@ -106,6 +112,7 @@ impl ColdStart {
                 format!("the logs on {} are another cluster's: empty the wrong disks", list(nodes))
             }
             Self::Unfounded => "no node has a log, and this one has no `may-found` file with which to found a new cluster".into(),
+            Self::Expired => "down for so long that the disks may be old backups: if they are the latest, run `hawser admin resume`".into(),
             Self::Resuming => {
                 "every node is here, and the shard is resuming from the best log".into()
             }

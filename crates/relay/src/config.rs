@@ -16,6 +16,7 @@ use crate::federation::{Federation, Member, load_directory_key, split_address};
 use crate::file::{self, FileError};
 use crate::founding::Permit;
 use crate::gateway::{self, Limits};
+use crate::learned_nodes::LearnedNodes;
 use crate::node;
 
 /// A node's config file, checked, with the federation that it names.
@@ -117,6 +118,7 @@ table!(Cluster, "The `[cluster]` table.":
     // journal/r3-restored-founders-formed-a-second-cluster.md.
     may_found: bool = false,
     run_dir: PathBuf = "/run/hawser".into(),
+    list_lifetime_s: Option<u32> = None,
     balance: bool = true,
     nodes_per_leader: NonZeroU8 = const { NonZeroU8::new(3).unwrap() },
     pulse_ms: u32 = 5,
@@ -201,6 +203,10 @@ impl Config {
         self.file.data_dir.join("log")
     }
 
+    pub(crate) fn learned_nodes(&self) -> LearnedNodes {
+        LearnedNodes::beside(&self.file.key)
+    }
+
     /// How many gateway threads to run.
     pub fn gateways(&self) -> u8 {
         or_cores(self.file.threads.gateways, 2, 4)
@@ -215,22 +221,30 @@ impl Config {
     pub fn cluster(&self) -> hawser_cluster::Config {
         let (Federation { nodes, regions, .. }, table) = (&self.federation, &self.file.cluster);
         let known = nodes.iter().filter(|node| node.listed || node.id == self.id);
-        let listed = self.member().listed;
+        let may_found = self.member().listed && (table.may_found || self.permit.is_held());
+        // Founders must all go by one list, and an earlier cluster's members are no part of it.
+        let mut learned =
+            self.learned_nodes().missing_from(&self.federation, &self.file.federation);
+        learned.retain(|node| !may_found && node.id != self.id);
+        let usual_lifetime_s = if self.federation.is_on_loopback() { 0 } else { 86_400 };
         let layout = self.federation.layout();
         let homes =
             (0..layout.shards()).map(|shard| regions[usize::from(layout.home(shard))].clone());
         hawser_cluster::Config {
             id: NodeId(self.id),
-            nodes: known.map(Into::into).collect(),
+            nodes: known.chain(&learned).map(Into::into).collect(),
             homes: homes.collect(),
             nodes_per_leader: table.nodes_per_leader,
-            may_found: listed && (table.may_found || self.permit.is_held()),
+            may_found,
             timing: Timing {
                 tick: Duration::from_micros(table.tick_us.into()),
                 sync_gap: Duration::from_micros(table.sync_gap_us.into()),
                 heartbeat: Duration::from_millis(table.heartbeat_ms.into()),
                 election_timeout: Duration::from_millis(table.election_timeout_ms.into()),
                 trim_delay: Duration::from_secs(table.trim_delay_s.into()),
+                list_lifetime: Duration::from_secs(
+                    table.list_lifetime_s.unwrap_or(usual_lifetime_s).into(),
+                ),
                 ..Timing::default()
             },
         }

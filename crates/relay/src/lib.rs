@@ -25,6 +25,7 @@ mod founding;
 pub mod fuzzing;
 pub mod gateway;
 pub mod latency;
+mod learned_nodes;
 pub mod link;
 pub mod node;
 mod overload;

@@ -131,6 +131,23 @@ impl Accounts {
 
     pub(super) fn cancel(&self, name: &str) -> Result<()> {
         let (account, key) = self.invitation(name)?;
+        self.cancel_key(account, key)
+    }
+
+    /// Cancels every open invitation. One that a device uses meanwhile does not spare the rest.
+    pub(super) fn cancel_all(&self) -> Result<()> {
+        let mut outcome = Ok(());
+        self.each_open_invitation(|account, invitation| {
+            if let Err(error) = self.cancel_key(account.account, invitation.key.clone()) {
+                eprintln!("Invitation {}: {error:#}.", invitation_id(&invitation.key));
+                outcome = Err(error.context("not every invitation was cancelled"));
+            }
+            Ok(())
+        })?;
+        outcome
+    }
+
+    fn cancel_key(&self, account: AccountId, key: Vec<u8>) -> Result<()> {
         let id = invitation_id(&key);
         let is_cancelled = |report: &AccountReport| {
             let mut invitations = report.invitations.iter();

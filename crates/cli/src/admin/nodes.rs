@@ -41,6 +41,12 @@ pub(super) struct Mode {
     // entry covers it.
     #[arg(long)]
     dry_run: bool,
+    /// Let new nodes become a majority at once, and not after a day. No earlier image of a node may then be started
+    // This saves a day when a cluster more than doubles. It is off because images of all the old
+    // nodes could then resume as a second cluster. Give it if there are no such images. See
+    // journal/old-lists-expire.md.
+    #[arg(long)]
+    skip_wait: bool,
 }
 
 pub(super) fn replace(console: Console, pairs: Vec<String>, mode: Mode) -> Result<()> {
@@ -92,7 +98,12 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
             && view.node(&node.name).is_some_and(|it| it.standing != Standing::Joining)
     });
 
-    let orders = Vec::from_iter(goals.iter().map(|(node, goal)| goal.order(node)));
+    let mut orders = Vec::from_iter(goals.iter().map(|(node, goal)| goal.order(node)));
+    if mode.skip_wait {
+        let members = view.nodes.iter().filter(|it| it.standing.is_member()).map(|it| &it.entry);
+        let added = goals.iter().filter(|(_, goal)| *goal == Goal::Active).map(|(node, _)| node);
+        orders.extend(members.chain(added).map(|node| Order::SkipWait(node.uid)));
+    }
     let mut said = String::new();
     loop {
         let survey = console.checked_survey(&names)?;
@@ -198,8 +209,14 @@ fn obstacle(view: &Status, is_recorded: bool) -> String {
         view.shards.iter().filter(|it| it.history.is_some_and(|it| it.allows_change)).count();
     match (absent, view.nodes.iter().find(|it| it.standing.is_changing())) {
         _ if !view.awaited.is_empty() => format!("a cold start needs {}", view.awaited.join(", ")),
+        _ if view.list_expired => "a cold start needs `hawser admin resume`".into(),
         _ if !is_recorded => "the cluster has yet to record the change".into(),
         (Some(node), _) => format!("{} is not in touch with {}", node.name, view.name),
+        _ if view.completion_delay_s > 0 => format!(
+            "most nodes would be new, so this takes up to {} h more, until images of the old \
+             ones have expired. If none will ever be started, repeat this with --skip-wait",
+            view.completion_delay_s.div_ceil(3600)
+        ),
         (_, Some(_)) => {
             let remedy = remedy_for_absence(view).map(|it| format!(", and nodes are down. {it}"));
             let (shards, remedy) = (view.shards.len(), remedy.unwrap_or_default());

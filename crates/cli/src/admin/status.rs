@@ -129,6 +129,7 @@ fn lack(survey: &Survey, view: &Status) -> Option<String> {
     let absent: Vec<_> = absent.map(|node| node.name.as_str()).collect();
     match view.history() {
         _ if survey.finds_history_unreadable() => Some("some history cannot be read".into()),
+        _ if view.list_expired => view.waiting_for.clone(),
         _ if !absent.is_empty() => Some(format!("not caught up: {}", absent.join(", "))),
         Some(health) if health.settled => None,
         _ if view.archive.short_of_space => {

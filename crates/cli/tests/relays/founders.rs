@@ -4,18 +4,26 @@ use std::fs;
 use std::process::Command;
 
 use crate::fleet::{Fleet, eventually};
+use crate::member::{Member, text};
+use crate::rollback::copy_folders;
+
+/// The default, but for clusters on loopback.
+const A_DAY: &str = "[cluster]\nlist_lifetime_s = 86400";
 
 /// One relay is backed up with its configuration, the cluster grows to three, and it is stopped and
 /// put back. The other two are a majority, and go on.
 fn grow_and_restore_the_founder() -> Fleet {
-    let mut fleet = Fleet::start(1, "");
+    grow_and_restore(Fleet::start(1, ""), |fleet| _ = fleet.admin(&["add", "n1", "n2"]))
+}
+
+fn grow_and_restore(mut fleet: Fleet, grow: impl Fn(&Fleet)) -> Fleet {
     let [folder, image] = ["nodes/n0", "image"].map(|name| fleet.dir.path().join(name));
     fleet.end(0, "KILL");
     assert!(Command::new("cp").arg("-a").args([&folder, &image]).status().unwrap().success());
     fleet.launch(0);
     fleet.await_ready(0);
     (0..2).for_each(|_| fleet.spare());
-    fleet.admin(&["add", "n1", "n2"]);
+    grow(&fleet);
     fleet.end(0, "KILL");
     fs::remove_dir_all(&folder).unwrap();
     fs::rename(image, folder).unwrap();
@@ -53,4 +61,88 @@ fn founders_whose_disks_are_emptied_do_not_found_a_second_cluster() {
         (status == 200 || why.contains("no node has a log")).then_some(status)
     });
     assert_eq!(outcome, 503);
+}
+
+fn await_expiry(fleet: &Fleet) {
+    eventually("the list to expire", || (fleet.status(0)["list_expired"] == true).then_some(()));
+}
+
+/// Bug R3.
+#[test]
+fn a_founder_that_is_put_back_out_of_reach_has_expired_and_is_not_resumed() {
+    let fleet = Fleet::init(1, A_DAY).with_movable_clock().launched();
+    let mut fleet = grow_and_restore(fleet, |fleet| {
+        std::thread::scope(|scope| {
+            scope.spawn(|| fleet.admin(&["add", "n1", "n2"]));
+            eventually("the wait", || {
+                fleet.status(0)["completion_delay_s"].as_u64().filter(|it| *it > 0)
+            });
+            fleet.skip_to(1.0);
+        });
+    });
+    let config = fs::read_to_string(fleet.path(0, "relay.toml")).unwrap();
+    fs::write(fleet.path(0, "relay.toml"), config.replace(":7401", ":7409")).unwrap();
+    fleet.launch(0);
+    await_expiry(&fleet);
+    fleet.admin_refuses(&["resume"], "this folder lists n1, n2");
+    assert_eq!(fleet.status(0)["list_expired"], true);
+}
+
+#[test]
+fn a_cluster_that_was_down_for_days_resumes_at_the_operators_word() {
+    let mut fleet = Fleet::init(1, A_DAY).with_movable_clock().launched();
+    (0..2).for_each(|_| fleet.spare());
+    fleet.admin(&["add", "--skip-wait", "n1", "n2"]);
+    fleet.invite(&["ada"]);
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    fleet.skip_to(2.0);
+    (0..3).for_each(|node| fleet.launch(node));
+    await_expiry(&fleet);
+    let said = fleet.admin(&["resume", "--cancel-invitations"]);
+    assert!(said.contains("has resumed") && said.contains("for ada"), "{said}");
+    assert!(!fleet.admin(&["invitations"]).contains("ada"));
+}
+
+/// Bug N161. No device has read a lost record.
+#[test]
+fn a_restore_that_nobody_proves_does_not_revive_a_link_whose_device_was_revoked() {
+    let mut fleet = Fleet::start(1, A_DAY);
+    let ana = Member::enrol(&fleet, "ana", 0);
+    let kept = fleet.invite(&["bram"]).to_code();
+    copy_folders(&mut fleet, &[0], "data", "backup");
+    let (stolen, link) = (Member::at(&fleet, "stolen"), ana.ok(&["devices", "link", "--no-wait"]));
+    let enrolled = stolen.ok(&["enrol", text(&link[0]["code"])]);
+    fleet.admin(&["revoke", text(&enrolled[0]["device"])]);
+    copy_folders(&mut fleet, &[0], "backup", "data");
+    stolen.fails(&["status"], 3, "from a backup");
+    assert_eq!(fleet.metric(0, "rolled_back_shards"), 0);
+    Member::at(&fleet, "bram").ok(&["enrol", &kept]);
+}
+
+/// Bug N161, for an invitation that the backup has as open.
+#[test]
+#[should_panic(expected = "it has enrolled")]
+fn a_restore_does_not_revive_an_invitation_whose_device_was_revoked() {
+    let mut fleet = Fleet::start(1, A_DAY);
+    let (stolen, code) = (Member::at(&fleet, "stolen"), fleet.invite(&["ana"]).to_code());
+    copy_folders(&mut fleet, &[0], "data", "backup");
+    fleet.admin(&["revoke", text(&stolen.ok(&["enrol", &code])[0]["device"])]);
+    copy_folders(&mut fleet, &[0], "backup", "data");
+    let again = Member::at(&fleet, "again").command(&["enrol", &code]).output().unwrap();
+    assert!(!again.status.success(), "it has enrolled");
+}
+
+/// Bug N68.
+#[test]
+fn an_emptied_node_whose_configured_peers_have_all_gone_rejoins() {
+    let mut fleet = Fleet::start(2, "");
+    let first_file = fs::read(fleet.path(0, "federation.toml")).unwrap();
+    (0..2).for_each(|_| fleet.spare());
+    fleet.admin(&["add", "n2", "n3"]);
+    fleet.admin(&["remove", "n1"]);
+    (0..2).for_each(|node| _ = fleet.end(node, "KILL"));
+    fs::remove_dir_all(fleet.path(0, "data")).unwrap();
+    fs::write(fleet.path(0, "federation.toml"), first_file).unwrap();
+    fleet.launch(0);
+    fleet.await_ready(0);
 }

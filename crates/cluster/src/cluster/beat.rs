@@ -72,6 +72,7 @@ impl Cluster {
                 && (listed.is_empty() || on_list >= majority(listed.len()))
         };
         self.clock.review(config.id, peers, is_quorum, now, 2 * config.timing.touch_timeout());
+        self.context.expiry.set_time(self.clock.time(), self.clock.tell(now).time);
     }
 
     pub(super) fn feel_strain(&mut self, woke_late: Duration) {

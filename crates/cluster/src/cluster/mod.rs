@@ -371,6 +371,18 @@ impl Cluster {
         self.shards[0].complete_roster(&mut self.context);
     }
 
+    /// Lets a cold start go ahead on a list that has [expired](crate::ColdStart::Expired). Call it on
+    /// every node. It holds until the node restarts or learns a later list.
+    pub fn resume(&mut self) {
+        self.context.expiry.is_waived |= self.context.expiry.has_expired(&self.context.roster);
+    }
+
+    /// When a shard last started cold, which may have been from backups, since the Unix epoch. Zero
+    /// if it never has, or if lists have no [lifetime](crate::Timing::list_lifetime).
+    pub fn last_cold_start(&self, shard: ShardId) -> Duration {
+        self.shards[usize::from(shard.0)].last_cold_start()
+    }
+
     /// Stops serving, and hands every shard that this node leads to another. For shutting down.
     pub fn hand_over(&mut self) {
         self.context.leaving = true;
@@ -408,6 +420,7 @@ impl Cluster {
             serving: context.serving,
             list_version: context.roster.version,
             called_off_in: context.roster.called_off_in,
+            completion_delay: context.expiry.completion_delay(&context.roster),
             nodes: nodes.collect(),
             shards: self.shards.iter().map(Shard::status).collect(),
             spare_nodes: self.shards.iter().map(|s| s.spare_nodes(context)).min().unwrap_or(0),

@@ -29,7 +29,9 @@ impl Shard {
     pub(crate) fn complete_roster(&mut self, context: &mut Context) {
         // Until the votes follow, a minority of the new list may be a majority of the voters.
         let next = context.roster.completed();
-        if next.is_some_and(|next| self.voters_on(next.voters()).is_some()) {
+        if next.is_some_and(|next| self.voters_on(next.voters()).is_some())
+            && context.expiry.completion_delay(&context.roster).is_zero()
+        {
             self.replace_roster(Roster::completed, context);
         }
     }
@@ -61,6 +63,9 @@ impl Shard {
             }
             if let Some(roster) = roster {
                 next.roster = roster;
+            }
+            if self.shard.0 == 0 {
+                context.expiry.renew(&mut next.roster);
             }
             let voters = self.rightful_voters(context);
             if voters != current.voters {

@@ -247,7 +247,8 @@ impl Chaos {
         let (subject, standing, votes) = match change {
             Change::Add(Node { id, .. })
             | Change::Move(Node { id, .. })
-            | Change::Acknowledge(id) => (id, Standing::Active, shards),
+            | Change::Acknowledge(id)
+            | Change::SkipWait(id) => (id, Standing::Active, shards),
             Change::Drain(id) => (id, Standing::Draining, shards),
             Change::Remove(id) => (id, Standing::Removed, 0),
             Change::DeclareDead(id) => (id, Standing::Dead, 0),

@@ -41,6 +41,8 @@ pub enum Order {
     Remove(Uid),
     /// Accepts that the cluster has called off a node's joining or leaving.
     Acknowledge(Uid),
+    /// Stops counting a node as new, so that no change waits for it to have been listed for long enough.
+    SkipWait(Uid),
     /// Strikes a node off at once, and for good.
     DeclareDead(Uid),
     /// Gives changes of the nodes as one compare-and-set on the version of the list that the operator
@@ -50,6 +52,8 @@ pub enum Order {
     /// Calls off every joining and leaving, and voids the changes that are not recorded yet, if the
     /// list is still at this version. Answered with how many of those were waiting on the node.
     CallOff(u64),
+    /// Lets the node take part in a cold start though its list of nodes has expired.
+    Resume,
     /// Ends the report of the [`Rollback`]s that had ended by this time, in the shards that the node leads.
     AcknowledgeRollbacks(u64),
     /// Answered with a [`GroupReport`], if there is such a group.

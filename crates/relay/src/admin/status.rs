@@ -66,6 +66,12 @@ pub struct Status {
     /// The last version of that list that called changes off, or zero.
     #[serde(default)]
     pub called_off_in: u64,
+    /// Whether a cold start waits only for `hawser admin resume`, as that list is old.
+    #[serde(default)]
+    pub list_expired: bool,
+    /// For how many more seconds a change must wait, because new nodes would be a majority.
+    #[serde(default)]
+    pub completion_delay_s: u64,
     /// Every node that is or was a member.
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.

@@ -15,7 +15,7 @@ use crate::file::{self, FileError};
 pub(super) const ROOT_KEY: &str = "authority/tls-root.key";
 pub(super) const LIFETIME: Duration = YEAR.saturating_mul(5);
 pub(super) const SECRET: u32 = 0o600;
-pub(super) const PUBLIC: u32 = 0o644;
+pub(crate) const PUBLIC: u32 = 0o644;
 const HEADER: &str =
     "# A Hawser federation. This file is public, and every node needs a recent copy.
 # `name`, `regions` and `shards_per_region` must never change.\n\n";
@@ -253,7 +253,7 @@ fn write_pair([certificate, key]: &[PathBuf; 2], pem: &Pem) -> Result<(), Direct
 }
 
 /// Makes or replaces a file, all at once. Commands share the draft's name, so hold the [`lock`].
-pub(super) fn write(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryError> {
+pub(crate) fn write(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryError> {
     let (folder, draft) = (path.parent().unwrap_or(path), path.with_added_extension("new"));
     let attempt = || {
         DirBuilder::new().recursive(true).mode(0o755).create(folder)?;

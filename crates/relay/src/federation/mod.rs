@@ -13,6 +13,7 @@ mod found;
 mod node_plan;
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::Path;
 
 use hawser_mls::SigningKey;
@@ -23,6 +24,7 @@ use rustls::pki_types::{CertificateDer, DnsName};
 use serde::{Deserialize, Serialize};
 
 pub use self::directory::{Directory, DirectoryError};
+pub(crate) use self::directory::{PUBLIC, write};
 pub use self::found::{Founded, Plan, found};
 pub use self::node_plan::NodePlan;
 use crate::file::{self, FileError};
@@ -143,6 +145,14 @@ impl Federation {
     /// The node with this name.
     pub fn node(&self, name: &str) -> Option<&Member> {
         self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// Whether only this machine can reach its nodes, as when trying things out.
+    pub(crate) fn is_on_loopback(&self) -> bool {
+        let addresses = self.nodes.iter().flat_map(|node| [&node.address, &node.peer_address]);
+        addresses.filter_map(|address| split_address(address)).all(|(host, _)| {
+            host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+        })
     }
 
     /// Which shard holds each group and device.

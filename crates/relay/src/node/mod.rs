@@ -427,6 +427,7 @@ impl Node {
         (state.leading, state.interrupted) = (true, false);
         state.appended_at.clear();
         self.sequencer.lead(self.now, shard);
+        self.sequencer.note_cold_start(shard, self.cluster.last_cold_start(ShardId(shard)));
         self.drain_sequencer();
         // A restarted node serves only once the archive has logged its arrival. With the leader's
         // first entry ahead of that, the node can by then judge any cursor from before its restart.

@@ -16,6 +16,7 @@ mod kernel;
 mod listener;
 mod lobby;
 mod mailbox;
+mod members;
 mod ordering;
 mod shared;
 mod space;
@@ -127,6 +128,11 @@ impl Relay {
                 devices::Server::new(index, gateway, poll, devices_tls.clone(), app.clone());
             threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
         }
+        let learned = config.learned_nodes();
+        threads.spawn("members", move |shared| {
+            members::watch(&learned, shared);
+            Ok(())
+        })?;
         let handshakes = config.file.limits.handshakes;
         threads.spawn("acceptor", move |shared| {
             devices::accept(devices, sockets, handshakes, shared);

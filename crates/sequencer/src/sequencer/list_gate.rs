@@ -35,6 +35,8 @@ pub(super) struct ListGate {
     /// Each account's entries that are proposed but not applied, as the devices that they revoke.
     in_flight: HashMap<AccountId, Vec<Option<DeviceId>>>,
     doubtful: Buckets,
+    /// When the shard last started cold, or zero.
+    pub(super) cold_start_ms: u64,
 }
 
 /// Whether a request must be logged, as far as the leader's copy of the list can tell.
@@ -66,7 +68,8 @@ impl ListGate {
         }
         state.directory(id).check_handle(id, &request.skeleton)?;
         let mut account = self.take_account(id, state);
-        let verdict = check_not_forgotten(&account, sender, request, state)
+        let restored_ms = state.restored_ms().unwrap_or(0).max(self.cold_start_ms);
+        let verdict = check_not_forgotten(&account, sender, request, restored_ms)
             .and_then(|()| judge(&mut account, sender, request, now.wall_ms));
         // If the copy took the entry, it is no longer the list that has been applied.
         if !matches!(verdict, Ok(Verdict::Accepted)) {
@@ -122,15 +125,15 @@ fn revoked_by(request: &ListRequest) -> Option<DeviceId> {
     if let Event::Amended(amendment) = &request.event { amendment.revoked() } else { None }
 }
 
-/// Refuses an invitation from before a proved rollback that the list does not show. The lost entries
-/// may have used it and revoked its device, and the operator could neither see it nor revoke again.
+/// Refuses an invitation that the list does not show, from before a proved rollback or a cold start,
+/// which may be an unproved one. Lost entries may have used it and revoked its device, and the
+/// operator could neither see it nor revoke again.
 fn check_not_forgotten(
     account: &Account,
     sender: DeviceId,
     request: &ListRequest,
-    state: &State,
+    restored_ms: u64,
 ) -> Result<(), Denial> {
-    let Some(restored_ms) = state.restored_ms() else { return Ok(()) };
     let is_grant_forgotten = |grant: &Grant| {
         grant.valid_until_ms.saturating_sub(grant.term_ms) < restored_ms
             && account.invitations(restored_ms).all(|(listed, _)| listed.key != grant.key)
@@ -145,8 +148,7 @@ fn check_not_forgotten(
         }
         Event::Amended(_) | Event::Expired(_) => false,
     };
-    let why =
-        "the relays were restored from a backup that has neither this device nor its invitation";
+    let why = "the relays have all restarted, perhaps from a backup, and know neither this device nor its invitation";
     if is_forgotten { Err(Reason::RolledBack.because(why)) } else { Ok(()) }
 }
 

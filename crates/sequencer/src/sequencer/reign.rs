@@ -1,6 +1,7 @@
 //! One unbroken spell as a shard's leader.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use hawser_protocol::{About, GroupId};
@@ -88,6 +89,14 @@ impl Sequencer {
         self.propose(shard, Action::Lead(self.stamp_key(shard)));
         self.acknowledge_endings(shard);
         self.review_slice(shard);
+    }
+
+    /// Says when a shard that this node has just begun to lead last started cold, since the Unix
+    /// epoch. That may have been from backups, so it refuses earlier invitations that it does not know.
+    pub fn note_cold_start(&mut self, shard: ShardId, time: Duration) {
+        if let Some(reign) = &mut self.reigns[usize::from(shard)] {
+            reign.lists.cold_start_ms = time.as_millis() as u64;
+        }
     }
 
     /// Says whether the time may be about to leap. What is acknowledged meanwhile is then kept for

@@ -445,8 +445,9 @@ fn a_node_that_is_drained_while_it_leaves_stays_drained_when_it_is_kept() {
     assert_eq!(standings, [Standing::Leaving, Standing::Leaving, Standing::Draining]);
 }
 
-/// Nodes 1 and 2 give way to 3 and 4. Node 0 is then emptied, and started with this configuration.
-fn empty_the_last_founder(configured: [u16; 3]) {
+/// Nodes 1 and 2 give way to 3 and 4. Node 0 is then emptied. A relay configures the nodes that it last knew.
+#[test]
+fn an_emptied_node_whose_first_peers_have_all_gone_rejoins_if_it_is_told_of_the_new_ones() {
     let mut world = World::serving(30, 3, 1);
     world.config.may_found = false;
     for (new, old) in [(3, 1), (4, 2)] {
@@ -459,19 +460,7 @@ fn empty_the_last_founder(configured: [u16; 3]) {
     }
     world.cut_power(NodeId(0));
     world.hardware.disk(NodeId(0)).restore(Backup::default());
-    world.config.nodes = configured.map(node).into();
+    world.config.nodes = [0, 3, 4].map(node).into();
     world.start(NodeId(0));
     world.drain(&[0, 3, 4].map(NodeId), secs(60));
-}
-
-#[test]
-fn an_emptied_node_whose_first_peers_have_all_gone_rejoins_if_it_is_told_of_the_new_ones() {
-    empty_the_last_founder([0, 3, 4]);
-}
-
-/// Bug N68. It cannot tell its callers from removed nodes, whose keys may have been thrown away.
-#[test]
-#[should_panic(expected = "that every member serves the whole history")]
-fn an_emptied_node_whose_configured_peers_have_all_gone_rejoins() {
-    empty_the_last_founder([0, 1, 2]);
 }

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 
-const REQUEST_BYTES: usize = 16 << 10;
+/// Enough for one order to add some 200 nodes.
+const REQUEST_BYTES: usize = 64 << 10;
 /// How long a caller has for its whole request, and then for taking each part of the answer.
 const PATIENCE: Duration = Duration::from_secs(2);
 

@@ -35,6 +35,7 @@ pub(super) fn obey(
         | Order::Drain(_)
         | Order::Remove(_)
         | Order::Acknowledge(_)
+        | Order::SkipWait(_)
         | Order::DeclareDead(_)
         | Order::Since(..) => {
             let regions = config.federation.regions.clone();
@@ -42,6 +43,10 @@ pub(super) fn obey(
                 Ok(is_recorded) => Response::json(&is_recorded),
                 Err(error) => Response::text(409, error),
             })
+        }
+        Order::Resume => {
+            tracing::info!("an operator let the cluster resume");
+            Some(Response::json(&shared.visit(|node| node.cluster_mut().resume())?))
         }
         Order::CallOff(since) => {
             tracing::info!(since, "an operator called off the changes of nodes");
@@ -113,6 +118,7 @@ fn change(cluster: &Cluster, order: &Order, regions: &[String]) -> Result<Change
         Order::Drain(uid) => Change::Drain(id(uid)?),
         Order::Remove(uid) => Change::Remove(id(uid)?),
         Order::Acknowledge(uid) => Change::Acknowledge(id(uid)?),
+        Order::SkipWait(uid) => Change::SkipWait(id(uid)?),
         Order::DeclareDead(uid) => Change::DeclareDead(id(uid)?),
         _ => return Err("only a change of the nodes can name a version".into()),
     })

@@ -114,6 +114,8 @@ impl Report {
             nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
             list_version: inside.cluster.list_version,
             called_off_in: inside.cluster.called_off_in,
+            list_expired: inside.cluster.cold_start == Some(ColdStart::Expired),
+            completion_delay_s: inside.cluster.completion_delay.as_secs(),
             nodes: inside.nodes(),
             shards: inside.shards(config),
         };
@@ -190,6 +192,9 @@ impl Inside {
             (_, Some(Removed | Dead)) => "no longer in the cluster".into(),
             _ if self.log_blocked => "its disk is full: the log is waiting for room".into(),
             (Some(cold_start), _) => cold_start.explain(|id| self.name(id, config)),
+            (_, Some(Joining | Leaving)) if !self.cluster.completion_delay.is_zero() => {
+                "the change waits, as most nodes would be new: see `--skip-wait`".into()
+            }
             (_, Some(Joining)) => "joining: history is being spread to it".into(),
             (_, Some(Leaving)) => "leaving: history is being moved off it".into(),
             (_, Some(Draining)) => "drained by an operator".into(),

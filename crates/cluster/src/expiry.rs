@@ -1,0 +1,79 @@
+//! Keeping nodes that are restored from old images from resuming as a second cluster.
+//!
+//! Such nodes cannot tell a restore from a power cut. Two rules, with one
+//! [lifetime](crate::Timing::list_lifetime), keep them from forking the log:
+//!
+//! 1. Shard 0's leader keeps logging the agreed time in the list of nodes. A cold start on a list
+//!    whose last committed time is a lifetime ago waits for an operator.
+//! 2. No change is completed while nodes listed for less than a lifetime would be a majority.
+//!
+//! An image that does not know a majority of today's voters is therefore a lifetime old.
+
+use std::time::Duration;
+
+use crate::roster::Roster;
+
+/// How often in each lifetime the list is renewed.
+const RENEWALS: u32 = 100;
+
+#[derive(Default)]
+pub(crate) struct ListExpiry {
+    /// Zero if lists never expire.
+    lifetime: Duration,
+    /// The last agreed time and this machine's own, since the Unix epoch. Zero until known.
+    agreed: Duration,
+    own: Duration,
+    /// Whether an operator has let the present list resume. An image must not hold this.
+    pub(crate) is_waived: bool,
+}
+
+impl ListExpiry {
+    pub(crate) fn new(lifetime: Duration) -> Self {
+        Self { lifetime, ..Self::default() }
+    }
+
+    pub(crate) fn is_on(&self) -> bool {
+        !self.lifetime.is_zero()
+    }
+
+    pub(crate) fn set_time(&mut self, agreed: Duration, own: Duration) {
+        self.agreed = agreed;
+        if !own.is_zero() {
+            self.own = own;
+        }
+    }
+
+    /// Nodes whose majority has been declared dead can agree on no time until they have resumed.
+    pub(crate) fn now(&self) -> Duration {
+        if self.agreed.is_zero() { self.own } else { self.agreed }
+    }
+
+    /// Dates a list that shard 0's leader is about to propose, if that is due.
+    pub(crate) fn renew(&self, roster: &mut Roster) {
+        let now = Duration::from_millis(self.agreed.as_millis() as u64);
+        if self.is_on() && now > roster.renewed_at + self.lifetime / RENEWALS {
+            roster.renewed_at = now;
+        }
+    }
+
+    /// Whether a cold start on this committed list must wait for an operator. One that was never
+    /// dated, as by release 0.1.0, does not.
+    pub(crate) fn has_expired(&self, roster: &Roster) -> bool {
+        self.is_on()
+            && !self.is_waived
+            && !roster.renewed_at.is_zero()
+            && self.now() >= roster.renewed_at + self.lifetime
+    }
+
+    /// How much longer this list's changes must wait, until new nodes would be no majority.
+    pub(crate) fn completion_delay(&self, roster: &Roster) -> Duration {
+        let Some(next) = roster.completed() else { return Duration::ZERO };
+        let left = |node| match next.listed_at.get(&node) {
+            Some(at) => (*at + self.lifetime).saturating_sub(next.renewed_at),
+            None => Duration::ZERO,
+        };
+        let mut delays = Vec::from_iter(next.voters().map(left));
+        delays.sort_unstable();
+        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,93 @@
+//! Lists of nodes that expire.
+
+use super::*;
+
+const LIFETIME: Duration = secs(30);
+
+fn three_nodes() -> World {
+    let mut world = World::new(41, 3, 2);
+    world.config.timing.list_lifetime = LIFETIME;
+    ids(0..3).into_iter().for_each(|id| world.start(id));
+    world.drain(&ids(0..3), secs(5));
+    world.config.may_found = false;
+    world
+}
+
+fn add(world: &mut World, nodes: std::ops::Range<u16>) {
+    for id in nodes {
+        world.config.nodes.push(node(id));
+        world.start(NodeId(id));
+        world.cluster(NodeId(0)).change_nodes(Change::Add(node(id))).unwrap();
+    }
+}
+
+fn power_cut(world: &mut World, length: Duration) {
+    ids(0..3).into_iter().for_each(|id| world.cut_power(id));
+    world.run(length);
+    ids(0..3).into_iter().for_each(|id| world.start(id));
+}
+
+/// Bug R3. They have the same disks and hear the same as after a power cut at the time of the backup.
+#[test]
+fn restored_founders_that_no_other_node_can_reach_do_not_fork_the_cluster() {
+    let mut world = three_nodes();
+    let founders = world.config.nodes.clone();
+    let backups: Vec<_> = ids(0..3).iter().map(|id| world.hardware.disk(*id).backup()).collect();
+    add(&mut world, 3..7);
+    world.drain(&ids(0..7), LIFETIME + secs(10));
+
+    world.config.nodes = founders;
+    for (id, backup) in ids(0..3).into_iter().zip(backups) {
+        world.cut_power(id);
+        world.hardware.disk(id).restore(backup);
+    }
+    world.partition(&ids(0..3), true, true);
+    ids(0..3).into_iter().for_each(|id| world.start(id));
+    world.run(secs(10));
+    assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Expired));
+    world.hardware.heal();
+    world.drain(&ids(0..7), secs(10));
+}
+
+#[test]
+fn a_short_power_cut_needs_no_operator_however_old_the_list_or_wrong_one_clock() {
+    let mut world = three_nodes();
+    world.load = None;
+    world.run(2 * LIFETIME);
+    assert_eq!(world.cluster(NodeId(0)).last_cold_start(ShardId(1)), Duration::ZERO);
+    for fast in ids(0..3) {
+        world.clock_offsets = [(fast, secs(86_400))].into();
+        let before = world.cluster(fast).wall_time();
+        power_cut(&mut world, LIFETIME / 2);
+        world.drain(&ids(0..3), secs(10));
+        let cluster = world.cluster(fast);
+        let resumed = cluster.last_cold_start(ShardId(1));
+        assert!((before + LIFETIME / 2..cluster.wall_time()).contains(&resumed));
+    }
+}
+
+#[test]
+fn each_long_power_cut_waits_for_an_operator() {
+    let mut world = three_nodes();
+    for _ in 0..2 {
+        power_cut(&mut world, LIFETIME);
+        world.run(secs(10));
+        assert_eq!(world.cluster(NodeId(1)).status().cold_start, Some(ColdStart::Expired));
+        ids(0..3).into_iter().for_each(|id| world.cluster(id).resume());
+        world.drain(&ids(0..3), secs(10));
+    }
+}
+
+#[test]
+fn only_a_majority_of_new_nodes_waits_and_the_operator_can_skip_that() {
+    let mut world = three_nodes();
+    add(&mut world, 3..6);
+    world.drain(&ids(0..6), secs(5));
+    add(&mut world, 6..7);
+    world.run(secs(5));
+    let status = world.cluster(NodeId(0)).status();
+    assert_eq!(status.nodes[6].standing, Standing::Joining);
+    assert!(status.completion_delay > secs(10));
+    world.cluster(NodeId(0)).change_nodes(Change::SkipWait(NodeId(6))).unwrap();
+    world.drain(&ids(0..7), secs(5));
+}
