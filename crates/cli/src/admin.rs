@@ -205,11 +205,11 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let all = |goal, names: Vec<String>| names.into_iter().map(|name| (name, goal)).collect();
     match args.command {
         Command::Certify { nodes, lifetime } => {
-            certificates::certify(refreshed(directory)?.0, &nodes, lifetime.valid_for)
+            certificates::certify(refreshed(directory)?.0, &nodes, lifetime.valid_for, json)
         }
         Command::Renew { nodes, lifetime } => {
             let (directory, joining) = refreshed(directory)?;
-            certificates::renew(&directory, &joining, &nodes, lifetime.valid_for)
+            certificates::renew(&directory, &joining, &nodes, lifetime.valid_for, json)
         }
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::Status => status::show(&mut console(directory)?),

@@ -4,6 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use hawser_relay::federation::{NodePlan, Plan, found};
+use serde_json::json;
+
+use crate::output::say;
 
 /// Make a federation: its authority, its certificates and each relay's config
 ///
@@ -31,7 +34,7 @@ pub(crate) struct Args {
     shards_per_region: Option<u16>,
 }
 
-pub(crate) fn run(args: Args) -> Result<()> {
+pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let local = (0..u32::from(args.local)).map(|index| {
         format!("relay-{},local,127.0.0.1:{}", index + 1, u32::from(args.port) + 10 * index)
     });
@@ -50,17 +53,24 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let founded = found(&args.dir, &plan)?;
 
     let dir = args.dir.display();
-    println!("Made the federation \"{}\" in {dir}.\n", plan.name);
-    println!(
-        "Start each relay. Each needs only its own folder, and all must be up the first time:"
+    let configs = Vec::from_iter(founded.configs.iter().map(|it| it.display().to_string()));
+    let text = format!(
+        "Made the federation \"{}\" in {dir}.\n\n\
+         Start each relay. Each needs only its own folder, and all must be up the first time:\n{}\n\
+         Then invite someone:\n  hawser invite --federation {dir} NAME\n\n\
+         Keep {dir}/authority off the relays, and back it up: it decides who belongs.\n\
+         Keep {dir}/operator off them too: `hawser admin` proves itself with that.",
+        plan.name,
+        start_commands(&configs),
     );
-    for config in founded.configs {
-        println!("  hawser relay --config {}", config.display());
-    }
-    println!("\nThen invite someone:\n  hawser invite --federation {dir} NAME");
-    println!("\nKeep {dir}/authority off the relays, and back it up: it decides who belongs.");
-    println!("Keep {dir}/operator off them too: `hawser admin` proves itself with that.");
-    Ok(())
+    let object =
+        json!({ "federation": plan.name, "directory": dir.to_string(), "configs": configs });
+    say(json, object, text)
+}
+
+/// A line for each relay, with the command that starts it.
+pub(crate) fn start_commands(configs: &[String]) -> String {
+    configs.iter().map(|config| format!("  hawser relay --config {config}\n")).collect()
 }
 
 pub(crate) fn node(spec: &str, default_port: u16) -> Result<NodePlan> {

@@ -9,8 +9,10 @@ use anyhow::Result;
 use hawser_protocol::wire::Invitation;
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
+use serde_json::{Value, json};
 
 use crate::admin::{self, Invitee, invitation_id};
+use crate::output::say;
 
 /// Invite a new person, as the federation's authority
 ///
@@ -44,32 +46,39 @@ pub(crate) struct Args {
     valid_for: Duration,
 }
 
-pub(crate) fn run(args: Args) -> Result<()> {
+pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let Args { expires_in, valid_for, another_device: is_another_device, .. } = args;
     let invitee = Invitee { name: &args.person, is_another_device, expires_in, valid_for };
     let invitation = admin::accounts(&args.federation)?.invite(&invitee)?;
-    println!("{}", present(&invitation, args.app.as_deref()));
+    let (grant, id) = (&invitation.grant, invitation_id(invitation.key()));
+    let (mut object, text) = present(&invitation, args.app.as_deref());
+    (object["person"], object["account"]) = (json!(grant.handle), json!(grant.account.to_string()));
+    (object["invitation"], object["expires_ms"]) = (json!(id), json!(grant.enrol_by_ms));
+    say(json, object, text)?;
     if stdout().is_terminal() {
-        eprintln!("To take it back: hawser admin cancel {}", invitation_id(invitation.key()));
+        eprintln!("To take it back: hawser admin cancel {id}");
     }
     Ok(())
 }
 
 /// An invitation as it is passed on: bare, or as a link to the app and its passcode, on a terminal
-/// under a QR code.
-pub(crate) fn present(invitation: &Invitation, app: Option<&str>) -> String {
-    let Some(app) = app else { return invitation.to_code() };
+/// under a QR code. With the text goes its form in JSON.
+pub(crate) fn present(invitation: &Invitation, app: Option<&str>) -> (Value, String) {
+    let code = invitation.to_code();
+    let Some(app) = app else { return (json!({ "code": code }), code) };
     let (locked, passcode) = invitation.lock();
     // A browser sends no server what follows the `#`.
     let link = format!("{app}#{}", locked.to_code());
     let text = format!("{link}\nPasscode: {passcode}");
+    let object = json!({ "code": code, "link": link, "passcode": passcode });
     if !stdout().is_terminal() {
-        return text;
+        return (object, text);
     }
-    match QrCode::with_error_correction_level(&link, EcLevel::L) {
+    let text = match QrCode::with_error_correction_level(&link, EcLevel::L) {
         Ok(qr) => format!("{}\n{text}", on_white(&qr.render::<Dense1x2>().build())),
         Err(_) => format!("This federation's invitations are too long for a QR code.\n{text}"),
-    }
+    };
+    (object, text)
 }
 
 /// Cameras want dark on light, whatever the terminal's colours.

@@ -5,6 +5,7 @@ mod exit;
 mod init;
 mod invite;
 mod member;
+mod output;
 mod relay;
 mod size;
 
@@ -50,23 +51,36 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, options } = Cli::parse();
+    let Cli { command, options } = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if error.use_stderr() && wants_json() => {
+            let problem = error.to_string();
+            return exit::report(&exit::usage(problem.trim_start_matches("error:").trim()), true);
+        }
+        Err(error) => error.exit(),
+    };
     let json = options.json;
     run(command, options).map_or_else(|error| exit::report(&error, json), |()| ExitCode::SUCCESS)
+}
+
+/// Whether arguments that do not parse have `--json` among their options.
+fn wants_json() -> bool {
+    std::env::args_os().take_while(|it| it != "--").any(|it| it == "--json")
 }
 
 fn run(command: Command, options: member::Options) -> Result<()> {
     match command {
         Command::Member(command) => member::run(command, options),
         Command::Admin(args) => admin::run(args, options.json),
-        Command::Init(args) => init::run(args),
-        Command::Invite(args) => invite::run(args),
-        Command::Relay(args) => relay::run(args),
+        Command::Init(args) => init::run(args, options.json),
+        Command::Invite(args) => invite::run(args, options.json),
+        Command::Relay(args) => relay::run(args, options.json),
         Command::Size(args) => size::run(args, options.json),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "hawser", &mut script);
-            exit::printed(std::io::copy(&mut &script[..], &mut std::io::stdout()).map(drop), true)
+            let script = String::from_utf8(script)?;
+            output::say(options.json, serde_json::json!({ "script": script }), script.trim_end())
         }
     }
 }

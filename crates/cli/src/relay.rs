@@ -12,6 +12,8 @@ use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use crate::output::say;
+
 /// Run one relay
 ///
 /// SIGTERM or Ctrl-C makes it hand over its devices and its shards, and exit. SIGHUP makes it read
@@ -29,12 +31,13 @@ pub(crate) struct Args {
     check: bool,
 }
 
-pub(crate) fn run(args: Args) -> Result<()> {
+pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let config = Config::load(&args.config)?;
     if args.check {
-        hawser_relay::check(&config)?.iter().for_each(|warning| eprintln!("Warning: {warning}."));
-        println!("{} can start with {}.", config.file.name, args.config.display());
-        return Ok(());
+        let (node, warnings) = (&config.file.name, hawser_relay::check(&config)?);
+        warnings.iter().filter(|_| !json).for_each(|warning| eprintln!("Warning: {warning}."));
+        let text = format!("{node} can start with {}.", args.config.display());
+        return say(json, serde_json::json!({ "node": node, "warnings": warnings }), text);
     }
     start_logging(&config.file.log)?;
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;

@@ -9,11 +9,13 @@ use serde_json::json;
 use super::addresses;
 use super::console::{Console, member};
 use crate::init;
+use crate::output::say;
 
 pub(super) fn certify(
     mut directory: Directory,
     specs: &[String],
     lifetime: Duration,
+    json: bool,
 ) -> Result<()> {
     let plans = specs.iter().map(|spec| init::node(spec, 7400).context(format!("node \"{spec}\"")));
     let plans = plans.collect::<Result<Vec<_>>>()?;
@@ -24,13 +26,14 @@ pub(super) fn certify(
         );
     }
     let configs = directory.certify(&plans, lifetime)?;
-    println!("Copy each new node's folder to its machine, and start it:");
-    for config in configs {
-        println!("  hawser relay --config {}", config.display());
-    }
+    let configs = Vec::from_iter(configs.iter().map(|it| it.display().to_string()));
     let names: Vec<_> = plans.iter().map(|plan| plan.name.as_str()).collect();
-    println!("\nThen:\n  hawser admin add {}", names.join(" "));
-    Ok(())
+    let text = format!(
+        "Copy each new node's folder to its machine, and start it:\n{}\nThen:\n  hawser admin add {}",
+        init::start_commands(&configs),
+        names.join(" ")
+    );
+    say(json, json!({ "nodes": names, "configs": configs }), text)
 }
 
 pub(super) fn forget(mut console: Console, names: &[String]) -> Result<()> {
@@ -65,6 +68,7 @@ pub(super) fn renew(
     joining: &[Member],
     names: &[String],
     lifetime: Duration,
+    json: bool,
 ) -> Result<()> {
     let federation = &directory.federation;
     let nodes: Vec<_> = match names {
@@ -75,9 +79,11 @@ pub(super) fn renew(
         directory.renew_operator(lifetime)?;
     }
     nodes.iter().try_for_each(|node| directory.renew(node, lifetime))?;
-    println!(
-        "Copy node.crt and node.key to each node, and send it SIGHUP (systemctl reload hawser):"
+    let names = Vec::from_iter(nodes.iter().map(|node| &node.name));
+    let folders = Vec::from_iter(names.iter().map(|it| directory.folder(it).display().to_string()));
+    let text = format!(
+        "Copy node.crt and node.key to each node, and send it SIGHUP (systemctl reload hawser):\n  {}",
+        folders.join("\n  ")
     );
-    nodes.iter().for_each(|node| println!("  {}", directory.folder(&node.name).display()));
-    Ok(())
+    say(json, json!({ "nodes": names, "folders": folders }), text)
 }

@@ -1,6 +1,5 @@
 //! Reaching the nodes, and answering the operator.
 
-use std::io::{Write, stdout};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
@@ -114,11 +113,7 @@ impl Console {
     }
 
     pub(super) fn say(&self, json: Value, text: impl AsRef<str>) -> Result<()> {
-        let result = match self.json {
-            true => writeln!(stdout(), "{json}"),
-            false => writeln!(stdout(), "{}", text.as_ref()),
-        };
-        crate::exit::printed(result, false)
+        crate::output::say(self.json, json, text)
     }
 }
 

@@ -149,10 +149,11 @@ async fn link(
     // Connecting also tells the device the relays' time, by which the invitation expires.
     own(me, session).await?;
     let (invitation, began) = (session.client.sponsor(within).await?, Instant::now());
-    let (code, key) = (invitation.to_code(), invitation.key().clone());
+    let key = invitation.key().clone();
     let how = if app.is_some() { "open" } else { "run `hawser enrol` and paste" };
     eprintln!("On the new device, {how} this. Whoever has it can be you.");
-    session.say(json!({ "code": code }), crate::invite::present(&invitation, app.as_deref()))?;
+    let (object, text) = crate::invite::present(&invitation, app.as_deref());
+    session.say(object, text)?;
     let finish = "`hawser devices share DEVICE`, with the id that the new device prints";
     if !wait {
         eprintln!("Then, on this one, run {finish}.");
@@ -241,7 +242,7 @@ async fn add_to_all(device: DeviceId, groups: &mut Vec<GroupId>, session: &Sessi
 /// Search the federation's directory
 #[derive(clap::Args)]
 pub(crate) struct People {
-    /// How their handles begin
+    /// How their handles begin, in any case and with or without accents
     #[arg(default_value = "", hide_default_value = true)]
     start: String,
 }
