@@ -13,13 +13,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use hawser_protocol::GroupId;
 pub use hawser_protocol::limits::EMOJI_BYTES;
+use hawser_protocol::text::search_key;
 use hawser_protocol::wire::{Attachment, Payload, Text, payload};
 use serde::{Deserialize, Serialize};
 
 use crate::event::Peer;
 use crate::timeline::{Cause, Entry, Kind, Message, Position};
+pub use hawser_protocol::text::mentions;
 use said::Source;
-pub use said::{Said, Words, mentions};
+pub use said::{Said, Words};
 
 /// One group's messages, and what happened between them.
 pub struct Conversation {
@@ -188,10 +190,10 @@ impl Conversation {
         said.filter(move |said| said.sender.person != me && said.words != Words::Deleted)
     }
 
-    /// The messages that hold every one of these words, in any case and in their file's name too,
-    /// newest first.
+    /// The messages that hold every one of these words, in any case, with or without accents and
+    /// in their file's name too, newest first.
     pub fn search(&self, words: &str) -> impl Iterator<Item = &Item> + use<'_> {
-        let words: Vec<_> = words.split_whitespace().map(str::to_lowercase).collect();
+        let words: Vec<_> = search_key(words).split_whitespace().map(String::from).collect();
         self.items.iter().rev().filter(move |item| {
             let text = item.said().and_then(Said::searchable);
             !words.is_empty() && text.is_some_and(|it| words.iter().all(|word| it.contains(word)))

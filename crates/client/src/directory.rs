@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::FOUND_ACCOUNTS;
+use hawser_protocol::text::search_key;
 use hawser_protocol::wire::{Found, Lookup, Refusal};
 use hawser_protocol::{Account, Denial, DeviceId};
 
+use crate::absence::Absence;
 use crate::context::Context;
 use crate::event::{Event, Listing, LookupId, Peer};
 use crate::lists::Suspicion;
@@ -100,14 +102,18 @@ impl Directory {
 /// from there on. From one that has it, whatever a dead credential has enrolled is left out.
 pub(crate) fn listing(
     found: &Found,
-    handle: &str,
+    typed: &str,
     prefix: bool,
     cx: &mut Context,
 ) -> (Listing, bool) {
     let lists = found.lists.iter().take(if prefix { FOUND_ACCOUNTS } else { 1 });
     let mut accounts =
         Vec::from_iter(lists.filter_map(|list| Account::verify(list, &cx.trust).ok()));
-    accounts.retain(|it| it.handle() == handle || (prefix && it.handle().starts_with(handle)));
+    let start = search_key(typed);
+    accounts.retain(|it| match prefix {
+        true => search_key(it.handle()).starts_with(&start),
+        false => it.handle() == typed,
+    });
     let (mut impostors, mut is_false) = (BTreeSet::new(), false);
     accounts.retain(|list| {
         let revives = list.valid_devices().any(|device| cx.revoked.contains(&device.id));
@@ -124,8 +130,15 @@ pub(crate) fn listing(
     let devices = accounts.iter().flat_map(Account::valid_devices);
     let devices = devices.filter(|device| !impostors.contains(&device.id));
     let named = accounts.iter().filter(|account| !account.display_name().is_empty());
+    let devices = Vec::from_iter(devices.map(|device| Peer::from(device.certificate.clone())));
+    let absence = match accounts.first() {
+        Some(account) => Absence::of(account),
+        None if found.lists.is_empty() => Absence::Unknown,
+        None => Absence::NoDevice,
+    };
     let listing = Listing {
-        devices: devices.map(|device| Peer::from(device.certificate.clone())).collect(),
+        absence: (devices.is_empty() && !prefix).then_some(absence),
+        devices,
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
         more: found.more,
     };

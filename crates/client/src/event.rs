@@ -16,6 +16,7 @@ use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 pub use self::lie::Lie;
 pub use self::transfer::{FetchError, Task, Transfer};
 pub use self::trouble::Trouble;
+use crate::absence::Absence;
 use crate::consent::GroupRequest;
 pub use crate::peer::Peer;
 use crate::wish::{Hold, Outcome, WishId};
@@ -363,4 +364,6 @@ pub struct Listing {
     pub display_names: BTreeMap<AccountId, String>,
     /// Whether there were too many to list.
     pub more: bool,
+    /// Why there is no device, if a whole handle was asked for.
+    pub absence: Option<Absence>,
 }

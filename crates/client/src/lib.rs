@@ -14,6 +14,7 @@
 //! Callers see none of the retries, reconnections, lost races and re-encryption. A message ends
 //! in [`GroupEvent::Saved`] or [`GroupEvent::Failed`], and a [`Wish`] in [`GroupEvent::Ended`].
 
+mod absence;
 mod account;
 mod agreement;
 mod chance;
@@ -40,6 +41,7 @@ mod migration;
 pub mod native;
 mod outlet;
 mod peer;
+pub mod people_list;
 mod repeat;
 mod revocations;
 mod roster;
@@ -50,6 +52,7 @@ pub mod timeline;
 mod uploads;
 mod wish;
 
+pub use absence::Absence;
 pub use account::Announcement;
 pub use agreement::agreement_code;
 pub use config::Config;

@@ -11,6 +11,8 @@ use aes_gcm::{AeadInOut, Aes128Gcm, KeyInit};
 use bytes::Bytes;
 use hawser_mls::hash;
 use hawser_mls::rand_core::CryptoRng;
+use unicode_normalization::UnicodeNormalization;
+use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 
 use crate::limits::{FILE_BYTES, PART_BYTES, THUMBNAIL_BYTES};
 use crate::wire::Attachment;
@@ -89,8 +91,10 @@ impl Attachment {
     /// path, that names no device and hides nothing of its ending.
     pub fn safe_name(&self) -> String {
         let last = self.name.rsplit(['/', '\\']).next().unwrap_or_default();
-        let plain = |it: char| it.is_alphanumeric() || " .,-_+=()@".contains(it);
-        let name: String = last.chars().map(|it| if plain(it) { it } else { '_' }).collect();
+        let mut name = String::new();
+        for it in last.chars() {
+            name.push(safe_character(it, name.chars().next_back()));
+        }
         let name = name.trim_start_matches(['.', ' ', '-']).trim_end_matches(['.', ' ']);
         let dot = name.rfind('.').filter(|dot| name.len() - dot <= EXTENSION_BYTES);
         let (stem, extension) = name.split_at(dot.unwrap_or(name.len()));
@@ -119,6 +123,29 @@ fn nonce(index: usize) -> [u8; 12] {
     let mut nonce = [0; 12];
     nonce[4..].copy_from_slice(&(index as u64).to_be_bytes());
     nonce
+}
+
+/// A character of a file's name, or `_` if it could hide something or mean something to a shell or
+/// in a path. `previous` is what the character before it became.
+fn safe_character(it: char, previous: Option<char>) -> char {
+    use GeneralCategoryGroup::{Letter, Mark, Number, Other, Punctuation, Separator, Symbol};
+    if it.is_ascii() {
+        return if it.is_ascii_alphanumeric() || " .,-_+=()@".contains(it) { it } else { '_' };
+    }
+    let drawn = String::from_iter(unicode_security::skeleton(&String::from_iter(it.nfkc())));
+    let is_safe = match it.general_category_group() {
+        // Persian, the scripts of India and emoji are spelt with joiners and variation selectors.
+        _ if matches!(it, '\u{200c}' | '\u{200d}' | '\u{fe00}'..='\u{fe0f}') => {
+            previous.is_some_and(|previous| !previous.is_ascii() && previous != it)
+        }
+        _ if drawn.is_empty() => false,
+        Letter | Number => true,
+        Mark => previous.is_some_and(|previous| !". -".contains(previous)),
+        Punctuation | Symbol => !drawn.contains(['/', '\\', '.']),
+        Separator => return ' ',
+        Other => false,
+    };
+    if is_safe { it } else { '_' }
 }
 
 /// Windows takes these for devices, whatever follows a dot.
@@ -186,8 +213,20 @@ mod tests {
             ("a\u{202e}gpj.exe", "a_gpj.exe"),
             ("\x1b[2J\n$(x).sh. ", "__2J__(x).sh"),
             ("com1.tar.gz", "_com1.tar.gz"),
+            ("a\u{2024}pdf\u{3164}\u{ff0f}.e\u{200d}xe", "a_pdf__.e_xe"),
+            ("9.41\u{202f}AM.png", "9.41 AM.png"),
         ] {
             assert_eq!(safe(name), expected);
+        }
+        for harmless in [
+            "रिपोर्ट.pdf",
+            "ท่าเรือ.pdf",
+            "U\u{308}bergabe.pdf",
+            "کشتی\u{200c}ها.pdf",
+            "【报告】船・港（１）.pdf",
+            "Ana’s ⚓\u{fe0f} – 5€.jpg",
+        ] {
+            assert_eq!(safe(harmless), harmless);
         }
         assert_eq!(safe(&format!("{}.pdf", "é".repeat(500))), format!("{}.pdf", "é".repeat(98)));
     }

@@ -9,10 +9,24 @@ use unicode_security::GeneralSecurityProfile;
 
 use crate::certificate::BadCredential;
 use crate::limits::HANDLE_BYTES;
+use crate::text;
 
 /// A name as it was typed, in the normal form (NFKC) that a handle must have.
 pub fn normalize(typed: &str) -> String {
     typed.trim().nfkc().collect()
+}
+
+/// Whether a typed name means this handle: whether the two [fold](text::fold) alike.
+///
+/// Handles that fold alike have one skeleton, so a name selects at most one account. The skeleton
+/// itself would not do, as it takes `lan` for `Ian`.
+pub fn selects(typed: &str, handle: &str) -> bool {
+    typed == handle || text::fold(typed) == text::fold(handle)
+}
+
+/// The skeleton of the handle that a typed name [`selects`], if there is such a handle.
+pub fn selected_skeleton(typed: &str) -> String {
+    skeleton(&title_case(&text::fold(typed)))
 }
 
 /// Checks that a handle is normalised, and has only visible characters that UTS 39 allows in

@@ -8,6 +8,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use hawser_mls::hash;
 
+use crate::text;
 use crate::wire::{Invitation, Message};
 
 const PREFIX: &str = "hawser1.";
@@ -76,9 +77,9 @@ impl LockedInvitation {
         self.0.to_code().replacen(PREFIX, LOCKED_PREFIX, 1)
     }
 
-    /// The passcode may be in either case, and with any punctuation.
+    /// The passcode may be in either case, in any width or digits, and with any punctuation.
     pub fn unlock(&self, passcode: &str) -> Result<Invitation, BadPasscode> {
-        let digits = passcode.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
+        let digits = text::code(passcode);
         let invitation = self.0.masked(&digits);
         if invitation.passcode() == digits { Ok(invitation) } else { Err(BadPasscode) }
     }
@@ -131,6 +132,8 @@ mod tests {
         assert_ne!(locked.outline().link_secret, invitation.link_secret);
         assert_eq!(locked.unlock(""), Err(BadPasscode));
         assert_eq!(locked.unlock(&passcode[1..]), Err(BadPasscode));
+        let wide = passcode.chars().filter_map(|it| char::from_u32(u32::from(it) + 0xfee0));
+        assert_eq!(locked.unlock(&String::from_iter(wide)).as_ref(), Ok(&invitation));
         assert_eq!(locked.unlock(&passcode.to_uppercase().replace('-', " ")), Ok(invitation));
     }
 }

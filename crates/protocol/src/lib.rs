@@ -32,6 +32,7 @@ mod relays;
 mod retention;
 pub mod rules;
 mod statement;
+pub mod text;
 mod trust;
 mod window;
 pub mod wire;

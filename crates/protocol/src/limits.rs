@@ -115,6 +115,9 @@ pub const ADMINS: usize = 256;
 /// The longest handle.
 pub const HANDLE_BYTES: usize = 64;
 
+/// The longest that a handle can be as it is typed, with full-width letters or separate accents.
+pub const TYPED_HANDLE_BYTES: usize = 4 * HANDLE_BYTES;
+
 /// The longest display name.
 pub const DISPLAY_NAME_BYTES: usize = 128;
 

@@ -5,6 +5,7 @@ use std::io::{IsTerminal, stdin};
 use anyhow::{Context, Result};
 use hawser_client::native::{Client, Secret};
 use hawser_protocol::LockedInvitation;
+use hawser_protocol::text::fold;
 use hawser_protocol::wire::Invitation;
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
@@ -46,7 +47,8 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
         Err(_) => code.parse().map_err(|why| usage(format!("{why}")))?,
     };
     let regions = &invitation.federation.regions;
-    let region = args.region.map_or(Some(0), |name| regions.iter().position(|it| *it == name));
+    let region =
+        args.region.map_or(Some(0), |name| regions.iter().position(|it| fold(it) == fold(&name)));
     let region = region.ok_or_else(|| usage(format!("the regions are {}", names(regions))))?;
     let (home, key_file) = (options.home()?, options.key_file()?);
     let (secret, sealed) = match args.passphrase {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use hawser_client::habits::Unread;
 use hawser_client::{Device, GroupView, Status, Wish};
+use hawser_protocol::text::fold;
 use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{DeviceId, GroupId};
 use serde_json::json;
@@ -24,7 +25,7 @@ impl Which {
     /// Anyone can give a group any name, so a name that fits two groups picks neither.
     pub(super) async fn find(&self, session: &Session) -> Result<GroupId> {
         let search = || {
-            let wanted = self.group.to_lowercase();
+            let wanted = fold(&self.group);
             session.client.inspect(move |device| matching(device, &wanted))
         };
         let mut found = search().await?;
@@ -76,8 +77,7 @@ fn matching(device: &Device, wanted: &str) -> Vec<GroupId> {
         return device.group(id).iter().map(GroupView::id).collect();
     }
     let fits = |group: &GroupView| {
-        (!wanted.is_empty()
-            && group.unverified_name().unwrap_or(group.name()).to_lowercase() == wanted)
+        (!wanted.is_empty() && fold(group.unverified_name().unwrap_or(group.name())) == wanted)
             || (wanted.len() >= 6 && group.id().to_string().starts_with(wanted))
     };
     device.groups().filter(fits).map(|group| group.id()).collect()
@@ -96,7 +96,7 @@ pub(crate) struct Create {
 
 pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
     let (client, name) = (&session.client, args.name.trim());
-    let wanted = name.to_lowercase();
+    let wanted = fold(name);
     if name.is_empty() || !client.inspect(move |it| matching(it, &wanted)).await?.is_empty() {
         return Err(usage("give the group a name that none of your others has"));
     }

@@ -40,7 +40,8 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         Some(epoch) => (epoch, earlier(&session.client, group, epoch).await?),
     };
     let code = agreement_code(&agreement);
-    let digits = |code: &str| code.replace(|it: char| !it.is_ascii_digit(), "");
+    let digits =
+        |code: &str| hawser_protocol::text::code(code).replace(|it: char| !it.is_ascii_digit(), "");
     let matches = args.against.map(|theirs| digits(&theirs) == digits(&code));
     let verdict = match matches {
         None => {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hawser_protocol::AccountId;
+use hawser_protocol::text::{mentions, search_key};
 use hawser_protocol::wire::Attachment;
 use serde::{Deserialize, Serialize};
 
@@ -94,9 +95,9 @@ impl Said {
     }
 
     pub(super) fn searchable(&self) -> Option<String> {
-        let text = self.text()?.to_lowercase();
+        let text = search_key(self.text()?);
         Some(match &self.file {
-            Some(file) => format!("{text} {}", file.name.to_lowercase()),
+            Some(file) => format!("{text} {}", search_key(&file.name)),
             None => text,
         })
     }
@@ -131,14 +132,4 @@ impl Said {
     pub fn mentions(&self, person: &str) -> bool {
         self.text().is_some_and(|text| mentions(text, person))
     }
-}
-
-/// Whether a text has `@person` in it, and not as part of a longer word.
-pub fn mentions(text: &str, person: &str) -> bool {
-    let in_word = |it: char| it.is_alphanumeric() || matches!(it, '-' | '_');
-    text.match_indices('@').any(|(at, _)| {
-        let rest = text[at + 1..].strip_prefix(person);
-        !text[..at].ends_with(in_word)
-            && rest.is_some_and(|rest| !rest.strip_prefix('.').unwrap_or(rest).starts_with(in_word))
-    })
 }

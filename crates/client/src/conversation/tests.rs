@@ -186,6 +186,15 @@ fn search_and_unread_go_by_the_present_words() {
 }
 
 #[test]
+fn a_search_needs_neither_accents_nor_spaces() {
+    let mut entries = timeline([("ada", Payload::text("Müller的起重机, Hafenstraße"))]);
+    let conversation = read(&mut entries, 0);
+    for words in ["muller", "MU\u{308}LLER", "起重机\u{3000}ｍｕｌ", "strasse"] {
+        assert_eq!(conversation.search(words).count(), 1, "{words}");
+    }
+}
+
+#[test]
 fn a_mention_is_a_whole_name() {
     assert!(["@ada", "ask @ada.", "(@ada) now"].iter().all(|text| mentions(text, "ada")));
     let others = ["ada", "@adam", "x@ada", "@ada.king", "@ada-2"];

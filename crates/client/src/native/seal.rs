@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use super::Error;
@@ -33,7 +34,7 @@ pub enum Secret {
     /// A file of random bytes, which enrolling makes if need be. Keep it apart from the device's
     /// directory, and out of the same backups. One file can serve many devices.
     KeyFile(PathBuf),
-    /// A passphrase, stretched with Argon2id.
+    /// A passphrase, normalised to NFKC and stretched with Argon2id. Its case matters.
     Passphrase(Zeroizing<String>),
 }
 
@@ -50,27 +51,56 @@ impl Secret {
         }
     }
 
+    /// The seal of a new database.
     pub(super) fn derive(&self, salt: &Seed) -> Result<Seal, Error> {
-        let mut master = Zeroizing::new([0; 32]);
         match self {
             Self::KeyFile(path) => {
                 let key = Zeroizing::new(fs::read(path).map_err(Error::file(path))?);
-                if key.len() < master.len() {
+                if key.len() < size_of::<Seed>() {
                     let short = io::Error::other("a key file holds at least 32 random bytes");
                     return Err(Error::file(path)(short));
                 }
                 let salt = hmac::Key::new(hmac::HMAC_SHA256, salt);
-                master.copy_from_slice(hmac::sign(&salt, &key).as_ref());
+                Ok(Seal(hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&salt, &key).as_ref())))
             }
-            Self::Passphrase(words) => {
-                let cost = argon2::Params::new(MEMORY_KIB, PASSES, LANES, None);
-                argon2::Argon2::from(cost.expect("the costs are in range"))
-                    .hash_password_into(words.as_bytes(), salt, &mut master[..])
-                    .map_err(|_| Error::WrongSecret)?;
+            Self::Passphrase(words) => stretch(&spell(words.nfkc()), salt),
+        }
+    }
+
+    /// The seal of a database that exists, which is the one that `fits`.
+    ///
+    /// Version 0.1.0 did not normalise a passphrase, so the forms that keyboards type are tried too.
+    pub(super) fn unlock(&self, salt: &Seed, fits: impl Fn(&Seal) -> bool) -> Result<Seal, Error> {
+        let Self::Passphrase(words) = self else {
+            return Some(self.derive(salt)?).filter(fits).ok_or(Error::WrongSecret);
+        };
+        let forms =
+            [spell(words.nfkc()), spell(words.chars()), spell(words.nfc()), spell(words.nfd())];
+        for (_, form) in forms.iter().enumerate().filter(|(at, it)| !forms[..*at].contains(it)) {
+            let seal = stretch(form, salt)?;
+            if fits(&seal) {
+                return Ok(seal);
             }
         }
-        Ok(Seal(hmac::Key::new(hmac::HMAC_SHA256, &master[..])))
+        Err(Error::WrongSecret)
     }
+}
+
+/// Collects a passphrase in one allocation, as growing would leave copies of it behind.
+fn spell(letters: impl Iterator<Item = char> + Clone) -> Zeroizing<String> {
+    let mut words =
+        Zeroizing::new(String::with_capacity(letters.clone().map(char::len_utf8).sum()));
+    words.extend(letters);
+    words
+}
+
+fn stretch(words: &str, salt: &Seed) -> Result<Seal, Error> {
+    let mut master = Zeroizing::new([0; 32]);
+    let cost = argon2::Params::new(MEMORY_KIB, PASSES, LANES, None);
+    argon2::Argon2::from(cost.expect("the costs are in range"))
+        .hash_password_into(words.as_bytes(), salt, &mut master[..])
+        .map_err(|_| Error::WrongSecret)?;
+    Ok(Seal(hmac::Key::new(hmac::HMAC_SHA256, &master[..])))
 }
 
 fn write_key(path: &Path) -> io::Result<()> {
@@ -153,6 +183,20 @@ impl Seal {
 #[cfg(all(test, unix))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_passphrase_unlocks_in_any_normal_form_even_if_it_was_stored_as_typed() {
+        let (composed, decomposed, salt) = ("Tür１", "Tu\u{308}r１", [7; 32]);
+        let secret = |words: &str| Secret::Passphrase(String::from(words).into());
+        let unlocks = |seal: &Seal, typed| {
+            let (seed, proof) = seal.seal(b"", b"");
+            secret(typed).unlock(&salt, |it| it.open(b"", &seed, proof.clone()).is_ok()).is_ok()
+        };
+        let new = secret(decomposed).derive(&salt).unwrap();
+        assert!(unlocks(&new, "Tür1") && !unlocks(&new, "Tur1") && !unlocks(&new, "tür1"));
+        let released = stretch(decomposed, &salt).unwrap();
+        assert!(unlocks(&released, decomposed) && unlocks(&released, composed));
+    }
 
     #[test]
     fn a_folder_can_be_made_where_its_real_path_cannot_be_had() {

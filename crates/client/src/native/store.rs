@@ -86,8 +86,7 @@ impl Store {
         if passphrase && !secret.is_passphrase() {
             return Err(Error::NeedsPassphrase);
         }
-        let seal = secret.derive(&salt)?;
-        seal.open(b"", &seed, proof).map_err(|_| Error::WrongSecret)?;
+        let seal = secret.unlock(&salt, |it| it.open(b"", &seed, proof.clone()).is_ok())?;
         Ok(Self { db, seal, freshness: Freshness::new(&dir.join(FILE)) })
     }
 

@@ -44,7 +44,7 @@ fn nothing_is_dialled_until_the_key_is_saved() {
 #[test]
 fn the_directory_finds_people_by_prefix() {
     let mut world = World::new(1);
-    for person in ["ana", "anders", "bo"] {
+    for person in ["Ana", "Ánders", "bo"] {
         world.enrol(person);
     }
     world.settle();
@@ -55,7 +55,7 @@ fn the_directory_finds_people_by_prefix() {
     };
     let found: Vec<_> =
         listing.devices.iter().map(|peer| (peer.device, &peer.person[..])).collect();
-    assert_eq!((*id, found), (asked, vec![(world.id(0), "ana"), (world.id(1), "anders")]));
+    assert_eq!((*id, found), (asked, vec![(world.id(0), "Ana"), (world.id(1), "Ánders")]));
 }
 
 #[test]

@@ -4,9 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use bytes::Bytes;
-use hawser_protocol::limits::{FOUND_ACCOUNTS, HANDLE_BYTES, LIST_BYTES};
+use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, TYPED_HANDLE_BYTES};
+use hawser_protocol::text::{fold, search_key};
 use hawser_protocol::wire::{DeviceList, Found, Lookup, Reason};
-use hawser_protocol::{AccountId, Denial, handle};
+use hawser_protocol::{AccountId, Denial};
 
 use crate::state::State;
 
@@ -16,18 +17,24 @@ const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
 
 pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
     let mut found = Found { id: lookup.id, ..Found::default() };
-    if lookup.handle.len() > HANDLE_BYTES {
+    if lookup.handle.len() > TYPED_HANDLE_BYTES {
         return Ok(found);
     }
-    let skeleton = handle::skeleton(&lookup.handle);
-    let limit = if lookup.prefix { FOUND_ACCOUNTS + 1 } else { 1 };
-    let mut accounts = accounts_from(state, &skeleton, limit);
-    accounts.retain(|(other, _)| other.starts_with(&skeleton));
+    let (key, folded) = (search_key(&lookup.handle), fold(&lookup.handle));
+    let is_named = |id| state.directory(id).handle(id).is_some_and(|it| fold(&it) == folded);
+    let onward = merge(state.directories().map(|it| it.search_from(&key)).collect());
+    let accounts: Vec<_> = if lookup.prefix {
+        onward.take_while(|(other, _)| other.starts_with(&key)).take(FOUND_ACCOUNTS + 1).collect()
+    } else {
+        // Handles share a key only if they differ in accents, and only the authority makes them.
+        let mut alike = onward.take_while(|(other, _)| *other == key);
+        alike.find(|(_, id)| is_named(*id)).into_iter().collect()
+    };
     found.more = accounts.len() > FOUND_ACCOUNTS;
     for (_, id) in accounts.into_iter().take(FOUND_ACCOUNTS) {
-        let (directory, entries) = (state.directory(id), state.directory(id).entries(id));
+        let entries = state.directory(id).entries(id);
         let bytes: usize = entries.iter().map(Bytes::len).sum();
-        if directory.handle(id).is_some_and(|handle| handle == lookup.handle) {
+        if is_named(id) {
             if bytes > LIST_BYTES {
                 return Err(Reason::TooLarge.because("this account's device list is too long"));
             }
@@ -48,17 +55,20 @@ pub(super) fn accounts_from<'a>(
     skeleton: &str,
     limit: usize,
 ) -> Vec<(&'a str, AccountId)> {
-    // A k-way merge, which visits one handle in each shard and one more for each result.
-    let mut shards = Vec::from_iter(state.directories().map(|it| it.accounts_from(skeleton)));
+    let shards = state.directories().map(|it| it.accounts_from(skeleton));
+    merge(shards.collect()).take(limit).collect()
+}
+
+/// A k-way merge, which visits one item in each shard and one more for each result.
+fn merge<T: Ord>(mut shards: Vec<impl Iterator<Item = T>>) -> impl Iterator<Item = T> {
     let firsts =
         shards.iter_mut().enumerate().filter_map(|(at, it)| Some(Reverse((it.next()?, at))));
     let mut heap = BinaryHeap::from_iter(firsts);
-    let merged = std::iter::from_fn(|| {
+    std::iter::from_fn(move || {
         let Reverse((least, at)) = heap.pop()?;
         heap.extend(shards[at].next().map(|next| Reverse((next, at))));
         Some(least)
-    });
-    merged.take(limit).collect()
+    })
 }
 
 /// As many of an account's entries from this position on as fit in a notice.

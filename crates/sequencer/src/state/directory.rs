@@ -6,10 +6,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_protocol::text::search_key;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Certificate, DeviceList, ListEntry, Message, Reason, Revocation};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, ListedDevice};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::device::Device;
 use crate::ending_mark::EndingMark;
@@ -18,6 +19,7 @@ use crate::paged_map::PagedMap;
 /// Only the lists are kept of accounts. What every request needs is copied into each [`Device`], and
 /// the rest is worked out from the list when it is wanted.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Directory {
     lists: PagedMap<AccountId, Arc<[Bytes]>>,
     /// By the skeleton of the handle. A handle is never given to another account.
@@ -30,6 +32,23 @@ pub(crate) struct Directory {
     pub(super) last_ending: EndingMark,
     /// The accounts that had an open invitation when they last changed.
     inviting: PagedMap<AccountId, ()>,
+    /// By the [`search_key`] of the handle. It is not stored, so that the key may change.
+    #[serde(skip)]
+    search_index: PagedMap<(Arc<str>, AccountId), ()>,
+}
+
+impl Serialize for Directory {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Directory {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let stored = Self::deserialize(from)?;
+        let keys = stored.lists.iter().map(|(id, _)| (stored.search_entry(*id), ()));
+        Ok(Self { search_index: keys.collect(), ..stored })
+    }
 }
 
 /// What an entry that was appended to a device list did.
@@ -102,6 +121,19 @@ impl Directory {
         handles.map(|(skeleton, id)| (&**skeleton, *id))
     }
 
+    /// The accounts in order of their handles' search keys, from this one on.
+    pub(crate) fn search_from<'a>(
+        &'a self,
+        key: &str,
+    ) -> impl Iterator<Item = (&'a str, AccountId)> + use<'a> {
+        let entries = self.search_index.iter_from(&(key.into(), AccountId::default()));
+        entries.inspect(|_| crate::steps::count(1)).map(|((key, id), ())| (&**key, *id))
+    }
+
+    fn search_entry(&self, id: AccountId) -> (Arc<str>, AccountId) {
+        (search_key(&self.handle(id).unwrap_or_default()).into(), id)
+    }
+
     /// The accounts that may have an open invitation, from this one on.
     pub(crate) fn inviting_from(&self, id: AccountId) -> impl Iterator<Item = AccountId> {
         self.inviting.iter_from(&id).map(|(id, ())| *id)
@@ -138,10 +170,11 @@ impl Directory {
         if !account.append(entry, time_ms)? {
             return Ok(None);
         }
+        self.lists.insert(id, account.entries().into());
         if position == 0 {
             self.handles.insert(skeleton.into(), id);
+            self.search_index.insert(self.search_entry(id), ());
         }
-        self.lists.insert(id, account.entries().into());
         match account.invitations(time_ms).find(|(_, state)| *state == InvitationState::Open) {
             Some(_) => self.inviting.insert(id, ()),
             None => self.inviting.remove(&id),

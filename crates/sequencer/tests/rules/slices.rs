@@ -7,7 +7,7 @@ use hawser_protocol::wire::{
     Ask, Certificate, Close, Commit, CommitBody, Enter, Grant, Lookup, Need, Offers, Reason,
     Record, amendment::Action, notice, record::Body,
 };
-use hawser_protocol::{AccountId, DeviceId, GroupId, handle};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 use hawser_sequencer::sim::{Entries, Entry, steps};
 use hawser_sequencer::{AccountQuery, Layout, OfferScan, Origin, Output, Sequencer, Snapshot};
 
@@ -94,7 +94,7 @@ fn a_search_visits_one_handle_in_each_shard_and_one_for_each_result() {
     let Some(Output::Notify { notice, .. }) = sequencer.poll() else { panic!("no answer") };
     let Some(notice::Kind::Found(found)) = notice.kind else { panic!("{notice:?}") };
     let mut first = handles;
-    first.sort_by_key(|handle| handle::skeleton(handle));
+    first.sort();
     let first = first[..FOUND_ACCOUNTS].iter().map(|handle| AccountId::from_seed(handle, &[]));
     assert!(found.more && found.lists.iter().map(|list| list.account).eq(first));
 }

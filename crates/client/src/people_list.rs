@@ -1,0 +1,198 @@
+//! A list of people, as a text editor or a spreadsheet saves it.
+
+use std::collections::BTreeSet;
+
+use hawser_protocol::limits::TYPED_HANDLE_BYTES;
+use hawser_protocol::text::fold;
+
+/// No handle has any of these in it.
+const DELIMITERS: [u8; 4] = *b",;\t|";
+
+/// The people in a file: one handle a row, or a CSV table with a column headed `handle`.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct PeopleList {
+    /// Each person once, in the file's order.
+    pub rows: Vec<Row>,
+}
+
+/// One person in a list.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Row {
+    /// Counts from 1, as a spreadsheet does.
+    pub number: usize,
+    /// The handle, as it was written.
+    pub person: String,
+}
+
+/// Why a file is not a list of people. Each number is that of a row.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BadList {
+    /// A failed export must not pass for a list.
+    #[error("it names nobody")]
+    Empty,
+    /// It is in a legacy encoding, or is a workbook.
+    #[error("row {0} is not UTF-8 text; save the file as \"CSV UTF-8\"")]
+    Encoding(usize),
+    /// Any column might hold somebody's handle, so none is guessed.
+    #[error("row {0} has a second column; put the heading \"handle\" above the column of handles")]
+    Columns(usize),
+    /// Its cells may have shifted.
+    #[error("row {0} has more cells than there are headings")]
+    Ragged(usize),
+    /// The rows after it would be lost.
+    #[error("row {0} opens a quotation mark that is never closed")]
+    Quote(usize),
+    /// The row has other cells, or its cell is far too long or has several lines.
+    #[error("row {0} has no handle")]
+    NoHandle(usize),
+}
+
+/// A row that is not blank.
+struct Record {
+    number: usize,
+    cells: Vec<String>,
+    is_unclosed: bool,
+}
+
+impl PeopleList {
+    /// Reads a file's text, in which U+FFFD stands for bytes that could not be decoded.
+    pub fn parse(text: &str) -> Result<Self, BadList> {
+        let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
+        let records = records(&text, delimiter(&text));
+        let heading = heading(&records);
+        let (body, column) = match heading {
+            Some((at, column)) => (&records[at + 1..], column),
+            None => (&records[..], records.iter().flat_map(Record::filled).next().unwrap_or(0)),
+        };
+        let width = heading.map(|(at, _)| records[at].cells.len());
+        let rows = body.iter().map(|record| record.row(column, width));
+        let (mut rows, mut seen) = (rows.collect::<Result<Vec<_>, _>>()?, BTreeSet::new());
+        rows.retain(|row| seen.insert(fold(&row.person)));
+        if rows.is_empty() { Err(BadList::Empty) } else { Ok(Self { rows }) }
+    }
+
+    /// The rows of the people whom the reason for a failure names, in quotation marks.
+    pub fn named_in<'a>(&'a self, reason: &'a str) -> impl Iterator<Item = &'a Row> {
+        let quoted = BTreeSet::from_iter(reason.split('"'));
+        self.rows.iter().filter(move |row| quoted.contains(row.person.as_str()))
+    }
+}
+
+impl Record {
+    /// The columns in which it has something.
+    fn filled(&self) -> impl Iterator<Item = usize> {
+        (0..self.cells.len()).filter(|column| !self.cells[*column].is_empty())
+    }
+
+    /// `width` is that of the headings, if there are any.
+    fn row(&self, column: usize, width: Option<usize>) -> Result<Row, BadList> {
+        let (number, person) = (self.number, self.cells.get(column).cloned().unwrap_or_default());
+        let is_garbled = |it: char| it == '\u{fffd}' || (it.is_control() && !it.is_whitespace());
+        if person.contains(is_garbled) {
+            Err(BadList::Encoding(number))
+        } else if self.is_unclosed {
+            Err(BadList::Quote(number))
+        } else if width.is_none() && self.filled().any(|it| it != column) {
+            Err(BadList::Columns(number))
+        } else if width.is_some_and(|width| self.filled().any(|it| it >= width)) {
+            Err(BadList::Ragged(number))
+        } else if !(1..=TYPED_HANDLE_BYTES).contains(&person.len()) || person.contains(['\n', '"'])
+        {
+            Err(BadList::NoHandle(number))
+        } else {
+            Ok(Row { number, person })
+        }
+    }
+}
+
+fn is_heading(cell: &str) -> bool {
+    matches!(fold(cell).trim_matches(['"', ' ']), "handle" | "handles")
+}
+
+/// The commonest in the line of headings, or if there is none, in the whole text.
+fn delimiter(text: &str) -> u8 {
+    let headings = text.lines().find(|it| it.split(DELIMITERS.map(char::from)).any(is_heading));
+    let count = |of: &u8| headings.unwrap_or(text).bytes().filter(|it| it == of).count();
+    DELIMITERS.into_iter().rev().max_by_key(count).unwrap_or(b',')
+}
+
+/// Which record has the headings, and which column the handles.
+///
+/// What is above is a title only if a blank row or a narrower one sets it apart. Otherwise a person
+/// called Handle would hide everyone who is listed earlier.
+fn heading(records: &[Record]) -> Option<(usize, usize)> {
+    let column = |record: &Record| record.cells.iter().position(|it| is_heading(it));
+    let (at, column) = records.iter().enumerate().find_map(|(at, it)| Some((at, column(it)?)))?;
+    let is_apart = |above: &Record| {
+        above.number + 1 < records[at].number
+            || above.filled().count() < records[at].filled().count()
+    };
+    records[..at].last().is_none_or(is_apart).then_some((at, column))
+}
+
+fn records(text: &str, delimiter: u8) -> Vec<Record> {
+    let mut builder = csv::ReaderBuilder::new();
+    builder.has_headers(false).flexible(true).delimiter(delimiter);
+    let mut reader = builder.from_reader(text.as_bytes());
+    let (mut records, mut read) = (Vec::new(), csv::StringRecord::new());
+    let (mut number, mut start) = (0, 0);
+    while reader.read_record(&mut read).expect("text in memory is CSV, if rows may be any length") {
+        let end = reader.position().byte() as usize;
+        let source = &text[std::mem::replace(&mut start, end)..end];
+        // The reader skips empty lines, which are rows too.
+        number += 1 + source.bytes().take_while(|it| *it == b'\n').count();
+        let is_unclosed =
+            source.matches('"').count() % 2 == 1 && read.iter().any(|it| it.contains('\n'));
+        let cell = |it: &str| if fold(it).is_empty() { String::new() } else { it.trim().into() };
+        let record = Record { number, cells: read.iter().map(cell).collect(), is_unclosed };
+        // Excel takes a first line such as `sep=;` for the delimiter.
+        if record.filled().next().is_some() && !(number == 1 && source.starts_with("sep=")) {
+            records.push(record);
+        }
+    }
+    records
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_reads_the_same_however_it_was_saved() {
+        for (text, numbers) in [
+            ("ana\nBram de Vries\n", [1, 2]),
+            ("\u{feff}ana\r\nBram de Vries", [1, 2]),
+            ("\r ana\u{a0}\r\rBram de Vries\rANA\r", [2, 4]),
+            ("\"ana\",\n,\n\"Bram de Vries\",\n", [1, 3]),
+            ("sep=;\n;ana\n;Bram de Vries\n", [2, 3]),
+            ("Crew, May\n\nHandle\nana\nBram de Vries\n", [4, 5]),
+            ("Crew;\nName;Handle\nSilva, A, B, C;ana\n\"de\nVries\";Bram de Vries\n", [3, 4]),
+            ("handle\tnote\nana\tcaf\u{fffd}\nBram de Vries\n", [2, 3]),
+        ] {
+            let people = numbers.into_iter().zip(["ana", "Bram de Vries"]);
+            let rows = people.map(|(number, it)| Row { number, person: it.into() }).collect();
+            assert_eq!(PeopleList::parse(text), Ok(PeopleList { rows }), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_list_that_could_be_misread_is_refused_with_its_row() {
+        for (text, why) in [
+            ("", BadList::Empty),
+            ("\u{feff}handle\r\n,\r\n", BadList::Empty),
+            ("ana\n\nM\u{fffd}ller\n", BadList::Encoding(3)),
+            ("PK\u{3}\u{4},x", BadList::Encoding(1)),
+            ("ana\nbram,cho\n", BadList::Columns(2)),
+            ("name,handle\nSilva, Ana,ana2\n", BadList::Ragged(2)),
+            ("handle,note\nana,\"tall\nbram,short\n", BadList::Quote(2)),
+            ("name,handle\nAna,ana\nBram,\n", BadList::NoHandle(3)),
+        ] {
+            assert_eq!(PeopleList::parse(text), Err(why), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_person_called_handle_hides_nobody() {
+        assert_eq!(PeopleList::parse("ana\nHandle\nbram").unwrap().rows.len(), 3);
+    }
+}

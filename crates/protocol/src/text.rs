@@ -1,0 +1,101 @@
+//! The forms in which typed text is compared. None of them is ever shown.
+//!
+//! Text that *selects* something, such as a handle or a group's name, is compared by [`fold`],
+//! which keeps accents. Text that only *finds* candidates is compared by [`search_key`].
+
+use caseless::Caseless;
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
+use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
+use unicode_script::{Script, UnicodeScript};
+
+/// What is the same in a text whichever keyboard typed it, and in whichever case.
+///
+/// This is Unicode's compatibility caseless match (section 3.13 of the standard). It also drops
+/// invisible characters, straightens apostrophes and hyphens, and leaves one space between words.
+pub fn fold(text: &str) -> String {
+    let straighten = |it| match it {
+        '\u{2018}' | '\u{2019}' => '\'',
+        '\u{2010}'..='\u{2014}' => '-',
+        _ => it,
+    };
+    let folded = if text.is_ascii() {
+        text.to_ascii_lowercase()
+    } else {
+        let visible = text.chars().filter(|it| !is_invisible(*it));
+        let caseless = visible.nfd().default_case_fold().nfkd().default_case_fold();
+        caseless.nfkc().map(straighten).collect()
+    };
+    let is_spaced_plainly = folded.trim().len() == folded.len()
+        && !folded.contains("  ")
+        && !folded.contains(|it: char| it != ' ' && it.is_whitespace());
+    if is_spaced_plainly { folded } else { Vec::from_iter(folded.split_whitespace()).join(" ") }
+}
+
+/// A text [folded](fold), and without the accents that people leave out when they search.
+/// Marks that spell a word, as in Devanagari, Thai or kana, stay.
+pub fn search_key(text: &str) -> String {
+    let folded = fold(text);
+    if folded.is_ascii() {
+        return folded;
+    }
+    // The general diacritics, and the vowel points of Hebrew and Arabic, come before Syriac.
+    let is_accent = |it: &char| *it < '\u{700}' && is_combining_mark(*it);
+    // Unicode does not decompose these.
+    let base = |it| match it {
+        'ø' => 'o',
+        'ł' => 'l',
+        'đ' => 'd',
+        'ħ' => 'h',
+        'ı' => 'i',
+        '\u{2bb}' | '\u{2bc}' => '\'',
+        _ => it,
+    };
+    folded.nfd().filter(|it| !is_accent(it)).map(base).nfc().collect()
+}
+
+/// The letters and digits of a code that was copied by hand, in lower case and with ASCII digits.
+pub fn code(typed: &str) -> String {
+    let is_digit = |it: &char| it.general_category() == GeneralCategory::DecimalNumber;
+    // Unicode encodes each script's digits as a run from 0 to 9.
+    let ascii = |it: char| match ('\0'..=it).rev().take_while(is_digit).count() {
+        0 => it,
+        place => char::from(b'0' + ((place - 1) % 10) as u8),
+    };
+    fold(typed).chars().filter(|it| it.is_alphanumeric()).map(ascii).collect()
+}
+
+/// Whether a text has `@` and this handle in it, [folded](fold), and not inside a longer word.
+///
+/// In scripts that put no space after a name, any letter may begin the next word.
+pub fn mentions(text: &str, handle: &str) -> bool {
+    if !text.contains('@') && !text.contains('\u{ff20}') {
+        return false;
+    }
+    let (text, handle) = (fold(text), fold(handle));
+    let in_word = |it: char| (it.is_alphanumeric() && !is_unspaced(it)) || matches!(it, '-' | '_');
+    let ends_word = |rest: &str| {
+        !rest.starts_with(is_combining_mark)
+            && !rest.strip_prefix('.').unwrap_or(rest).starts_with(in_word)
+    };
+    text.match_indices('@').any(|(at, _)| {
+        !text[..at].ends_with(in_word)
+            && text[at + 1..].strip_prefix(&handle).is_some_and(ends_word)
+    })
+}
+
+/// Korean has spaces, but joins its particles and titles to a name.
+fn is_unspaced(it: char) -> bool {
+    use Script::{Han, Hangul, Hiragana, Katakana, Khmer, Lao, Myanmar, Thai, Tibetan};
+    matches!(
+        it.script(),
+        Han | Hangul | Hiragana | Katakana | Khmer | Lao | Myanmar | Thai | Tibetan
+    )
+}
+
+/// Format characters, such as a byte-order mark or a joiner, and variation selectors.
+fn is_invisible(it: char) -> bool {
+    !it.is_ascii()
+        && (it.general_category() == GeneralCategory::Format
+            || ('\u{fe00}'..='\u{fe0f}').contains(&it))
+}

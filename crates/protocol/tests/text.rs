@@ -1,0 +1,84 @@
+//! Typed text matches what its typist meant, and nothing else.
+
+use hawser_protocol::handle;
+use hawser_protocol::text::{code, mentions, search_key};
+
+#[test]
+fn a_handle_is_selected_in_any_case_and_from_any_keyboard() {
+    for (typed, handle) in [
+        ("bram", "Bram"),
+        ("\u{feff}BRAM\u{a0} de vries ", "Bram de Vries"),
+        ("e\u{301}lodie", "Élodie"),
+        ("o’neil", "O'Neil"),
+        ("ａｄａ", "ada"),
+        ("ΝΊΚΟΣ", "Νίκος"),
+        ("STRAUSS", "Strauß"),
+    ] {
+        assert!(handle::selects(typed, handle), "{typed}");
+    }
+}
+
+#[test]
+fn another_spelling_or_a_look_alike_selects_nobody() {
+    for (typed, handle) in
+        [("muller", "Müller"), ("lan", "Ian"), ("Brarn", "Bram"), ("\u{430}da", "ada"), ("", "a")]
+    {
+        assert!(!handle::selects(typed, handle), "{typed}");
+    }
+}
+
+/// The directory holds one account for each skeleton, so no typed name can select two.
+#[test]
+fn handles_that_fold_alike_have_one_skeleton() {
+    let mut handles = 0;
+    for it in ('\0'..='\u{33ff}').chain('\u{a000}'..='\u{abff}').chain('\u{f900}'..='\u{1ffff}') {
+        let places = [format!("{it}"), format!("A{it}"), format!("A{it}Ν"), format!("A{it}ν")];
+        for name in places.iter().filter(|name| handle::check(name).is_ok()) {
+            assert_eq!(handle::selected_skeleton(name), handle::skeleton(name), "{name}");
+            handles += 1;
+        }
+    }
+    assert!(handles > 1000);
+}
+
+#[test]
+fn a_search_ignores_accents_but_not_marks_that_spell() {
+    for (typed, text) in [
+        ("muller", "Müller"),
+        ("lodz", "Łódź"),
+        ("isik", "IŞIK"),
+        ("ipek", "İpek"),
+        ("nguyen", "Nguyễn"),
+        ("محمد", "مُحَمَّد"),
+        ("ｸﾚｰﾝ", "クレーン"),
+    ] {
+        assert_eq!(search_key(typed), search_key(text));
+    }
+    for (one, other) in [("कम", "काम"), ("かき", "かぎ"), ("ปา", "ป่า")] {
+        assert_ne!(search_key(one), search_key(other));
+    }
+}
+
+#[test]
+fn a_code_is_read_in_any_digits() {
+    assert_eq!(code("Ａ１ｂ９-٠٩ ۴५ 09"), "a1b9094509");
+}
+
+#[test]
+fn a_mention_needs_neither_the_case_nor_spaces() {
+    for (text, handle) in [
+        ("@Bot, go", "bot"),
+        ("请@李明看一下", "李明"),
+        ("＠adaさん", "ada"),
+        ("@민수님", "민수"),
+        ("@o’neil", "O'Neil"),
+        ("@rene\u{301}", "René"),
+    ] {
+        assert!(mentions(text, handle), "{text}");
+    }
+    for (text, handle) in
+        [("@rene\u{301}", "rene"), ("@muller", "Müller"), ("@राम्या", "राम"), ("é@ada", "ada")]
+    {
+        assert!(!mentions(text, handle), "{text}");
+    }
+}
