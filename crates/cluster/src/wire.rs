@@ -13,19 +13,20 @@ use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
-use crate::roster::{Change, Roster};
+use crate::request::Request;
+use crate::roster::Roster;
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 11;
+pub(crate) const VERSION: u8 = 12;
 
 pub(crate) enum Item {
     Beacon(Beacon),
     Datagram(Bytes),
     /// A committed list of nodes, for a peer that has an older one.
     Roster(Roster),
-    /// Asks shard 0's leader to make a change, if the list is still at this version.
-    Request(u64, Change),
+    /// Asks shard 0's leader to change the list of nodes.
+    Request(Request),
     /// The removed nodes that still vote, and so may lead, for a peer whose log may not show that.
     Leavers(Vec<NodeId>),
     Shard(ShardId, ShardItem),
@@ -62,6 +63,8 @@ pub(crate) struct Beacon {
     pub(crate) current: bool,
     /// Whether the sender is active and serving, on a disk that keeps up.
     pub(crate) fit: bool,
+    /// Whether the sender's disk has lately been slow. This is only for operators.
+    pub(crate) slow_disk: bool,
     pub(crate) roster_version: u64,
     /// The sender's [`Config::nodes_per_leader`](crate::Config::nodes_per_leader).
     pub(crate) nodes_per_leader: u8,
@@ -86,8 +89,12 @@ pub(crate) struct Envelope {
 #[derive(Clone, Debug)]
 pub(crate) struct Report {
     pub(crate) id: ReplicaId,
-    /// Already durable.
+    /// Already durable, unless `syncing`.
     pub(crate) term: u64,
+    /// Whether its term, or a request or an answer in an election, is waiting for its disk.
+    pub(crate) syncing: bool,
+    /// Whether it was `syncing` only lately, by the measure of how long that took.
+    pub(crate) just_synced: bool,
     pub(crate) end: Position,
     /// The last entry that it knows to be committed.
     pub(crate) commit: Position,
@@ -100,7 +107,7 @@ pub(crate) struct Report {
     pub(crate) used: bool,
     /// Whether it means to stand in its turn.
     pub(crate) eager: bool,
-    /// The replica for whose cold start, in this term, `id` was drawn.
+    /// The replica for whose cold start, in this term, `id` was drawn. None until the term is durable.
     pub(crate) pledge: Option<ReplicaId>,
     /// Nodes that an operator has declared dead to the sender.
     pub(crate) dead: Vec<NodeId>,
@@ -144,6 +151,7 @@ impl Item {
                 }
                 out.byte(beacon.current.into());
                 out.byte(beacon.fit.into());
+                out.byte(beacon.slow_disk.into());
                 out.varint(beacon.roster_version);
                 out.byte(beacon.nodes_per_leader);
             }
@@ -160,10 +168,9 @@ impl Item {
                 out.varint(nodes.len() as u64);
                 nodes.iter().for_each(|node| out.node(*node));
             }
-            Self::Request(version, change) => {
+            Self::Request(request) => {
                 out.byte(3);
-                out.varint(*version);
-                change.encode(out);
+                request.encode(out);
             }
             Self::Shard(shard, item) => {
                 out.byte(item.tag());
@@ -186,12 +193,13 @@ impl Item {
                 },
                 current: input.flag()?,
                 fit: input.flag()?,
+                slow_disk: input.flag()?,
                 roster_version: input.varint()?,
                 nodes_per_leader: input.byte()?,
             }),
             1 => Self::Datagram(input.bytes()?),
             2 => Self::Roster(Roster::decode(input)?),
-            3 => Self::Request(input.varint()?, Change::decode(input)?),
+            3 => Self::Request(Request::decode(input)?),
             8 => Self::Leavers(input.list(Reader::node)?),
             tag => Self::Shard(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
@@ -280,6 +288,8 @@ impl Report {
     fn encode(&self, out: &mut Writer) {
         out.nonce(self.id);
         out.varint(self.term);
+        out.byte(self.syncing.into());
+        out.byte(self.just_synced.into());
         self.end.encode(out);
         self.commit.encode(out);
         out.varint(self.lineage);
@@ -298,6 +308,8 @@ impl Report {
         Ok(Self {
             id: input.nonce(route.from)?,
             term: input.varint()?,
+            syncing: input.flag()?,
+            just_synced: input.flag()?,
             end: Position::decode(input)?,
             commit: Position::decode(input)?,
             lineage: input.varint()?,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use raft::{GetEntriesContext, Storage};
 
-use super::{Shard, tracker};
+use super::{Shard, backports, tracker};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::ReplicaId;
@@ -62,6 +62,23 @@ impl Writes {
 
     pub(super) fn durable(&self) -> ShardState {
         self.durable
+    }
+
+    /// Whether a request for a vote, or an answer to one, is waiting for a write.
+    pub(super) fn holds_votes(&self) -> bool {
+        use MessageType::{
+            MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse,
+        };
+        let waiting = self.gathering.iter().map(|(_, waiting)| waiting).chain(&self.syncing);
+        waiting.flat_map(|it| &it.messages).any(|message| {
+            matches!(
+                message.msg_type,
+                MsgRequestPreVote
+                    | MsgRequestPreVoteResponse
+                    | MsgRequestVote
+                    | MsgRequestVoteResponse
+            )
+        })
     }
 
     fn latest(&mut self) -> Option<&mut Waiting> {
@@ -123,6 +140,7 @@ impl Shard {
 
         let number = ready.number();
         self.node.advance_append_async(ready);
+        backports::shrink_unstable(&mut self.node);
         match self.writes.latest() {
             Some(waiting) => waiting.ready = number,
             None => self.node.on_persist_ready(number),
