@@ -1,0 +1,42 @@
+# Typed text is folded: loosely to find, strictly to select
+
+## The problem
+
+Handles were made unique by their skeletons, but looked up by their bytes. On 0.1.0, `people bram` missed `Bram`, `elo` missed
+`Élodie`, and a phone's curly apostrophe missed `O'Neil`. The same fault was in every comparison of typed text: `@Bot` did not mention
+`bot`, a mention in Chinese needed spaces around it, `muller` missed `Müller`, a passcode in full-width digits was wrong, and a passphrase
+depended on whether the keyboard composed its accents. File names kept only letters and digits, so `रिपोर्ट.pdf` became `रिपोर_ट.pdf`.
+
+## The rule
+
+[`text.rs`](../crates/protocol/src/text.rs) has the forms, and the choice depends on what a wrong match costs.
+
+| Text that | Is compared | Used for |
+|---|---|---|
+| selects | by compatibility caseless match, with accents | handles, group names, mentions, regions |
+| finds | the same, without accents | the directory, members, messages |
+| is a code | the same, as letters and ASCII digits | passcodes, agreement codes |
+| is a secret | in NFKC, with its case | passphrases |
+
+## Options
+
+- **Select by skeleton,** which the relay already indexed. It takes `lan` for `Ian` and `Brarn` for `Bram`, so a typing error would add
+  somebody else. Its order is no use for search either, as `m` is stored as `rn` and accents stay.
+- **Select without accents when only one person fits.** `Muller` and `Müller` may both be handles, so the meaning of a list would change
+  with who has been invited. Rejected.
+- **Select by the folded form.** Chosen. Handles that fold alike have one skeleton, so at most one can exist:
+  `handles_that_fold_alike_have_one_skeleton` tries each cased letter in four places.
+- **Store the directory's search index.** That needs a migration, and fixes the key for good. It is rebuilt instead, by the worker
+  that decodes a snapshot.
+- **Reseal stores under the normalised passphrase.** That rewrites every value. Opening tries NFKC, the bytes as typed, NFC and NFD,
+  each distinct form once. An ASCII passphrase costs what it did, and a wrong one with accents at most four derivations.
+
+## Wrong guesses, and limits
+
+- Dropping every combining mark for search would join different words in Hindi, Thai and Japanese. Only the general diacritics and the
+  points of Hebrew and Arabic go.
+- Word boundaries by UAX 29 would not do for mentions, as Korean joins a title to a name. In scripts without spaces any letter may
+  follow a handle. So `@李明华` also alerts `李明`, just as `@Bram de Vries` has always alerted `Bram`. Only mentions that carry an account would end that.
+- `admin offboard` and `invite --another-device` still want the exact spelling, which their refusal gives. They cannot be undone.
+- A file's name now keeps marks, punctuation and symbols outside ASCII, and a joiner after such a character. Look-alikes of `.`, `/` and `\`
+  among those are replaced. So is the Hangul filler, an invisible letter that the old rule let through.
