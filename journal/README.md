@@ -45,6 +45,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Election timers stand still while votes wait for a disk](elections-wait-for-disks.md)
 - [`raft` is pinned at 0.7.0, and three of its later fixes are made outside it](raft-is-pinned.md)
 - [Votes change only when history has moved, and the nodes decide when that is](votes-wait-for-history.md)
+- [An old list of nodes expires, and then only the operator can resume it](old-lists-expire.md)
 - [Draining is advice, and a running relay always shows a device the way](draining-is-advice.md)
 - [An operator's order is a compare-and-set on the list's version](orders-are-compare-and-set.md)
 - [A verdict on history is dated, and the operator waits for one newer than the question](verdicts-are-dated.md)

@@ -4,7 +4,7 @@ Bug: N161
 
 Found by: an independent tester of the operator's tools.
 
-Open: If every relay is restored from a backup and no device has yet proved that, a device that was both enrolled and revoked in the lost period enrols again by itself while its invitation lasts, and can be revoked only once it has.
+Open: If every relay is restored from a backup, an invitation that was open in that backup works again, even if its device has since been revoked, until the operator cancels it.
 
 **How it showed.** On real relays, a thief's device enrolled and was revoked after a backup, and every relay was then restored. The guide says to revoke again, but `revoke` answered that no such device had enrolled.
 At its next connection the device enrolled by itself, and it read its owner's next group. A person who had been invited and off-boarded in that period came back likewise. That breaks promises D35, D37 and P15.
@@ -20,11 +20,11 @@ Recording the revocation of a device that is not listed would not have been enou
 **Cost.** An honest device that enrolled in the lost period, and is not back before the proof, needs a new invitation or link. It is told why, and erases nothing.
 A link is 7 bytes longer. The device protocol is now version 4, so older apps are refused. The sequencer's stored format stays 9, a number that it shares with [N141](n141-a-newcomer-had-a-hole-in-a-senders-messages.md). Raising it again showed [N182](n182-a-surge-can-still-put-nodes-out-of-touch.md).
 
-**Limits.** With no proof nothing is refused, and the guide says what to do then. The date is that of the issuer's clock, so an invitation escapes if that clock was ahead by more than the time until the restore.
+**Limits.** With no proof nothing was refused, until [every cold start came to count as a possible restore](old-lists-expire.md). The date is that of the issuer's clock, so an invitation escapes if that clock was ahead by more than the time until the restore.
 The leader of the account's shard refuses only once it has applied the proof, which may be in another shard's log.
 
 **Tests.** `a_device_that_enrolled_and_was_ended_in_a_lost_period_does_not_enrol_again`, on a real relay, and `only_a_proved_rollback_voids_an_invitation_and_no_member_can_revive_it` fail without the fix.
-`a_rollback_that_nobody_has_proved_lets_no_forgotten_device_enrol` is expected to fail. The relays cannot tell such a restore from a power cut, and no command lets the operator declare one.
+`a_restore_does_not_revive_an_invitation_whose_device_was_revoked` is expected to fail. Voiding registered invitations too would make every power cut void them.
 The independent client in `foreign.rs` names the new version.
 
 **Attacked independently** on real relays. That found [N191](n191-dated-links-broke-stored-lists.md), which the fix had caused. Six kinds of forgotten invitation and link were refused.

@@ -4,7 +4,7 @@ Bug: R3
 
 Found by: the independent review of `48cb672` (consensus). Its ledger of known faults lists all or part of it too.
 
-Open: If all the relays of an earlier list are restored together, their `federation.toml` names no relay that is new to them, and no other relay can reach any of them in their first two seconds, they form a second cluster in which groups can fork; `hawser admin status` then fails.
+Its last case was fixed by [letting an old list expire](old-lists-expire.md).
 
 **How it showed.** Three relays were backed up, the cluster grew to seven, and the three were put back with their configurations. They
 became ready by themselves, and a group got two commits for one epoch. `admin status` listed only the three, and succeeded. Emptied founders
@@ -36,7 +36,7 @@ The tests are `restored_founders_do_not_fork_a_cluster_that_grew_by_nodes_that_t
 `a_removed_nodes_certificate_introduces_no_list_under_another_id` covers the check of the certificate. The costs are that a removed node's key can hold up a cold start until that node is
 declared dead, and that an emptied node whose configured peers have all gone needs today's `federation.toml`.
 
-**Why one case stays open.** Take two histories. In one, three nodes lose power just after their backup, and start again. In the other, the cluster
+**Why one case stayed open.** Take two histories. In one, three nodes lose power just after their backup, and start again. In the other, the cluster
 grows, the three are put back, and they are cut off from the rest. The three have the same disks, files and messages in both. They must resume in the first, or
 no cluster would survive a power cut without an operator, and so they resume in the second. The same holds if the others are down or paused. A longer wait only moves the boundary.
 This argument was checked independently. Neither a clock nor a file outside the log helps: a power cut can last as long as a backup is old, and an image restores every file.
@@ -55,7 +55,7 @@ give a false list to a node that starts and finds no leader. It must know the li
 `restored_founders_do_not_fork_the_cluster_if_one_new_node_reaches_one_of_them`, `emptied_founders_that_may_found_do_not_while_the_cluster_can_reach_them` and
 `founders_that_are_put_back_after_all_were_replaced_do_not_resume`. On real relays, `a_founder_that_is_put_back_with_its_old_configuration_rejoins`,
 `founders_whose_disks_are_emptied_do_not_found_a_second_cluster`, `status_fails_if_a_founder_was_put_back_out_of_the_others_reach`, and `audit/reproductions/consensus.py` with `fork`.
-The open case is the expected failure `restored_founders_that_no_other_node_can_reach_do_not_fork_the_cluster`.
+That last case is `restored_founders_that_no_other_node_can_reach_do_not_fork_the_cluster`.
 
 **Tests that changed.** The runs with planted bugs set `may_found`, which they had by default. Without it, the relays whose skipped syncs lose every log stay down, and
 `a_skipped_sync_is_caught` sees a broken P12 in place of P1. `a_config_is_checked_beside_the_running_relay` expected a warning that `may_found` is on by default. It now expects none by default, and that warning when it is set.
