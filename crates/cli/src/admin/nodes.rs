@@ -102,7 +102,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     if mode.skip_wait {
         let members = view.nodes.iter().filter(|it| it.standing.is_member()).map(|it| &it.entry);
         let added = goals.iter().filter(|(_, goal)| *goal == Goal::Active).map(|(node, _)| node);
-        orders.extend(members.chain(added).map(|node| Order::SkipWait(node.uid)));
+        orders.extend(members.chain(added).map(|node| Order::SkipWait(node.clone())));
     }
     let mut said = String::new();
     loop {

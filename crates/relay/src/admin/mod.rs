@@ -42,7 +42,7 @@ pub enum Order {
     /// Accepts that the cluster has called off a node's joining or leaving.
     Acknowledge(Uid),
     /// Stops counting a node as new, so that no change waits for it to have been listed for long enough.
-    SkipWait(Uid),
+    SkipWait(Member),
     /// Strikes a node off at once, and for good.
     DeclareDead(Uid),
     /// Gives changes of the nodes as one compare-and-set on the version of the list that the operator

@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use hawser_cluster::{Change, Cluster};
+use hawser_cluster::{Change, Cluster, NodeId};
 use hawser_protocol::wire::Request;
 use hawser_protocol::wire::list_entry::Event;
 
@@ -118,7 +118,8 @@ fn change(cluster: &Cluster, order: &Order, regions: &[String]) -> Result<Change
         Order::Drain(uid) => Change::Drain(id(uid)?),
         Order::Remove(uid) => Change::Remove(id(uid)?),
         Order::Acknowledge(uid) => Change::Acknowledge(id(uid)?),
-        Order::SkipWait(uid) => Change::SkipWait(id(uid)?),
+        // The same order may be adding the node, so its uid need not be known yet.
+        Order::SkipWait(node) => Change::SkipWait(NodeId(node.id)),
         Order::DeclareDead(uid) => Change::DeclareDead(id(uid)?),
         _ => return Err("only a change of the nodes can name a version".into()),
     })
