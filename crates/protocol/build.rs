@@ -60,6 +60,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .skip_debug(IDS.iter().chain(&[".hawser.v1.Invitation", ".hawser.v1.Attachment"]));
     // Every Request is as large as the largest kind.
     config.boxed(".hawser.v1.Hello.link").boxed(".hawser.v1.Enrolment.link");
+    config.boxed(".hawser.v1.Ask.query");
     for id in IDS {
         config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
     }

@@ -131,7 +131,10 @@ impl OwnAccount {
 
     pub(crate) fn set_display_name(&mut self, name: &str, cx: &mut Context) {
         self.saved.display_name = Some(name.into());
-        self.name_asked = Some(Asked::now(cx));
+        let length = self.list.head().length;
+        let asked =
+            if cx.connected { Asked::at(length) } else { Asked::on_present_links(length, cx) };
+        self.name_asked = Some(asked);
         cx.outlet.touch(Key::Account);
     }
 
@@ -220,6 +223,10 @@ impl OwnAccount {
 
     /// The same for the list in a Ready, which should reach at least as far as the device's own.
     pub(crate) fn handle_ready(&mut self, list: &DeviceList, cx: &mut Context) {
+        if let Some(asked) = &mut self.name_asked {
+            asked.advance(list.from.saturating_add(list.entries.len() as u64), cx);
+            asked.fix();
+        }
         if list.from.saturating_add(list.entries.len() as u64) < self.list.head().length {
             self.doubt(cx);
         }
@@ -322,17 +329,16 @@ impl OwnAccount {
     /// Whether an entry from this position on may have set a display name after the queued one was
     /// asked for. After a restart even the device's own may have, as it may have been restored.
     fn is_name_overtaken(&self, from: u64, cx: &Context) -> bool {
-        let is_later = |entry: ListEntry| {
+        let is_later = |position: u64, entry: ListEntry| {
             let Some(ListEvent::Amended(amendment)) = &entry.event else { return false };
-            let follows = |asked: Asked| {
-                amendment.signer() == Some(cx.id) || asked.follows(entry.time_ms, cx)
-            };
+            let follows =
+                |asked: Asked| amendment.signer() == Some(cx.id) || !asked.precedes(position);
             matches!(amendment.action, Some(Action::DisplayName(_)))
                 && !self.name_asked.is_some_and(follows)
         };
-        let mut unread = self.list.entries().iter().skip(from as usize);
+        let mut unread = (0..).zip(self.list.entries()).skip(from as usize);
         self.saved.display_name.is_some()
-            && unread.any(|it| ListEntry::decode(it.clone()).is_ok_and(is_later))
+            && unread.any(|(at, it)| ListEntry::decode(it.clone()).is_ok_and(|it| is_later(at, it)))
     }
 
     pub(crate) fn handle_revoked(

@@ -31,9 +31,9 @@ pub(crate) struct Context {
     pub(crate) now_ms: u64,
     /// How far the relays' clock is ahead of the device's.
     pub(crate) skew_ms: i64,
-    /// When the last Hello was sent, and how long its answer took. The skew may be that much too small.
+    /// When the last Hello was sent.
     pub(crate) hello_ms: u64,
-    pub(crate) greeting_ms: u64,
+    pub(crate) reach: Reach,
     /// Whether a relay has accepted the device. If not, there is no point in making requests.
     pub(crate) connected: bool,
     /// How much longer than usual the relay has said that its answers may take.
@@ -43,6 +43,16 @@ pub(crate) struct Context {
     /// When each person's token bucket for requests of missed epochs will be full again. It is one for
     /// all groups, as the answers count against one daily quota. This is not saved.
     pub(crate) rations: BTreeMap<AccountId, u64>,
+}
+
+/// Counters that show whether the device has lost touch with the relays between two moments.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Reach {
+    /// Rises whenever the device is offline, or has dialled every relay in vain.
+    pub(crate) outages: u64,
+    /// The link in use, and how many have been dialled. Links are numbered from 0.
+    pub(crate) link: Option<u32>,
+    pub(crate) links_made: u32,
 }
 
 impl Context {

@@ -150,7 +150,7 @@ impl Device {
                 now_ms: 0,
                 skew_ms: 0,
                 hello_ms: 0,
-                greeting_ms: 0,
+                reach: Default::default(),
                 connected: false,
                 busy_ms: 0,
                 uploads: Uploads::default(),
@@ -387,6 +387,9 @@ impl Device {
         self.connection.set_waiting(self.wait(), self.cx.now_ms);
         self.connection.tend(&mut self.cx.chance, self.cx.now_ms);
         self.wake_by(self.connection.deadline());
+        let reach = &mut self.cx.reach;
+        (reach.link, reach.links_made) = self.connection.link_numbers();
+        reach.outages += u64::from(!self.online || self.connection.is_out_of_reach());
     }
 
     fn advance_group(&mut self, id: GroupId) {

@@ -181,6 +181,12 @@ impl Roster {
         })
     }
 
+    /// The members whose ids are in these partitions. No other's certificate is read.
+    pub(crate) fn peers_in(&self, partitions: &BTreeSet<u16>) -> impl Iterator<Item = Peer> {
+        let is_in = |it: &&Member| partitions.contains(&DeviceId::from(it.id()).partition());
+        self.public.members().filter(is_in).map(peer)
+    }
+
     pub(crate) fn peers(&self) -> impl Iterator<Item = Peer> {
         self.public.members().map(peer)
     }

@@ -9,10 +9,13 @@ pub type WishId = u64;
 /// A change to a group. The device keeps at it, across crashes and lost races, until it ends.
 ///
 /// A wish is carried out at most once, and is refused rather than undo a change that came after it
-/// was made. That includes changes which have expired unread, except that a removal which was never
-/// sent goes on. Nor does a removal yield to an addition that its own targets could have asked for.
-/// An addition or a change of policy that has waited offline for a minute, or through a restart,
-/// takes every change that the device had not read as the later one.
+/// was made. One that is made offline takes every change that the device had not read as the later
+/// one, and that includes changes which have expired unread. But a removal does not yield to an
+/// addition that its own targets could have asked for.
+///
+/// A removal does not wait for the device to read its backlog. Nor does a leave, unless messages or
+/// wishes are queued before it. Either ends only when that is read, but the relay
+/// [confirms it](crate::GroupView::confirmed_removal) sooner.
 ///
 /// Wishes run side by side, except where their order matters: two that name the same device, or
 /// any two of which one is to leave or to set the policy. A removal waits for nothing, and calls

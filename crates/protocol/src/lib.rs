@@ -31,6 +31,7 @@ mod refusal;
 mod relays;
 mod retention;
 pub mod rules;
+mod seat_query;
 mod statement;
 mod trust;
 mod window;
@@ -58,7 +59,7 @@ pub use window::Window;
 pub use wire::{AccountId, DeviceId, GroupId};
 
 /// The version of the protocol that this crate speaks.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 /// The path of the WebSocket endpoint.
 pub const PATH: &str = "/v1";

@@ -65,7 +65,7 @@ impl Refusals {
 /// Whether a request may be part of shutting a device out, which is the last thing to refuse.
 pub(crate) fn is_removal(request: &Request, sender: DeviceId) -> bool {
     match &request.kind {
-        Some(Kind::Ask(ask)) => !ask.removals.is_empty(),
+        Some(Kind::Ask(ask)) => !ask.removals.is_empty() || ask.query.is_some(),
         // Any key can sign an amendment. An operator's comes from no device.
         Some(Kind::Amend(it)) => match it.signer() {
             Some(signer) => signer == sender && it.revoked().is_some(),

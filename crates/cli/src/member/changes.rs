@@ -6,14 +6,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hawser_client::native::{Error, Ticket};
-use hawser_client::{CommandError, Device, Label, Wish};
+use hawser_client::timeline::Errand;
+use hawser_client::{CommandError, Device, GroupView, Label, Wish};
 use hawser_protocol::GroupId;
 use serde_json::json;
 
 use super::groups::Which;
-use super::session::Session;
+use super::session::{SHORT_PATIENCE, Session};
 use super::text::{count, line, names};
 use crate::exit::usage;
+
+/// A backlog that is read in this time is waited for, so that a removal is reported with its epoch.
+const SHORT_BACKLOG: Duration = Duration::from_millis(1500);
+const POLL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 pub(crate) struct Targets {
@@ -39,9 +44,19 @@ impl Targets {
     }
 }
 
+/// Gives a relay a moment to answer. A change that is asked for before then yields to every opposite
+/// one that the device has not read.
+pub(super) async fn connect(session: &Session) {
+    let patience = session.options.timeout.map_or(SHORT_PATIENCE, |it| it.min(SHORT_PATIENCE));
+    let mut state = session.client.state();
+    let connected = state.wait_for(|it| it.relay.is_some() || it.failure.is_some());
+    drop(tokio::time::timeout(patience, connected).await);
+}
+
 pub(super) async fn add(targets: Targets, session: &Session) -> Result<()> {
     let (which, people) = targets.resolve()?;
     let group = which.find_seat(session).await?;
+    connect(session).await;
     let done = format!("Added {}", names(&people));
     let ticket = session.client.wish(group, Wish::AddPeople(people)).await?;
     session.announce(ticket, &done, "They are in the group already.").await
@@ -59,7 +74,63 @@ pub(super) async fn remove(targets: Targets, session: &Session) -> Result<()> {
     }
     let done = format!("Removed {}", names(&people));
     let ticket = session.client.wish(group, Wish::RemovePeople(people)).await?;
-    session.announce(ticket, &done, "They were already out of the group.").await
+    let first = async {
+        tokio::select! {
+            ended = session.outcome(ticket) => ended.map(|_| Progress::Ended),
+            confirmed = confirmation(ticket, session) => confirmed,
+        }
+    };
+    let progress = session.finish(first).await?;
+    report(ticket, progress, &done, "They were already out of the group.", session).await
+}
+
+/// What shows that a removal or a leave is in force.
+enum Progress {
+    /// The relay says so, and whether it changed anything.
+    Confirmed {
+        changed: bool,
+    },
+    /// The device has read its departure in the log.
+    Logged,
+    Ended,
+}
+
+/// Waits until the relay has confirmed a removal or a leave whose record is still behind a long
+/// backlog.
+async fn confirmation(ticket: Ticket, session: &Session) -> Result<Progress, Error> {
+    let confirmed = move |device: &Device| {
+        let Errand::Wish(wish) = ticket.errand else { return None };
+        device.group(ticket.group).filter(|it| !it.is_caught_up())?.confirmed_removal(wish)
+    };
+    tokio::time::sleep(SHORT_BACKLOG).await;
+    loop {
+        match session.client.inspect(confirmed).await? {
+            Some(changed) => return Ok(Progress::Confirmed { changed }),
+            None => tokio::time::sleep(POLL).await,
+        }
+    }
+}
+
+async fn report(
+    ticket: Ticket,
+    progress: Progress,
+    done: &str,
+    moot: &str,
+    session: &Session,
+) -> Result<()> {
+    let (changed, text) = match progress {
+        Progress::Ended => return session.announce(ticket, done, moot).await,
+        Progress::Confirmed { changed: false } => (false, moot.into()),
+        Progress::Confirmed { changed: true } => {
+            (true, format!("{done}, as the relay confirms. This device has yet to catch up."))
+        }
+        Progress::Logged => (
+            true,
+            format!("{done}. The group takes no message until a member has changed its keys."),
+        ),
+    };
+    session
+        .say(json!({ "group": ticket.group.to_string(), "changed": changed, "epoch": null }), text)
 }
 
 /// A device never removes itself, so its owner would stay in the group.
@@ -83,31 +154,51 @@ pub(super) async fn not_being_added(
         .await
 }
 
-/// A misspelt name must not pass for a removal.
-async fn check_members(group: GroupId, people: &[String], session: &Session) -> Result<()> {
-    if check_known(group, people, session).await.is_ok() {
-        return Ok(());
-    }
-    session.freshen().await?;
-    check_known(group, people, session).await
-}
-
-/// The same, by what the device knows already.
-pub(super) async fn check_known(
+/// A misspelt name must not pass for a removal. The relay is asked about those whom the device does
+/// not know, as they may have joined within its backlog.
+pub(super) async fn check_members(
     group: GroupId,
     people: &[String],
     session: &Session,
 ) -> Result<()> {
-    let members = session.view(group, |group| group.members()).await?;
-    let members: BTreeSet<_> = members.iter().map(|peer| &peer.person).collect();
-    let strangers: Vec<_> = people.iter().filter(|person| !members.contains(person)).collect();
-    if members.is_empty() {
+    let (client, mut unknown) = (&session.client, strangers(group, people, session).await?);
+    if !unknown.is_empty() {
+        client.look_for_members(group, unknown.clone()).await?;
+        let answered = async {
+            loop {
+                let people = unknown.clone();
+                let all = move |it: GroupView| people.iter().all(|one| it.has_found(one).is_some());
+                if session.view(group, all).await? {
+                    return Ok(());
+                }
+                tokio::time::sleep(POLL).await;
+            }
+        };
+        tokio::select! {
+            answered = answered => answered,
+            caught_up = session.freshen() => caught_up,
+        }?;
+        unknown = strangers(group, &unknown, session).await?;
+    }
+    if session.view(group, |it| it.member_count()).await? == 0 {
         Err(Error::Command(CommandError::NotAMember).into())
-    } else if strangers.is_empty() {
+    } else if unknown.is_empty() {
         Ok(())
     } else {
-        Err(usage(format!("nothing was done: the group has no {}", names(strangers))))
+        Err(usage(format!("nothing was done: the group has no {}", names(&unknown))))
     }
+}
+
+/// Those of these people whom neither the device's roster nor the relay has shown to be members.
+async fn strangers(group: GroupId, people: &[String], session: &Session) -> Result<Vec<String>> {
+    let mut people = people.to_vec();
+    let sift = move |group: GroupView| {
+        let members = BTreeSet::from_iter(group.members().into_iter().map(|it| it.person));
+        let is_found = |it: &str| !group.is_caught_up() && group.has_found(it) == Some(true);
+        people.retain(|it| !members.contains(it) && !is_found(it));
+        people
+    };
+    session.view(group, sift).await
 }
 
 /// Only another member can commit a leave. Once the log holds the request, that is as good as done.
@@ -125,21 +216,17 @@ pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
         while !client.inspect(departing).await? {
             tokio::time::sleep(Duration::from_millis(250)).await;
         }
-        Ok::<_, Error>(false)
+        Ok::<_, Error>(Progress::Logged)
     };
-    let either = async {
+    let first = async {
         tokio::select! {
-            ended = session.outcome(ticket) => ended.map(|_| true),
+            ended = session.outcome(ticket) => ended.map(|_| Progress::Ended),
+            confirmed = confirmation(ticket, session) => confirmed,
             logged = logged => logged,
         }
     };
-    if session.finish(either).await? {
-        return session.announce(ticket, "You have left", "You had left already.").await;
-    }
-    session.say(
-        json!({ "group": group.to_string(), "changed": true, "epoch": null }),
-        "You have left. The group takes no message until a member has changed its keys.",
-    )
+    let progress = session.finish(first).await?;
+    report(ticket, progress, "You have left", "You had left already.", session).await
 }
 
 pub(super) async fn rotate(group: GroupId, session: &Session) -> Result<()> {

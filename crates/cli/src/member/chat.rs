@@ -155,7 +155,7 @@ impl Chat<'_> {
             ("remove", false) => {
                 changes::check_others(&people, session).await?;
                 let members = changes::not_being_added(group, &people, session).await?;
-                changes::check_known(group, &members, session).await?;
+                changes::check_members(group, &members, session).await?;
                 (client.wish(group, Wish::RemovePeople(people)).await?, "")
             }
             ("leave", true) => (client.wish(group, Wish::Leave).await?, ""),

@@ -278,6 +278,7 @@ pub(crate) struct Name {
 }
 
 pub(super) async fn name(Name { name }: Name, session: &Session) -> Result<()> {
+    super::changes::connect(session).await;
     session.queue_and_finish(session.client.set_display_name(name.trim())).await?;
     session.say(json!({ "display_name": name.trim() }), "Your display name is set.")
 }

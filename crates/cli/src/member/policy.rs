@@ -6,7 +6,7 @@ use hawser_client::{CommandError, PolicyEdit, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who};
 
-use super::changes::check_known;
+use super::changes::check_members;
 use super::groups::Which;
 use super::session::Session;
 use super::{json, text};
@@ -58,7 +58,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         return session.say(json::policy(&policy, &admins), text::policy(&policy, &admins));
     }
 
-    check_known(group, &args.promote, session).await?;
+    check_members(group, &args.promote, session).await?;
     if let Some(person) = args.demote.iter().find(|person| !admins.contains(person)) {
         return Err(usage(format!("nothing was done: {person} is not an admin")));
     }

@@ -109,6 +109,20 @@ impl Device {
         self.command(group, now_ms, |group, cx| group.wish(wish, cx))
     }
 
+    /// Asks the relay whether these people are members, if the device has a backlog in the group.
+    /// The answers come to [`GroupView::has_found`].
+    pub fn look_for_members(
+        &mut self,
+        group: GroupId,
+        people: Vec<String>,
+        now_ms: u64,
+    ) -> Result<(), CommandError> {
+        self.command(group, now_ms, |group, _| {
+            group.look_for_members(people);
+            Ok(())
+        })
+    }
+
     /// The user has been told that a [removal has failed](CommandError::RemovalFailed) in this group.
     pub fn dismiss_failed_removal(&mut self, group: GroupId) {
         if let Some(state) = self.groups.get_mut(&group) {

@@ -89,7 +89,8 @@ impl Device {
                     group.handle_record(&record, shelf, cx);
                 });
             }
-            Kind::Head(head) => self.tell(head.group, |group, _| group.handle_head(&head)),
+            Kind::Head(head) => self.tell(head.group, |group, cx| group.handle_head(&head, cx)),
+            Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
             Kind::Gap(gap) => self.tell(gap.group, |group, cx| group.handle_gap(&gap, cx)),
             Kind::Seat(seat) => self.handle_seat(seat),
             Kind::Offered(offered) => self.handle_offered(offered),
@@ -207,7 +208,6 @@ impl Device {
     fn handle_ready(&mut self, ready: Ready) {
         self.connection.accepted(&mut self.cx.chance, self.cx.now_ms);
         self.cx.connected = true;
-        self.cx.greeting_ms = self.cx.now_ms - self.cx.hello_ms;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
         if let Some(relay) = self.connection.relay() {
             self.cx.outlet.event(Event::Connected { relay });

@@ -5,11 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_mls::KeyPackage;
 use hawser_protocol::DeviceId;
 use hawser_protocol::limits::DEVICE_PROPOSALS;
-use hawser_protocol::wire::{Need, Policy, Removal};
+use hawser_protocol::wire::{Need, Policy};
 
 use super::claims::Claims;
 use super::wishes::{Aim, Pending, Wishes};
-use crate::context::Scope;
 use crate::wish::WishId;
 
 #[derive(Debug, Default)]
@@ -86,16 +85,6 @@ impl<'a> Agenda<'a> {
         }
         self.wishes.push(wish.id);
         true
-    }
-
-    /// One request for the people who are to go, and one for the other devices.
-    pub(super) fn sign_removals(&self, epoch: u64, cx: &Scope) -> Vec<Removal> {
-        let (identity, people) = (&cx.device.identity, Vec::from_iter(self.remove_owners.clone()));
-        let devices = Vec::from_iter(self.remove.difference(&self.remove_owners).copied());
-        let people =
-            (!people.is_empty()).then(|| identity.removal_of_owners(cx.group, epoch, people));
-        let devices = (!devices.is_empty()).then(|| identity.removal(cx.group, epoch, devices));
-        people.into_iter().chain(devices).collect()
     }
 
     /// What to ask for, removals apart.

@@ -115,9 +115,7 @@ impl Group {
     }
 
     pub(super) fn stand_lost(&mut self, epoch: u64, cursor: u64, cx: &mut Scope) {
-        let me = self.roster().and_then(|it| it.member(cx.device.id)).cloned();
-        let me = me.filter(|_| self.offers.is_empty());
-        self.wishes.suspend(me.as_ref().map(|it| it.encryption_key()), cx);
+        self.wishes.suspend(cx);
         self.remember(cx);
         self.delving = false;
         // Otherwise it could take a Removal from before its seat for its own departure.

@@ -42,6 +42,11 @@ impl Feed {
         self.head.is_some_and(|head| head <= self.cursor) && !self.has_turned_back
     }
 
+    /// How far the log is known to reach.
+    pub(super) fn known_end(&self) -> u64 {
+        self.cursor.max(self.head.unwrap_or(0))
+    }
+
     pub(super) fn has_head(&self) -> bool {
         self.head.is_some()
     }

@@ -389,7 +389,9 @@ impl Outbox {
     ) {
         let is_stale = |letter: &&Letter| {
             matches!(&letter.content, Content::Name(name) if name.record == 0 && test(name))
-                && !letter.asked.is_some_and(|it| it.follows(time_ms, cx.device))
+                && !letter
+                    .asked
+                    .is_some_and(|it| it.is_live(cx.device) && time_ms < letter.queued_ms)
         };
         for id in Vec::from_iter(self.letters.iter().filter(is_stale).map(|it| it.id)) {
             self.withdraw(id, denial.clone(), cx);
@@ -447,7 +449,7 @@ impl Letter {
     fn new(id: MessageId, content: Content, after: WishId, cx: &mut Scope) -> Self {
         let (sealed, fingerprints, refused) = Default::default();
         let (tag, queued_ms) = (cx.device.chance.number(), cx.device.log_ms());
-        let asked = Some(Asked::now(cx.device));
+        let asked = Some(Asked::until_outage(0, cx.device));
         Self { id, content, after, tag, queued_ms, asked, sealed, fingerprints, refused }
     }
 

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_protocol::wire::Removal;
 use hawser_protocol::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
+use crate::context::Scope;
 use crate::event::Peer;
 use crate::roster::Roster;
 
@@ -144,6 +146,36 @@ impl Leavers {
         self.named_devices.contains(&peer.device) || self.named_people.contains(&peer.person)
     }
 
+    pub(super) fn people(&self) -> &BTreeSet<String> {
+        &self.named_people
+    }
+
+    pub(super) fn named_devices(&self) -> &BTreeSet<DeviceId> {
+        &self.named_devices
+    }
+
+    /// Whether this member is still to be removed. One that has been struck out may have come back.
+    pub(super) fn is_about(&self, peer: &Peer) -> bool {
+        match self.is_resolved {
+            true => self.devices.contains(&peer.device) || self.accounts.contains(&peer.account),
+            false => self.names(peer),
+        }
+    }
+
+    /// Gives up on those who have no seat left from `epoch` or before, and so may have been removed
+    /// and added again. Returns whether there were any.
+    pub(super) fn spare_later_than(&mut self, epoch: u64, roster: &Roster) -> bool {
+        let is_later = |it: DeviceId| roster.member(it).is_some_and(|it| it.since().0 > epoch);
+        let has_returned = |peer: &Peer| match self.named_people.contains(&peer.person) {
+            true => roster.devices_of(peer).all(is_later),
+            false => is_later(peer.device),
+        };
+        let returned =
+            Vec::from_iter(roster.peers().filter(|it| self.is_about(it) && has_returned(it)));
+        returned.iter().for_each(|peer| self.spare(peer));
+        !returned.is_empty()
+    }
+
     /// Whether the roster lacks somebody whom the wish names.
     pub(super) fn names_outsider(&self, roster: &Roster) -> bool {
         let mut people = BTreeSet::from_iter(&self.named_people);
@@ -157,11 +189,6 @@ impl Leavers {
     pub(super) fn bar_from(&self, entrants: &mut Entrants) -> bool {
         let devices = self.named_devices.iter().filter(|it| entrants.bar_device(**it)).count();
         devices + self.named_people.iter().filter(|it| entrants.bar_person(it)).count() > 0
-    }
-
-    /// Whether this copy of the device has ever begun the removal.
-    pub(super) fn is_resolved(&self) -> bool {
-        self.is_resolved
     }
 
     /// Picks the targets. After a gap, it only drops those that have gone.
@@ -197,6 +224,8 @@ impl Leavers {
     pub(super) fn spare(&mut self, peer: &Peer) {
         self.named_devices.remove(&peer.device);
         self.named_people.remove(&peer.person);
+        self.devices.remove(&peer.device);
+        self.accounts.remove(&peer.account);
     }
 
     /// Whether a later addition may be about one of the same devices.
@@ -215,4 +244,18 @@ impl Leavers {
         };
         entrants.devices.iter().any(may_be_theirs)
     }
+}
+
+/// One Removal for those of these devices whose `owners` are to go, and one for the rest.
+pub(super) fn sign_removals(
+    devices: &BTreeSet<DeviceId>,
+    owners: &BTreeSet<DeviceId>,
+    epoch: u64,
+    cx: &Scope,
+) -> Vec<Removal> {
+    let (identity, people) = (&cx.device.identity, Vec::from_iter(owners.iter().copied()));
+    let devices = Vec::from_iter(devices.difference(owners).copied());
+    let people = (!people.is_empty()).then(|| identity.removal_of_owners(cx.group, epoch, people));
+    let devices = (!devices.is_empty()).then(|| identity.removal(cx.group, epoch, devices));
+    people.into_iter().chain(devices).collect()
 }

@@ -5,10 +5,11 @@
 
 use hawser_mls::{Error, Violation};
 use hawser_protocol::DeviceId;
-use hawser_protocol::wire::{Addition, Ask, Need, Propose, Turn};
+use hawser_protocol::wire::{Addition, Ask, Need, Propose, SeatList, Turn};
 
 use super::agenda::Agenda;
 use super::draft::{Pass, external_commit};
+use super::targets::sign_removals;
 use super::{Group, Standing};
 use crate::context::Scope;
 use crate::event::Lie;
@@ -56,9 +57,18 @@ impl Turns {
         let idle = need == Need::Nothing && agenda.remove.is_empty();
         let asked = self.asked.as_ref().is_some_and(|it| (it.0, &it.1) == (need, &agenda.removals));
         if !(idle || asked) || !additions.is_empty() {
-            let (removals, unreadable) =
-                (agenda.sign_removals(epoch, cx), agenda.unreadable.unwrap_or(0));
-            let ask = Ask { group: cx.group, need: need.into(), removals, unreadable, additions };
+            let (removals, unreadable) = (
+                sign_removals(&agenda.remove, &agenda.remove_owners, epoch, cx),
+                agenda.unreadable.unwrap_or(0),
+            );
+            let ask = Ask {
+                group: cx.group,
+                need: need.into(),
+                removals,
+                unreadable,
+                additions,
+                query: None,
+            };
             cx.device.outlet.request(ask.into());
             self.asked = Some((need, agenda.removals.clone()));
         }
@@ -92,6 +102,28 @@ impl Group {
     pub(crate) fn handle_turn(&mut self, mut turn: Turn) {
         self.drop_additions_unless_wanted(&mut turn);
         self.turns.turn = Some(Box::new(turn));
+    }
+
+    /// A device that is behind can take no turn, but its removals do not wait for that.
+    pub(super) fn send_removals_early(&mut self, cx: &mut Scope) {
+        let roster = match &self.standing {
+            Standing::Member(member) if !member.footing.creating => &member.roster,
+            Standing::Watching { roster, .. } => roster,
+            _ => return,
+        };
+        if self.feed.has_head() && !self.is_unconfirmed() {
+            self.wishes.send_early(roster, self.outbox.first_in_order(), cx);
+        }
+    }
+
+    pub(crate) fn look_for_members(&mut self, people: Vec<String>) {
+        self.wishes.queries.look_for(people);
+    }
+
+    pub(crate) fn handle_seat_list(&mut self, list: &SeatList, cx: &mut Scope) {
+        if let Some(roster) = self.roster().cloned() {
+            self.wishes.handle_seat_list(list, &roster, self.feed.cursor, cx);
+        }
     }
 
     /// Answers an invitation, and asks for whatever is still wanted.

@@ -4,17 +4,16 @@
 //! then judged against the roster, and from there on only the log moves it: each commit strikes
 //! out what it did, whoever made it.
 //!
-//! A wish yields to a change that the log dates after it, but in doubt the removal wins. An addition
-//! yields to a removal that *may* be later. A removal yields only to an addition that *surely* is,
-//! and that surely is not the work of those to be removed, so it can undo an honest addition. One
-//! that has not begun also outlasts a gap. A restored device takes a removal as begun where the log
-//! shows that its original sent it. After a gap, only a change of its own leaf key can show that.
+//! A wish yields to an opposite change that is [later](super::asked) than it, and is then refused.
+//! But a removal yields to no addition that may be the work of those to be removed, so it can undo
+//! an honest one. Removals and leaves are sent [ahead of a backlog](early), as another copy of the
+//! device may have sent them too. They then begin at the record that shows that.
 
+mod early;
 mod records;
 
 use std::collections::BTreeSet;
 
-use hawser_mls::wire::LeafSource;
 use hawser_protocol::wire::{Policy, Reason};
 use hawser_protocol::{Denial, DeviceId};
 use serde::{Deserialize, Serialize};
@@ -27,6 +26,7 @@ use crate::event::{GroupEvent, MessageId, Peer};
 use crate::roster::Roster;
 use crate::store::Part;
 use crate::wish::{Hold, Outcome, Wish, WishId};
+use early::{Early, SeatQueries};
 pub(super) use records::losses;
 
 /// The most wishes that wait in one group.
@@ -62,8 +62,8 @@ pub(super) struct Pending {
     may_be_sent: bool,
     /// Whether commits that may be later than it have expired unread.
     is_blind: bool,
-    /// The device's leaf key before those commits, if no offer of its own could have replaced it.
-    leaf_key: Option<Vec<u8>>,
+    #[serde(skip)]
+    early: Early,
     #[serde(skip)]
     strikes: u8,
     /// For a change of policy, what it comes to in this epoch.
@@ -75,7 +75,7 @@ pub(super) struct Pending {
     /// Whether the relay has not been asked how far the log reaches since the wish was made.
     #[serde(skip)]
     is_unchecked: bool,
-    /// For a leave: the seat that is ending may have ended before the wish was made.
+    /// For a leave or a removal: the seat that is ending may have ended before the wish was made.
     #[serde(skip)]
     outlasts_seat: bool,
 }
@@ -89,6 +89,7 @@ pub(super) struct Wishes {
     /// A removal from an earlier run has failed, and the user may not know. Nothing that is written
     /// in the belief that it is still queued may be sent.
     pub(super) is_failure_untold: bool,
+    pub(super) queries: SeatQueries,
 }
 
 /// What a wish is judged against.
@@ -105,7 +106,13 @@ impl Wishes {
         self.pending.len() >= WISHES
     }
 
-    pub(super) fn push(&mut self, wish: Wish, after: MessageId, cx: &mut Scope) -> WishId {
+    pub(super) fn push(
+        &mut self,
+        wish: Wish,
+        asked: Asked,
+        after: MessageId,
+        cx: &mut Scope,
+    ) -> WishId {
         let aim = match wish {
             Wish::Add(devices) => Aim::Add(Entrants::new(devices, Vec::new())),
             Wish::AddPeople(people) => Aim::Add(Entrants::new(Vec::new(), people)),
@@ -132,13 +139,13 @@ impl Wishes {
             id,
             aim,
             after,
-            asked: Asked::now(cx.device),
+            asked,
             begun: None,
             done: None,
             snag: None,
             may_be_sent: false,
             is_blind: false,
-            leaf_key: None,
+            early: Early::default(),
             strikes: 0,
             draft: None,
             is_awaited: cx.device.config.awaits_wishes,
@@ -242,6 +249,7 @@ impl Wishes {
         while index < self.pending.len() {
             let (earlier, rest) = self.pending.split_at_mut(index);
             let Some((wish, later)) = rest.split_first_mut() else { break };
+            wish.asked.fix();
             if wish.begun.is_none()
                 && !wish.must_wait(earlier, later, grounds.first_letter)
                 && !wish.awaits_departure(grounds.roster, grounds.departing, succeeds)
@@ -472,13 +480,9 @@ impl Pending {
 
     fn begin(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {
         self.begun = Some(keyed_epoch);
+        self.asked.fix();
         let sent_targets = if self.may_be_sent { self.aim.targets() } else { 0 };
-        // A gap hides the order of events, so a removal that was not sent before it wins, unless
-        // another copy of the device has been at work since and so has dealt with it.
-        let is_new = matches!(&self.aim, Aim::Remove(it) if !it.is_resolved());
-        let leaf_key = self.leaf_key.take().filter(|_| self.may_be_sent);
-        self.is_blind &= !is_new || leaf_key.is_some_and(|key| has_rekeyed(&key, roster, cx));
-        self.may_be_sent |= !self.is_blind;
+        self.may_be_sent |= !self.is_blind || self.aim.takes_access();
         cx.touch(Part::Wish(self.id));
         // What it did before a gap may not be all, and the rest may have been done inside it.
         self.done = self.done.and(Some(roster.epoch()));
@@ -535,7 +539,7 @@ impl Pending {
             Aim::Leave | Aim::Rotate => None,
             Aim::Policy(_) if self.draft.is_some() => None,
             Aim::Policy(edit) if edit.holds_in(roster) => Some(Outcome::Moot),
-            _ if self.is_blind => Some(self.cut_short(
+            _ if self.is_blind && !self.aim.takes_access() => Some(self.cut_short(
                 Reason::Expired.because("it was asked for before changes that have expired unread"),
             )),
             Aim::Add(entrants)
@@ -568,19 +572,14 @@ impl Pending {
 
     fn conclusion(&self) -> Outcome {
         match (&self.snag, self.done) {
+            (Some(denial), None) if denial.reason == Reason::Expired && self.aim.takes_access() => {
+                Outcome::Unknown
+            }
             (Some(denial), _) => Outcome::Refused(denial.clone()),
             (None, Some(epoch)) => Outcome::Done { epoch },
             (None, None) => Outcome::Moot,
         }
     }
-}
-
-/// Whether this device's leaf has another key by its own act. A reseat takes one from a package.
-fn has_rekeyed(old_key: &[u8], roster: &Roster, cx: &Scope) -> bool {
-    roster.member(cx.device.id).is_some_and(|me| {
-        me.encryption_key() != old_key
-            && !matches!(me.node().fields().source, LeafSource::KeyPackage(_))
-    })
 }
 
 /// Why a wish yields to a later change.

@@ -171,6 +171,11 @@ impl Client {
         Ok(Ticket { group, errand: Errand::Wish(wishing.await?) })
     }
 
+    /// See [`Device::look_for_members`].
+    pub async fn look_for_members(&self, group: GroupId, people: Vec<String>) -> Result<(), Error> {
+        self.run(move |device, now| device.look_for_members(group, people, now)).await
+    }
+
     /// See [`Device::dismiss_failed_removal`].
     pub async fn dismiss_failed_removal(&self, group: GroupId) -> Result<(), Error> {
         self.run(move |device, _| {

@@ -316,6 +316,7 @@ fn a_queued_display_name_yields_to_a_later_one_and_follows_an_earlier() {
 
     world.go_offline(0);
     set_name(&mut world, tablet, "Third");
+    world.go_online(0);
     set_name(&mut world, 0, "Fourth");
     assert_eq!(name_once_online(&mut world, 0), ("Fourth", Some(true)));
 }

@@ -202,8 +202,8 @@ fn a_claim_whose_package_another_member_has_used_is_not_repeated_for_a_later_wis
     ask_and_vanish(&mut world, 0, group, outsider);
     world.run(1500);
     world.grant(1, group, Wish::Remove(vec![device]));
-    world.wish(0, group, Wish::Add(vec![device]));
     world.go_online(0);
+    world.wish(0, group, Wish::Add(vec![device]));
     world.settle();
     world.send(1, group, "again");
     world.verify(group);

@@ -227,9 +227,9 @@ fn a_name_that_connects_at_once_follows_one_that_had_not_been_read() {
     world.go_offline(1);
     edit(&mut world, 0, group, Some("earlier"), None);
     world.run(5000);
+    world.go_online(1);
     edit(&mut world, 1, group, Some("later"), None);
     edit(&mut world, 1, group, Some("last"), None);
-    world.go_online(1);
     world.settle();
     (0..3).for_each(|phone| assert_eq!(label(&world, phone, group).0, "last"));
     assert_eq!(failures(&world, 1, group), 0);

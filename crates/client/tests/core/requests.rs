@@ -1,5 +1,6 @@
 //! A request is an edit with a time, a removal waits for nothing, and every answer is true.
 
+mod backlogs;
 mod bystanders;
 mod ordering;
 mod partial;
@@ -63,6 +64,12 @@ fn queue(world: &mut World, group: GroupId, wish: Wish) -> WishId {
     let wish = world.wish(1, group, wish);
     world.run(10_000);
     wish
+}
+
+/// Phone 1 makes a wish as it comes online, before it has read anything.
+fn ask_live(world: &mut World, group: GroupId, wish: Wish) -> WishId {
+    world.go_online(1);
+    world.wish(1, group, wish)
 }
 
 /// Phone 1 comes back. Returns how its wish ends.
@@ -135,7 +142,7 @@ fn a_queued_change_of_policy_undoes_no_later_one() {
             let early = is_later.then(|| queue(&mut world, group, queued.clone()));
             others.iter().for_each(|it| assert!(is_done(&world.grant(0, group, it.clone()))));
             let policy = world.view(0, group).policy().cloned();
-            let wish = early.unwrap_or_else(|| queue(&mut world, group, queued.clone()));
+            let wish = early.unwrap_or_else(|| ask_live(&mut world, group, queued.clone()));
             assert_eq!(is_done(&come_back(&mut world, group, wish)), !is_later, "{queued:?}");
             assert_eq!(world.view(0, group).policy() == policy.as_ref(), is_later);
         }
@@ -169,7 +176,7 @@ fn an_addition_follows_a_removal_that_came_first_though_the_asker_had_not_read_i
     let (mut world, group) = scene();
     world.go_offline(1);
     world.grant(0, group, remove("p3"));
-    let wish = queue(&mut world, group, add("p3"));
+    let wish = ask_live(&mut world, group, add("p3"));
     assert!(is_done(&come_back(&mut world, group, wish)) && is_in(&world, group, 3));
 }
 
@@ -181,7 +188,7 @@ fn an_addition_is_not_refused_along_with_an_earlier_one_that_was_overtaken() {
     let first = queue(&mut world, group, add("p3"));
     world.grant(0, group, Wish::Remove(vec![world.id(tablet)]));
     world.run(10_000);
-    let second = queue(&mut world, group, add("p3"));
+    let second = ask_live(&mut world, group, add("p3"));
     assert!(reason(&come_back(&mut world, group, first)).is_some());
     assert!(is_done(&come_back(&mut world, group, second)) && is_in(&world, group, tablet));
 }
@@ -216,7 +223,7 @@ fn a_queued_removal_does_not_undo_a_later_addition() {
         let early = is_later.then(|| queue(&mut world, group, remove("p3")));
         world.grant(0, group, remove("p3"));
         world.grant(0, group, add("p3"));
-        let wish = early.unwrap_or_else(|| queue(&mut world, group, remove("p3")));
+        let wish = early.unwrap_or_else(|| ask_live(&mut world, group, remove("p3")));
         world.send(1, group, "not for p3");
         assert_eq!(is_done(&come_back(&mut world, group, wish)), !is_later);
         assert_eq!(is_in(&world, group, 3), is_later);
@@ -270,11 +277,15 @@ fn a_leave_ends_the_seat_that_the_device_had_when_it_asked() {
         if is_added_again {
             world.grant(0, group, add("p1"));
         }
-        let wish = early.unwrap_or_else(|| queue(&mut world, group, Wish::Leave));
+        let wish = early.unwrap_or_else(|| ask_live(&mut world, group, Wish::Leave));
         let outcome = come_back(&mut world, group, wish);
         assert_eq!(is_in(&world, group, 1), asks_first, "{outcome:?}");
         assert_eq!(world.view(1, group).status() == Status::Member, asks_first);
-        assert!(if is_added_again { is_done(&outcome) } else { outcome == Outcome::Moot });
+        match (is_added_again, asks_first) {
+            (false, _) => assert_eq!(outcome, Outcome::Moot),
+            (true, false) => assert!(is_done(&outcome)),
+            (true, true) => assert_eq!(reason(&outcome), Some(Reason::WrongEpoch)),
+        }
     }
 }
 

@@ -22,6 +22,7 @@ mod retention;
 mod review;
 mod rollbacks;
 mod schedule;
+mod seat_queries;
 mod upkeep;
 
 use std::collections::hash_map::Entry::{Occupied, Vacant};

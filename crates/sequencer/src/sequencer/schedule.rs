@@ -4,12 +4,13 @@ use std::time::{Duration, Instant};
 
 use hawser_protocol::limits::{ASK_ADDITIONS, ASK_REMOVALS};
 use hawser_protocol::wire::{
-    Addition, Ask, Collect, Message, Need, Reason, Removal, Warrants, record::Body,
+    Addition, Ask, Collect, Message, Need, Reason, Removal, SeatQuery, Warrants, record::Body,
 };
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
 use super::loading::Errand;
+use super::seat_queries::list_seats;
 use crate::desk::{Move, Task, check_removal, check_siblings, check_targets, find_siblings, split};
 use crate::origin::{Now, Origin};
 use crate::output::Output;
@@ -52,6 +53,9 @@ impl Sequencer {
         }
         if ask.additions.len() > ASK_ADDITIONS {
             return Err(Reason::TooLarge.because(format!("the limit is {ASK_ADDITIONS} additions")));
+        }
+        if let Some(query) = ask.query {
+            return self.ask_from_behind(origin, ask.group, &query, ask.removals);
         }
         let (group, need, time, now) = (ask.group, ask.need(), self.now, self.now.instant);
         let reporter = self.state.person(origin.device).filter(|_| ask.unreadable > 0);
@@ -111,6 +115,24 @@ impl Sequencer {
         // A refusal that only puts off the rest must not hide one that ends a removal.
         let is_invalid = taken.as_ref().is_err_and(|denial| denial.reason == Reason::Invalid);
         if is_invalid { taken } else { outcome.and(taken) }
+    }
+
+    /// The asker cannot commit, so another member does, or else the group halts.
+    fn ask_from_behind(
+        &mut self,
+        origin: Origin,
+        group: GroupId,
+        query: &SeatQuery,
+        removals: Vec<Removal>,
+    ) -> Result<(), Denial> {
+        let seat = self.desk(group)?.tip.seat(origin.device);
+        if let Some(list) = list_seats(&self.state, group, origin.device, query) {
+            self.notify(origin, list);
+        }
+        seat?;
+        let taken = self.take_removals(group, origin.device, removals);
+        self.schedule(group);
+        taken
     }
 
     /// Logs the removals of an Ask that must wait for its group's tree. That takes no tree, and no

@@ -9,7 +9,7 @@ use super::{Aim, Pending, Wishes, overtaken};
 use crate::context::Scope;
 use crate::event::{Change, MessageId, Peer};
 use crate::group::edit::Edit;
-use crate::group::targets::{Leavers, Loss};
+use crate::group::targets::Loss;
 use crate::roster::{Roster, Verdict};
 use crate::store::Part;
 use crate::wish::{Outcome, WishId};
@@ -41,16 +41,16 @@ impl Wishes {
     /// Whether any wish could undo a removal, or repeat one.
     pub(in crate::group) fn heed_losses(&self) -> bool {
         let heeds = |it: &Pending| matches!(it.aim, Aim::Add(_) | Aim::Policy(_));
-        self.pending.iter().any(|wish| heeds(wish) || wish.copied_removal().is_some())
+        self.pending.iter().any(|wish| heeds(wish) || wish.may_be_in_log())
     }
 
-    /// Begins each removal that a record of this time shows another copy of the device to have
+    /// Begins each removal or leave that a record shows this device, or another copy of it, to have
     /// sent. The log then strikes it out, so that it is not made a second time.
-    pub(in crate::group) fn follow_original(
+    pub(in crate::group) fn begin_traced(
         &mut self,
         losses: &[Loss],
         roster: &Roster,
-        time_ms: u64,
+        record: u64,
         cx: &mut Scope,
     ) {
         let is_explained = |loss: &Loss| {
@@ -62,20 +62,20 @@ impl Wishes {
         let traces =
             Vec::from_iter(losses.iter().filter(|it| it.is_own_doing && !is_explained(it)));
         for wish in &mut self.pending {
-            let is_traced = |leavers: &Leavers| traces.iter().any(|it| leavers.names(&it.peer));
-            if wish.copied_removal().is_some_and(is_traced) && wish.may_precede(time_ms, cx) {
+            let is_traced = traces.iter().any(|it| wish.names(&it.peer, cx.device.id));
+            if is_traced && wish.may_be_in_log() && wish.asked.precedes(record) {
                 wish.begin(roster, roster.epoch(), cx);
             }
         }
     }
 
-    /// A record of this time is the first to say that these devices go.
-    pub(in crate::group) fn note_losses(&mut self, losses: &[Loss], time_ms: u64, cx: &mut Scope) {
+    /// This record is the first to say that these devices go.
+    pub(in crate::group) fn note_losses(&mut self, losses: &[Loss], record: u64, cx: &mut Scope) {
         for index in 0..self.pending.len() {
             let (earlier, rest) = self.pending.split_at_mut(index);
             let wish = &mut rest[0];
             wish.draft = None;
-            if !wish.may_precede(time_ms, cx) {
+            if !wish.precedes(record, cx) {
                 continue;
             }
             let was_asked_first = |loss: &&Loss| {
@@ -115,7 +115,7 @@ impl Wishes {
         &mut self,
         before: &Roster,
         verdict: &Verdict,
-        time_ms: u64,
+        record: u64,
         cx: &mut Scope,
     ) {
         if self.pending.is_empty() {
@@ -134,8 +134,7 @@ impl Wishes {
         for index in (0..self.pending.len()).rev() {
             let (earlier, rest) = self.pending.split_at_mut(index);
             let wish = &mut rest[0];
-            let (may_precede, precedes) =
-                (wish.may_precede(time_ms, cx), wish.asked.precedes(time_ms, cx));
+            let precedes = wish.precedes(record, cx);
             let is_own_addition = |peer: &Peer| {
                 earlier.iter().filter_map(Pending::entrants).any(|entrants| entrants.names(peer))
             };
@@ -166,25 +165,28 @@ impl Wishes {
                         leavers.accounts = left.map(|peer| peer.account).collect();
                     }
                 }
-                (Aim::Remove(leavers), None) if may_precede => {
+                (Aim::Remove(_), None) if change.removed.contains(&me) => {
+                    wish.outlasts_seat = !wish.asked.precedes(record + 1);
+                }
+                (Aim::Remove(leavers), None) if precedes => {
                     for peer in change.newcomers.iter().filter(|it| !is_own_addition(it)) {
                         if leavers.may_have_accomplice || may_be_by_target(peer) {
                             leavers.may_have_accomplice |= !leavers.names(peer);
                             is_changed = true;
-                        } else if precedes && leavers.would_undo(peer, before) {
+                        } else if leavers.would_undo(peer, before) {
                             leavers.spare(peer);
                             is_overtaken = true;
                         }
                     }
                 }
                 (Aim::Leave, begun) if change.removed.contains(&me) => {
-                    acted = begun.is_some() || precedes;
+                    acted = begun.is_some();
                     wish.outlasts_seat = !acted;
                 }
                 (Aim::Policy(edit), begun) if before.policy() != after.policy() => {
                     acted = begun.is_some() && edit.holds_in(after);
                     // A whole policy is a copy of the one that the device knew, however old.
-                    is_overtaken = (may_precede || matches!(edit, Edit::Whole(_)))
+                    is_overtaken = (precedes || matches!(edit, Edit::Whole(_)))
                         && edit.would_undo(before, after)
                         // Removing an admin changes the policy too. The lost seat is the reason then.
                         && !change.removed.contains(&me)
@@ -243,24 +245,48 @@ impl Wishes {
     }
 
     /// Commits have been missed, so each wish must be judged against the roster again.
-    pub(in crate::group) fn suspend(&mut self, leaf_key: Option<&[u8]>, cx: &mut Scope) {
+    pub(in crate::group) fn suspend(&mut self, cx: &mut Scope) {
         for wish in &mut self.pending {
-            if wish.copied_removal().is_some() && wish.leaf_key.is_none() {
-                wish.leaf_key = leaf_key.map(Vec::from);
-            }
             (wish.begun, wish.draft) = (None, None);
             cx.touch(Part::Wish(wish.id));
         }
     }
 
-    /// The device will never read the commits up to one of this time. Any of them may have
-    /// carried out a wish, and another undone it.
-    pub(in crate::group) fn note_unread(&mut self, time_ms: u64, cx: &mut Scope) {
+    /// The relay says how far the log reaches. That may include what a wish has been sent for.
+    pub(in crate::group) fn note_head(&mut self, next: u64, cx: &mut Scope) {
+        for wish in self.pending.iter_mut().filter(|it| !it.may_be_sent) {
+            if wish.asked.is_live(cx.device) {
+                wish.asked.advance(next, cx.device);
+                cx.touch(Part::Wish(wish.id));
+            }
+            // A Head reaches only to the end of a seat, and a removal goes on to the next.
+            if !wish.aim.takes_access() {
+                wish.asked.fix();
+            }
+        }
+    }
+
+    /// The device will never read the commits after `epoch`, up to the record that led to this
+    /// roster. Any of them may have carried out a wish, and another undone it.
+    pub(in crate::group) fn note_unread(
+        &mut self,
+        epoch: u64,
+        roster: &Roster,
+        record: u64,
+        cx: &mut Scope,
+    ) {
         for wish in &mut self.pending {
-            let is_copy = matches!(wish.aim, Aim::Policy(Edit::Whole(_)));
-            wish.is_blind |= is_copy || wish.was_perhaps_asked_by(time_ms, cx);
+            let precedes = wish.precedes(record, cx);
+            wish.is_blind |= precedes || matches!(wish.aim, Aim::Policy(Edit::Whole(_)));
             if let Aim::Remove(leavers) = &mut wish.aim {
-                leavers.may_have_accomplice |= wish.is_blind;
+                if precedes && leavers.spare_later_than(epoch, roster) {
+                    let why =
+                        "somebody whom it names was added in records that have expired unread";
+                    wish.snag.get_or_insert(Reason::Expired.because(why));
+                } else if wish.early.had_targets && !roster.peers().any(|it| leavers.is_about(&it))
+                {
+                    wish.done = Some(roster.epoch());
+                }
             }
             cx.touch(Part::Wish(wish.id));
         }
@@ -271,17 +297,11 @@ impl Wishes {
         self.pending.iter_mut().for_each(|it| it.outlasts_seat = matches!(it.aim, Aim::Leave));
     }
 
-    /// The newest wish is a leave of a seat that has been offered, and so is later than that seat.
-    pub(in crate::group) fn leave_offered_seat(&mut self) {
-        self.pending.last_mut().into_iter().for_each(|it| it.asked.precede_nothing());
-    }
-
-    /// The device was given a seat at this time. An earlier leave was not about that one.
-    pub(in crate::group) fn note_seat(&mut self, time_ms: u64, cx: &mut Scope) {
-        let is_older =
-            |it: &&Pending| matches!(it.aim, Aim::Leave) && it.asked.precedes(time_ms, cx);
+    /// This record gave the device a seat. An earlier leave was not about that one.
+    pub(in crate::group) fn note_seat(&mut self, record: u64, cx: &mut Scope) {
+        let is_older = |it: &&Pending| matches!(it.aim, Aim::Leave) && it.precedes(record, cx);
         let older = Vec::from_iter(self.pending.iter().filter(is_older).map(|it| it.id));
-        self.end_if(|wish, _| older.contains(&wish.id).then_some(Outcome::Moot), cx);
+        self.end_if(|wish, _| older.contains(&wish.id).then(|| Outcome::Refused(overtaken())), cx);
     }
 
     /// The relay says that the device has no seat to leave.
@@ -302,7 +322,7 @@ impl Wishes {
     pub(in crate::group) fn end_all(&mut self, epoch: u64, blind: bool, cx: &mut Scope) {
         let denial = Reason::NotAMember.because("this device was out of the group by then");
         let judge = |wish: &mut Pending, _: &[Pending]| match wish.aim {
-            Aim::Leave if std::mem::take(&mut wish.outlasts_seat) => None,
+            _ if std::mem::take(&mut wish.outlasts_seat) => None,
             Aim::Leave => Some(Outcome::Done { epoch }),
             _ if blind || wish.is_blind => Some(wish.cut_short(denial.clone())),
             _ => Some(Outcome::Refused(denial.clone())),
@@ -313,6 +333,10 @@ impl Wishes {
 }
 
 impl Aim {
+    pub(super) fn takes_access(&self) -> bool {
+        matches!(self, Self::Remove(_) | Self::Leave)
+    }
+
     /// How many devices are still to be struck out.
     pub(super) fn targets(&self) -> usize {
         match self {
@@ -324,23 +348,16 @@ impl Aim {
 }
 
 impl Pending {
-    /// The targets of a removal that this copy of the device has yet to begin, and another may have.
-    fn copied_removal(&self) -> Option<&Leavers> {
-        match &self.aim {
-            Aim::Remove(leavers) if self.may_be_sent && !leavers.is_resolved() => Some(leavers),
-            _ => None,
-        }
+    /// Whether it is a removal or a leave that has yet to begin, and that may have been sent.
+    fn may_be_in_log(&self) -> bool {
+        self.aim.takes_access() && self.may_be_sent && self.begun.is_none()
     }
 
-    /// Whether a record of this time, which has just been read, may be later than the wish.
-    fn may_precede(&self, time_ms: u64, cx: &Scope) -> bool {
-        self.begun.is_some() || self.was_perhaps_asked_by(time_ms, cx)
-    }
-
-    fn was_perhaps_asked_by(&self, time_ms: u64, cx: &Scope) -> bool {
-        let may_give_access = matches!(self.aim, Aim::Add(_) | Aim::Policy(_));
-        (may_give_access && !self.asked.is_prompt(cx.device))
-            || self.asked.may_precede(time_ms, cx.device)
+    /// Whether a record that has just been read counts as later than the wish. None does while a
+    /// removal waits to hear its position.
+    fn precedes(&self, record: u64, cx: &Scope) -> bool {
+        let is_waiting = self.aim.takes_access() && self.asked.is_live(cx.device);
+        self.begun.is_some() || (self.asked.precedes(record) && !is_waiting)
     }
 }
 

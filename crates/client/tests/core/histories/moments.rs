@@ -18,6 +18,8 @@ pub(super) struct Asked {
     /// The first record that the phone had not read, and how often it had crashed.
     pub(super) unread: u64,
     pub(super) crashes: u32,
+    /// When it first had no relay, from then on.
+    pub(super) offline_ms: Option<u64>,
 }
 
 pub(super) struct Moment {
@@ -32,13 +34,17 @@ impl Asked {
         matches!(self.wish, Wish::Remove(_) | Wish::RemovePeople(_))
     }
 
+    fn takes_access(&self) -> bool {
+        self.is_removal() || self.wish == Wish::Leave
+    }
+
     /// The moments that may count as later than the wish, after the last that does not. A device
-    /// learns the relays' time only to within a link's delay, which is up to 3 s here. After a
-    /// restart or a minute's wait it cannot vouch for its clock, and goes by what it had read.
+    /// reads records only after a link's delay, which is up to 3 s here. One that has restarted, or
+    /// been without a relay, goes by what it had read.
     pub(super) fn later<'a>(&self, all: &'a [Moment], crashes: u32, end_ms: u64) -> &'a [Moment] {
-        let from_ms = if self.is_removal() { self.at_ms } else { self.at_ms - 3000 };
+        let from_ms = if self.takes_access() { self.at_ms } else { self.at_ms - 3000 };
         let mut first = all.partition_point(|it| it.time_ms < from_ms);
-        if !self.is_removal() && (crashes > self.crashes || end_ms > self.at_ms + 60_000) {
+        if crashes > self.crashes || self.offline_ms.is_some_and(|ms| ms <= end_ms) {
             first = first.min(self.unread as usize);
         }
         &all[first.saturating_sub(1)..all.partition_point(|it| it.time_ms <= end_ms)]
@@ -71,10 +77,10 @@ pub(super) fn is_overtaken(
     };
     let mut steps = moments.windows(2);
     let reverses = |m: &[Moment], device| {
-        m[0].stays(device) != it.is_removal() && m[1].stays(device) == it.is_removal()
+        m[0].stays(device) != it.takes_access() && m[1].stays(device) == it.takes_access()
     };
     steps.any(|m| devices.iter().any(|device| reverses(m, device)))
-        || (!it.is_removal() && asked.iter().any(calls_off))
+        || (!it.takes_access() && asked.iter().any(calls_off))
 }
 
 /// Whether an edit of the policy would undo a later change, or promotes somebody who has since gone.

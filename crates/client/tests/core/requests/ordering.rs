@@ -7,7 +7,7 @@ use hawser_client::{Failure, GroupEvent, Outcome, Status, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Reason, Request, Subject, notice, request::Kind};
 
-use super::{add, come_back, fill_disks, is_done, is_in, queue, remove, scene};
+use super::{add, ask_live, come_back, fill_disks, is_done, is_in, queue, remove, scene};
 use crate::world::{DAY_MS, World};
 
 #[test]
@@ -112,9 +112,7 @@ fn a_removal_is_not_made_a_second_time_by_a_device_that_is_restored_after_a_gap(
     assert_eq!(outcome, Outcome::Unknown);
 }
 
-/// The device cannot tell this from a reboot, after which the removal must go on.
 #[test]
-#[should_panic(expected = "one request removed p3 twice")]
 fn a_removal_is_not_made_a_second_time_after_a_gap_in_which_the_original_kept_its_key() {
     assert!(remove_from_backup(true, 70).1, "one request removed p3 twice");
 }
@@ -136,9 +134,7 @@ fn an_addition_that_waited_undoes_no_removal_although_the_clock_stood_still() {
     add_while_clock_stands_still(3_700_000);
 }
 
-/// The device sees just what it would if it had asked a moment ago, after the removal.
 #[test]
-#[should_panic(expected = "the addition undid a later removal")]
 fn an_addition_undoes_no_removal_although_the_clock_shows_none_of_its_wait() {
     add_while_clock_stands_still(3_600_000);
 }
@@ -150,7 +146,7 @@ fn an_addition_that_connects_at_once_follows_a_removal_that_had_not_been_read() 
     world.grant(0, group, remove("p3"));
     world.run(120_000);
     world.crash(1);
-    let wish = world.wish(1, group, add("p3"));
+    let wish = ask_live(&mut world, group, add("p3"));
     assert!(is_done(&come_back(&mut world, group, wish)) && is_in(&world, group, 3));
 }
 
@@ -168,20 +164,44 @@ fn an_addition_that_was_queued_by_a_clock_that_was_ahead_undoes_no_removal() {
 }
 
 #[test]
-#[should_panic(expected = "the removal yielded to an earlier addition")]
-fn a_removal_that_was_queued_by_a_clock_that_was_behind_yields_to_no_earlier_addition() {
+fn a_removal_that_meets_an_unread_addition_ends_alike_whatever_the_clock_says() {
+    for (is_online, behind_ms) in [(true, 0), (true, 20_000), (false, 0), (false, 20_000)] {
+        let (mut world, group) = scene();
+        world.go_offline(1);
+        world.run(10_000);
+        world.grant(0, group, remove("p3"));
+        world.grant(0, group, add("p3"));
+        world.run(10_000);
+        world.crash(1);
+        let (device, slow_ms) = (&mut world.phones[1].device, world.now_ms - behind_ms);
+        if is_online {
+            device.go_online(slow_ms);
+        }
+        let wish = device.wish(group, remove("p3"), slow_ms).unwrap();
+        let held = world.send(1, group, "not for p3");
+        world.run(10_000);
+        let outcome = come_back(&mut world, group, wish);
+        let is_refused = super::reason(&outcome) == Some(Reason::WrongEpoch);
+        let has_failed = super::failure(&world, 1, group, held).is_some();
+        assert_eq!([is_in(&world, group, 3), is_refused, has_failed], [!is_online; 3]);
+        assert_eq!(world.phones[3].heard(group), [""; 0]);
+    }
+}
+
+#[test]
+fn a_removal_fails_aloud_for_one_who_left_and_returned_in_a_gap_and_still_removes_the_rest() {
     let (mut world, group) = scene();
-    world.go_offline(1);
-    let slow_ms = world.now_ms;
-    world.run(10_000);
-    world.grant(0, group, remove("p3"));
-    world.grant(0, group, add("p3"));
-    world.run(10_000);
-    world.crash(1);
-    let wish = world.phones[1].device.wish(group, remove("p3"), slow_ms).unwrap();
-    world.run(10_000);
-    come_back(&mut world, group, wish);
-    assert!(!is_in(&world, group, 3), "the removal yielded to an earlier addition");
+    world.grant(0, group, add("p4"));
+    let wish = queue(&mut world, group, Wish::RemovePeople(vec!["p3".into(), "p4".into()]));
+    let held = world.send(1, group, "not for p3");
+    world.grant(3, group, Wish::Leave);
+    world.grant(4, group, add("p3"));
+    world.skip_days(70);
+    let outcome = come_back(&mut world, group, wish);
+    assert!(matches!(outcome, Outcome::Unknown | Outcome::Partial(_)), "{outcome:?}");
+    assert!(is_in(&world, group, 3) && !is_in(&world, group, 4));
+    assert!(super::failure(&world, 1, group, held).is_some());
+    assert_eq!(world.phones[3].heard(group), [""; 0]);
 }
 
 /// Phone 4 has joined late, and takes an old Removal of phone 3 for a departure.
@@ -461,6 +481,10 @@ fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_depa
     // Its own departure is logged, but it gets no further Ask in until the group is forgotten.
     let mut asks = 0;
     world.intercept = Box::new(move |request: &mut Request| {
+        if matches!(&request.kind, Some(Kind::Ask(ask)) if ask.query.is_some()) {
+            // Ahead of its Enter, the departure would have the relay say that the group is over.
+            return Some(Vec::new());
+        }
         let is_ask = matches!(&request.kind, Some(Kind::Ask(ask)) if !ask.removals.is_empty());
         asks += u32::from(is_ask);
         (request.about().subject == Subject::Ask && asks > 1)

@@ -1,0 +1,143 @@
+//! A removal or a leave takes effect at once, however far behind its asker is.
+
+use hawser_client::{Outcome, Wish, WishId};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Ask, notice, request};
+
+use super::{add, ask_live, come_back, is_done, is_in, remove, scene};
+use crate::world::{Health, World};
+
+/// Phone 1 misses a backlog that takes it over ten seconds to read, and then whatever `ending` does.
+fn behind(in_commits: bool, ending: fn(&mut World, GroupId)) -> (World, GroupId) {
+    let (mut world, group) = scene();
+    world.enrol_sibling(3);
+    world.go_offline(1);
+    world.phones[1].config.credit_bytes = 1;
+    world.crash(1);
+    for _ in 0..300 {
+        match in_commits {
+            true => world.wish(0, group, Wish::Rotate),
+            false => world.send(0, group, "old"),
+        };
+        world.run(1000);
+    }
+    world.settle();
+    ending(&mut world, group);
+    world.run(10_000);
+    world.transfer_ms = |it| if let Some(notice::Kind::Record(_)) = it.kind { 35 } else { 0 };
+    (world, group)
+}
+
+/// Phone 1 comes online and asks. Two seconds later, phone 0 sends what `targets` must not read.
+fn check((mut world, group): (World, GroupId), wish: Wish, targets: &[usize], is_alone: bool) {
+    let case = format!("{wish:?}, alone: {is_alone}");
+    let others = (0..world.phones.len()).filter(|it| is_alone && *it != 1 && !targets.contains(it));
+    others.for_each(|phone| world.go_offline(phone));
+    let id = ask_live(&mut world, group, wish);
+    world.run(2000);
+    world.go_online(0);
+    world.send(0, group, "secret");
+    world.run(3000);
+    assert!(!world.view(1, group).is_caught_up(), "{case}: the backlog is too short");
+    let confirmed = world.view(1, group).confirmed_removal(id);
+    world.go_online(2);
+    let outcome = come_back(&mut world, group, id);
+    let has_read = |phone: usize| world.phones[phone].heard(group).contains(&"secret".into());
+    assert!(has_read(2) && !targets.iter().any(|it| has_read(*it)), "{case}: a target read on");
+    assert!(is_done(&outcome) && confirmed == Some(true), "{case}: {outcome:?}, {confirmed:?}");
+    let is_alarm = |it: &_| matches!(it, hawser_client::GroupEvent::Alarm { .. });
+    assert!(!world.phones.iter().flat_map(|it| it.events(group)).any(is_alarm), "{case}");
+}
+
+fn add_again(world: &mut World, group: GroupId, person: &str) {
+    world.grant(0, group, remove(person));
+    world.grant(0, group, add(person));
+}
+
+#[test]
+fn a_removal_waits_for_no_backlog() {
+    for (in_commits, is_alone) in [(false, false), (false, true), (true, false), (true, true)] {
+        check(behind(in_commits, |_, _| {}), remove("p3"), &[3], is_alone);
+    }
+}
+
+#[test]
+fn a_leave_waits_for_no_backlog() {
+    for is_alone in [false, true] {
+        check(behind(false, |_, _| {}), Wish::Leave, &[1], is_alone);
+        check(behind(false, |it, group| add_again(it, group, "p1")), Wish::Leave, &[1], is_alone);
+    }
+}
+
+#[test]
+fn a_removal_waits_for_no_backlog_in_which_its_target_joined() {
+    for is_alone in [false, true] {
+        let newcomer = || behind(false, |world, group| _ = world.grant(0, group, add("p4")));
+        check(newcomer(), remove("p4"), &[4], is_alone);
+        let scene = newcomer();
+        let devices = Wish::Remove(vec![scene.0.id(3), scene.0.id(4)]);
+        check(scene, devices, &[3, 4], is_alone);
+        let tablet = behind(false, |world, group| _ = world.grant(0, group, add("p3")));
+        check(tablet, remove("p3"), &[3, 5], is_alone);
+        let returned = behind(false, |world, group| add_again(world, group, "p3"));
+        check(returned, remove("p3"), &[3, 5], is_alone);
+    }
+}
+
+fn ask(world: &mut World, group: GroupId, wish: Wish) -> WishId {
+    let id = ask_live(world, group, wish);
+    world.run(5000);
+    id
+}
+
+#[test]
+fn a_removal_is_confirmed_only_as_far_as_it_is_true() {
+    let (mut world, group) = behind(false, |it, group| _ = it.grant(0, group, remove("p3")));
+    let id = ask(&mut world, group, remove("p3"));
+    assert_eq!(world.view(1, group).confirmed_removal(id), Some(false));
+    assert_eq!(come_back(&mut world, group, id), Outcome::Moot);
+
+    let (mut world, group) = behind(false, |it, group| _ = it.grant(0, group, super::demote("p1")));
+    let id = ask(&mut world, group, remove("p3"));
+    assert_eq!(world.view(1, group).confirmed_removal(id), None);
+    assert!(matches!(come_back(&mut world, group, id), Outcome::Refused(_)));
+    assert!(is_in(&world, group, 3));
+}
+
+#[test]
+fn a_removal_that_found_no_relay_does_not_undo_a_later_addition() {
+    let (mut world, group) = scene();
+    (0..9).for_each(|node| world.set_health(node, Health::Dead));
+    world.run(1000);
+    let id = world.wish(1, group, remove("p3"));
+    world.run(20_000);
+    // The others find a relay first.
+    world.tamper = Box::new(|phone, notice| if phone == 1 { vec![] } else { vec![notice] });
+    (0..9).for_each(|node| world.set_health(node, Health::Up));
+    for wish in [remove("p3"), add("p3")] {
+        world.wish(0, group, wish);
+        world.run(30_000);
+    }
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    assert!(!is_done(&come_back(&mut world, group, id)) && is_in(&world, group, 3));
+}
+
+#[test]
+fn a_relay_cannot_have_a_removal_signed_for_somebody_else() {
+    let (mut world, group) = behind(false, |world, group| {
+        world.grant(0, group, add("p4"));
+        world.grant(0, group, add("p3"));
+    });
+    let tablet = world.id(5);
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::SeatList(list)) = &mut notice.kind {
+            list.seats.iter_mut().for_each(|seat| seat.device = tablet);
+        }
+        vec![notice]
+    });
+    let id = ask(&mut world, group, remove("p4"));
+    assert!(is_done(&come_back(&mut world, group, id)) && !is_in(&world, group, 4));
+    let names = |ask: &Ask| ask.removals.iter().any(|it| it.targets.contains(&tablet));
+    let mut requests = world.requests.iter().map(|(_, it)| &it.kind);
+    assert!(!requests.any(|it| matches!(it, Some(request::Kind::Ask(ask)) if names(ask))));
+}
