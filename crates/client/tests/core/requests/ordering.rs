@@ -482,7 +482,7 @@ fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_depa
     let mut asks = 0;
     world.intercept = Box::new(move |request: &mut Request| {
         if matches!(&request.kind, Some(Kind::Ask(ask)) if ask.query.is_some()) {
-            // Ahead of its Enter, the departure would have the relay say that the group is over.
+            // Ahead of its rejoin, the departure would have the relay say that the group is over.
             return Some(Vec::new());
         }
         let is_ask = matches!(&request.kind, Some(Kind::Ask(ask)) if !ask.removals.is_empty());
