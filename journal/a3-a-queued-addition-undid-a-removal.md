@@ -38,7 +38,7 @@ expired unread. The user must ask again. A device whose clock is slow by some mi
 
 Both tests are expected to fail.
 
-Open: If a device's clock is behind when a removal is queued offline, the removal can be refused for somebody who was added within the clock's error; and if a device sleeps within a minute of queuing an addition while its clock is set back by as long, the addition can bring back somebody who was removed meanwhile.
+Since fixed: [a wish has a position in the log](wishes-have-positions.md), and no clock is used.
 
 **Tests.** `an_addition_that_was_queued_before_a_removal_does_not_undo_it`, `an_addition_is_not_made_a_second_time_after_a_gap`,
 `an_addition_is_not_made_a_second_time_by_a_restored_device`, `a_queued_addition_of_a_device_does_not_bring_back_its_owner`,

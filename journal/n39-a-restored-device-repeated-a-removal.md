@@ -22,6 +22,6 @@ another copy has run since, and has dealt with the request. It ends as already s
 what it would be after a reboot, with a removal that was never sent, and that one must go on (N28). Only records kept beyond the retention period could tell the two apart.
 The expected failure is `a_removal_is_not_made_a_second_time_after_a_gap_in_which_the_original_kept_its_key`.
 
-Open: If a device is put back from a backup in which a removal was still queued, the relays no longer keep the records of that removal, and the original changed no key after the backup, somebody who has since been added again is removed a second time.
+Since fixed: [after a gap, a removal spares later seats](wishes-have-positions.md).
 
 **Tests.** `a_removal_is_not_made_a_second_time_by_a_restored_device` and `a_removal_is_not_made_a_second_time_by_a_device_that_is_restored_after_a_gap`.

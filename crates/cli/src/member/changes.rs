@@ -5,14 +5,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_client::native::{Error, Ticket};
+use hawser_client::native::{CatchUp, Error, Ticket};
 use hawser_client::timeline::Errand;
 use hawser_client::{CommandError, Device, GroupView, Label, Wish};
 use hawser_protocol::GroupId;
 use serde_json::json;
 
 use super::groups::Which;
-use super::session::{SHORT_PATIENCE, Session};
+use super::session::Session;
 use super::text::{count, line, names};
 use crate::exit::usage;
 
@@ -44,19 +44,10 @@ impl Targets {
     }
 }
 
-/// Gives a relay a moment to answer. A change that is asked for before then yields to every opposite
-/// one that the device has not read.
-pub(super) async fn connect(session: &Session) {
-    let patience = session.options.timeout.map_or(SHORT_PATIENCE, |it| it.min(SHORT_PATIENCE));
-    let mut state = session.client.state();
-    let connected = state.wait_for(|it| it.relay.is_some() || it.failure.is_some());
-    drop(tokio::time::timeout(patience, connected).await);
-}
-
 pub(super) async fn add(targets: Targets, session: &Session) -> Result<()> {
     let (which, people) = targets.resolve()?;
     let group = which.find_seat(session).await?;
-    connect(session).await;
+    session.connect().await;
     let done = format!("Added {}", names(&people));
     let ticket = session.client.wish(group, Wish::AddPeople(people)).await?;
     session.announce(ticket, &done, "They are in the group already.").await
@@ -208,11 +199,11 @@ pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
         move |it: &Device| it.group(group).is_some_and(|group| group.is_departing(it.id()));
     // An earlier departure says nothing if the device has been added again since.
     if client.inspect(departing).await? {
-        session.ask(client.catch_up()).await?;
+        session.catch_up().await?;
     }
     let ticket = client.wish(group, Wish::Leave).await?;
     let logged = async {
-        client.catch_up().await?;
+        client.catch_up_on(CatchUp::Group(group)).await?;
         while !client.inspect(departing).await? {
             tokio::time::sleep(Duration::from_millis(250)).await;
         }

@@ -27,6 +27,25 @@ fn a_device_that_was_removed_claims_no_success() {
 }
 
 #[test]
+fn a_removal_and_a_leave_from_behind_a_backlog_are_in_force_once_reported() {
+    let (fleet, [ana, ben, cho]) = scene();
+    let dee = Member::enrol(&fleet, "dee", 0);
+    cho.ok(&["accept", "quay"]);
+    let mut flood = ana.command(&["send", "quay"]);
+    let mut flood = flood.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    flood.stdin.take().unwrap().write_all("old\n".repeat(5000).as_bytes()).unwrap();
+    assert!(flood.wait().unwrap().success());
+    ana.ok(&["add", "quay", "dee"]);
+    assert_eq!(ben.ok(&["remove", "quay", "dee"])[0]["changed"], true);
+    assert_eq!(cho.ok(&["leave", "quay"])[0]["changed"], true);
+    ana.ok(&["send", "quay", "secret"]);
+    for (member, may_read) in [(&ben, true), (&cho, false), (&dee, false)] {
+        let said = crate::member::said(&member.ok(&["read", "quay", "-n5"]));
+        assert_eq!(said.contains(&"ana: secret".into()), may_read);
+    }
+}
+
+#[test]
 fn a_queued_removal_that_is_refused_is_reported_and_its_messages_are_not_sent() {
     let (mut fleet, [ana, ben, cho]) = scene();
     fleet.end(0, "TERM");
