@@ -33,6 +33,7 @@ mod retention;
 pub mod rules;
 mod seat_query;
 mod statement;
+pub mod text;
 mod trust;
 mod window;
 pub mod wire;
