@@ -13,4 +13,6 @@ We did not find out why they could while that turn lasted. It resembles [N78](n7
 
 **Why it is not fixed.** It was found too late, and no fix was tried. The check was not eased.
 
-**Test.** `a_strangers_devices_delay_a_rejoin_of_its_group_by_under_ten_seconds` replays that seed, and is expected to fail.
+**Test.** That seed was replayed as an expected failure, until a change to the client took it elsewhere. None of the next 900 showed the bug.
+So `strangers_delay_a_rejoin_while_a_removal_waits_by_under_ten_seconds` builds the scene on a sequencer, and is expected to fail: a phone that needs half a second is overtaken in
+every epoch while a removal waits, and gets in if none does. It takes six strangers. With eight devices of one stranger the phone got in, so this may not be the seed's whole cause.

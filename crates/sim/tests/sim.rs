@@ -84,15 +84,6 @@ fn every_promise_holds_while_disks_fill_and_empty() {
     }
 }
 
-/// Bug N198. A change to a core may take this seed elsewhere without mending the bug.
-#[test]
-#[should_panic(expected = "the rejoin is still waiting")]
-fn a_strangers_devices_delay_a_rejoin_of_its_group_by_under_ten_seconds() {
-    let (seed, variant) = (278475788830459, Variant { hostile: true, ..Variant::default() });
-    let Totals { failures, .. } = run_all(seed..seed + 1, variant);
-    assert!(failures.is_empty(), "the rejoin is still waiting: {failures:#?}");
-}
-
 #[test]
 fn honest_members_keep_going_whatever_attackers_send() {
     let Totals { failures, coverage, .. } =

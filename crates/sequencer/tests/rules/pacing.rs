@@ -531,3 +531,43 @@ fn six_colluders_who_rejoin_and_dawdle_delay_a_rejoin_by_under_ten_seconds() {
     }
     panic!("no turn in 10 s");
 }
+
+/// Whether phone 0, which answers a Turn in half a second, rejoins within ten while others'
+/// devices keep doing so. A removal that none of them commits may be waiting.
+fn rejoins_among_strangers(is_removing: bool) -> bool {
+    let (mut dock, strangers) = (Dock::open(9), 3..9);
+    dock.phones.iter_mut().skip(3).for_each(|phone| phone.group = None);
+    dock.phones[0].group = None;
+    if is_removing {
+        dock.ask_to_remove(2, 2);
+    }
+    let mut answers = VecDeque::new();
+    for step in 0..200 {
+        strangers.clone().chain([0]).for_each(|phone| dock.ask(phone, Need::Rejoin));
+        for (phone, _) in dock.turns() {
+            let entry = dock.public_entry(phone);
+            let commit = external_commit(&mut dock, phone, &entry);
+            match phone {
+                0 => answers.push_back((step + SENDER_STEPS, commit)),
+                _ => dock.node.request(dock.id(phone), commit),
+            }
+        }
+        if let Some((_, commit)) = answers.pop_front_if(|(due, _)| *due <= step) {
+            let before = dock.public_entry(1).epoch;
+            dock.node.request(dock.id(0), commit);
+            if dock.public_entry(1).epoch > before {
+                return true;
+            }
+        }
+        dock.node.wait(STEP);
+    }
+    false
+}
+
+/// Bug N198. While a removal waits, a slow phone's lease is not stretched.
+#[test]
+#[should_panic(expected = "the rejoin is still waiting")]
+fn strangers_delay_a_rejoin_while_a_removal_waits_by_under_ten_seconds() {
+    assert!(rejoins_among_strangers(false), "the control has failed");
+    assert!(rejoins_among_strangers(true), "the rejoin is still waiting");
+}
