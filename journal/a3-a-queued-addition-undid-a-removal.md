@@ -34,9 +34,9 @@ expired unread. The user must ask again. A device whose clock is slow by some mi
 - It sleeps just after an addition is asked for, and its clock is set back meanwhile by about as long, so that no time seems to have passed. Only refusing every addition that meets an unread removal would close this, and
   that would refuse the first `hawser add` of anybody who had ever been removed while the device was not running. See `an_addition_undoes_no_removal_although_the_clock_shows_none_of_its_wait`.
 - Its clock was behind when a removal was asked for, so the removal yields to an earlier addition, which is reported. Never yielding would fail `a_queued_removal_does_not_undo_a_later_addition`.
-  See `a_removal_that_was_queued_by_a_clock_that_was_behind_yields_to_no_earlier_addition`.
+  See `a_removal_that_meets_an_unread_addition_ends_alike_whatever_the_clock_says`.
 
-Both tests are expected to fail.
+Both tests were expected to fail.
 
 Since fixed: [a wish has a position in the log](wishes-have-positions.md), and no clock is used.
 
