@@ -34,11 +34,11 @@ expired unread. The user must ask again. A device whose clock is slow by some mi
 - It sleeps just after an addition is asked for, and its clock is set back meanwhile by about as long, so that no time seems to have passed. Only refusing every addition that meets an unread removal would close this, and
   that would refuse the first `hawser add` of anybody who had ever been removed while the device was not running. See `an_addition_undoes_no_removal_although_the_clock_shows_none_of_its_wait`.
 - Its clock was behind when a removal was asked for, so the removal yields to an earlier addition, which is reported. Never yielding would fail `a_queued_removal_does_not_undo_a_later_addition`.
-  See `a_removal_that_was_queued_by_a_clock_that_was_behind_yields_to_no_earlier_addition`.
+  See `a_removal_that_meets_an_unread_addition_ends_alike_whatever_the_clock_says`.
 
-Both tests are expected to fail.
+Both tests were expected to fail.
 
-Open: If a device's clock is behind when a removal is queued offline, the removal can be refused for somebody who was added within the clock's error; and if a device sleeps within a minute of queuing an addition while its clock is set back by as long, the addition can bring back somebody who was removed meanwhile.
+Since fixed: [a wish has a position in the log](wishes-have-positions.md), and no clock is used.
 
 **Tests.** `an_addition_that_was_queued_before_a_removal_does_not_undo_it`, `an_addition_is_not_made_a_second_time_after_a_gap`,
 `an_addition_is_not_made_a_second_time_by_a_restored_device`, `a_queued_addition_of_a_device_does_not_bring_back_its_owner`,
