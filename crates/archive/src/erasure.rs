@@ -139,6 +139,19 @@ mod tests {
         }
     }
 
+    /// Rows that different releases coded are decoded together, so `reed-solomon-simd` must keep
+    /// giving the parity that it gave release 0.1.0, on every processor.
+    #[test]
+    fn parity_is_that_of_the_first_release() {
+        let digest = |needed: u16| {
+            let length = usize::from(needed) * (STRIDE + COLUMN) - 5;
+            let segment = (0..length as u64).map(|at| (at * at % 251) as u8).collect();
+            crate::format::checksum(&encode(&segment, needed, needed..100).concat())
+        };
+        let released = [396_757_024, 4_007_848_845, 3_600_105_822, 4_283_260_556, 1_752_968_849];
+        assert_eq!([2, 3, 5, 16, 33].map(digest), released);
+    }
+
     #[test]
     fn a_row_is_the_same_however_many_rows_are_coded_with_it() {
         let mut rng = fastrand::Rng::with_seed(2);
