@@ -5,7 +5,7 @@
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The version of all that is stored.
-pub(crate) const VERSION: u8 = 1;
+pub const VERSION: u8 = 1;
 
 /// Why a log entry, datagram or snapshot was refused. Each variant says which of those it was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,7 +54,22 @@ pub(crate) fn checksum(bytes: &[u8]) -> u32 {
     xxhash_rust::xxh3::xxh3_64(bytes) as u32
 }
 
-/// A hash that is the same on every node and in every release.
+/// A hash that is the same on every node and in every release. It seeds fragments' checksums and
+/// places them on nodes, so a change here or in a hashed type would make all history look damaged.
 pub(crate) fn stable_hash(value: &impl Serialize) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(&versioned(value))
+    /// Release 0.1.0 hashed its [`VERSION`] first. This byte must not follow that constant.
+    const PREFIX: u8 = 1;
+    let mut bytes = vec![PREFIX];
+    put(&mut bytes, value);
+    xxhash_rust::xxh3::xxh3_64(&bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stable_hash_is_that_of_the_first_release() {
+        assert_eq!(stable_hash(&(300u16, "a")), 2_927_057_125_344_814_392);
+    }
 }

@@ -87,10 +87,11 @@ pub use disk::{
     space::{DiskSpace, SpaceLevel},
 };
 pub use forecast::{Forecast, Obstacle};
-pub use format::FormatError;
+pub use format::{FormatError, VERSION as FORMAT_VERSION};
 pub use ids::{NodeId, ShardId, Stream};
 pub use job::{Done, Job};
 pub use layout::Spreads;
+pub use message::VERSION as DATAGRAM_VERSION;
 pub use output::{Fault, Output};
 pub use page::{Page, Read, Record, Ticket, Unavailable};
 pub use redundancy::fragments_needed;

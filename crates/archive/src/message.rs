@@ -13,7 +13,8 @@ use crate::{
     stats::Health,
 };
 
-const VERSION: u8 = 6;
+/// The version of the datagrams that archives exchange.
+pub const VERSION: u8 = 6;
 
 /// The most segments that a [`Report`] names.
 pub(crate) const MAX_REPORTED: usize = 64;

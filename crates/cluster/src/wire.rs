@@ -17,7 +17,7 @@ use crate::roster::{Change, Roster};
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 11;
+pub(crate) const VERSION: u8 = 12;
 
 pub(crate) enum Item {
     Beacon(Beacon),

@@ -20,6 +20,7 @@ mod credentials;
 pub mod federation;
 mod file;
 pub mod flow;
+mod formats;
 mod founding;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;

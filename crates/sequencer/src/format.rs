@@ -4,7 +4,7 @@
 //! `Checkpoint`. Nothing is rewritten in place. Old bytes are converted each time they are read, so
 //! a log or a segment may mix versions, and a crash cannot interrupt a migration.
 //!
-//! A new variant at the end of an enum needs nothing more. For any other change of layout, copy the
+//! A new variant at the end of an enum needs no migration. For any other change of layout, copy the
 //! released type into a `v9` module, with the types that enclose it up to the stored one. Implement
 //! `From<v9::Snapshot> for Snapshot`, say, and read it with [`decode_or_migrate`]. The conversion
 //! must depend on nothing but its input, as every replica must reach the same state.
@@ -14,8 +14,9 @@ use foldhash::HashMap;
 use serde::de::DeserializeOwned;
 use serde::{Serialize, Serializer};
 
-/// The version that is written. It rises once in each release that changes a stored type.
-const VERSION: u8 = 10;
+/// The version that is written. It rises once in each release that changes a stored type, even
+/// by adding a variant, so that peers and disks of different releases are told apart.
+pub const VERSION: u8 = 10;
 /// The version that release 0.1.0 wrote.
 const V9: u8 = 9;
 

@@ -37,7 +37,7 @@ mod trees;
 
 pub use continuity::{Rollback, StampKey, StampVerdict};
 pub use desk::GROUP_BYTES_PER_S;
-pub use format::Unreadable;
+pub use format::{Unreadable, VERSION as FORMAT_VERSION};
 pub use history::Stream;
 pub use job::{DirectoryKeys, Done, Job};
 pub use layout::{Layout, Route, ShardId};

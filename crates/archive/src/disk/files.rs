@@ -45,7 +45,7 @@ impl FileDisk {
             fs::create_dir_all(&scratch)?;
             fs::read_dir(scratch)?.try_for_each(|file| fs::remove_file(file?.path()))?;
         }
-        // A damaged marker is simply replaced: every block's checksum covers the version too.
+        // A damaged marker is simply replaced: every segment carries the version too.
         if !is_marked {
             let marker = format!("hawser archive {VERSION}\n");
             disk.write("FORMAT", marker.as_bytes(), Durability::Synced)?;

@@ -239,3 +239,21 @@ fn a_released_device_opens_whole_after_a_kill_at_any_write() {
     assert!((1..).step_by(7).take_while(|write| is_killed_at(*write, &["status"])).count() > 3);
     assert_queued_work_is_done(&fleet);
 }
+
+#[test]
+fn a_later_releases_data_is_refused_by_a_check_and_by_a_start() {
+    let mut fleet = Fleet::start(1, "");
+    fleet.end(0, "KILL");
+    let path = fleet.path(0, "data/formats");
+    let ours = fs::read_to_string(&path).unwrap();
+    let line = ours.lines().next().unwrap().replace("sequencer ", "sequencer 9");
+    let checksum = u32::from_be_bytes(*hawser_mls::hash(&[line.as_bytes()]).first_chunk().unwrap());
+    let later = format!("{line}\n{checksum:08x}\n");
+    fs::write(&path, &later).unwrap();
+    for flags in [&["--check"][..], &[]] {
+        let output = fleet.hawser(&[&["relay", "--config=nodes/n0/relay.toml"], flags].concat());
+        let is_explained = String::from_utf8_lossy(&output.stderr).contains("`sequencer 9");
+        assert!(output.status.code() == Some(1) && is_explained, "{output:?}");
+    }
+    assert_eq!(fs::read_to_string(path).unwrap(), later);
+}

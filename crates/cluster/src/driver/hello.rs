@@ -11,7 +11,7 @@ use crate::lane::Lane;
 use crate::roster::{Node, Roster};
 use crate::wire::VERSION;
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Hello {
     pub(super) from: NodeId,
     pub(super) to: NodeId,
@@ -21,6 +21,8 @@ pub(crate) struct Hello {
     pub(super) shards: u16,
     /// See [`Config::homes_checksum`].
     pub(super) homes: u32,
+    /// See [`Site::formats`](super::Site::formats).
+    pub(super) formats: String,
 }
 
 /// Why a peer that holds a certificate from our authority is turned away.
@@ -28,6 +30,8 @@ pub(crate) struct Hello {
 pub(crate) enum Refusal {
     #[error("it speaks version {0} of the peer protocol, and this node version {VERSION}")]
     Version(u8),
+    #[error("it is of another release: its formats are [{theirs}], and this node's [{ours}]")]
+    Formats { theirs: String, ours: String },
     #[error("it has {theirs} shards, and this node {ours}")]
     Shards { theirs: u16, ours: u16 },
     #[error("its list of regions differs from this node's, in their names or their order")]
@@ -46,7 +50,7 @@ pub(crate) enum Refusal {
 
 impl Hello {
     /// What a node says of itself. `to` and `lane` are to be filled in for each connection.
-    pub(super) fn new(config: &Config) -> Self {
+    pub(super) fn new(config: &Config, formats: String) -> Self {
         Self {
             from: config.id,
             to: config.id,
@@ -54,13 +58,18 @@ impl Hello {
             uid: config.uid(),
             shards: config.homes.len() as u16,
             homes: config.homes_checksum(),
+            formats,
         }
     }
 
-    /// Checks that a peer is the node that the list names, and that it has the same shards.
+    /// Checks that a peer is the node that the list names, with the same formats and shards.
     pub(super) fn check(&self, peer: &Self, listed: &Node) -> Result<(), Refusal> {
         if peer.uid != listed.uid {
             return Err(Refusal::Namesake(listed.id));
+        }
+        if peer.formats != self.formats {
+            let (theirs, ours) = (peer.formats.clone(), self.formats.clone());
+            return Err(Refusal::Formats { theirs, ours });
         }
         if peer.shards != self.shards {
             return Err(Refusal::Shards { theirs: peer.shards, ours: self.shards });
@@ -80,6 +89,7 @@ impl Hello {
         out.varint(self.uid);
         out.varint(self.shards.into());
         out.varint(self.homes.into());
+        out.text(&self.formats);
         introduction.inspect(|roster| roster.encode(&mut out));
         out.finish()
     }
@@ -94,7 +104,8 @@ impl Hello {
         let lane = *Lane::ALL.get(usize::from(input.byte()?)).ok_or(Malformed("lane"))?;
         let (uid, shards) = (input.varint()?, input.short()?);
         let homes = input.varint()?.try_into().map_err(|_| Malformed("checksum"))?;
+        let formats = input.text()?;
         let introduction = (!input.is_empty()).then(|| Roster::decode(&mut input)).transpose()?;
-        Ok((Self { from, to, lane, uid, shards, homes }, introduction))
+        Ok((Self { from, to, lane, uid, shards, homes, formats }, introduction))
     }
 }

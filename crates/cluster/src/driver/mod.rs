@@ -49,6 +49,9 @@ pub struct Site {
     pub dial: BTreeMap<String, String>,
     /// How to prove who this node is, and to check its peers.
     pub tls: Tls,
+    /// Names the formats of the application's entries, snapshots and datagrams. A peer that names
+    /// any others is refused.
+    pub formats: String,
 }
 
 /// Runs a [`Cluster`]'s I/O. Dropping it closes the links, and waits for the disk's threads unless
@@ -106,7 +109,7 @@ impl Driver {
         let seed = tls.random_seed()?;
         let listener = mio::net::TcpListener::bind(site.listen)
             .map_err(|error| DriverError::Listen(site.listen, error))?;
-        let network = Network::new(poll, listener, tls, &config, site.dial)?;
+        let network = Network::new(poll, listener, tls, &config, site.dial, site.formats)?;
         let (store, cluster) =
             disk::recover(&site.data_dir, site.run_dir.as_deref(), &generation, &config, seed)?;
         let wake = waker.clone();

@@ -75,6 +75,7 @@ impl Network {
         tls: Authenticator,
         config: &Config,
         overrides: BTreeMap<String, String>,
+        formats: String,
     ) -> io::Result<Self> {
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
@@ -82,7 +83,7 @@ impl Network {
             events: Events::with_capacity(1024),
             listener,
             tls,
-            hello: Hello::new(config),
+            hello: Hello::new(config, formats),
 
             links: BTreeMap::new(),
             last_token: LISTENER,
@@ -212,7 +213,8 @@ impl Network {
         if link.route.is_none() {
             // This goes out even to a peer that is then refused, so that both log the reason.
             // A failure to write shows again when the link is next flushed.
-            let _ = link.connection.send(&Hello { to: from, lane, ..self.hello }.encode(None));
+            let _ =
+                link.connection.send(&Hello { to: from, lane, ..self.hello.clone() }.encode(None));
         }
         self.hello.check(&hello, node)?;
         (link.route, link.up, link.heard) = (Some((from, lane)), true, now);
@@ -351,7 +353,8 @@ impl Network {
                 && !self.introductions.contains_key(&node.id)
                 && let Some(address) = self.introducer.poll(node, Lane::Log, now)
             {
-                let hello = Hello { to: node.id, ..self.hello }.encode(Some(cluster.roster()));
+                let hello =
+                    Hello { to: node.id, ..self.hello.clone() }.encode(Some(cluster.roster()));
                 if let Ok(token) = self.call(node, address, &hello, None, now) {
                     self.introductions.insert(node.id, token);
                 }
@@ -360,7 +363,7 @@ impl Network {
     }
 
     fn connect(&mut self, node: &Node, lane: Lane, to: SocketAddr, now: Instant) -> io::Result<()> {
-        let hello = Hello { to: node.id, lane, ..self.hello }.encode(None);
+        let hello = Hello { to: node.id, lane, ..self.hello.clone() }.encode(None);
         let token = self.call(node, to, &hello, Some((node.id, lane)), now)?;
         self.routes.insert((node.id, lane), token);
         Ok(())

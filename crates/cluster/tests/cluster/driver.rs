@@ -231,6 +231,27 @@ fn a_log_that_cannot_grow_takes_its_node_out() {
     assert_eq!(node.cluster.propose(ShardId(0), "more".into()), Err(ProposeError::NotLeading));
 }
 
+#[test]
+fn a_peer_with_other_formats_gets_no_link() {
+    let mut rack = Rack::serving(3);
+    let is_cut_off =
+        |rack: &mut Rack| [0, 2].iter().all(|node| !rack.node(*node).cluster.is_live(NodeId(1)));
+    rack.stop(1);
+    rack.run_until("it is missed", is_cut_off);
+    rack.formats = "entry 2".into();
+    rack.start(1);
+    let until = Instant::now() + Duration::from_millis(1200);
+    rack.run_until("it has had its chance", |rack| {
+        assert!(is_cut_off(rack));
+        Instant::now() > until
+    });
+    for node in [0, 2] {
+        rack.stop(node);
+        rack.start(node);
+    }
+    rack.settle();
+}
+
 /// Node 1 both dials and is dialled, so this covers both ends of a connection.
 #[test]
 fn only_the_named_nodes_own_certificate_gets_in() {

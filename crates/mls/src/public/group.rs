@@ -12,8 +12,6 @@ use crate::suite::{CIPHER_SUITE, Digest, SignaturePublicKey, hash};
 use crate::tree::Tree;
 use crate::wire::{Epoch, Extension, Extensions, GroupContext, GroupInfo, LeafIndex};
 
-const CHECKPOINT_VERSION: u16 = 2;
-
 /// The public state of a group in one epoch. It never changes, and cloning it is O(1).
 /// Successive epochs share all of the tree that the commits between them left alone.
 #[derive(Clone, Debug)]
@@ -28,6 +26,9 @@ struct State {
 }
 
 impl PublicGroup {
+    /// The version that [`Self::to_checkpoint`] writes.
+    pub const CHECKPOINT_VERSION: u16 = 2;
+
     pub(crate) fn assemble(context: Arc<Context>, tree: Tree, confirmation_tag: Digest) -> Self {
         let interim_transcript_hash =
             interim_transcript_hash(&context.confirmed_transcript_hash, &confirmation_tag);
@@ -83,7 +84,7 @@ impl PublicGroup {
 
     /// The whole state, for [`Self::from_checkpoint`].
     pub fn to_checkpoint(&self) -> Vec<u8> {
-        let mut out = CHECKPOINT_VERSION.encoded();
+        let mut out = Self::CHECKPOINT_VERSION.encoded();
         self.save_head(&mut out);
         self.tree().save(&mut out);
         out
@@ -93,7 +94,7 @@ impl PublicGroup {
     /// and credentials are trusted, so this must never be given another party's bytes.
     pub fn from_checkpoint(bytes: &[u8]) -> Result<Self, Error> {
         let load = |reader: &mut Reader<'_>| match u16::decode(reader)? {
-            CHECKPOINT_VERSION => Self::load(reader, Tree::load),
+            Self::CHECKPOINT_VERSION => Self::load(reader, Tree::load),
             _ => Err(Error::DamagedState),
         };
         Reader::whole(bytes, load).map_err(|_| Error::DamagedState)

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use bytes::{Buf, BufMut, Bytes};
 
 use super::error::NodeError;
-
-const VERSION: u8 = 3;
+use crate::formats::SNAPSHOT_VERSION as VERSION;
 
 /// See [`super::Node::stored_at`].
 pub(super) type StoredAt = BTreeMap<u16, u64>;

@@ -1,4 +1,6 @@
 //! What nodes send each other outside the logs. Losing any of it costs only a retry.
+//!
+//! Their version is in `formats.rs`, and peers compare it in their handshake.
 
 use bytes::{Buf, BufMut, Bytes};
 use hawser_archive::DiskSpace;

@@ -17,6 +17,7 @@ use super::tls::Certificate;
 use crate::admin::Status;
 use crate::config::Config;
 use crate::federation::split_address;
+use crate::formats;
 
 const DAY_S: u64 = 86_400;
 /// How long a running relay is given to say how it stands.
@@ -43,6 +44,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     let archive = file.data_dir.join("archive");
     check_writable(&file.data_dir)
         .and_then(|()| check_writable(&archive))
+        .and_then(|()| formats::check(&file.data_dir))
         .and_then(|()| FileDisk::check(&archive))
         .map_err(|error| RelayError::Data(file.data_dir.clone(), error))?;
     // A start opens none of the archive's fragments, which are too many to look at.

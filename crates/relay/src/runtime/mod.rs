@@ -40,6 +40,7 @@ use self::tls::Certificate;
 use self::workers::Workers;
 use crate::config::Config;
 use crate::file::FileError;
+use crate::formats;
 use crate::gateway::Gateway;
 use crate::node::Node;
 
@@ -93,9 +94,12 @@ impl Relay {
             listen: listen.peers,
             dial,
             tls: peers_tls,
+            formats: formats::for_peers(),
         };
+        formats::check(data_dir).map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         let (driver, cluster) = Driver::open(config.cluster(), site)?;
-        let mut disk = FileDisk::open(data_dir.join("archive"))
+        let mut disk = formats::record(data_dir)
+            .and_then(|()| FileDisk::open(data_dir.join("archive")))
             .and_then(|disk| crate::file::sync_above(data_dir).map(|()| disk))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         if config.file.disk.reserve_mib > 0 {
