@@ -154,6 +154,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A gap excuses nothing by itself](a-gap-excuses-nothing-by-itself.md)
 - [Checking that a poisoned commit loses no message](checking-that-poison-loses-nothing.md)
 - [The design for recovering poisoned epochs was attacked before it was built](attacking-the-design-for-poisoned-epochs.md)
+- [What a release stored opens in every later one](stored-formats.md)
 
 ## Bugs
 

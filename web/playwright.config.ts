@@ -6,9 +6,9 @@ const find = "command -v chromium || command -v chromium-browser";
 export default defineConfig({
   testDir: "tests",
   // KIND runs other files in place of the tests: `measure` prints sizes and speeds, `pictures`
-  // takes those in docs/, and `repro` shows a bug. The gain was not measured. It is unset because
-  // those are not part of the test suite. `make bench-web` and `make pictures` set it. Figures from
-  // the first are in journal/the-page-holds-a-stretch.md.
+  // takes those in docs/, `repro` shows a bug, and `write` makes a fixture. The gain was not
+  // measured. It is unset because those are not part of the test suite. `make bench-web` and
+  // `make pictures` set it. Figures from the first are in journal/the-page-holds-a-stretch.md.
   testMatch: `*.${process.env.KIND ?? "spec"}.ts`,
   reporter: "list",
   fullyParallel: true,
