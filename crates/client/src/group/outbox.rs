@@ -23,7 +23,8 @@ use crate::wish::WishId;
 
 /// The most letters that wait, and the most that are in flight with their bytes.
 const LETTERS: usize = 65_536;
-const FLIGHT_LETTERS: usize = 128;
+/// Enough for the 1,000 requests a second that a relay allows, from another region than the group's.
+const FLIGHT_LETTERS: usize = 256;
 const FLIGHT_BYTES: usize = 512 << 10;
 /// The most in flight just after a relay has said that it is overloaded. That halves with each
 /// try that is refused too, and each record adds one.
@@ -33,6 +34,8 @@ const HALTED_TRIES: u8 = 4;
 /// How far out of order a sender's keys may be used. A letter that is encrypted again comes after
 /// later ones that already were: at most a flight on either side of it, and a blank for each.
 pub(super) const REORDERING: u32 = 4 * FLIGHT_LETTERS as u32;
+// A flight that is lost, and a blank for each letter, must not skip more keys than readers allow.
+const _: () = assert!(2 * FLIGHT_LETTERS as u32 <= hawser_protocol::limits::GENERATION_GAP);
 /// A letter remembers this many of its ciphertexts, which is more than a window has epochs.
 const FINGERPRINTS: usize = 2 * (Window::EPOCHS + 1);
 

@@ -332,7 +332,7 @@ fn a_message_outlives_the_encrypting_again_of_a_whole_flight_before_it() {
     let (mut world, group) = World::with_group(2);
     world.intercept =
         Box::new(|request| matches!(request.kind, Some(Kind::Post(_))).then(Vec::new));
-    (0..127).for_each(|n| _ = world.send(1, group, &format!("stale {n}")));
+    (0..255).for_each(|n| _ = world.send(1, group, &format!("stale {n}")));
     world.wish(0, group, Wish::Rotate);
     world.run(400);
     assert_eq!(world.view(1, group).epoch(), Some(2));
@@ -340,7 +340,20 @@ fn a_message_outlives_the_encrypting_again_of_a_whole_flight_before_it() {
     world.run(100);
     world.intercept = Box::new(|_| None);
     world.verify(group);
-    assert_eq!(world.phones[0].heard(group).len(), 128);
+    assert_eq!(world.phones[0].heard(group).len(), 256);
+}
+
+/// That is 1,000 messages a second, with acknowledgements that take a quarter of a second.
+#[test]
+fn a_fast_sender_posts_256_messages_before_it_waits() {
+    let (mut world, group) = World::with_group(2);
+    world.intercept =
+        Box::new(|request| matches!(request.kind, Some(Kind::Post(_))).then(Vec::new));
+    (0..300).for_each(|n| _ = world.send(1, group, &format!("line {n}")));
+    world.run(100);
+    assert_eq!(posts(&world, 1).iter().map(|(sequence, _)| *sequence).max(), Some(256));
+    world.intercept = Box::new(|_| None);
+    world.verify(group);
 }
 
 #[test]

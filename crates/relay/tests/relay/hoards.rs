@@ -303,7 +303,7 @@ fn one_person_who_leaves_the_node_short_of_memory_has_nobody_elses_flight_refuse
 
     // A device sends this many messages to a group before it waits for a record.
     let post = Post { group: GROUP, ciphertext: vec![0; 1000].into() };
-    rig.gateway.handle_frame(rig.now, ana.session, &frame(post, 128));
+    rig.gateway.handle_frame(rig.now, ana.session, &frame(post, 256));
     assert_eq!(rig.refusals(ana.session).len(), 0, "so many messages were refused");
 }
 
@@ -323,7 +323,7 @@ fn one_persons_unanswered_messages_have_nobody_elses_refused() {
     eve.iter().for_each(|it| _ = post(&mut rig, *it, 8));
     rig.wait(std::time::Duration::from_secs(1));
     assert_eq!(post(&mut rig, eve[0], 20), 12, "the window is full for the one who fills it");
-    assert_eq!(post(&mut rig, ana, 128), 0, "so many messages were refused");
+    assert_eq!(post(&mut rig, ana, 256), 0, "so many messages were refused");
 }
 
 #[test]
@@ -342,7 +342,7 @@ fn two_peoples_unanswered_messages_have_nobody_elses_refused() {
         post(&mut rig, caller, 8);
     }
     rig.wait(std::time::Duration::from_secs(1));
-    assert_eq!(post(&mut rig, ana, 128), 0, "so many messages were refused");
+    assert_eq!(post(&mut rig, ana, 256), 0, "so many messages were refused");
 }
 
 /// None of them has more in flight than an honest device may. Their messages are repeats, which are
@@ -368,7 +368,7 @@ fn many_peoples_futile_messages_have_nobody_elses_refused() {
             callers[1..].iter().for_each(|it| _ = post(&mut rig, *it, round, 30));
             rig.wait(std::time::Duration::from_millis(500));
         }
-        assert_eq!(post(&mut rig, callers[0], 0, 128), 0, "so many messages were refused");
+        assert_eq!(post(&mut rig, callers[0], 0, 256), 0, "so many messages were refused");
     }
 }
 
