@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 
-use crate::fleet::Fleet;
+use crate::fleet::{FORGETFUL, Fleet, eventually};
 use crate::member::{Member, said, text};
 
 #[test]
@@ -209,6 +209,55 @@ fn a_relay_syncs_each_folder_in_which_it_has_made_another() {
     fleet.launch_after(0, &format!("export LD_PRELOAD={:?}", sync_tracer(&root)));
     fleet.await_ready(0);
     assert_synced(&fleet.log(0), &root, &["srv/hawser/data", "srv/hawser", "srv", ""]);
+}
+
+/// Every file in a folder, at any depth.
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+/// Kills a relay that has files in `folder`, and starts it again until it is ready. Returns those
+/// files, and what it has said. It then seals nothing new, which would sync their folders anyway.
+fn restart_with_files_in(folder: &str) -> (Vec<PathBuf>, String) {
+    let mut fleet = Fleet::start(1, FORGETFUL);
+    let (root, ada) = (fleet.path(0, "").canonicalize().unwrap(), Member::enrol(&fleet, "ada", 0));
+    ada.ok(&["create", "Quay"]);
+    ada.ok(&["send", "Quay", "something to archive"]);
+    eventually("all to be archived", || {
+        let [segments, unstored] =
+            ["archive_segments", "archive_unstored_bytes"].map(|it| fleet.metric(0, it));
+        (segments > 0 && unstored == 0).then_some(())
+    });
+    fleet.end(0, "KILL");
+    let (files, config) = (files_in(&root.join(folder)), fleet.path(0, "relay.toml"));
+    assert!(!files.is_empty());
+    let text = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, text.replace(FORGETFUL, "")).unwrap();
+    fleet.launch_after(0, &format!("export LD_PRELOAD={:?}", sync_tracer(&root)));
+    fleet.await_ready(0);
+    (files, fleet.log(0))
+}
+
+/// A killed process leaves entries that can be read and are not durable. Its successor
+/// acknowledges them without writing them again.
+#[test]
+fn a_restarted_relay_syncs_the_log_that_it_finds() {
+    let (files, said) = restart_with_files_in("data/log/log/entries");
+    for file in files {
+        let name = file.file_name().unwrap().to_str().unwrap();
+        assert_synced(&said, file.parent().unwrap(), &[name, ""]);
+    }
+}
+
+/// It may also have been killed between naming a fragment and syncing that name.
+#[test]
+fn a_restarted_relay_syncs_the_names_of_the_fragments_that_it_finds() {
+    let (files, said) = restart_with_files_in("data/archive/fragments");
+    for file in files {
+        let folders = file.ancestors().skip(1).take_while(|it| !it.ends_with("data"));
+        folders.for_each(|folder| assert_synced(&said, folder, &[""]));
+    }
 }
 
 /// The authority's key cannot be made again.
