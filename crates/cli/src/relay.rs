@@ -1,16 +1,13 @@
 //! `hawser relay`.
 
-use std::io::{IsTerminal, stderr};
+mod logging;
+
 use std::path::PathBuf;
 
 use anyhow::Result;
-use hawser_relay::config::Log;
 use hawser_relay::{Config, Relay, RelayError};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tracing::Level;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 use crate::output::say;
 
@@ -39,15 +36,22 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         let text = format!("{node} can start with {}.", args.config.display());
         return say(json, serde_json::json!({ "node": node, "warnings": warnings }), text);
     }
-    start_logging(&config.file.log)?;
+    logging::start(&config.file.log)?;
+    let outcome = serve(&config);
+    logging::finish(outcome.is_err().into());
+    outcome
+}
+
+fn serve(config: &Config) -> Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
-    let Some(relay) = start_when_there_is_room(&config, &mut signals)? else { return Ok(()) };
+    let Some(relay) = start_when_there_is_room(config, &mut signals)? else { return Ok(()) };
     // A node that limps on without one of its threads is worse than one that is down. This comes
     // after the start, which recovers from a damaged log that makes its engine panic.
     let (report, witness) = (std::panic::take_hook(), relay.witness());
     std::panic::set_hook(Box::new(move |panic| {
         witness.iter().for_each(|path| _ = std::fs::remove_file(path));
         report(panic);
+        logging::finish(101);
         std::process::exit(101);
     }));
     let remote = relay.remote();
@@ -80,15 +84,4 @@ fn start_when_there_is_room(config: &Config, signals: &mut Signals) -> Result<Op
         }
     }
     Ok(None)
-}
-
-fn start_logging(log: &Log) -> Result<()> {
-    let level: Level = log.level.parse()?;
-    let filter = Targets::new().with_default(level.min(Level::WARN)).with_target("hawser", level);
-    let lines = tracing_subscriber::fmt::layer().with_writer(stderr);
-    let lines = match log.json {
-        true => lines.json().flatten_event(true).boxed(),
-        false => lines.with_ansi(stderr().is_terminal()).boxed(),
-    };
-    Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
 }
