@@ -484,6 +484,37 @@ tests:
         exp_samples:
           - { value: 1, labels: '{alertname="HawserDiskSlow", severity="ticket", instance="b"}' }
 
+  - name: an archive cannot be written, and nothing is being archived
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x200 }
+      - { series: 'hawser_archive_unwritable{job="hawser", instance="a"}', values: 0x4 1x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserDiskFailing", severity="ticket", instance="a"}' }
+
+  - name: a certificate for browsers has 10 days and five minutes left, another is refused, and one node has none
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x200 }
+      - { series: 'hawser_web_certificate_expiry_timestamp_seconds{job="hawser", instance="a"}', values: 864300x10 }
+      - { series: 'hawser_web_certificate_unusable{job="hawser", instance="b"}', values: 0x4 1x5 }
+      - { series: 'hawser_web_certificate_expiry_timestamp_seconds{job="hawser", instance="c"}', values: 0x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserWebCertificateExpiring", severity="ticket", instance="a"}' }
+          - { value: 1, labels: '{alertname="HawserWebCertificateUnusable", severity="page", instance="b"}' }
+
   - name: a setting is changed on only one of two nodes
     interval: 1m
     input_series:

@@ -82,7 +82,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under 15% of its disk free"
       - alert: HawserDiskFailing
-        expr: increase(hawser_archive_disk_faults_total[15m]) > 0 or increase(hawser_archive_damaged_fragments_total[1d]) > 10
+        expr: hawser_archive_unwritable > 0 or increase(hawser_archive_disk_faults_total[15m]) > 0 or increase(hawser_archive_damaged_fragments_total[1d]) > 10
         labels: { severity: ticket }
         annotations:
           summary: "The disk of {{ $labels.instance }} is failing"
@@ -143,6 +143,16 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "A relay's certificate expires within 3 days"
+      - alert: HawserWebCertificateExpiring
+        expr: (hawser_web_certificate_expiry_timestamp_seconds > 0) - time() < 10 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate that {{ $labels.instance }} shows to browsers expires within 10 days"
+      - alert: HawserWebCertificateUnusable
+        expr: hawser_web_certificate_unusable > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Browsers refuse the certificate of {{ $labels.instance }}"
       - alert: HawserSettingsDiffer
         expr: max(hawser_nodes_per_leader) != min(hawser_nodes_per_leader)
         for: 1h

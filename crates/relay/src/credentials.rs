@@ -1,5 +1,6 @@
 //! A certificate from the federation's root, and its key.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,17 +34,18 @@ impl Credentials {
         let (certified, key) = read_pair(certificate, key_path)?;
         let chain = &certified.cert;
         verify(federation, name, chain, UnixTime::now()).map_err(|error| {
-            let problem = format!("not this federation's certificate for {name}: {error}");
+            let problem = match error {
+                Error::InvalidCertificate(CertificateError::ExpiredContext { .. }) => {
+                    "it has expired, by this machine's clock: run `hawser admin renew`".into()
+                }
+                Error::InvalidCertificate(CertificateError::NotValidYetContext { .. }) => {
+                    "it is not valid yet: check this machine's clock".into()
+                }
+                error => format!("not this federation's certificate for {name}: {error}"),
+            };
             FileError::invalid(certificate, problem)
         })?;
-        // The verifier says when a certificate expired, which spares us parsing one.
-        let never = UnixTime::since_unix_epoch(Duration::from_secs(1 << 40));
-        let expires_s = match verify(federation, name, chain, never) {
-            Err(Error::InvalidCertificate(CertificateError::ExpiredContext {
-                not_after, ..
-            })) => not_after.as_secs(),
-            _ => never.as_secs(),
-        };
+        let expires_s = *validity_s(federation, &chain[0]).end();
         Ok(Self { certified: certified.into(), key, expires_s })
     }
 }
@@ -56,11 +58,42 @@ pub(crate) fn read_pair(
     let chain = CertificateDer::pem_slice_iter(file::read(certificate)?.as_bytes())
         .collect::<Result<Vec<_>, _>>()
         .map_err(|error| FileError::invalid(certificate, error))?;
+    if chain.is_empty() {
+        return Err(FileError::invalid(certificate, "not a certificate in PEM"));
+    }
     let key = PrivateKeyDer::from_pem_slice(file::read(key_path)?.as_bytes())
-        .map_err(|_| FileError::invalid(key_path, "not a private key in PEM"))?;
-    let certified = CertifiedKey::from_der(chain, key.clone_key(), &default_provider())
-        .map_err(|error| FileError::invalid(key_path, error))?;
+        .map_err(|_| FileError::invalid(key_path, "not an unencrypted private key in PEM"))?;
+    let certified =
+        CertifiedKey::from_der(chain, key.clone_key(), &default_provider()).map_err(|error| {
+            match error {
+                Error::InconsistentKeys(_) => {
+                    let certificate = certificate.display();
+                    FileError::invalid(
+                        key_path,
+                        format!("not the key of the first certificate in {certificate}"),
+                    )
+                }
+                Error::InvalidCertificate(_) => FileError::invalid(certificate, error),
+                _ => FileError::invalid(key_path, error),
+            }
+        })?;
     Ok((certified, key))
+}
+
+/// When a certificate from any authority is valid, in seconds since 1970. The verifier looks at the
+/// dates before the issuer, and gives the one that it objects to, which spares us a parser.
+pub(crate) fn validity_s(federation: &Federation, leaf: &CertificateDer) -> RangeInclusive<u64> {
+    let nearest = |time_s| {
+        let time = UnixTime::since_unix_epoch(Duration::from_secs(time_s));
+        match verify(federation, "any", std::slice::from_ref(leaf), time) {
+            Err(Error::InvalidCertificate(
+                CertificateError::NotValidYetContext { not_before: bound, .. }
+                | CertificateError::ExpiredContext { not_after: bound, .. },
+            )) => bound.as_secs(),
+            _ => time_s,
+        }
+    };
+    nearest(0)..=nearest(1 << 40)
 }
 
 /// The federation's root, alone.

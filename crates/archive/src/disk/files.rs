@@ -168,6 +168,7 @@ impl Disk for FileDisk {
             free_bytes: by_blocks.min(by_inodes.unwrap_or(u64::MAX)),
             reserve_bytes: self.reserve_bytes.unwrap_or(DiskSpace::default_reserve(capacity_bytes)),
             unarchived_bytes: 0,
+            unwritable: false,
         })
     }
 }

@@ -185,6 +185,6 @@ impl Disk for SimDisk {
         let state = self.state();
         let (capacity_bytes, free_bytes) = state.capacity_bytes.zip(state.free_bytes())?;
         let reserve_bytes = DiskSpace::default_reserve(capacity_bytes);
-        Some(DiskSpace { capacity_bytes, free_bytes, reserve_bytes, unarchived_bytes: 0 })
+        Some(DiskSpace { capacity_bytes, free_bytes, reserve_bytes, ..DiskSpace::default() })
     }
 }

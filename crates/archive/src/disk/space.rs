@@ -25,6 +25,9 @@ pub struct DiskSpace {
     pub reserve_bytes: u64,
     /// Records that have been acknowledged and not yet archived. They count as written already.
     pub unarchived_bytes: u64,
+    /// Whether the last trial write failed although there was room. Real writes are still tried.
+    #[serde(default)]
+    pub unwritable: bool,
 }
 
 /// What a disk has no room for. Each level includes those before it.
@@ -103,6 +106,7 @@ mod tests {
             free_bytes: free_gb * GB,
             reserve_bytes: DiskSpace::default_reserve(4000 * GB),
             unarchived_bytes: unarchived_gb * GB,
+            unwritable: false,
         }
     }
 

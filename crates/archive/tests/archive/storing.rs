@@ -59,7 +59,7 @@ fn nodes_that_are_only_full_are_not_counted_as_lost_because_another_is_short_of_
     let (capacity_bytes, reserve_bytes) = (1 << 30, 1 << 28);
     for (node, free_bytes) in nodes(0..5).into_iter().zip([1 << 27, 1 << 29, 1 << 29, 0, 0]) {
         world.cluster.disks[&node].set_full(free_bytes == 0);
-        let space = DiskSpace { capacity_bytes, free_bytes, reserve_bytes, unarchived_bytes: 0 };
+        let space = DiskSpace { capacity_bytes, free_bytes, reserve_bytes, ..DiskSpace::default() };
         world.cluster.running.values_mut().for_each(|it| it.archive.set_disk_space(node, space));
     }
     world.chatter(SHARD, 300);

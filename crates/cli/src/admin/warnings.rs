@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use hawser_relay::admin::Status;
+use hawser_relay::admin::{NodeStatus, Status};
 use hawser_relay::federation::{Federation, Member};
 
 use super::console::{Console, Survey};
@@ -19,10 +19,25 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(answers().filter_map(|(node, _)| other_address(node, view)));
     warnings.extend(answers().filter_map(|(_, status)| other_layout(federation, status)));
     warnings.extend(mixed_nodes_per_leader(answers().map(|(_, status)| status)));
+    warnings.extend(answers().filter_map(|(_, status)| web_certificate(status)));
+    warnings.extend(view.nodes.iter().filter_map(unwritable_archive));
     warnings.extend(slow_disks(view));
     warnings.extend(expiring_operator(console.operator_expires_s()));
     warnings.extend(blocked_groups(answers().map(|(_, status)| status.halts.blocked).sum()));
     warnings
+}
+
+fn web_certificate(status: &Status) -> Option<String> {
+    Some(format!("on {}, {}.", status.name, status.web_certificate.as_ref()?.warning.as_ref()?))
+}
+
+fn unwritable_archive(node: &NodeStatus) -> Option<String> {
+    node.has_unwritable_archive().then(|| {
+        format!(
+            "{} cannot write to its archive, so it stores no history. Its log says why.",
+            node.name
+        )
+    })
 }
 
 fn slow_disks(view: &Status) -> Option<String> {

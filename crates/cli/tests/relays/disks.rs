@@ -247,9 +247,8 @@ fn a_new_relay_waits_for_room_to_start() {
 
 /// Bug N195. Every fragment is first written in `incoming`, which here is no longer a folder.
 #[test]
-#[should_panic(expected = "it is counted as spare")]
 fn a_node_that_cannot_write_fragments_is_not_counted_as_spare() {
-    let fleet = Fleet::start(3, FORGETFUL);
+    let mut fleet = Fleet::start(3, FORGETFUL);
     let ada = Member::enrol(&fleet, "ada", 0);
     ada.ok(&["create", "Quay"]);
     let incoming = fleet.path(2, "data/archive/incoming");
@@ -268,4 +267,15 @@ fn a_node_that_cannot_write_fragments_is_not_counted_as_spare() {
         assert_eq!(fleet.metric(0, "spare_nodes"), 0, "it is counted as spare");
         std::thread::sleep(Duration::from_millis(100));
     }
+    assert_eq!(fleet.metric(2, "archive_unwritable"), 1);
+    eventually("a warning", || {
+        let said = String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
+        said.contains("n2 cannot write to its archive").then_some(())
+    });
+
+    fleet.end(1, "KILL");
+    await_status(&fleet, "Writes   STOPPED: too few nodes can write to their archives");
+    fs::remove_file(&incoming).and_then(|()| fs::create_dir(&incoming)).unwrap();
+    fleet.launch(1);
+    await_metric(&fleet, 0, "spare_nodes", 1);
 }

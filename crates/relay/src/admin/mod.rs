@@ -18,7 +18,7 @@ pub use hawser_sequencer::{
 use serde::{Deserialize, Serialize};
 
 pub use self::operator::{Operator, OrderError};
-pub use self::status::{ArchiveStatus, NodeStatus, ShardStatus, Standing, Status};
+pub use self::status::{ArchiveStatus, NodeStatus, ShardStatus, Standing, Status, WebCertificate};
 use crate::federation::{Member, Uid};
 
 /// Where orders are posted. It names their version.

@@ -58,6 +58,9 @@ pub struct Status {
     pub halts: HaltCounts,
     /// When its certificate expires, in seconds since 1970.
     pub certificate_expires_s: u64,
+    /// Its certificate for browsers, if it has one.
+    #[serde(default)]
+    pub web_certificate: Option<WebCertificate>,
     /// Its `cluster.nodes_per_leader`, which should be the same on every node.
     pub nodes_per_leader: u8,
     /// The version of its list of nodes, which rises with every change.
@@ -70,6 +73,17 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.
     pub shards: Vec<ShardStatus>,
+}
+
+/// The certificate that a node shows to browsers.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct WebCertificate {
+    /// When it expires, in seconds since 1970.
+    pub expires_s: u64,
+    /// Whether a browser that trusts its issuer would accept it now, at the node's address.
+    pub usable: bool,
+    /// Why not, or else that it will soon expire.
+    pub warning: Option<String>,
 }
 
 /// The archive as a whole, as one node sees it.
@@ -217,6 +231,12 @@ impl Status {
             )
         } else if stalled > 0 {
             Some(format!("archiving has stalled in {stalled} of {} shards", self.shards.len()))
+        } else if self.lacks_writable_archives() {
+            Some(
+                "too few nodes can write to their archives, so files wait, and messages do once \
+                 the backlog is full"
+                    .into(),
+            )
         } else {
             None
         }
@@ -235,7 +255,10 @@ impl Status {
     pub fn spare_for_writes(&self) -> u32 {
         let voters = self.list_without(Standing::Joining);
         let has_room = |it: &&NodeStatus| {
-            it.live && it.disk.is_none_or(|disk| disk.level() < SpaceLevel::NoMessages)
+            it.live
+                && it
+                    .disk
+                    .is_none_or(|disk| disk.level() < SpaceLevel::NoMessages && !disk.unwritable)
         };
         let with_room = voters.clone().filter(has_room).count() as i32;
         let spare = self.spare_nodes.min(with_room - (voters.count() as i32 / 2 + 1));
@@ -246,13 +269,18 @@ impl Status {
     /// fragments. This is how many more of them do.
     fn spare_in_next_list(&self) -> Option<i32> {
         let next = self.list_without(Standing::Leaving);
-        let is_usable =
-            |it: &&NodeStatus| it.live && it.disk.is_none_or(|disk| disk.takes_fragments());
-        let usable = next.clone().filter(is_usable).count() as i32;
+        let usable = next.clone().filter(|it| it.stores_fragments()).count() as i32;
         self.nodes
             .iter()
             .any(|it| it.standing.is_changing())
             .then(|| usable - next.count().div_ceil(2) as i32)
+    }
+
+    /// Whether unwritable archives leave only a minority of the nodes to store fragments.
+    fn lacks_writable_archives(&self) -> bool {
+        let voters = self.list_without(Standing::Joining);
+        let usable = voters.clone().filter(|it| it.stores_fragments()).count();
+        voters.clone().any(NodeStatus::has_unwritable_archive) && 2 * usable < voters.count()
     }
 
     fn list_without(&self, left_out: Standing) -> impl Iterator<Item = &NodeStatus> + Clone {
@@ -303,6 +331,17 @@ impl Status {
         let (spare_nodes, readability) = (u32::MAX, Readability::Readable);
         let best = Health { spare_nodes, settled: true, allows_change: true, readability };
         self.shards.iter().try_fold(best, |worst, shard| Some(worst.and(shard.history?)))
+    }
+}
+
+impl NodeStatus {
+    /// Whether it is up, and says that it cannot write to its archive although there is room.
+    pub fn has_unwritable_archive(&self) -> bool {
+        self.live && self.disk.is_some_and(|disk| disk.unwritable)
+    }
+
+    fn stores_fragments(&self) -> bool {
+        self.live && self.disk.is_none_or(|disk| disk.takes_fragments() && !disk.unwritable)
     }
 }
 

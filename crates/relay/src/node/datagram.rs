@@ -76,6 +76,7 @@ impl Datagram {
                 out.put_u64(space.free_bytes);
                 out.put_u64(space.reserve_bytes);
                 out.put_u64(space.unarchived_bytes);
+                out.put_u8(space.unwritable.into());
             }
             Self::Retain(retention) => {
                 out.put_u8(9);
@@ -121,6 +122,7 @@ impl Datagram {
                 free_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
                 reserve_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
                 unarchived_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
+                unwritable: bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
             }),
             9 => Self::Retain(get_message(&bytes)?),
             _ => return Err(Unreadable),
@@ -174,6 +176,7 @@ mod tests {
                 free_bytes: 5,
                 reserve_bytes: 2,
                 unarchived_bytes: 1,
+                unwritable: true,
             }),
             Datagram::Retain(Retention { serial: 1, days: 7, ..Retention::default() }),
             Datagram::Mark { shard: 2, mark: 1 << 60 },

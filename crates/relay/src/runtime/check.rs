@@ -39,7 +39,9 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     let (file, member, mut warnings) = (&config.file, config.member(), Vec::new());
     let certificate = Certificate::load(config)?;
     config.directory_key()?;
-    Site::load(&file.web)?;
+    if Site::load(&file.web)?.get("/", false).is_none() && file.web.root.is_some() {
+        warnings.push("`web.root` has no index.html, so browsers will find no app".into());
+    }
     let archive = file.data_dir.join("archive");
     check_writable(&file.data_dir)
         .and_then(|()| check_writable(&archive))
@@ -84,6 +86,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     if days < 30 {
         warnings.push(format!("the certificate expires in {days} days"));
     }
+    warnings.extend(certificate.web_status().and_then(|it| it.warning));
     if file.cluster.may_found && config.log_dir().exists() {
         warnings.push("`cluster.may_found` is on, though this node has run before".into());
     }

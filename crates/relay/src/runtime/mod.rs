@@ -21,6 +21,7 @@ mod shared;
 mod space;
 mod threads;
 mod tls;
+mod web_certificate;
 mod workers;
 
 use std::path::PathBuf;
@@ -110,10 +111,7 @@ impl Relay {
         let mut threads = Threads::new(Shared::new(Mailbox::new(move || waker.wake()), mailboxes));
 
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
-        threads.spawn("space", move |shared| {
-            space::watch(&disk, shared);
-            Ok(())
-        })?;
+        threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let node = Node::new(now(), config.node(directory_key), cluster, rand::random());
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);

@@ -13,6 +13,8 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 
+use super::web_certificate;
+use crate::admin::WebCertificate;
 use crate::config::{Config, File};
 use crate::credentials::{Credentials, read_pair, roots};
 use crate::file::FileError;
@@ -39,6 +41,12 @@ impl Certificate {
 
     pub(super) fn expires_s(&self) -> u64 {
         self.current().expires_s
+    }
+
+    /// How the one for browsers stands now, if there is one.
+    pub(super) fn web_status(&self) -> Option<WebCertificate> {
+        let public = self.public.read().unwrap_or_else(PoisonError::into_inner).clone()?;
+        Some(web_certificate::judge(public.cert.first()?, &self.config))
     }
 
     /// A copy of the present one, which a reload does not change.

@@ -111,6 +111,7 @@ impl Report {
             connections: gateways.iter().map(|it| it.gateway.sessions).sum(),
             halts: inside.halts,
             certificate_expires_s: certificate.expires_s(),
+            web_certificate: certificate.web_status(),
             nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
             list_version: inside.cluster.list_version,
             called_off_in: inside.cluster.called_off_in,

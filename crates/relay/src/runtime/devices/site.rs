@@ -34,7 +34,11 @@ impl Site {
     }
 
     /// The head and body of the response, if there is such a file.
-    pub(super) fn get(&self, target: &str, takes_gzip: bool) -> Option<(String, Bytes)> {
+    pub(in crate::runtime) fn get(
+        &self,
+        target: &str,
+        takes_gzip: bool,
+    ) -> Option<(String, Bytes)> {
         let path = target.split('?').next().filter(|path| *path != "/").unwrap_or("/index.html");
         let (body, encoding) = match self.files.get(&format!("{path}.gz")).filter(|_| takes_gzip) {
             Some(packed) => (packed, "Content-Encoding: gzip\r\n"),
