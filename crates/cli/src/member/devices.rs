@@ -279,6 +279,7 @@ pub(crate) struct Name {
 }
 
 pub(super) async fn name(Name { name }: Name, session: &Session) -> Result<()> {
+    session.connect().await;
     session.queue_and_finish(session.client.set_display_name(name.trim())).await?;
     session.say(json!({ "display_name": name.trim() }), "Your display name is set.")
 }
