@@ -71,6 +71,8 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A time is believed only if a majority of clocks showed it at one moment](clocks-must-agree-at-one-moment.md)
 - [The agreed time is a value that clocks reported, and is not extrapolated](agreed-time-is-not-extrapolated.md)
 - [A full disk is waited out, and the cluster takes what a majority has room for](full-disks-are-waited-out.md)
+- [A relay never waits for its log](diagnostics-never-block.md)
+- [The check, status and alerts cover what browsers see](health-covers-what-browsers-see.md)
 - [Retention is signed by the authority, and a shorter one waits](retention-is-signed.md)
 - [A node with 2.5 million fragments restarts in time, so it still checks every one](a-full-node-restarts-in-time.md)
 - [A file is sealed parts, and each part is a segment that never enters a log](files-are-segments.md)

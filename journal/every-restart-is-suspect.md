@@ -37,5 +37,5 @@ for a torn tail, and the cut is made before the log is set aside.
 ## What I nearly missed
 
 A killed process leaves writes that can be read but were never synced. Its successor would have acknowledged them without
-writing anything. It now syncs once on opening. No test covers this; it came from writing down the simulated disk's
+writing anything. It now syncs once on opening. `a_restarted_relay_syncs_the_log_that_it_finds` fails without that. It came from writing down the simulated disk's
 fault model.

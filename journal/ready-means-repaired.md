@@ -72,7 +72,7 @@ Repair had never been waited for, so its delays had never mattered.
 - Recoding always went first, and could keep a vote waiting for hours, or for ever. They now take turns.
 - Only four segments were rebuilt at once, however small. Now up to 32 are.
 - A disk stopped counting as emptied, for a cold start, only when it got its vote. The leader now says when its log has caught up.
-- A killed process can leave a fragment whose name is not synced, so a directory is synced when first listed. No test covers this.
+- A killed process can leave a fragment whose name is not synced, so a directory is synced when first listed. `a_restarted_relay_syncs_the_names_of_the_fragments_that_it_finds` fails without that.
 
 ## Checked
 
