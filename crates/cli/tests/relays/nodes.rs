@@ -1,7 +1,10 @@
 //! Changing the list of nodes, with history that is only in the archive.
 
 use hawser_protocol::wire::notice::Kind;
+use hawser_relay::admin::{Operator, Order};
+use hawser_relay::federation::Directory;
 
+use crate::disks::await_status;
 use crate::fleet::{FORGETFUL, Fleet, eventually};
 use crate::history::await_archived;
 use crate::member::Member;
@@ -184,4 +187,26 @@ fn a_relay_that_is_stopping_names_the_others_before_it_turns_its_devices_away() 
         _ => None,
     });
     assert_eq!(Vec::from_iter(lists), [vec!["n0", "n1"], vec!["n0"]]);
+}
+
+/// Bug N166. The new nodes are down, so nothing can be archived while they are joining.
+#[test]
+fn status_fails_until_a_change_that_the_cluster_called_off_is_acknowledged() {
+    let fleet = Fleet::start(1, "[archive]\nseal_kib = 64\nbacklog_mib = 1");
+    let [mut ana, _] = Phone::crew(&fleet, [0, 0]);
+    fleet.admin(&[
+        "certify",
+        &format!("n1,r0,{}", fleet.address(1)),
+        &format!("n2,r0,{}", fleet.address(2)),
+    ]);
+    let directory = Directory::open(fleet.dir.path()).unwrap();
+    let nodes = &directory.federation.nodes;
+    let add = Order::Since(1, nodes[1..].iter().cloned().map(Order::Add).collect());
+    Operator::load(&directory).unwrap().order::<bool>(&nodes[0], &add).unwrap();
+    await_status(&fleet, "files wait");
+
+    ana.say(&texts("more than the backlog", 40, 40_000));
+    fleet.admin_refuses(&["status"], "CALLED OFF the addition or removal of n1, n2");
+    assert!(fleet.admin(&["acknowledge-call-off"]).contains("n1, n2"));
+    fleet.admin(&["status"]);
 }
