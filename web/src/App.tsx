@@ -4,6 +4,7 @@ import { call, start, useQuery, useStanding } from "./app/device";
 import { go, invitation, useInvitation, useRoute } from "./app/route";
 import { sentence } from "./app/words";
 import { Chat } from "./chat/Chat";
+import { intents } from "./chat/intents";
 import type { Overview } from "./model";
 import { Confirm } from "./parts/Sheet";
 import { Empty, Splash } from "./parts/Splash";
@@ -60,6 +61,15 @@ function Gate() {
           </button>
         </Splash>
       );
+    case "unfit":
+      return (
+        <Splash title="Hawser cannot run here" text={standing.advice}>
+          {invitation.get() && <p>Your invitation has not been used here.</p>}
+          <button className="primary" onClick={() => start()}>
+            Try again
+          </button>
+        </Splash>
+      );
     case "broken":
       return (
         <Splash
@@ -77,7 +87,7 @@ function Gate() {
           <Confirm
             className="quiet danger"
             title="Erase this device?"
-            text="Do this only if starting again never works. Its keys and messages are deleted for good, and you will need a new invitation."
+            text="Do this only if starting again never works. Its keys and messages are deleted for good, and you will need a new invitation. It stays in its groups until another device of yours, or your operator, revokes it."
             verb="Erase"
             onConfirm={() => start("erase")}
           >
@@ -104,8 +114,10 @@ function Enrolled() {
     const used = me.devices.find((it) => it.device === me.device)?.invitation;
     call("describe", { code }).then((it) => it.invitation !== used && toast(other), console.warn);
   }, [code, me]);
+  useEffect(() => intents.all().forEach((it) => it.review().catch(console.warn)), [me?.erasures]);
 
   if (!me) return <Splash busy title="Hawser" />;
+  if (me.erasing) return <Erasing me={me} />;
   if (me.enrolled) return <Shell me={me} />;
   const startOver = () => start("erase");
   if (me.rejection) {
@@ -132,6 +144,29 @@ function Enrolled() {
         onConfirm={startOver}
       >
         Give up
+      </Confirm>
+    </Splash>
+  );
+}
+
+/** Only its own keys can revoke a person's last device, so they are kept until that is done. */
+function Erasing({ me }: { me: Overview }) {
+  const isRevoked = me.revoked || !me.devices.some((it) => it.device === me.device && it.revoking);
+  useEffect(() => void (isRevoked && start("erase")), [isRevoked]);
+  return (
+    <Splash
+      busy
+      title="Not erased yet"
+      text="This device is first revoked, so that it leaves its groups. That needs a connection, and will keep trying."
+    >
+      <Confirm
+        className="quiet danger"
+        title="Erase it without waiting?"
+        text="It may stay in its groups until another device of yours, or your operator, revokes it."
+        verb="Erase now"
+        onConfirm={() => start("erase")}
+      >
+        Erase without waiting
       </Confirm>
     </Splash>
   );

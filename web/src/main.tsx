@@ -1,6 +1,7 @@
 import { createRoot } from "react-dom/client";
 import { App } from "./App";
 import { standing, start } from "./app/device";
+import { leaveKeysToInputMethods } from "./app/focus";
 import { startNotifying } from "./app/notifications";
 import { startPersisting } from "./app/storage";
 import "./styles/base.css";
@@ -11,6 +12,7 @@ import "./styles/files.css";
 start();
 startNotifying();
 startPersisting();
+leaveKeysToInputMethods();
 createRoot(document.getElementById("app")!).render(<App />);
 // Only once the worker has loaded, so that nothing is downloaded twice. Without it the app still
 // works, but needs a network to open.

@@ -11,6 +11,12 @@ export interface Overview {
   enrolled: boolean;
   /** Why the relays will not have this device. */
   rejection: string | null;
+  /** Whether that is because it has been revoked or has expired. */
+  revoked: boolean;
+  /** Whether it is to be erased once the relays have revoked it. */
+  erasing: boolean;
+  /** Goes up whenever the history changes. */
+  applied: number;
   /** Whether something is waiting for room on the relays' disks. */
   relaysFull: boolean;
   /** Goes up whenever words are erased. Any that the page has kept must then be checked. */
@@ -19,7 +25,7 @@ export interface Overview {
   /** Why a new one was refused, until the user has dismissed that. */
   nameRefusal: string | null;
   /** The person's valid devices, each with the invitation that it used. */
-  devices: { device: string; invitation: string }[];
+  devices: { device: string; invitation: string; revoking: boolean }[];
   /** Each is a device that has joined the account, or null if the relays rewrote its list. */
   announcements: { device: string | null }[];
   groups: Summary[];
@@ -50,6 +56,8 @@ export interface Group extends Summary {
   epoch: number | null;
   code: string | null;
   policy: Policy | null;
+  /** Whether the relays will not have this device, so that nothing queued is going. */
+  rejected: boolean;
   /** Whether one of this device's changes is under way. */
   changing: boolean;
   /** Whether a new name or topic is. */
@@ -106,6 +114,8 @@ export interface Message extends Placed {
   progress: Progress;
   deleted: boolean;
   edited: boolean;
+  /** Whether it shows an edit, deletion or reaction of the user's that is still queued. */
+  changing: boolean;
   mentionsMe: boolean;
   expiresMs: number | null;
   isReply: boolean;
@@ -120,6 +130,17 @@ interface Again {
   lifetimeS: number;
 }
 
+/** An errand that failed, or whose end is not known. It has a text if it was a message. */
+export interface Failure extends Placed {
+  kind: "failed" | "unknown";
+  reason: string;
+  text: string | null;
+  file: Enclosure | null;
+  /** Whether this device still has that file. */
+  hasCopy: boolean;
+  again?: Again;
+}
+
 export type Notice = Placed &
   (
     | { kind: "founded" | "added" | "rejoined" | "unconfirmed" | "removed" }
@@ -132,15 +153,8 @@ export type Notice = Placed &
         policy: Policy | null;
       }
     | { kind: "renamed"; by: string; name: string; topic: string }
-    | { kind: "failed"; reason: string; text: string | null; file: Enclosure | null; again?: Again }
+    | Failure
     | { kind: "overtaken"; count: number }
-    | {
-        kind: "unknown";
-        reason: string;
-        text: string | null;
-        file: Enclosure | null;
-        again?: Again;
-      }
     | { kind: "undecryptable"; from: string }
     | { kind: "partial" | "gap" | "delayed" | "alarm"; reason: string }
   );
@@ -184,6 +198,12 @@ export interface Invitation {
   regions: string[];
 }
 
+/** What is being written: its words, the message that it answers or edits, and its files. */
+export const DRAFT_PARTS = ["draft", "intent", "tray"] as const;
+export type DraftPart = (typeof DRAFT_PARTS)[number];
+/** Each key begins with a group's id. */
+export type Drafts = Record<DraftPart, Record<string, Bytes>>;
+
 type In<T = unknown> = { group: string } & T;
 
 /** These change nothing. */
@@ -199,7 +219,13 @@ export interface Queries {
   doubt(
     _: In<{ limit: number }>,
   ): { number: number; strangers: { person: string; device: string }[]; total: number } | null;
-  search(_: { words: string }): { group: string; row: Message }[];
+  presence(_: In<{ people: string[] }>): { present: string[]; absent: string[] };
+  search(_: { words: string; limit: number }): {
+    hits: { group: string; row: Message }[];
+    more: boolean;
+    /** What `Overview.applied` was when it began. */
+    asOf: number;
+  };
   lacking(_: { device: string }): number;
   lookup(_: { person: string; prefix: boolean }): Listing;
   copy(_: { position: number }): Bytes | null;
@@ -210,20 +236,22 @@ export interface Queries {
 export interface Commands {
   enrol(_: { code: string; passcode: string; region: number }): void;
   create(_: { name: string; people: string[]; announcements: boolean }): string;
-  send(_: In<{ text: string; replyTo?: number | null; lifetimeS?: number }>): void;
+  /** `replaces` is the position of a failed message, which goes as this one is queued. */
+  send(
+    _: In<{ text: string; replyTo?: number | null; lifetimeS?: number; replaces?: number }>,
+  ): void;
   sendFile(
-    _: In<{
-      text: string;
-      replyTo?: number | null;
+    _: Args<"send"> & {
       name: string;
       mediaType: string;
       content: Bytes;
       width?: number;
       height?: number;
       thumbnail?: Bytes;
-    }>,
+    },
   ): void;
-  draft(_: In<{ text: string }>): void;
+  discard(_: In<{ position: number }>): void;
+  draft(_: { part: DraftPart; key: string; value: Bytes | null }): void;
   cancel(_: In<{ id: number }>): void;
   fetch(_: In<{ position: number }>): void;
   cancelFetch(_: { position: number }): void;
@@ -251,6 +279,7 @@ export interface Commands {
   dismissName(_: object): void;
   name(_: { name: string }): void;
   share(_: { device: string }): void;
+  erase(_: object): void;
   revoke(_: { device: string }): void;
 }
 
@@ -261,6 +290,7 @@ export type Args<Name extends keyof Calls> = Parameters<Calls[Name]>[0];
 export type Standing =
   | { is: "starting" | "elsewhere" | "empty" }
   | { is: "running"; offline: boolean }
+  | { is: "unfit"; advice: string }
   | { is: "broken"; why: string; full?: boolean };
 
 export interface Alert {
@@ -280,7 +310,8 @@ export type News =
   | Alert
   | Answer
   | { news: "changed" }
-  | { news: "drafts"; drafts: Record<string, string> }
+  | { news: "rejected"; why: string }
+  | { news: "drafts"; drafts: Drafts }
   | { news: "standing"; standing: Standing };
 
 /**
@@ -291,6 +322,6 @@ export type Start = "wait" | "steal" | "erase" | "offline";
 
 export type Order =
   | { order: "start"; how: Start }
-  | { order: "network"; online: boolean }
+  | { order: "network" }
   | { order: "shown" }
   | { order: "call"; ticket: string; name: keyof Calls; args: object };

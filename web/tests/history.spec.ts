@@ -83,6 +83,7 @@ test("messages that a poisoned Welcome delayed are shown as they now read", asyn
   await ada.say("Berth 5, @bram");
   await ada.act("Berth 5", "👍");
   await ada.sees("👍 1");
+  await ada.hasSentAll();
   await ada.page.context().setOffline(true);
   await ada.sees("Offline");
 

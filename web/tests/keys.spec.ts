@@ -121,7 +121,7 @@ test("a second device joins its person's groups by QR code, and can be revoked",
   await tablet.visit(GROUP);
   await tablet.say("From the tablet");
   await tablet.reads(["From the tablet"]);
-  await ada.sees("In all your groups");
+  await ada.sees("In all of this device’s groups");
 
   await ada.tap("Revoke");
   await ada.tap("Revoke for good");

@@ -97,6 +97,20 @@ export class Phone {
     return expect(this.saved()).toHaveText(texts);
   }
 
+  /** Waits until the edits, deletions and reactions that the open group shows are in the log. */
+  hasSentAll() {
+    return expect(this.page.getByText("still to be sent")).toHaveCount(0);
+  }
+
+  /** Has no network while this is done. */
+  async offline(meanwhile: () => Promise<unknown>) {
+    await this.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+    await this.page.context().setOffline(true);
+    await expect(this.page.getByText(/^\s*Offline/).first()).toBeAttached();
+    await meanwhile();
+    await this.page.context().setOffline(false);
+  }
+
   /** Waits until the page has shown this toast, or a progress bar of this name, however briefly. */
   glimpses(text: string) {
     return expect.poll(() => this.page.evaluate(() => [...glimpses].join("\n"))).toContain(text);

@@ -1,5 +1,6 @@
 //! The device as its driver sees it.
 
+mod account;
 mod commands;
 mod files;
 mod notices;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Credit, Federation, Invitation, Retention};
-use hawser_protocol::{BadCredential, GroupId, Identity, Trust};
+use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
 use crate::account::OwnAccount;
 use crate::chance::Chance;
@@ -85,6 +86,7 @@ pub struct Device {
     /// A Hello spends the invitation, so nothing is dialled until the key is safe.
     identity_saved: bool,
     online: bool,
+    rejection: Option<Denial>,
     /// No later than the earliest deadline.
     wake_ms: Option<u64>,
 }
@@ -174,6 +176,7 @@ impl Device {
             debt_bytes: 0,
             identity_saved: true,
             online: false,
+            rejection: None,
             wake_ms: None,
         }
     }

@@ -128,6 +128,17 @@ impl History {
         self.push(Entry { group, time_ms: 0, ends: None, kind: Kind::Declined { kept: None } });
     }
 
+    /// Erases the item at a position, from this device only.
+    pub fn discard(&mut self, group: GroupId, position: Position) -> Result<(), Missing> {
+        let Some(&id) = self.ids(group).get(self.place(group, position)) else { return Ok(()) };
+        let segment = self.segment_mut(id)?;
+        let kept = segment.items().iter().filter(|item| item.position != position);
+        *segment = Conversation::from_items(group, kept.cloned().collect());
+        self.erased.push(position);
+        self.settle(id);
+        Ok(())
+    }
+
     /// The position up to which entries have left the queue.
     pub fn applied(&self) -> Position {
         self.queue.front().map_or(self.newest, |(position, _)| position - 1)

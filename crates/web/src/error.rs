@@ -14,6 +14,8 @@ pub(crate) enum Error {
     Missing(#[from] Missing),
     #[error("with no admin the rules could never change again; make someone else an admin first")]
     LastAdmin,
+    #[error("that message has been sent again already, or has gone")]
+    NotFailed,
     #[error("that message has no file")]
     NoFile,
     #[error("nothing was done: the group has no {0}")]

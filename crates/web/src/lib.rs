@@ -8,6 +8,7 @@ mod linking;
 mod notes;
 mod phone;
 mod queries;
+mod queued;
 mod requests;
 mod rows;
 
@@ -16,7 +17,7 @@ use hawser_client::{Action, Config, Device, LinkId};
 use hawser_protocol::LockedInvitation;
 use hawser_protocol::wire::Invitation;
 use js_sys::{Array, Uint8Array};
-use serde_json::json;
+use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
 
 use crate::error::Error;
@@ -58,7 +59,7 @@ impl Core {
             Err(_) => code.parse()?,
         };
         let device = Device::enrol(&invitation, config(region), seed.try_into()?)?;
-        Ok(Self(Phone::new(device, Notes { region, ..Notes::default() }, now_ms as u64)))
+        Ok(Self(Phone::new(device, Notes::new(region), now_ms as u64)))
     }
 
     /// The device that was saved so. Give it its history next.
@@ -69,7 +70,7 @@ impl Core {
         seed: &[u8],
         now_ms: f64,
     ) -> Result<Core, JsError> {
-        let notes: Notes = serde_json::from_str(notes)?;
+        let notes = Notes::parse(notes)?;
         let pairs = keys.iter().zip(&values).map(|(key, value)| (key.to_vec(), value.to_vec()));
         let device = Device::load(pairs, config(notes.region), seed.try_into()?)?;
         Ok(Self(Phone::new(device, notes, now_ms as u64)))
@@ -88,12 +89,7 @@ impl Core {
     /// Answers a query, or carries out a command. Pass the answer on only after saving. If it is
     /// `{ missing }`, supply those segments and call again.
     pub fn call(&mut self, request: &str, now_ms: f64) -> Result<String, JsError> {
-        let answer =
-            match requests::serve(&mut self.0, serde_json::from_str(request)?, now_ms as u64) {
-                Err(Error::Missing(Missing(ids))) => json!({ "missing": ids }),
-                answer => answer?,
-            };
-        Ok(answer.to_string())
+        answer(requests::serve(&mut self.0, serde_json::from_str(request)?, now_ms as u64))
     }
 
     /// Mixes in a new seed.
@@ -109,18 +105,17 @@ impl Core {
         file: Vec<u8>,
         thumbnail: Vec<u8>,
         now_ms: f64,
-    ) -> Result<(), JsError> {
-        Ok(self.0.send_file(
-            serde_json::from_str(about)?,
-            file.into(),
-            thumbnail.into(),
-            now_ms as u64,
-        )?)
+    ) -> Result<String, JsError> {
+        let about = serde_json::from_str(about)?;
+        answer(
+            self.0.send_file(about, file.into(), thumbnail.into(), now_ms as u64).map(Value::from),
+        )
     }
 
-    /// Says whether the browser has a network.
-    pub fn set_online(&mut self, online: bool, now_ms: f64) {
-        if online { self.0.device.go_online(now_ms as u64) } else { self.0.device.go_offline() }
+    /// Drops any connection, and looks for a relay afresh. Until the first call, it is offline.
+    pub fn reconnect(&mut self, now_ms: f64) {
+        self.0.device.go_offline();
+        self.0.device.go_online(now_ms as u64);
     }
 
     /// The user has come back to the page, so the link should be checked at once.
@@ -208,6 +203,13 @@ impl Core {
     pub fn poll_news(&mut self) -> String {
         serde_json::Value::from(self.0.poll_news()).to_string()
     }
+}
+
+fn answer(result: Result<Value, Error>) -> Result<String, JsError> {
+    Ok(match result {
+        Err(Error::Missing(Missing(ids))) => json!({ "missing": ids }).to_string(),
+        result => result?.to_string(),
+    })
 }
 
 fn config(region: u32) -> Config {

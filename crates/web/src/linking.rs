@@ -1,40 +1,56 @@
 //! Waiting for a person's new device to enrol, and then adding it to their groups.
 
 use hawser_client::timeline::Errands;
-use hawser_client::{Device, GroupView, Status, Wish};
+use hawser_client::{Device, GroupView, Wish};
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
-const GLANCE_MS: u64 = 1500;
+const RETRY_MS: u64 = 1500;
 /// A device is listed a moment before its key packages arrive, so an addition may fail at first.
 const TRIES: u8 = 5;
+/// How many unused invitations are remembered. Their expiry is no reason to forget them, as this
+/// device may have slept while one was used.
+const INVITATIONS: usize = 64;
+
+/// The invitations that this device has made, whose devices are not yet in its groups.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Links(Vec<Link>);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Linking {
-    /// The invitation's key, and when it runs out.
+pub(crate) struct Link {
+    /// The invitation's key.
     pub(crate) invitation: Vec<u8>,
-    until_ms: u64,
     tries: u8,
     #[serde(skip)]
-    pub(crate) wake_ms: u64,
+    wake_ms: u64,
 }
 
-impl Linking {
-    pub(crate) fn new(invitation: &[u8], until_ms: u64) -> Self {
-        Self { invitation: invitation.into(), until_ms, tries: 0, wake_ms: 0 }
+impl Links {
+    pub(crate) fn expect(&mut self, invitation: &[u8]) {
+        self.0.insert(0, Link { invitation: invitation.into(), tries: 0, wake_ms: 0 });
+        self.0.truncate(INVITATIONS);
+    }
+
+    /// When [`Self::advance`] next has something to do.
+    pub(crate) fn poll_timeout(&self, me: &Device) -> Option<u64> {
+        self.0.iter().filter(|link| link.device(me).is_some()).map(|link| link.wake_ms).min()
+    }
+
+    pub(crate) fn advance(&mut self, me: &mut Device, errands: &mut Errands, now_ms: u64) {
+        self.0.retain_mut(|link| link.advance(me, errands, now_ms));
+    }
+}
+
+impl Link {
+    fn device(&self, me: &Device) -> Option<DeviceId> {
+        me.device_list().invited_by(&self.invitation).map(|it| it.id)
     }
 
     /// Takes the next step, if it is due. Returns whether there may be more.
-    pub(crate) fn advance(&mut self, me: &mut Device, errands: &mut Errands, now_ms: u64) -> bool {
-        if now_ms < self.wake_ms {
-            return true;
-        }
-        self.wake_ms = now_ms + GLANCE_MS;
-        let Some(device) = me.device_list().invited_by(&self.invitation).map(|it| it.id) else {
-            // The list is up to date only while the device is connected.
-            return now_ms <= self.until_ms || me.serving_relay().is_none();
-        };
-        let lacking: Vec<_> = lacking(me, device).collect();
+    fn advance(&mut self, me: &mut Device, errands: &mut Errands, now_ms: u64) -> bool {
+        let Some(device) = self.device(me).filter(|_| self.wake_ms <= now_ms) else { return true };
+        self.wake_ms = now_ms + RETRY_MS;
+        let lacking: Vec<_> = me.groups_without(device).collect();
         let idle = lacking.iter().filter(|group| group.wishes().next().is_none());
         let (idle, done) = (idle.map(GroupView::id).collect::<Vec<_>>(), lacking.is_empty());
         for group in &idle {
@@ -44,14 +60,4 @@ impl Linking {
         self.tries += u8::from(!idle.is_empty());
         !done && self.tries < TRIES
     }
-}
-
-/// This device's groups that the other is not in.
-pub(crate) fn lacking(me: &Device, other: DeviceId) -> impl Iterator<Item = GroupView<'_>> {
-    me.groups().filter(move |it| {
-        it.status() == Status::Member
-            && !it.is_set_aside()
-            && !it.is_leaving(me.id())
-            && !it.is_staying(other)
-    })
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use hawser_client::habits::Habits;
-use hawser_client::timeline::Errands;
+use hawser_client::timeline::{Errands, Position};
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::linking::Linking;
+use crate::linking::{Link, Links};
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -17,17 +17,49 @@ pub(crate) struct Notes {
     pub(crate) enrolled: bool,
     /// Why a new display name was refused, until the user has dismissed that.
     pub(crate) name_refusal: Option<String>,
-    pub(crate) linking: Option<Linking>,
+    pub(crate) links: Links,
+    /// The one link that version 0.1.0 kept. [`Self::parse`] moves it to `links`.
+    #[serde(skip_serializing)]
+    linking: Option<Link>,
+    /// Whether the device is to be erased once the relays have revoked it.
+    pub(crate) erasing: bool,
+    /// The failed messages whose files are kept to be sent again, each with its group.
+    pub(crate) failed_files: BTreeMap<Position, String>,
     pub(crate) errands: Errands,
     pub(crate) groups: BTreeMap<String, Habits>,
 }
 
 impl Notes {
+    pub(crate) fn new(region: u32) -> Self {
+        Self { region, ..Self::default() }
+    }
+
+    pub(crate) fn parse(json: &str) -> serde_json::Result<Self> {
+        let mut notes: Self = serde_json::from_str(json)?;
+        if let Some(link) = notes.linking.take() {
+            notes.links.expect(&link.invitation);
+        }
+        Ok(notes)
+    }
+
     pub(crate) fn habits(&self, group: GroupId) -> Habits {
         self.groups.get(&group.to_string()).copied().unwrap_or_default()
     }
 
     pub(crate) fn habits_mut(&mut self, group: GroupId) -> &mut Habits {
         self.groups.entry(group.to_string()).or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_that_the_first_release_saved_is_still_awaited() {
+        let notes = Notes::parse(r#"{"linking":{"invitation":[7],"until_ms":9,"tries":0}}"#);
+        let mut links = Links::default();
+        links.expect(&[7]);
+        assert!(notes.unwrap().links == links);
     }
 }

@@ -5,14 +5,16 @@ mod files;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use hawser_client::conversation::Body;
 use hawser_client::history::{Changes, History, Missing, Search};
-use hawser_client::timeline::{Position, Scribe};
+use hawser_client::timeline::{Kind, Position, Scribe};
 use hawser_client::{CommandError, Device, Event, GroupEvent, MessageId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
 
 use self::files::Files;
+use crate::error::Error;
 use crate::notes::Notes;
 use crate::rows;
 
@@ -21,11 +23,9 @@ pub(crate) struct Phone {
     pub(crate) notes: Notes,
     pub(crate) history: History,
     /// The one search that is under way.
-    pub(crate) search: Option<Search>,
+    pub(crate) search: Option<Searching>,
     /// For each group that is catching up: the records done, and how many there were.
     pub(crate) backlogs: BTreeMap<GroupId, (u64, u64)>,
-    /// Why the relays will not have this device.
-    pub(crate) rejection: Option<String>,
     /// Whether something is waiting for room on the relays' disks.
     pub(crate) relays_full: bool,
     /// How many entries have been erased since the start.
@@ -39,8 +39,15 @@ pub(crate) struct Phone {
     changes: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// Whether the batch that is being saved holds one of the device's.
     saving_device: bool,
-    /// Each group's latest message that is worth a notification.
-    alerts: BTreeMap<GroupId, Value>,
+    /// The groups with new messages that are worth a notification, and whether any is a mention.
+    alerts: BTreeMap<GroupId, bool>,
+}
+
+pub(crate) struct Searching {
+    pub(crate) search: Search,
+    pub(crate) limit: usize,
+    /// How far the history reached when it began. It may miss what came later.
+    pub(crate) as_of: Position,
 }
 
 pub(crate) struct Batch {
@@ -57,14 +64,13 @@ impl Phone {
         Self {
             scribe: Scribe::new(&device),
             history: History::new(device.person()),
+            files: Files::new(&device),
             device,
             notes,
             search: None,
             backlogs: BTreeMap::new(),
-            rejection: None,
             relays_full: false,
             erasures: 0,
-            files: Files::default(),
             told: None,
             changes: Vec::new(),
             saved_notes: String::new(),
@@ -85,8 +91,33 @@ impl Phone {
         Ok(id)
     }
 
+    /// The lifetime of a new message. One that is sent again lasts no longer than it was to, nor
+    /// than the user now wants.
+    pub(crate) fn lifetime_s(&self, group: GroupId, earlier_s: Option<u32>) -> u32 {
+        let lifetimes = earlier_s.into_iter().chain([self.notes.habits(group).lifetime_s]);
+        lifetimes.filter(|it| *it != 0).min().unwrap_or(0)
+    }
+
+    /// Runs `send` in place of the failed message at a position, if one is given. That goes in the
+    /// same save, so it is sent again only once.
+    pub(crate) fn replacing<T>(
+        &mut self,
+        group: GroupId,
+        failed: Option<Position>,
+        send: impl FnOnce(&mut Self) -> Result<T, CommandError>,
+    ) -> Result<T, Error> {
+        let Some(position) = failed else { return Ok(send(self)?) };
+        let body = self.history.item(group, position)?.map(|item| &item.body);
+        if !matches!(body, Some(Body::Notice(Kind::Failed { .. } | Kind::Unknown { .. }))) {
+            return Err(Error::NotFailed);
+        }
+        let sent = send(self)?;
+        self.history.discard(group, position).expect("its segment has just been read");
+        Ok(sent)
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        let linking = self.notes.linking.as_ref().map(|linking| linking.wake_ms);
+        let linking = self.notes.links.poll_timeout(&self.device);
         // A fetch ends between batches, and its copy needs one.
         let copies = (!self.files.copies.is_empty()).then_some(0);
         copies.into_iter().chain(linking).chain(self.device.poll_timeout()).min()
@@ -94,9 +125,7 @@ impl Phone {
 
     pub(crate) fn handle_timeout(&mut self, now_ms: u64) {
         self.device.handle_timeout(now_ms);
-        self.notes
-            .linking
-            .take_if(|linking| !linking.advance(&mut self.device, &mut self.notes.errands, now_ms));
+        self.notes.links.advance(&mut self.device, &mut self.notes.errands, now_ms);
     }
 
     /// Gathers the next batch, as far as the segments in memory allow.
@@ -116,7 +145,7 @@ impl Phone {
             for mut entry in self.scribe.write(&self.device, &batch.events, wall_ms) {
                 self.notes.errands.explain(&mut entry);
                 let position = self.history.push(entry.clone());
-                self.files.note(position, &entry);
+                self.note_file(position, &entry);
             }
         }
         self.history.advance(wall_ms)
@@ -126,8 +155,8 @@ impl Phone {
         self.alert();
         let history = self.history.take_changes();
         self.erasures += history.erased.len();
-        self.search.iter_mut().for_each(|search| search.forget(&history.erased));
-        self.files.forget(&history.erased);
+        self.search.iter_mut().for_each(|it| it.search.forget(&history.erased));
+        self.forget_files(&history.erased);
         let files = std::mem::take(&mut self.files.copies);
         let notes = json!(self.notes).to_string();
         let changed = self.saving_device
@@ -146,7 +175,10 @@ impl Phone {
     }
 
     pub(crate) fn poll_news(&mut self) -> Vec<Value> {
-        let mut news: Vec<_> = std::mem::take(&mut self.alerts).into_values().collect();
+        let alerts = std::mem::take(&mut self.alerts).into_iter();
+        let mut news = Vec::from_iter(alerts.map(|(group, mention)| {
+            json!({ "news": "message", "group": group.to_string(), "mention": mention })
+        }));
         while let Some(event) = self.device.poll_event() {
             news.push(self.notice(event).unwrap_or_else(|| json!({ "news": "changed" })));
         }
@@ -159,18 +191,13 @@ impl Phone {
         news
     }
 
-    /// Notes each group's latest message in this batch that is worth a notification.
+    /// Notes the messages in this batch that are worth a notification.
     fn alert(&mut self) {
         let (Some(after), me) = (self.told.take(), self.device.person()) else { return };
         for (id, segment) in self.history.changed() {
-            let alert = self.notes.habits(id).alerts(segment, after, me).next_back();
-            if let Some(alert) = alert.filter(|_| self.device.group(id).is_some()) {
-                let news = json!({
-                    "news": "message",
-                    "group": id.to_string(),
-                    "mention": alert.mention,
-                });
-                self.alerts.insert(id, news);
+            let alerts = self.notes.habits(id).alerts(segment, after, me);
+            for alert in alerts.filter(|_| self.device.group(id).is_some()) {
+                *self.alerts.entry(id).or_default() |= alert.mention;
             }
         }
     }
@@ -178,16 +205,18 @@ impl Phone {
     fn notice(&mut self, event: Event) -> Option<Value> {
         match event {
             Event::Stocked => self.notes.enrolled = true,
-            Event::Connected { .. } => self.rejection = None,
             Event::RelaysFull(full) => self.relays_full = full,
             Event::Disconnected => self.backlogs.clear(),
-            Event::Rejected(denial) => self.rejection = Some(denial.detail),
+            Event::Rejected(denial) => {
+                return Some(json!({ "news": "rejected", "why": denial.detail }));
+            }
             Event::Group(group, GroupEvent::Progress { done, total }) => {
                 self.backlogs.insert(group, (done, total));
                 self.backlogs.retain(|_, (done, total)| done < total);
             }
             Event::Group(group, GroupEvent::Removed { .. }) => drop(self.backlogs.remove(&group)),
-            Event::Group(..) | Event::Stalled(_) | Event::Transfer(_) => {}
+            Event::Connected { .. } | Event::Group(..) | Event::Stalled(_) | Event::Transfer(_) => {
+            }
             Event::Fetched { id, result } => self.handle_fetched(id, result),
             Event::Found { id, result } => {
                 let result = result.map(|listing| rows::listing(&listing));

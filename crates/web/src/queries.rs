@@ -1,7 +1,7 @@
 //! What each screen shows. No answer grows with a group's history or its members.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
@@ -10,12 +10,12 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
 
-use crate::phone::Phone;
+use crate::phone::{Phone, Searching};
+use crate::queued::Queued;
 use crate::rows;
 
 /// How many rows of a timeline the page has at once.
 const WINDOW: usize = 120;
-const HITS: usize = 100;
 
 pub(crate) fn overview(phone: &Phone) -> Value {
     let device = &phone.device;
@@ -32,12 +32,15 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "federation": device.federation().name,
         "relay": device.serving_relay().map(|relay| &relay.name),
         "enrolled": phone.notes.enrolled || !groups.is_empty(),
-        "rejection": phone.rejection,
+        "rejection": device.rejection().map(|it| &it.detail),
+        "erasing": phone.notes.erasing,
+        "revoked": device.check_valid().is_err(),
+        "applied": phone.history.applied(),
         "relaysFull": phone.relays_full,
         "erasures": phone.erasures,
         "displayName": device.device_list().display_name(),
         "nameRefusal": phone.notes.name_refusal,
-        "devices": device.device_list().valid_devices().map(rows::device).collect::<Value>(),
+        "devices": device.device_list().valid_devices().map(|it| rows::device(it, device.is_revoking(it.id))).collect::<Value>(),
         "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),
         "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Value>(),
     })
@@ -46,6 +49,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
 fn summary(phone: &Phone, group: GroupView) -> Value {
     let (me, habits) = (phone.device.person(), phone.notes.habits(group.id()));
     let unread = phone.history.unread(group.id());
+    let queued = Queued::of(&phone.device, group.id());
     let days = phone.device.retention().target_days();
     json!({
         "id": group.id().to_string(),
@@ -59,7 +63,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
         "unread": unread.count,
         "mentioned": unread.mentioned,
         "backlog": phone.backlogs.get(&group.id()),
-        "last": phone.history.latest(group.id()).map(|item| rows::row(item, None, me)),
+        "last": phone.history.latest(group.id()).map(|item| rows::row(item, None, &queued, me)),
     })
 }
 
@@ -71,6 +75,7 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
     about["epoch"] = group.epoch().into();
     about["code"] = group.agreement().as_ref().map(agreement_code).into();
     about["policy"] = group.policy().map(|it| rows::policy(it, &group.admins())).into();
+    about["rejected"] = phone.device.rejection().is_some().into();
     about["changing"] = group.wishes().next().is_some().into();
     about["renaming"] = group.is_renaming().into();
     about["removalFailed"] = group.has_failed_removal().into();
@@ -93,9 +98,11 @@ pub(crate) fn timeline(
         record.map_or(Ok(None), |record| phone.history.message(group, record))
     });
     let quoted = quoted.collect::<Result<Vec<_>, _>>()?;
+    let queued = Queued::of(&phone.device, group);
     let shown = items.iter().zip(quoted).map(|(item, quoted)| {
-        let mut row = rows::row(item, quoted, phone.device.person());
+        let mut row = rows::row(item, quoted, &queued, phone.device.person());
         row["progress"] = json!(phone.fetch_progress(item.position));
+        row["hasCopy"] = phone.notes.failed_files.contains_key(&item.position).into();
         row
     });
     let unsent = phone.device.group(group).into_iter().flat_map(|view| {
@@ -138,6 +145,15 @@ pub(crate) fn members(phone: &Phone, group: GroupId, filter: &str, limit: usize)
     json!({ "people": people.collect::<Value>(), "found": found.len(), "total": devices.len() })
 }
 
+/// Which of these people are members, and which are not.
+pub(crate) fn presence(phone: &Phone, group: GroupId, people: Vec<String>) -> Value {
+    let group = phone.device.group(group).filter(|_| !people.is_empty());
+    let members =
+        BTreeSet::from_iter(group.iter().flat_map(GroupView::members).map(|it| it.person));
+    let (present, absent): (Vec<_>, _) = people.into_iter().partition(|it| members.contains(it));
+    json!({ "present": present, "absent": absent })
+}
+
 /// What the user is to judge of an unconfirmed group.
 pub(crate) fn doubt(phone: &Phone, group: GroupId, limit: usize) -> Value {
     let Some(Doubt { number, strangers }) = phone.device.group(group).and_then(|it| it.doubt())
@@ -149,14 +165,22 @@ pub(crate) fn doubt(phone: &Phone, group: GroupId, limit: usize) -> Value {
     json!({ "number": number, "strangers": shown.collect::<Value>(), "total": strangers.len() })
 }
 
-/// If segments were missing, the same words go on from where they stopped.
-pub(crate) fn search(phone: &mut Phone, words: &str) -> Result<Value, Missing> {
-    phone.search.take_if(|search| search.words() != words);
-    let search = phone.search.get_or_insert_with(|| Search::new(&phone.history, words, HITS));
-    let hits = search.advance(&phone.history)?.iter().map(|(group, item)| {
-        json!({ "group": group.to_string(), "row": rows::row(item, None, phone.device.person()) })
+/// The latest `limit` matches. If segments were missing, the same search goes on from where it stopped.
+pub(crate) fn search(phone: &mut Phone, words: &str, limit: usize) -> Result<Value, Missing> {
+    let Phone { search: searching, history, device, .. } = phone;
+    searching.take_if(|it| (it.search.words(), it.limit) != (words, limit));
+    let Searching { search, as_of, .. } = searching.get_or_insert_with(|| Searching {
+        search: Search::new(history, words, limit + 1),
+        limit,
+        as_of: history.applied(),
     });
-    let hits = hits.collect();
-    phone.search = None;
-    Ok(hits)
+    let (hits, mut queued) = (search.advance(history)?, BTreeMap::new());
+    let shown = hits.iter().take(limit).map(|(group, item)| {
+        let queued = queued.entry(group).or_insert_with(|| Queued::of(device, *group));
+        json!({ "group": group.to_string(), "row": rows::row(item, None, queued, device.person()) })
+    });
+    let found =
+        json!({ "hits": shown.collect::<Value>(), "more": hits.len() > limit, "asOf": as_of });
+    *searching = None;
+    Ok(found)
 }

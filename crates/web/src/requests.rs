@@ -9,7 +9,6 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::error::Error;
-use crate::linking::{self, Linking};
 use crate::phone::Phone;
 use crate::{queries, rows};
 
@@ -24,11 +23,13 @@ pub(crate) enum Request {
     Timeline { group: String, around: Option<Position> },
     Members { group: String, filter: String, limit: usize },
     Doubt { group: String, limit: usize },
-    Search { words: String },
+    Presence { group: String, people: Vec<String> },
+    Search { words: String, limit: usize },
     Lacking { device: String },
 
     Create { name: String, people: Vec<String>, announcements: bool },
-    Send { group: String, text: String, reply_to: Option<u64>, lifetime_s: Option<u32> },
+    Send(Sending),
+    Discard { group: String, position: Position },
     React { group: String, record: u64, emoji: String },
     Edit { group: String, record: u64, text: String },
     Delete { group: String, record: u64 },
@@ -51,6 +52,7 @@ pub(crate) enum Request {
     Mute { group: String, muted: bool },
     Lifetime { group: String, seconds: u32 },
     Link {},
+    Erase {},
     Share { device: String },
     Dismiss { device: Option<String> },
     DismissName {},
@@ -60,6 +62,17 @@ pub(crate) enum Request {
     Revoke { device: String },
     Name { name: String },
     Fetch { group: String, position: Position },
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Sending {
+    group: String,
+    text: String,
+    reply_to: Option<u64>,
+    lifetime_s: Option<u32>,
+    /// The failed message that this sends again.
+    replaces: Option<Position>,
 }
 
 #[derive(Deserialize)]
@@ -87,10 +100,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             queries::members(phone, group.parse()?, &filter, limit)
         }
         Request::Doubt { group, limit } => queries::doubt(phone, group.parse()?, limit),
-        Request::Search { words } => queries::search(phone, &words)?,
-        Request::Lacking { device } => {
-            linking::lacking(&phone.device, device.parse()?).count().into()
-        }
+        Request::Presence { group, people } => queries::presence(phone, group.parse()?, people),
+        Request::Search { words, limit } => queries::search(phone, &words, limit)?,
+        Request::Lacking { device } => phone.device.groups_without(device.parse()?).count().into(),
 
         Request::Create { name, people, announcements } => {
             let admins = vec![phone.device.account()];
@@ -104,14 +116,14 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             }
             group.into()
         }
-        Request::Send { group, text, reply_to, lifetime_s } => {
-            // One that is sent again lasts no longer than it was to, nor than the user now wants.
-            let lifetimes =
-                lifetime_s.into_iter().chain([phone.notes.habits(group.parse()?).lifetime_s]);
-            let lifetime_s = lifetimes.filter(|it| *it != 0).min().unwrap_or(0);
-            let text =
-                Text { body: text, reply_to: reply_to.unwrap_or_default(), lifetime_s, file: None };
-            phone.send(group.parse()?, &text.into(), now_ms)?.into()
+        Request::Send(Sending { group, text, reply_to, lifetime_s, replaces }) => {
+            let (group, reply_to) = (group.parse()?, reply_to.unwrap_or_default());
+            let lifetime_s = phone.lifetime_s(group, lifetime_s);
+            let text = Text { body: text, reply_to, lifetime_s, file: None };
+            phone.replacing(group, replaces, |it| it.send(group, &text.into(), now_ms))?.into()
+        }
+        Request::Discard { group, position } => {
+            phone.replacing(group.parse()?, Some(position), |_| Ok(Value::Null))?
         }
         Request::React { group, record, emoji } => {
             amend(phone, &group, Payload::reaction(record, emoji), "change a reaction")?
@@ -123,7 +135,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             amend(phone, &group, Payload::deletion(record), "delete a message")?
         }
         Request::Cancel { group, id } => {
-            phone.device.cancel_file(group.parse()?, id, now_ms);
+            phone.cancel_file(group.parse()?, id, now_ms);
             Value::Null
         }
         Request::CancelFetch { position } => {
@@ -148,6 +160,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Leave { group } => wish(phone, &group, Wish::Leave)?,
         Request::Clear { group } => {
             phone.history.clear(group.parse()?);
+            phone.forget_failed_files(group.parse()?);
             Value::Null
         }
         Request::Confirm { group, number } => {
@@ -200,9 +213,15 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.notes.habits_mut(group.parse()?).lifetime_s = seconds;
             Value::Null
         }
+        Request::Erase {} => {
+            phone.device.revoke(phone.device.id(), now_ms);
+            phone.notes.erasing = true;
+            Value::Null
+        }
         Request::Link {} => {
+            phone.device.check_valid()?;
             let invitation = phone.device.sponsor(LINK_MS, now_ms);
-            phone.notes.linking = Some(Linking::new(invitation.key(), now_ms + LINK_MS));
+            phone.notes.links.expect(invitation.key());
             let (locked, passcode) = invitation.lock();
             json!({ "code": locked.to_code(), "passcode": passcode, "invitation": rows::invitation(invitation.key()) })
         }
@@ -218,7 +237,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Share { device } => {
             let device = device.parse()?;
-            let groups = linking::lacking(&phone.device, device).map(|group| group.id());
+            let groups = phone.device.groups_without(device).map(|group| group.id());
             for group in groups.collect::<Vec<_>>() {
                 phone.notes.errands.wish(
                     &mut phone.device,
@@ -231,16 +250,20 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
 
         Request::Lookup { person, prefix } => {
+            phone.device.check_valid()?;
             json!({ "ticket": phone.device.lookup(&person, prefix, now_ms).to_string() })
         }
         Request::Fetch { group, position } => {
+            phone.device.check_valid()?;
             json!({ "ticket": phone.fetch(group.parse()?, position, now_ms)?.to_string() })
         }
         Request::Name { name } => {
+            phone.device.check_valid()?;
             phone.device.set_display_name(&name, now_ms);
             json!({ "ticket": format!("name {name}") })
         }
         Request::Revoke { device } => {
+            phone.device.check_valid()?;
             phone.device.revoke(device.parse()?, now_ms);
             json!({ "ticket": device })
         }

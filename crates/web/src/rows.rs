@@ -1,5 +1,6 @@
 //! Items and other values, as the page takes them.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use base64::Engine;
@@ -11,15 +12,19 @@ use hawser_protocol::ListedDevice;
 use hawser_protocol::wire::{Attachment, Payload, Policy, Who, payload};
 use serde_json::{Value, json};
 
+use crate::queued::Queued;
+
 /// A longer list of people is cut short.
 const NAMES: usize = 4;
 
 /// `quoted` is the message that it answers.
-pub(crate) fn row(item: &Item, quoted: Option<&Item>, me: &str) -> Value {
+pub(crate) fn row(item: &Item, quoted: Option<&Item>, queued: &Queued, me: &str) -> Value {
+    let (item, quoted) = (queued.apply(item), quoted.map(|it| queued.apply(it)));
     let mut row = match &item.body {
-        Body::Said(said) => message(said, quoted, me),
+        Body::Said(said) => message(said, quoted.as_deref(), me),
         Body::Notice(kind) => notice(kind),
     };
+    row["changing"] = matches!(item, Cow::Owned(_)).into();
     (row["position"], row["timeMs"]) = (item.position.into(), item.time_ms.into());
     row
 }
@@ -45,8 +50,12 @@ pub(crate) fn invitation(key: &[u8]) -> String {
 }
 
 /// One of the person's own devices.
-pub(crate) fn device(device: &ListedDevice) -> Value {
-    json!({ "device": device.id.to_string(), "invitation": invitation(&device.invitation) })
+pub(crate) fn device(device: &ListedDevice, is_revoking: bool) -> Value {
+    json!({
+        "device": device.id.to_string(),
+        "invitation": invitation(&device.invitation),
+        "revoking": is_revoking,
+    })
 }
 
 pub(crate) fn announcement(announcement: &Announcement) -> Value {

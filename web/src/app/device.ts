@@ -1,7 +1,18 @@
 // The page's line to the worker. The page holds no keys, and only the data that it is showing.
 
 import { useEffect, useState, useSyncExternalStore } from "react";
-import type { Alert, Answer, Args, Calls, News, Order, Queries, Standing, Start } from "../model";
+import type {
+  Alert,
+  Answer,
+  Args,
+  Calls,
+  Drafts,
+  News,
+  Order,
+  Queries,
+  Standing,
+  Start,
+} from "../model";
 import { Signal } from "./signal";
 
 type Result<Name extends keyof Calls> = ReturnType<Calls[Name]>;
@@ -10,8 +21,8 @@ const STOPPED = "the app has stopped";
 
 export const alerts = new Signal<Alert | null>(null);
 export const standing = new Signal<Standing>({ is: "starting" });
-/** By group, as the vault held them when the worker last started. */
-export const savedDrafts = new Signal<Record<string, string>>({});
+/** As the vault held them when the worker last started. */
+export const savedDrafts = new Signal<Drafts>({ draft: {}, intent: {}, tray: {} });
 const changes = new Signal(0);
 const awaited = new Map<string, (answer: Partial<Answer>) => void>();
 let worker: Worker | undefined;
@@ -43,7 +54,7 @@ function stand(now: Standing) {
 }
 
 for (const event of ["online", "offline"]) {
-  addEventListener(event, () => post({ order: "network", online: navigator.onLine }));
+  addEventListener(event, () => post({ order: "network" }));
 }
 document.addEventListener("visibilitychange", () => {
   if (!document.hidden) post({ order: "shown" });

@@ -25,3 +25,18 @@ export function step(event: KeyboardEvent<HTMLElement>, selector: string) {
   next.focus({ preventScroll: true });
   next.scrollIntoView({ block: "nearest" });
 }
+
+/**
+ * Keeps the keys that belong to an input method from every handler. Safari ends a composition before
+ * it reports the key that did so, and only the code 229 gives that away (WebKit bug 165004).
+ */
+export function leaveKeysToInputMethods() {
+  const filter = (event: globalThis.KeyboardEvent) => {
+    if (!event.isComposing && event.keyCode !== 229) return;
+    event.stopPropagation();
+    // The browser itself would submit a form or close a dialog.
+    const isCommand = ["Enter", "Escape"].includes(event.key) && !event.isComposing;
+    if (isCommand && event.target instanceof HTMLInputElement) event.preventDefault();
+  };
+  addEventListener("keydown", filter, { capture: true });
+}

@@ -13,7 +13,11 @@ export function startNotifying() {
     const worker = await navigator.serviceWorker.ready;
     // A browser keeps a notification in the clear for as long as it likes, so it names nothing.
     const body = mention ? "You were mentioned" : "You have a new message";
-    await worker.showNotification("Hawser", { body, tag: group, icon: "icon.png" });
+    // A notification replaces one with the same tag, and a mention must outlast later messages.
+    const tag = mention ? `${group}/mention` : group;
+    await worker.showNotification("Hawser", { body, tag, icon: "icon.png" });
   });
-  navigator.serviceWorker?.addEventListener("message", ({ data }) => go(`group/${data.open}`));
+  navigator.serviceWorker?.addEventListener("message", ({ data }) =>
+    go(`group/${data.open.split("/")[0]}`),
+  );
 }

@@ -1,3 +1,5 @@
+import { useSyncExternalStore } from "react";
+
 /** A value that tells its subscribers when it is set. */
 export class Signal<T> {
   private subscribers = new Set<() => void>();
@@ -16,3 +18,5 @@ export class Signal<T> {
     return () => void this.subscribers.delete(subscriber);
   };
 }
+
+export const useSignal = <T>({ subscribe, get }: Signal<T>) => useSyncExternalStore(subscribe, get);

@@ -4,6 +4,16 @@ import { useSyncExternalStore } from "react";
 import { standing } from "./device";
 import { Signal } from "./signal";
 
+const { standalone } = navigator as { standalone?: boolean };
+
+/**
+ * Whether this is Safari, or any browser on iOS, and not the installed app. Those delete a site's
+ * storage after seven days of use without a visit. An installed app is spared, but has storage of its
+ * own, so a device that joins here cannot move there.
+ */
+export const isSafariTab =
+  !standalone && (standalone === false || /iPhone|iPad/.test(navigator.userAgent));
+
 const evictable = new Signal(false);
 
 export const useEvictable = () => useSyncExternalStore(evictable.subscribe, evictable.get);

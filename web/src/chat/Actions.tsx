@@ -5,7 +5,7 @@ import { gist } from "../app/words";
 import type { Message } from "../model";
 import { Deliberate, Sheet } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
-import type { Intent } from "./Composer";
+import type { Intent } from "./intents";
 
 const EMOJI = ["👍", "❤️", "😂", "😮", "🙏", "⚓️"];
 

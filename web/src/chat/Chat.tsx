@@ -17,7 +17,8 @@ import { FailedRemoval, Underway } from "../parts/Changes";
 import { Connection } from "../parts/Connection";
 import { attempt } from "../parts/Toasts";
 import { Actions } from "./Actions";
-import { Composer, type Intent, Leftover } from "./Composer";
+import { Composer, Leftover } from "./Composer";
+import { findMessage, type Intent, intents } from "./intents";
 import { Request } from "./Request";
 import { Timeline } from "./Timeline";
 
@@ -32,22 +33,18 @@ const STATUS: Partial<Record<Group["status"], string>> = {
 /** A group's conversation, opened at a position or else where the reader left off. */
 export function Chat({ me, group, at }: { me: Overview; group: Group; at: number | null }) {
   const [chosen, setChosen] = useState<Message | null>(null);
-  const [intent, setIntent] = useState<Intent | null>(null);
   const [sent, setSent] = useState(0);
   const posting = may(me, group, "post") && !me.rejection;
-  // These are copies, which must go when their messages do.
+  // This is a copy, which must go when its message does.
   useEffect(() => {
-    const check = async ({ position }: Message) => {
-      const { rows } = await call("timeline", { group: group.id, around: position });
-      if (rows.some((it) => it.position === position && it.kind === "message" && !it.deleted))
-        return;
-      if (intent?.message.position === position) intent.isGone = true;
-      setChosen((now) => (now?.position === position ? null : now));
-      setIntent((now) => (now?.message.position === position ? null : now));
-    };
-    for (const message of [chosen, intent?.message])
-      if (message) check(message).catch(console.warn);
-  }, [me.erasures, chosen, intent]);
+    if (!chosen) return;
+    const drop = () => setChosen((now) => (now === chosen ? null : now));
+    findMessage(group.id, chosen.position).then((it) => it || drop(), console.warn);
+  }, [me.erasures, chosen]);
+  const begin = (intent: Intent) => {
+    intents.of(group.id).replace(intent);
+    intents.of(group.id).review().catch(console.warn);
+  };
   return (
     <>
       <header className="bar">
@@ -104,7 +101,7 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           anything new.
         </p>
       ) : posting ? (
-        <Composer {...{ group, intent }} onIntent={setIntent} onSent={() => setSent(sent + 1)} />
+        <Composer group={group} onSent={() => setSent(sent + 1)} />
       ) : (
         !me.rejection && (
           <p className="closed">
@@ -118,7 +115,7 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           group={group.id}
           message={chosen}
           posting={posting}
-          onIntent={setIntent}
+          onIntent={begin}
           onClose={() => setChosen(null)}
         />
       )}

@@ -1,88 +1,66 @@
 import { Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
-import { type KeyboardEvent, useEffect, useLayoutEffect, useMemo, useReducer, useRef } from "react";
+import { type KeyboardEvent, useEffect, useLayoutEffect, useRef } from "react";
 import { call, useQuery } from "../app/device";
-import { draftOf, type Held, useTyped } from "../app/drafts";
+import { drafts } from "../app/drafts";
 import { hasKeyboard } from "../app/focus";
+import { useSignal } from "../app/signal";
 import { gist, LIFETIMES } from "../app/words";
-import type { Prepared } from "../files/prepare";
-import { Attach, Tray, useTray } from "../files/Tray";
-import type { Args, Group, Message } from "../model";
+import { Attach, Tray, useDrops } from "../files/Tray";
+import { type Attached, trays } from "../files/trays";
+import type { Args, Group } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Deliberate } from "../parts/Sheet";
-import { attempt, toast } from "../parts/Toasts";
-
-/** What the next message does to an earlier one. */
-export interface Intent {
-  to: "reply" | "edit";
-  message: Message;
-  /** Set just before the intent ends, if that is because its message has gone. */
-  isGone?: boolean;
-}
-
-interface Props {
-  group: Group;
-  intent: Intent | null;
-  onIntent: (intent: Intent | null) => void;
-  onSent: () => void;
-}
+import { attempt } from "../parts/Toasts";
+import { intents } from "./intents";
 
 const MENTION = /(?<=^|\s)@(\S*)$/;
-const DROPPED = "Your edit of a disappearing message was not sent, and is not kept.";
-const DELETED = "Your edit was not sent, and is not kept, as its message was deleted.";
-let turn = Promise.resolve();
+let turn = Promise.resolve(true);
 
-export function Composer({ group, intent, onIntent, onSent }: Props) {
-  const draft = draftOf(group.id);
-  const typed = useTyped(draft);
-  const editing = intent?.to === "edit";
+/** What is sent next must not overtake a file that is still being read. */
+const inTurn = (send: () => Promise<boolean>) => (turn = turn.then(send));
+
+export function Composer({ group, onSent }: { group: Group; onSent: () => void }) {
+  const [draft, open, tray] = [drafts.of(group.id), intents.of(group.id), trays.of(group.id)];
+  const [typed, intent] = [useSignal(draft.typed), useSignal(open.current)];
+  const [attached, preparing] = [useSignal(tray.shown), useSignal(tray.preparing)];
   // An edit has the box for a while, and leaves the draft as it is.
-  const fleeting = editing && Boolean(intent.message.expiresMs);
-  const edit = useMemo(() => ({ text: intent?.message.text ?? "", fleeting }), [intent]);
-  const giveBack = (held: Held) => void (draft.giveBack(held) && toast(DROPPED));
-  const [, redraw] = useReducer((count) => count + 1, 0);
-  const text = editing ? edit.text : typed;
-  const setText = (text: string) =>
-    editing ? ((edit.text = text), draft.hold(edit), redraw()) : draft.type(text);
+  const editing = intent?.to === "edit";
+  const text = editing ? (intent.text ?? intent.message.text!) : typed;
+  const setText = (text: string) => (editing ? open : draft).type(text);
   const box = useRef<HTMLTextAreaElement>(null);
-  const tray = useTray();
+  useDrops(tray);
   useLayoutEffect(() => {
     box.current!.style.height = "auto";
     box.current!.style.height = `${box.current!.scrollHeight}px`;
   }, [text]);
   useEffect(() => {
     if (intent || hasKeyboard) box.current!.focus();
-    return () => {
-      // An edit begins as a copy of its message, so a draft of it would undo the deletion.
-      if (!intent?.isGone || fleeting) giveBack(edit);
-      else if (draft.release(edit)) toast(DELETED);
-    };
-  }, [intent]);
-  const cancel = () => (draft.release(edit), onIntent(null));
+  }, [intent?.message]);
 
-  const files = editing ? [] : tray.files;
-  const ready = Boolean(text.trim() || files.length > 0) && !tray.preparing;
-  const send = async () => {
+  const files = editing ? [] : attached;
+  const ready = Boolean(text.trim() || files.length > 0) && !preparing;
+  const send = () => {
     if (!ready) return;
     const [words, record] = [{ group: group.id, text: text.trim() }, intent?.message.record];
-    const held = { text: words.text, fleeting };
+    if (editing)
+      return open.send(inTurn(() => attempt(call("edit", { ...words, record: record! }))));
+    const [held, left] = [{ text: words.text }, tray.take()];
     draft.hold(held);
-    if (editing) draft.release(edit);
-    else (draft.type(""), tray.setFiles([]), onSent());
-    onIntent(null);
-    // What is sent next must not overtake a file that is still being read.
-    await (turn = turn.then(async () => {
-      const left = [...files];
-      const sending = editing
-        ? call("edit", { ...words, record: record! })
-        : post({ ...words, replyTo: record }, left);
-      if ((await attempt(sending)) || left.length < files.length) draft.release(held);
-      else giveBack(held);
-      if (left.length > 0) tray.setFiles((since) => [...left, ...since]);
-    }));
+    draft.type("");
+    onSent();
+    const sending = inTurn(async () => {
+      const isTaken =
+        (await attempt(post({ ...words, replyTo: record }, left))) || left.length < files.length;
+      if (isTaken) draft.release(held);
+      else draft.giveBack(held);
+      tray.giveBack(left);
+      return isTaken;
+    });
+    return open.send(sending);
   };
   const onKeyDown = (event: KeyboardEvent) => {
-    if (event.key === "Escape") cancel();
-    if (event.key === "Enter" && hasKeyboard && !event.shiftKey && !event.nativeEvent.isComposing) {
+    if (event.key === "Escape") open.cancel();
+    if (event.key === "Enter" && hasKeyboard && !event.shiftKey) {
       event.preventDefault();
       void send();
     }
@@ -103,7 +81,7 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
             <strong>{editing ? "Editing" : `Replying to ${intent.message.from}`}</strong>
             <small>{gist(intent.message)}</small>
           </span>
-          <button className="icon" aria-label="Cancel" onClick={cancel}>
+          <button className="icon" aria-label="Cancel" onClick={open.cancel}>
             <X size={18} />
           </button>
         </div>
@@ -113,9 +91,9 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
           <Timer size={14} /> Your messages disappear after {lifetime[1]}
         </small>
       )}
-      {!editing && <Tray {...tray} />}
+      {!editing && <Tray tray={tray} />}
       <div className="entry">
-        {!editing && <Attach {...tray} />}
+        {!editing && <Attach tray={tray} />}
         <textarea
           ref={box}
           rows={1}
@@ -142,16 +120,25 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
   );
 }
 
-/** Stands for the box where the user may no longer write, if words were left in it. */
+/** Stands for the box where the user may no longer write, if anything was left in it. */
 export function Leftover({ group }: { group: string }) {
-  const draft = draftOf(group);
-  const typed = useTyped(draft);
-  if (!typed) return null;
+  const [draft, open, tray] = [drafts.of(group), intents.of(group), trays.of(group)];
+  const [typed, intent, files] = [
+    useSignal(draft.typed),
+    useSignal(open.current),
+    useSignal(tray.shown),
+  ];
+  useEffect(() => open.replace(null), [intent]);
+  if (!typed && files.length === 0) return null;
   return (
     <footer className="composer">
+      <Tray tray={tray} />
       <div className="entry">
         <textarea readOnly autoComplete="off" dir="auto" aria-label="Not sent" value={typed} />
-        <Deliberate className="quiet" onClick={() => draft.type("")}>
+        <Deliberate
+          className="quiet"
+          onClick={() => (draft.type(""), files.forEach((it) => tray.remove(it)))}
+        >
           Discard
         </Deliberate>
       </div>
@@ -160,12 +147,13 @@ export function Leftover({ group }: { group: string }) {
 }
 
 /** The words go with the first file, if there is one. Each file leaves the list once it is queued. */
-async function post(words: Args<"send">, files: Prepared[]) {
+async function post(words: Args<"send">, files: Attached[]) {
   if (files.length === 0) return call("send", words);
   for (; files.length > 0; files.shift()) {
-    const { content, photo, ...about } = files[0];
+    const { content, photo, name, mediaType } = files[0];
     const bytes = new Uint8Array(await content.arrayBuffer());
-    await call("sendFile", { ...words, ...about, ...photo, content: bytes });
+    await call("sendFile", { ...words, name, mediaType, ...photo, content: bytes });
+    void trays.of(words.group).remove(files[0]);
     words = { group: words.group, text: "" };
   }
 }

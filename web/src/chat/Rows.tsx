@@ -4,9 +4,10 @@ import { Check, Clock, Ellipsis, Timer, TriangleAlert, X } from "lucide-react";
 import { type MouseEvent, useId, useState } from "react";
 import { call } from "../app/device";
 import { count, notice as wording, opening, tamed, time } from "../app/words";
-import { Attachment, Cover } from "../files/Attachment";
-import type { Message, Notice, Stretch } from "../model";
+import { Attachment, Cover, thumbnailOf } from "../files/Attachment";
+import type { Failure, Group, Message, Notice, Stretch } from "../model";
 import { Avatar, hue } from "../parts/Avatar";
+import { Confirm } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 import { react } from "./Actions";
 
@@ -71,7 +72,9 @@ export function Bubble({ group, message, opens, posting, onChoose, onJump }: Pro
           {text === null ? (
             <em>
               {message.deleted
-                ? "This message was deleted"
+                ? message.changing
+                  ? "This message will be deleted"
+                  : "This message was deleted"
                 : "This version cannot show this message"}
             </em>
           ) : (
@@ -81,7 +84,11 @@ export function Bubble({ group, message, opens, posting, onChoose, onJump }: Pro
             {message.expiresMs && <Timer size={12} role="img" aria-label="Will disappear" />}
             {message.edited && "edited "}
             {time(message.timeMs)}
-            {mine && <Check size={14} role="img" aria-label="Saved" />}
+            {message.changing ? (
+              <Clock size={12} role="img" aria-label="Your change is still to be sent" />
+            ) : (
+              mine && <Check size={14} role="img" aria-label="Saved" />
+            )}
           </span>
         </div>
         {message.reactions.length > 0 && (
@@ -168,35 +175,69 @@ export function Remark({
   group: string;
   posting: boolean;
 }) {
-  const [retried, setRetried] = useState(false);
   if ((notice.kind === "failed" || notice.kind === "unknown") && notice.text !== null) {
-    const retry = () =>
-      attempt(call("send", { group, text: notice.text!, ...notice.again })).then(setRetried);
-    return (
-      <article className="message mine opens failed" aria-label="You">
-        <div className="stack">
-          <div className="bubble">
-            {notice.file && <Cover file={notice.file} photo={false} />}
-            <Words text={notice.text} />
-          </div>
-          <small>
-            <TriangleAlert size={14} /> {wording(notice)}
-          </small>
-          {posting && !retried && !notice.file && (
-            <button className="quiet" onClick={retry}>
-              Send again
-            </button>
-          )}
-        </div>
-      </article>
-    );
+    return <Failed failure={notice} {...{ group, posting }} />;
   }
   return (
     <p className={ALARMS.includes(notice.kind) ? "remark alarm" : "remark"}>{wording(notice)}</p>
   );
 }
 
-export function Unsent({ group, unsent }: { group: string; unsent: Stretch["unsent"] }) {
+function Failed({
+  failure,
+  group,
+  posting,
+}: {
+  failure: Failure;
+  group: string;
+  posting: boolean;
+}) {
+  const { position, file, hasCopy } = failure;
+  const retry = async () => {
+    const words = { group, text: failure.text!, replaces: position, ...failure.again };
+    if (!file) return call("send", words);
+    const content = await call("copy", { position });
+    if (!content) throw new Error("this device no longer has the file, so attach it again");
+    return call("sendFile", { ...words, ...file, content, thumbnail: thumbnailOf(file) });
+  };
+  return (
+    <article className="message mine opens failed" aria-label="You">
+      <div className="stack">
+        <div className="bubble">
+          {file && <Cover file={file} photo={false} />}
+          <Words text={failure.text!} />
+        </div>
+        <small>
+          <TriangleAlert size={14} /> {wording(failure)}
+        </small>
+        <div className="choices">
+          <Confirm
+            className="quiet danger"
+            title="Discard this message?"
+            text="It is deleted from this device for good."
+            verb="Discard it"
+            onConfirm={() => attempt(call("discard", { group, position }))}
+          >
+            Discard
+          </Confirm>
+          {posting && (!file || hasCopy) && (
+            <button className="quiet" onClick={() => attempt(retry())}>
+              Send again
+            </button>
+          )}
+        </div>
+      </div>
+    </article>
+  );
+}
+
+export function Unsent({
+  group: { id: group, rejected },
+  unsent,
+}: {
+  group: Group;
+  unsent: Stretch["unsent"];
+}) {
   const changes = unsent.filter(({ text }) => text === null).length;
   const bubble = ({ id, text, file, progress, hold, withdrawn }: Stretch["unsent"][0]) => (
     <article key={id} className="message mine sending" aria-label="You">
@@ -217,7 +258,14 @@ export function Unsent({ group, unsent }: { group: string; unsent: Stretch["unse
           )}
           <Words text={text!} />
           <span className="meta">
-            {withdrawn ? "Cancelling" : hold ? HOLDS[hold] : "Sending"} <Clock size={12} />
+            {rejected
+              ? "Not confirmed as sent"
+              : withdrawn
+                ? "Cancelling"
+                : hold
+                  ? HOLDS[hold]
+                  : "Sending"}{" "}
+            <Clock size={12} />
           </span>
         </div>
       </div>
@@ -228,7 +276,8 @@ export function Unsent({ group, unsent }: { group: string; unsent: Stretch["unse
       {unsent.filter(({ text }) => text !== null).map(bubble)}
       {changes > 0 && (
         <p className="remark waiting">
-          {count(changes, "reaction or change", "reactions or changes")} still to be sent
+          {count(changes, "reaction or change", "reactions or changes")}{" "}
+          {rejected ? "not confirmed as sent" : "still to be sent"}
         </p>
       )}
     </>

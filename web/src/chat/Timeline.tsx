@@ -1,7 +1,10 @@
 // The page holds only a stretch of a timeline, so its length costs nothing. Scrolling near either
 // end fetches the stretch around what is in view, and that row is then kept where it was.
+//
+// A group is read while the view follows its end. So the view stops following rather than scroll
+// past a message that the reader has had no time to see.
 
-import { ArrowDown } from "lucide-react";
+import { ArrowDown, AtSign } from "lucide-react";
 import { Fragment, useEffect, useLayoutEffect, useRef, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { step } from "../app/focus";
@@ -15,6 +18,8 @@ const AT_PX = 40;
 const NEAR_PX = 1200;
 /** One person's messages this close together are shown as a run. */
 const RUN_MS = 5 * 60_000;
+/** How long a new message must have been in view before later ones may push it out. */
+const SEEN_MS = 1000;
 
 interface Props {
   group: Group;
@@ -29,7 +34,7 @@ interface Props {
 type Anchor = { position: number; offset: number } | null;
 
 export function Timeline({ group, at, sent, posting, onChoose }: Props) {
-  const [firstUnread] = useState(group.unread > 0 ? group.read + 1 : null);
+  const [firstUnread, setFirstUnread] = useState(group.unread > 0 ? group.read + 1 : null);
   const [around, setAround] = useState(at ?? firstUnread);
   const [marked, setMarked] = useState(at);
   const [following, setFollowing] = useState(around === null);
@@ -40,6 +45,10 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
   const top = useRef(0);
   /** The stretch that was showing at a jump, which says nothing of where the jump lands. */
   const stale = useRef<unknown>(undefined);
+  /** The reader has seen all up to here, or has chosen to pass it. */
+  const seen = useRef(group.unread > 0 ? group.read : (group.last?.position ?? 0));
+  const see = (position = 0) => void (seen.current = Math.max(seen.current, position));
+  const last = stretch?.rows.at(-1)?.position ?? 0;
 
   const rows = () => [...view.current!.querySelectorAll<HTMLElement>("[data-position]")];
   const positionOf = (row: HTMLElement) => Number(row.dataset.position);
@@ -50,6 +59,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
     const below = scrollHeight - scrollTop - clientHeight;
     const first = rows().find((row) => row.offsetTop + row.offsetHeight > scrollTop);
     const ended = !first || (below < AT_PX && !stretch.later);
+    if (ended && anchor.current) see(last);
     anchor.current = ended
       ? null
       : { position: positionOf(first), offset: first.offsetTop - scrollTop };
@@ -77,19 +87,45 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
       position === null ? !stretch?.later : stretch?.rows.some((it) => it.position === position);
     top.current = view.current!.scrollTop;
     setMarked(position);
+    if (position === null) see(Math.max(last, group.last?.position ?? 0));
     if (here) return place();
     stale.current = stretch;
     setAround(position);
   };
 
-  useLayoutEffect(() => (place(), observe()), [stretch]);
+  const stopAtUnseen = () => {
+    if (anchor.current || !stretch || stretch === stale.current) return;
+    const index = stretch.rows.findIndex(
+      (it) => it.position > seen.current && it.kind === "message" && !it.mine,
+    );
+    const isCutOff = stretch.earlier && stretch.rows[0].position > seen.current;
+    const { scrollHeight, clientHeight } = view.current!;
+    if (!isCutOff && (index < 0 || rows()[index].offsetTop >= scrollHeight - clientHeight)) return;
+    const position = isCutOff ? seen.current + 1 : stretch.rows[index].position;
+    jump(position);
+    setMarked(null);
+    setFirstUnread(position);
+    setFollowing(false);
+  };
+
+  useLayoutEffect(() => (stopAtUnseen(), place(), observe()), [stretch]);
   useEffect(() => void (sent > 0 && jump(null)), [sent]);
   useEffect(() => {
     const resizing = new ResizeObserver(() => view.current && place());
     resizing.observe(view.current!);
     return () => resizing.disconnect();
   }, []);
-  useMarkingRead(group, following ? stretch?.rows.at(-1)?.position : undefined);
+  useEffect(() => {
+    const mark = () => {
+      // The anchor is set a render before `following` is.
+      if (!following || anchor.current || document.hidden) return;
+      if (last > group.read) call("read", { group: group.id, position: last }).catch(console.warn);
+      setTimeout(() => see(last), SEEN_MS);
+    };
+    mark();
+    document.addEventListener("visibilitychange", mark);
+    return () => document.removeEventListener("visibilitychange", mark);
+  }, [following, last, group.read]);
 
   return (
     <div className="timeline">
@@ -135,14 +171,17 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
               </Fragment>
             );
           })}
-          {stretch && !stretch.later && <Unsent group={group.id} unsent={stretch.unsent} />}
+          {stretch && !stretch.later && <Unsent group={group} unsent={stretch.unsent} />}
         </div>
       </div>
       {!following && stretch && (
         <button className="icon latest" aria-label="Go to the latest" onClick={() => jump(null)}>
           <ArrowDown />
           {group.unread > 0 && (
-            <b className="badge">{group.unread > 999 ? "999+" : group.unread}</b>
+            <b className="badge">
+              {group.mentioned && <AtSign size={12} role="img" aria-label="You are mentioned" />}
+              {group.unread > 999 ? "999+" : group.unread}
+            </b>
           )}
         </button>
       )}
@@ -157,17 +196,4 @@ function continues(before: Row | undefined, message: Message): boolean {
     before.from === message.from &&
     message.timeMs - before.timeMs < RUN_MS
   );
-}
-
-/** Marks all up to a position as read, whenever the page can be seen. */
-function useMarkingRead({ id, read }: Group, position = 0) {
-  useEffect(() => {
-    const mark = () => {
-      if (position > read && !document.hidden)
-        call("read", { group: id, position }).catch(console.warn);
-    };
-    mark();
-    document.addEventListener("visibilitychange", mark);
-    return () => document.removeEventListener("visibilitychange", mark);
-  }, [id, read, position]);
 }

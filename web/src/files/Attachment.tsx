@@ -103,6 +103,9 @@ export function Attachment({ group, position, file, progress }: Props) {
   );
 }
 
+export const thumbnailOf = (file: Enclosure) =>
+  Uint8Array.from(atob(file.thumbnail ?? ""), (it) => it.charCodeAt(0));
+
 interface Looks {
   file: Enclosure;
   photo?: boolean;
@@ -113,10 +116,7 @@ interface Looks {
 /** What a message itself says of its file. */
 export function Cover({ file, photo = isPhoto(file), progress, children }: Looks) {
   const thumbnail = useAddress(
-    useMemo(() => {
-      const bytes = Uint8Array.from(atob(file.thumbnail ?? ""), (it) => it.charCodeAt(0));
-      return asPicture(bytes, THUMBNAIL_PIXELS);
-    }, [file.thumbnail]),
+    useMemo(() => asPicture(thumbnailOf(file), THUMBNAIL_PIXELS), [file.thumbnail]),
   );
   const bar = progress && <progress aria-label={file.name} value={progress[0]} max={progress[1]} />;
   if (photo) {

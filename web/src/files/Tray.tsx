@@ -1,29 +1,21 @@
 // Files that are chosen, pasted or dropped, and wait to be sent.
 
 import { FileText, Paperclip, X } from "lucide-react";
-import { useEffect, useState } from "react";
+import { useEffect } from "react";
+import { useSignal } from "../app/signal";
 import { size } from "../app/words";
-import { attempt } from "../parts/Toasts";
 import { useAddress } from "./copies";
-import { type Prepared, prepare } from "./prepare";
+import type { Prepared } from "./prepare";
+import type { Files } from "./trays";
 
-export function useTray() {
-  const [files, setFiles] = useState<Prepared[]>([]);
-  const [preparing, setPreparing] = useState(0);
-  const add = async (list: FileList) => {
-    const chosen = [...list];
-    setPreparing((count) => count + 1);
-    for (const file of chosen) {
-      await attempt(prepare(file).then((it) => setFiles((files) => [...files, it])));
-    }
-    setPreparing((count) => count - 1);
-  };
+/** Puts what is pasted or dropped anywhere on the page in this tray. */
+export function useDrops(tray: Files) {
   useEffect(() => {
     const take = (event: Event, data: DataTransfer | null) => {
       // Words that are copied from a document may come with a picture of themselves.
       if (!data?.types.includes("Files") || data.types.includes("text/rtf")) return;
       event.preventDefault();
-      if (event.type !== "dragover") void add(data.files);
+      if (event.type !== "dragover") void tray.add(data.files);
     };
     const stop = new AbortController();
     addEventListener("paste", (event) => take(event, event.clipboardData), stop);
@@ -31,13 +23,10 @@ export function useTray() {
       addEventListener(type, (event) => take(event, event.dataTransfer), stop);
     }
     return () => stop.abort();
-  }, []);
-  return { files, setFiles, add, preparing: preparing > 0 };
+  }, [tray]);
 }
 
-type Props = ReturnType<typeof useTray>;
-
-export function Attach({ add }: Props) {
+export function Attach({ tray }: { tray: Files }) {
   return (
     <label className="icon attach" title="Attach photos or files">
       <Paperclip size={22} />
@@ -46,17 +35,18 @@ export function Attach({ add }: Props) {
         multiple
         className="unseen"
         aria-label="Attach photos or files"
-        onChange={({ target }) => (void add(target.files!), (target.value = ""))}
+        onChange={({ target }) => (void tray.add(target.files!), (target.value = ""))}
       />
     </label>
   );
 }
 
-export function Tray({ files, setFiles, preparing }: Props) {
+export function Tray({ tray }: { tray: Files }) {
+  const [files, preparing] = [useSignal(tray.shown), useSignal(tray.preparing) > 0];
   return (
     <div className="tray" role="status">
-      {files.map((file, index) => (
-        <Waiting key={index} file={file} onRemove={() => setFiles(files.toSpliced(index, 1))} />
+      {files.map((file) => (
+        <Waiting key={file.key} file={file} onRemove={() => tray.remove(file)} />
       ))}
       {preparing && <progress aria-label="Preparing" />}
     </div>

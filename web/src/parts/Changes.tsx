@@ -10,7 +10,9 @@ export function Underway({ group }: { group: Group }) {
   if (!isIn(group) || !(group.changing || group.renaming)) return null;
   return (
     <p className="banner calm" role="status">
-      Your change is on its way…
+      {group.rejected
+        ? "Your change may not have been made, as this device cannot connect."
+        : "Your change is on its way…"}
     </p>
   );
 }

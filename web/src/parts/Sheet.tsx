@@ -2,7 +2,24 @@ import { X } from "lucide-react";
 import { type ComponentProps, type ReactNode, useEffect, useRef, useState } from "react";
 import { createPortal } from "react-dom";
 
-/** A modal panel: at the foot of a phone's screen, and in the middle of a larger one. */
+/** The longest gap in a double tap, as systems reckon it. */
+const DOUBLE_TAP_MS = 500;
+const PAUSE_MS = DOUBLE_TAP_MS + 100;
+
+/** Whether the component has been on show for this long. */
+function useReady(afterMs: number) {
+  const [ready, setReady] = useState(false);
+  useEffect(() => {
+    const timer = setTimeout(() => setReady(true), afterMs);
+    return () => clearTimeout(timer);
+  }, []);
+  return ready;
+}
+
+/**
+ * A modal panel: at the foot of a phone's screen, and in the middle of a larger one. The second half
+ * of a double tap that opened it neither presses anything in it nor closes it.
+ */
 export function Sheet(props: {
   title: string;
   className?: string;
@@ -10,6 +27,7 @@ export function Sheet(props: {
   children: ReactNode;
 }) {
   const dialog = useRef<HTMLDialogElement>(null);
+  const ready = useReady(DOUBLE_TAP_MS);
   const close = () => dialog.current!.close();
   useEffect(() => {
     const opener = document.activeElement as HTMLElement | null;
@@ -24,9 +42,9 @@ export function Sheet(props: {
       className={props.className}
       aria-label={props.title}
       onClose={props.onClose}
-      onClick={(event) => event.target === dialog.current && close()}
+      onClick={(event) => ready && event.target === dialog.current && close()}
     >
-      <div className="sheet">
+      <div className={ready ? "sheet" : "sheet opening"}>
         <header>
           <h2>{props.title}</h2>
           <button type="button" className="icon" aria-label="Close" onClick={close}>
@@ -40,19 +58,12 @@ export function Sheet(props: {
   );
 }
 
-/** Longer than the gap in a double tap, which systems put at up to 500 ms. */
-const PAUSE_MS = 600;
-
 /**
  * A button for what cannot be undone. It ignores the second half of a double tap that made it
  * appear, and a key that is still held down.
  */
 export function Deliberate({ onClick, ...button }: ComponentProps<"button">) {
-  const [ready, setReady] = useState(false);
-  useEffect(() => {
-    const timer = setTimeout(() => setReady(true), PAUSE_MS);
-    return () => clearTimeout(timer);
-  }, []);
+  const ready = useReady(PAUSE_MS);
   return (
     <button
       type="button"

@@ -1,6 +1,6 @@
 import { Copy, Plus, Smartphone, Trash2 } from "lucide-react";
 import { type FormEvent, useEffect, useState } from "react";
-import { call, start, useQuery } from "../app/device";
+import { call, useQuery } from "../app/device";
 import { permission } from "../app/notifications";
 import { linkTo } from "../app/route";
 import { persist } from "../app/storage";
@@ -15,13 +15,13 @@ import { attempt, toast } from "../parts/Toasts";
 export function Devices({ me }: { me: Overview }) {
   const [offer, setOffer] = useState<{ code: string; passcode: string; invitation: string }>();
   const [allowed, setAllowed] = useState(permission);
-  const others = me.devices.map((it) => it.device).filter((device) => device !== me.device);
+  const others = me.devices.filter(({ device }) => device !== me.device);
+  const groups = me.groups.filter(({ status }) => status === "member").length;
   const linked = me.devices.some((it) => it.invitation === offer?.invitation);
   useEffect(
     () => void (linked && (setOffer(undefined), toast("Your new device is linked."))),
     [linked],
   );
-  const revoke = (device: string) => attempt(call("revoke", { device }));
   return (
     <Page title="You and your devices" back="">
       <div className="portrait">
@@ -33,6 +33,12 @@ export function Devices({ me }: { me: Overview }) {
       </div>
       <DisplayName key={me.displayName} saved={me.displayName} />
       <h3>Devices</h3>
+      {others.length > 0 && groups === 0 && (
+        <p className="banner">
+          This device is in no groups yet. Add it to them from another of yours before you revoke
+          that one.
+        </p>
+      )}
       <div className="card">
         <div className="item">
           <Smartphone />
@@ -40,10 +46,12 @@ export function Devices({ me }: { me: Overview }) {
             This device<small>{me.device.slice(0, 8)}</small>
           </span>
         </div>
-        {others.map((device) => (
-          <Other key={device} device={device} onRevoke={() => revoke(device)} />
+        {others.map(({ device, revoking }) => (
+          <Other key={device} {...{ device, groups }} revoking={revoking && !me.rejection} />
         ))}
-        {!me.relay && <p className="hint">Linking and revoking need a connection.</p>}
+        {!me.relay && (
+          <p className="hint">Linking needs a connection, and revoking waits for one.</p>
+        )}
         <button
           className="item accent"
           disabled={!me.relay}
@@ -75,9 +83,9 @@ export function Devices({ me }: { me: Overview }) {
         <Confirm
           className="item danger"
           title="Erase this device?"
-          text="Its keys and messages are deleted for good, and you will need a new invitation. Revoke it from another device too."
+          text={`It is revoked and leaves all its groups, and its keys and messages are deleted for good.${others.length > 0 ? "" : " It is your only device, so you will need a new invitation."}`}
           verb="Erase"
-          onConfirm={() => start("erase")}
+          onConfirm={() => attempt(call("erase", {}))}
         >
           <Trash2 /> Erase this device
         </Confirm>
@@ -115,26 +123,43 @@ function DisplayName({ saved }: { saved: string }) {
   );
 }
 
-function Other({ device, onRevoke }: { device: string; onRevoke: () => void }) {
+/** `groups` is how many this device is in. It cannot see any others that its person is in. */
+function Other({
+  device,
+  groups,
+  revoking,
+}: {
+  device: string;
+  groups: number;
+  revoking: boolean;
+}) {
   const lacking = useQuery("lacking", { device });
+  const membership = lacking
+    ? `Not in ${count(lacking, "group")}`
+    : groups > 0
+      ? "In all of this device’s groups"
+      : "Its groups cannot be seen from here";
   return (
     <div className="item">
       <Smartphone />
       <span className="lines">
         {device.slice(0, 8)}
-        <small>{lacking ? `Not in ${count(lacking, "group")}` : "In all your groups"}</small>
+        <small>
+          {revoking ? "Not revoked yet: that is queued" : lacking !== undefined && membership}
+        </small>
       </span>
-      {Boolean(lacking) && (
+      {Boolean(lacking) && !revoking && (
         <button className="quiet" onClick={() => attempt(call("share", { device }))}>
           Add
         </button>
       )}
       <Confirm
         className="quiet danger"
-        title="Revoke this device?"
-        text="It can never connect again, and is removed from all its groups."
+        title={`Revoke ${device.slice(0, 8)}?`}
+        disabled={revoking}
+        text={`It can never connect again, and is removed from all its groups. You lose any group that none of your other devices is in. This one is in ${count(groups, "group")}.`}
         verb="Revoke for good"
-        onConfirm={onRevoke}
+        onConfirm={() => attempt(call("revoke", { device }))}
       >
         Revoke
       </Confirm>

@@ -10,16 +10,19 @@ import {
   Users,
 } from "lucide-react";
 import { useState } from "react";
-import { useQuery } from "../app/device";
 import { useArrival } from "../app/focus";
-import { persist, useEvictable } from "../app/storage";
-import { preview, title, when } from "../app/words";
+import { useSearch } from "../app/search";
+import { isSafariTab, persist, useEvictable } from "../app/storage";
+import { count, preview, title, when } from "../app/words";
 import type { Overview, Summary } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Connection } from "../parts/Connection";
 import { SearchBox } from "../parts/Page";
 import { Empty } from "../parts/Splash";
 import { toast } from "../parts/Toasts";
+
+/** Where the list stays beside an open screen, as in styles/screens.css. */
+const WIDE = matchMedia("(min-width: 760px)");
 
 interface Props {
   me: Overview;
@@ -46,7 +49,7 @@ export function Groups({ me, current, alone }: Props) {
       <SearchBox label="Search" value={words} onChange={setWords} />
       <div className="scroll">
         {words.trim() ? (
-          <Results me={me} words={words.trim()} />
+          <Results me={me} words={words.trim()} shown={alone || WIDE.matches} />
         ) : me.groups.length > 0 ? (
           me.groups.map((group) => (
             <Line key={group.id} group={group} current={group.id === current} />
@@ -69,8 +72,21 @@ export function Groups({ me, current, alone }: Props) {
 
 function Evictable() {
   const ask = async () => (await persist()) || toast("Your browser still refuses.");
+  const evictable = useEvictable();
+  if (isSafariTab) {
+    return (
+      <p className="banner">
+        <HardDrive size={18} />
+        <span>
+          This browser deletes your keys and messages if you stay away for seven days. Install
+          Hawser from its Share menu. It starts empty, so then{" "}
+          <a href="#/devices">link it as a new device</a>.
+        </span>
+      </p>
+    );
+  }
   return (
-    useEvictable() && (
+    evictable && (
       <p className="banner">
         <HardDrive size={18} />
         <span>
@@ -126,9 +142,8 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
   );
 }
 
-function Results({ me, words }: { me: Overview; words: string }) {
-  // Asking again at every change would read all of history each time that a message comes.
-  const hits = useQuery("search", { words }, me.erasures);
+function Results({ me, words, shown }: { me: Overview; words: string; shown: boolean }) {
+  const { hits, showMore } = useSearch(me, words, shown);
   const groups = me.groups.filter(({ name }) => name.toLowerCase().includes(words.toLowerCase()));
   if (hits?.length === 0 && groups.length === 0) {
     return (
@@ -158,6 +173,11 @@ function Results({ me, words }: { me: Overview; words: string }) {
           </span>
         </a>
       ))}
+      {showMore && (
+        <button className="item accent" onClick={showMore}>
+          These are the latest {count(hits!.length, "match", "matches")}. Show more
+        </button>
+      )}
     </>
   );
 }

@@ -1,5 +1,5 @@
 import { UserPlus } from "lucide-react";
-import { useState } from "react";
+import { useEffect, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { isAdmin, may } from "../app/rights";
 import { count, some } from "../app/words";
@@ -18,6 +18,15 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
   const [limit, setLimit] = useState(PAGE);
   const [chosen, setChosen] = useState<string[]>([]);
   const list = useQuery("members", { group: group.id, filter, limit }, group.epoch);
+  // Whoever has gone is unticked. A name that was never a member's stays, so that it is refused.
+  const presence = useQuery("presence", { group: group.id, people: chosen }, group.epoch);
+  const [known] = useState(new Set<string>());
+  useEffect(() => list?.people.forEach(({ person }) => known.add(person)), [list]);
+  useEffect(() => {
+    presence?.present.forEach((person) => known.add(person));
+    const gone = new Set(presence?.absent.filter((person) => known.has(person)));
+    if (gone.size > 0) setChosen((chosen) => chosen.filter((person) => !gone.has(person)));
+  }, [presence]);
   const choosing = may(me, group, "remove");
   const picking = { chosen, onChange: setChosen };
   const targets = { group: group.id, people: chosen };

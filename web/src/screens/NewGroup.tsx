@@ -14,11 +14,11 @@ export function NewGroup({ me }: { me: Overview }) {
   // journal entry covers it.
   const [announcements, setAnnouncements] = useState(false);
   const [people, setPeople] = useState<string[]>([]);
-  const create = () => {
+  const create = async () => {
     // Naming oneself brings one's other devices in.
     const plan = { name: name.trim(), people: [...people, me.person], announcements };
     setName("");
-    return attempt(call("create", plan).then((id) => go(`group/${id}`)));
+    if (!(await attempt(call("create", plan).then((id) => go(`group/${id}`))))) setName(name);
   };
   const footer = (
     <button className="primary" disabled={!name.trim()} onClick={create}>

@@ -2,15 +2,19 @@ import { ScanLine } from "lucide-react";
 import { useEffect, useState } from "react";
 import { call } from "../app/device";
 import { findInvitation, go, invitation, useInvitation } from "../app/route";
+import { isSafariTab } from "../app/storage";
 import type { Invitation } from "../model";
 import { Scanner } from "../parts/Qr";
 import { Sheet } from "../parts/Sheet";
 import { Splash } from "../parts/Splash";
 import { attempt } from "../parts/Toasts";
+import { Install } from "./Install";
 
 /** For a browser with no device yet. */
 export function Welcome() {
   const code = useInvitation();
+  const [mustInstall, setMustInstall] = useState(isSafariTab);
+  if (mustInstall) return <Install code={code} onStay={() => setMustInstall(false)} />;
   return code ? <Invited key={code} code={code} /> : <Uninvited />;
 }
 

@@ -29,9 +29,14 @@ type Call = Extract<Order, { order: "call" }>;
 
 const isSearch = (order: Order) => order.order === "call" && order.name === "search";
 
+function dispatch(core: Core, { name, args }: Call): string {
+  if (name !== "sendFile") return core.call(JSON.stringify({ [name]: args }), now());
+  const { content, thumbnail, ...about } = args as Args<"sendFile">;
+  return core.send_file(JSON.stringify(about), content, thumbnail ?? new Uint8Array(), now());
+}
+
 export class Driver {
   private core: Core | null = null;
-  private online = navigator.onLine;
   private orders: Order[] = [];
   private reports: [link: number, frame: Arrival][] = [];
   private links = new Links((link, frame) => {
@@ -62,10 +67,10 @@ export class Driver {
       this.core = Core.load(saved.keys, saved.values, saved.notes, seed(), now());
       const outline = await this.store.outline();
       if (outline) this.core.restore(...outline);
-      this.setOnline(this.online);
+      this.reconnect();
       saved = null;
     }
-    this.tell([{ news: "drafts", drafts: await this.store.drafts() }, this.standing()]);
+    this.tell([this.standing(), { news: "drafts", drafts: await this.store.drafts() }]);
     try {
       for (;;) {
         await this.turn();
@@ -93,7 +98,7 @@ export class Driver {
         continue;
       }
       if (order.order === "call") news.push(...(await this.call(order)));
-      if (order.order === "network") this.setOnline(order.online);
+      if (order.order === "network") this.reconnect();
       if (order.order === "shown") this.core?.expect_news(now());
     }
     await this.save(news);
@@ -131,8 +136,10 @@ export class Driver {
     }
     for (let action; (action = core.poll_action());) this.links.act(action as Action);
     for (const item of JSON.parse(core.poll_news()) as News[]) {
-      if (item.news !== "answer") news.push(item);
-      else news.push(...this.forward(item));
+      if (item.news === "answer") news.push(...this.forward(item));
+      else if (item.news === "rejected")
+        news.push(...this.failAwaited(item.why), { news: "changed" });
+      else news.push(item);
     }
   }
 
@@ -145,6 +152,12 @@ export class Driver {
     const tickets = this.awaited.get(answer.ticket) ?? [];
     this.awaited.delete(answer.ticket);
     return tickets.map((ticket) => ({ ...answer, ticket }));
+  }
+
+  /** No relay will answer what has been asked. */
+  private failAwaited(error: string): Answer[] {
+    const tickets = [...this.awaited.keys()];
+    return tickets.flatMap((ticket) => this.forward({ news: "answer", ticket, error }));
   }
 
   private async call(order: Call): Promise<News[]> {
@@ -161,22 +174,16 @@ export class Driver {
       if (name === "describe") return [{ ...done, value: JSON.parse(describe(code)) }];
       if (name === "enrol" && !this.core) {
         this.core = Core.enrol(code, passcode, region, seed(), now());
-        this.setOnline(this.online);
+        this.reconnect();
         return [done, this.standing()];
       }
       if (!this.core) throw new Error("this browser has not joined yet");
       if (name === "draft") {
-        const { group, text } = args as Args<"draft">;
-        await this.store.saveDraft(group, text);
-        return [done];
-      }
-      if (name === "sendFile") {
-        const { content, thumbnail, ...about } = args as Args<"sendFile">;
-        this.core.send_file(JSON.stringify(about), content, thumbnail ?? new Uint8Array(), now());
+        await this.store.saveDraft(args as Args<"draft">);
         return [done];
       }
       const core = this.core;
-      const ask = () => JSON.parse(core.call(JSON.stringify({ [name]: args }), now()));
+      const ask = () => JSON.parse(dispatch(core, order));
       let value = ask();
       while (value?.missing) {
         await this.supply(core, value.missing);
@@ -205,9 +212,12 @@ export class Driver {
     clearTimeout(timer);
   }
 
-  private setOnline(online: boolean) {
-    this.online = online;
-    this.core?.set_online(online && !this.offline, now());
+  /**
+   * A browser's word that it is offline is only a hint, and is wrong on some VPNs. So any change of
+   * network starts a new search for a relay, and none ends the search.
+   */
+  private reconnect() {
+    if (!this.offline) this.core?.reconnect(now());
   }
 
   private slackMs(): number {

@@ -3,6 +3,7 @@
 import init from "../../core/core";
 import type { News, Order, Standing, Start } from "../model";
 import { Driver } from "./driver";
+import { checkFitness, Unfit } from "./fitness";
 import { keepReserve, releaseReserve } from "./reserve";
 import { Displaced } from "./seeds";
 import { Store } from "./store";
@@ -23,12 +24,9 @@ onmessage = ({ data: order }: MessageEvent<Order>) => {
 };
 
 async function start(how: Start) {
-  const waiting = setTimeout(() => stand({ is: "elsewhere" }), PATIENCE_MS);
   try {
-    if (!isSecureContext) throw new Error("it must be opened at an https:// address");
-    if (!navigator.locks || !navigator.storage?.getDirectory) {
-      throw new Error("this browser cannot store keys safely, so try a newer one");
-    }
+    await checkFitness();
+    const waiting = setTimeout(() => stand({ is: "elsewhere" }), PATIENCE_MS);
     const loading = init();
     await navigator.locks.request(LOCK, { steal: how !== "wait" }, async () => {
       clearTimeout(waiting);
@@ -47,7 +45,8 @@ async function start(how: Start) {
     const displaced = error instanceof Displaced || (name === "AbortError" && (await taken()));
     const full = name === "QuotaExceededError";
     const why = full ? "this device is out of room, so free some" : message || name;
-    stand(displaced ? { is: "elsewhere" } : { is: "broken", why, full });
+    if (error instanceof Unfit) stand({ is: "unfit", advice: message });
+    else stand(displaced ? { is: "elsewhere" } : { is: "broken", why, full });
     close();
   }
 }

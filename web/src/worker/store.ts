@@ -4,14 +4,14 @@
 // pairs. So neighbours share a page: pairs whose keys differ only at the very end, and the summaries
 // of segments whose ids do. A start reads those summaries, and none of the segments.
 
-import type { Bytes } from "../model";
+import { type Args, type Bytes, DRAFT_PARTS, type Drafts } from "../model";
 import { Displaced } from "./seeds";
 import type { Vault } from "./vault";
 
 const PAGE_PLACES = 32;
 /** A larger value has a page to itself, or each change of a neighbour would write it again. */
 const SHARED_BYTES = 16 << 10;
-const [PAIRS, LARGE, NOTES, FILE, DRAFT] = ["pairs/", "large/", "notes", "file/", "draft/"];
+const [PAIRS, LARGE, NOTES, FILE] = ["pairs/", "large/", "notes", "file/"];
 const [HEAD, SUMMARIES, SEGMENT] = ["head", "summaries/", "segment/"];
 
 type Numbered = [id: number, value: Bytes | null];
@@ -104,19 +104,20 @@ export class Store {
   /** Whether the latest copy for this position could not be saved. It says so once. */
   takeFailure = (position: number) => this.unkept.delete(position);
 
-  /** By group. */
-  async drafts(): Promise<Record<string, string>> {
-    const read = ([name, text]: [string, Bytes]) => [
-      name.slice(DRAFT.length),
-      new TextDecoder().decode(text),
-    ];
-    return Object.fromEntries((await this.vault.list(DRAFT)).map(read));
+  async drafts(): Promise<Drafts> {
+    const read = async (part: string) => {
+      const values = await this.vault.list(`${part}/`);
+      return [
+        part,
+        Object.fromEntries(values.map(([name, it]) => [name.slice(part.length + 1), it])),
+      ];
+    };
+    return Object.fromEntries(await Promise.all(DRAFT_PARTS.map(read)));
   }
 
-  async saveDraft(group: string, text: string): Promise<void> {
-    const name = DRAFT + group;
-    if (!text && !this.vault.has(name)) return;
-    await this.vault.save(new Map([[name, text ? new TextEncoder().encode(text) : null]]));
+  async saveDraft({ part, key, value }: Args<"draft">): Promise<void> {
+    const name = `${part}/${key}`;
+    if (value || this.vault.has(name)) await this.vault.save(new Map([[name, value]]));
   }
 
   /** The file of the message at a position, if it is here. */

@@ -7,7 +7,7 @@
 // from being frozen, and believes that it still holds the lock, cannot write. As a device says
 // nothing that it has not saved, that tab cannot use a key twice either.
 
-import { type IDBPDatabase, openDB, unwrap } from "idb";
+import { type IDBPDatabase, type IDBPTransaction, openDB, unwrap } from "idb";
 import type { Bytes } from "../model";
 import { Displaced, Seeds } from "./seeds";
 
@@ -15,6 +15,10 @@ const VERSION = 5;
 /** Sealed values, and their seeds' slots, both by name. */
 const STORES = ["sealed", "slots", "meta"];
 const STRICT = { durability: "strict" } as const;
+/** How a transaction fails on a connection that the browser has closed. */
+const DISCONNECTED = ["InvalidStateError", "UnknownError", "AbortError"];
+
+type Transaction = IDBPTransaction<unknown, string[], IDBTransactionMode>;
 
 export class Vault {
   private constructor(
@@ -75,20 +79,14 @@ export class Vault {
       puts.map(([name, value], index) => this.cipher("encrypt", name, taken[index], value)),
     );
     const replaced = [...changes.keys()].filter(this.has);
-    const tx = await this.begin("readwrite");
-    try {
+    await this.transact("readwrite", async (tx) => {
       const [values, slots] = STORES.map((name) => unwrap(tx).objectStore(name));
       for (const name of replaced.filter((name) => !changes.get(name))) {
         values.delete(name);
         slots.delete(name);
       }
       puts.forEach(([name], n) => (values.put(sealed[n], name), slots.put(taken[n], name)));
-    } catch (error) {
-      // Left alone, it would commit the part that was done.
-      tx.abort();
-      throw error;
-    }
-    await tx.done;
+    });
     const spent = replaced.map((name) => this.slots.get(name)!);
     replaced.forEach((name) => this.slots.delete(name));
     puts.forEach(([name], index) => this.slots.set(name, taken[index]));
@@ -96,9 +94,10 @@ export class Vault {
   }
 
   private async within(range: IDBKeyRange): Promise<[name: string, value: Bytes][]> {
-    const tx = await this.begin("readonly");
-    const store = tx.objectStore("sealed");
-    const [names, values] = await Promise.all([store.getAllKeys(range), store.getAll(range)]);
+    const [names, values] = await this.transact("readonly", (tx) => {
+      const store = tx.objectStore("sealed");
+      return Promise.all([store.getAllKeys(range), store.getAll(range)]);
+    });
     const open = async (name: string, sealed: Bytes): Promise<[string, Bytes]> => [
       name,
       await this.cipher("decrypt", name, this.slots.get(name)!, sealed).catch(() => {
@@ -108,10 +107,41 @@ export class Vault {
     return Promise.all(names.map((name, index) => open(name as string, values[index])));
   }
 
-  private async begin(mode: IDBTransactionMode) {
+  /**
+   * Safari closes the connection of a page in the background, so this tries once more on a new one.
+   * The first try may have committed, so doing the work twice must be the same as doing it once.
+   */
+  private async transact<T>(mode: IDBTransactionMode, work: (tx: Transaction) => Promise<T>) {
+    try {
+      return await this.transactOnce(mode, work);
+    } catch (error) {
+      if (!DISCONNECTED.includes((error as Error).name)) throw error;
+      this.db.close();
+      // A database that has been deleted meanwhile must not be made again without its stores.
+      this.db = await openDB("hawser", VERSION, {
+        upgrade: (_db, _from, _to, tx) => (tx.done.catch(() => {}), tx.abort()),
+      });
+      return this.transactOnce(mode, work);
+    }
+  }
+
+  private async transactOnce<T>(mode: IDBTransactionMode, work: (tx: Transaction) => Promise<T>) {
     const tx = this.db.transaction(STORES, mode, STRICT);
-    if ((await tx.objectStore("meta").get("tenure")) !== this.tenure) throw new Displaced();
-    return tx;
+    const fenced = async () => {
+      if ((await tx.objectStore("meta").get("tenure")) !== this.tenure) throw new Displaced();
+      return work(tx);
+    };
+    try {
+      return (await Promise.all([fenced(), tx.done]))[0];
+    } catch (error) {
+      try {
+        // Left alone, it would commit the part that was done.
+        tx.abort();
+      } catch {
+        // It has ended already.
+      }
+      throw error;
+    }
   }
 
   /** A seed seals one value, so the nonce can be fixed. */

@@ -103,6 +103,7 @@ impl Device {
             }
             _ => {}
         }
+        self.check_valid()?;
         if self.group(group).and_then(|it| it.request()).is_some_and(|it| it.paused) {
             return Err(CommandError::Unaccepted);
         }
@@ -277,6 +278,7 @@ impl Device {
         now_ms: u64,
     ) -> Result<GroupId, CommandError> {
         self.set_time(now_ms);
+        self.check_valid()?;
         let (id, policy) = judge_group(keys.public())?;
         if creating && policy.lacks_admin() {
             return Err(Reason::Invalid.because("this policy needs an admin").into());
@@ -316,6 +318,7 @@ impl Device {
         now_ms: u64,
         run: impl FnOnce(&mut Group, &mut Scope) -> Result<T, CommandError>,
     ) -> Result<T, CommandError> {
+        self.check_valid()?;
         self.command(id, now_ms, run).inspect(|_| self.give_consent(id))
     }
 

@@ -57,6 +57,18 @@ impl Device {
         })
     }
 
+    /// The content of a file that is still queued.
+    pub fn queued_file(&self, group: GroupId, id: MessageId) -> Option<Bytes> {
+        let (_, payload) = self.group(group)?.unsent().find(|(it, _)| *it == id)?;
+        let payload = Payload::parse(payload)?;
+        let file = payload.as_file()?;
+        let open = |(index, _)| {
+            let (_, part) = self.cx.uploads.part(group, id, index)?;
+            file.open(index, part.to_vec()).ok()
+        };
+        Some(file.parts().enumerate().map(open).collect::<Option<Vec<_>>>()?.concat().into())
+    }
+
     /// Gives up a queued file, so that the messages behind it can go. It ends in
     /// [`Failed`](crate::GroupEvent::Failed), unless its message has been posted already. Returns
     /// whether it surely was given up. A device that may be a backup cannot tell until it has caught up.

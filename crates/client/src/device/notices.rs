@@ -205,6 +205,7 @@ impl Device {
     }
 
     fn handle_ready(&mut self, ready: Ready) {
+        self.rejection = None;
         self.connection.accepted(&mut self.cx.chance, self.cx.now_ms);
         self.cx.connected = true;
         self.cx.greeting_ms = self.cx.now_ms - self.cx.hello_ms;
@@ -241,7 +242,8 @@ impl Device {
             self.online = false;
             self.connection.stop();
             self.notice_disconnection();
-            self.cx.outlet.event(Event::Rejected(reason.because(&refusal.detail)));
+            let denial = self.rejection.insert(reason.because(&refusal.detail));
+            self.cx.outlet.event(Event::Rejected(denial.clone()));
         } else {
             // One node's being cut off is no reason to keep away from the others.
             let wait_ms = if reason == Reason::Overloaded { refusal.retry_after_ms } else { 0 };

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hawser_client::conversation::Item;
-use hawser_client::timeline::{Entry, Errand, Position};
-use hawser_client::{FetchError, FetchId, MessageId, Task};
+use hawser_client::timeline::{Entry, Errand, Kind, Position};
+use hawser_client::{Device, FetchError, FetchId, MessageId, Task, Transfer};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Attachment, Text};
 use serde::Deserialize;
@@ -22,6 +22,8 @@ pub(crate) struct Sending {
     group: String,
     text: String,
     reply_to: Option<u64>,
+    lifetime_s: Option<u32>,
+    replaces: Option<Position>,
     name: String,
     media_type: String,
     width: Option<u32>,
@@ -30,7 +32,7 @@ pub(crate) struct Sending {
 
 #[derive(Default)]
 pub(crate) struct Files {
-    /// Queued files, so that their sender need not fetch them. After a reload it must.
+    /// Queued files, so that their sender need not fetch them, and can send them again.
     unsent: BTreeMap<(GroupId, MessageId), Bytes>,
     fetches: BTreeMap<Position, (GroupId, FetchId)>,
     /// Copies to keep or drop, in the next batch.
@@ -40,26 +42,54 @@ pub(crate) struct Files {
 }
 
 impl Files {
-    /// Takes each new entry.
-    pub(crate) fn note(&mut self, position: Position, entry: &Entry) {
-        if let Some(Errand::Message(id)) = entry.ends
-            && let Some(file) = self.unsent.remove(&(entry.group, id))
-            && entry.file().is_some()
-        {
-            self.copies.push((position, Some(file)));
-        }
-    }
-
-    /// Drops the copies for these positions, and any that are on their way.
-    pub(crate) fn forget(&mut self, erased: &[Position]) {
-        for position in erased {
-            self.fetches.remove(position);
-            self.copies.push((*position, None));
-        }
+    /// For a device that has just been made or loaded.
+    pub(crate) fn new(device: &Device) -> Self {
+        let unsent = device.transfers().filter_map(|Transfer { group, task, .. }| {
+            let Task::Sending(id) = task else { return None };
+            Some(((group, id), device.queued_file(group, id)?))
+        });
+        Self { unsent: unsent.collect(), ..Self::default() }
     }
 }
 
 impl Phone {
+    /// Takes each new entry.
+    pub(super) fn note_file(&mut self, position: Position, entry: &Entry) {
+        if let Kind::Declined { .. } = entry.kind {
+            self.forget_failed_files(entry.group);
+        }
+        let Some(Errand::Message(id)) = entry.ends else { return };
+        let Some(file) = self.files.unsent.remove(&(entry.group, id)) else { return };
+        let has_failed = matches!(entry.kind, Kind::Failed { .. } | Kind::Unknown { .. });
+        if has_failed {
+            self.notes.failed_files.insert(position, entry.group.to_string());
+        }
+        if has_failed || entry.file().is_some() {
+            self.files.copies.push((position, Some(file)));
+        }
+    }
+
+    /// Drops the copies for these positions, and any that are on their way.
+    pub(super) fn forget_files(&mut self, erased: &[Position]) {
+        for position in erased {
+            self.notes.failed_files.remove(position);
+            self.files.fetches.remove(position);
+            self.files.copies.push((*position, None));
+        }
+    }
+
+    /// For a group whose history is being cleared, which reports no erasure of a failure.
+    pub(crate) fn forget_failed_files(&mut self, group: GroupId) {
+        let failed = self.notes.failed_files.iter().filter(|(_, it)| **it == group.to_string());
+        self.forget_files(&Vec::from_iter(failed.map(|(position, _)| *position)));
+    }
+
+    /// A file that the user gives up is not kept to be sent again.
+    pub(crate) fn cancel_file(&mut self, group: GroupId, id: MessageId, now_ms: u64) {
+        self.device.cancel_file(group, id, now_ms);
+        self.files.unsent.remove(&(group, id));
+    }
+
     pub(crate) fn send_file(
         &mut self,
         about: Sending,
@@ -73,7 +103,7 @@ impl Phone {
         let text = Text {
             body: about.text,
             reply_to: about.reply_to.unwrap_or_default(),
-            lifetime_s: self.notes.habits(group).lifetime_s,
+            lifetime_s: self.lifetime_s(group, about.lifetime_s),
             file: Some(Attachment {
                 name,
                 media_type,
@@ -83,7 +113,9 @@ impl Phone {
                 ..Attachment::default()
             }),
         };
-        let (id, payload) = self.device.send_file(group, text, &file, now_ms)?;
+        let (id, payload) = self.replacing(group, about.replaces, |it| {
+            it.device.send_file(group, text, &file, now_ms)
+        })?;
         self.scribe.queued(group, id, payload);
         self.files.unsent.insert((group, id), file);
         Ok(())

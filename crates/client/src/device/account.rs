@@ -1,0 +1,38 @@
+//! Where the device stands with its account, and with its person's other devices.
+
+use hawser_protocol::wire::Reason;
+use hawser_protocol::{Denial, DeviceId};
+
+use super::Device;
+use crate::error::CommandError;
+use crate::group::{GroupView, Status};
+
+impl Device {
+    /// Why the relays have [turned it away](crate::Event::Rejected), unless one has accepted it
+    /// since. This is only a relay's word, so it is not saved.
+    pub fn rejection(&self) -> Option<&Denial> {
+        self.rejection.as_ref()
+    }
+
+    /// Fails if it has been told that it is revoked or has expired, so that nothing which it
+    /// queued would ever go. Messages, wishes and new groups are turned down by this.
+    pub fn check_valid(&self) -> Result<(), CommandError> {
+        let has_ended = |it: &&Denial| matches!(it.reason, Reason::Revoked | Reason::Expired);
+        self.rejection().filter(has_ended).map_or(Ok(()), |it| Err(it.clone().into()))
+    }
+
+    /// Whether a [revocation](Self::revoke) of this device is waiting for the relays.
+    pub fn is_revoking(&self, device: DeviceId) -> bool {
+        self.account.revoking().contains(&device)
+    }
+
+    /// The groups to which it could add another device of its person's, which is not in them.
+    pub fn groups_without(&self, other: DeviceId) -> impl Iterator<Item = GroupView<'_>> {
+        self.groups().filter(move |it| {
+            it.status() == Status::Member
+                && !it.is_set_aside()
+                && !it.is_leaving(self.id())
+                && !it.is_staying(other)
+        })
+    }
+}

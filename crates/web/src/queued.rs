@@ -1,0 +1,59 @@
+//! The user's own edits, deletions and reactions that the log does not have yet.
+//!
+//! They are laid over the history whenever it is shown, and never saved in it. So the user's next
+//! change starts from their last, and one that fails leaves nothing to undo.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use hawser_client::Device;
+use hawser_client::conversation::{Body, Item, Words};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::Payload;
+use hawser_protocol::wire::payload::Kind;
+
+/// One group's queued changes.
+pub(crate) struct Queued<'a> {
+    me: &'a str,
+    /// In order, by the record of the message that they change.
+    changes: BTreeMap<u64, Vec<Kind>>,
+}
+
+impl<'a> Queued<'a> {
+    pub(crate) fn of(device: &'a Device, group: GroupId) -> Self {
+        let mut queued = Self { me: device.person(), changes: BTreeMap::new() };
+        let Some(group) = device.group(group) else { return queued };
+        let unsent = group.unsent().filter(|(id, _)| group.means_to_send(*id));
+        for change in unsent.filter_map(|(_, bytes)| Payload::parse(bytes)?.kind) {
+            let record = match &change {
+                Kind::Text(_) => continue,
+                Kind::Reaction(it) => it.record,
+                Kind::Edit(it) => it.record,
+                Kind::Deletion(it) => it.record,
+            };
+            queued.changes.entry(record).or_default().push(change);
+        }
+        queued
+    }
+
+    /// The item as it will read. It is borrowed if nothing is queued for it.
+    pub(crate) fn apply<'b>(&self, item: &'b Item) -> Cow<'b, Item> {
+        let changes = item.said().and_then(|said| self.changes.get(&said.record?));
+        let mut item = Cow::Borrowed(item);
+        for change in changes.into_iter().flatten() {
+            let Body::Said(said) = &mut item.to_mut().body else { break };
+            match change {
+                _ if said.text().is_none() => break,
+                Kind::Text(_) => {}
+                Kind::Reaction(it) if it.emoji.is_empty() => _ = said.reactions.remove(self.me),
+                Kind::Reaction(it) => _ = said.reactions.insert(self.me.into(), it.emoji.clone()),
+                Kind::Edit(it) => said.words = Words::Text(it.body.clone()),
+                Kind::Deletion(_) => {
+                    (said.words, said.file, said.reply_to) = (Words::Deleted, None, None);
+                    said.reactions.clear();
+                }
+            }
+        }
+        item
+    }
+}

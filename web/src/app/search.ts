@@ -1,0 +1,28 @@
+// Keeping a search's results current. A search may read all of history, so it is not simply asked
+// again at every change.
+
+import { useEffect, useState } from "react";
+import type { Overview } from "../model";
+import { useQuery } from "./device";
+
+/** How many more matches are shown each time that the user asks. */
+const PAGE = 100;
+/** The gap between the end of one search and its repeat, while the history keeps changing. */
+const REPEAT_MS = 1000;
+
+/** While results are not `shown`, only an erasure refreshes them. */
+export function useSearch(me: Overview, words: string, shown: boolean) {
+  const [wanted, setWanted] = useState({ words, limit: PAGE });
+  const [round, setRound] = useState(0);
+  const limit = wanted.words === words ? wanted.limit : PAGE;
+  const found = useQuery("search", { words, limit }, `${me.erasures} ${round}`);
+  const isStale = shown && found !== undefined && found.asOf < me.applied;
+  useEffect(() => void (isStale && setRound(round + 1)), [shown]);
+  useEffect(() => {
+    if (!isStale) return;
+    const timer = setTimeout(() => setRound((round) => round + 1), REPEAT_MS);
+    return () => clearTimeout(timer);
+  }, [isStale, found]);
+  const showMore = found?.more ? () => setWanted({ words, limit: limit + PAGE }) : null;
+  return { hits: found?.hits.filter(({ row }) => !row.deleted), showMore };
+}
