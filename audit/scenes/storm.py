@@ -21,6 +21,8 @@ def play(port, relays, draw):
 
     for faults in ROUNDS:
         draw.shuffle(inside)
+        # No other member may remove the admin, so it is always one of those who remove.
+        inside.insert(8, inside.pop(inside.index(everyone[0])))
         leavers, removed, removers, adders = inside[:3], inside[3:8], inside[8:13], inside[13:21]
         deeds = {person: ["rotate"] for person in inside}
         deeds |= {person: ["leave"] for person in leavers}

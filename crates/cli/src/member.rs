@@ -136,6 +136,10 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
 }
 
 async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
+    // A device that was told of its revocation refuses commands, but that relay may have lied.
+    if !command.only_looks() && session.client.inspect(|it| it.rejection().is_some()).await? {
+        drop(session.ask(session.client.catch_up()).await);
+    }
     match command {
         Enrolled::Status => devices::status(session).await,
         Enrolled::People(args) => devices::people(args, session).await,

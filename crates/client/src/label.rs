@@ -2,6 +2,9 @@
 
 use std::fmt;
 
+use hawser_protocol::Denial;
+use hawser_protocol::wire::Reason;
+
 /// The first line is the name, and the rest the topic.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Label<'a> {
@@ -16,6 +19,17 @@ impl<'a> Label<'a> {
     pub fn parse(text: &'a str) -> Self {
         let (name, topic) = text.split_once('\n').unwrap_or((text, ""));
         Self { name, topic }
+    }
+
+    /// Refuses a text for [`rename`](crate::Device::rename) that would set a name with nothing in it
+    /// to see. One that begins with its topic sets no name.
+    pub fn check_edit(text: &str) -> Result<(), Denial> {
+        let is_blank =
+            Label::parse(text).name.chars().all(|it| it.is_whitespace() || it.is_control());
+        match is_blank && !text.starts_with('\n') {
+            true => Err(Reason::Invalid.because("a group's name cannot be blank")),
+            false => Ok(()),
+        }
     }
 
     /// The text by which [`rename`](crate::Device::rename) sets these halves, and leaves any other

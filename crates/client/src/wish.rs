@@ -47,7 +47,8 @@ pub enum Wish {
 pub struct PolicyEdit {
     /// Who may add other people, if that is to be set.
     pub add: Option<Who>,
-    /// Who may remove other people.
+    /// Who may remove other people. [`Who::Anyone`] is taken as [`Who::AnyoneSparingAdmins`], so that
+    /// the group always has an admin.
     pub remove: Option<Who>,
     /// Who may send messages.
     pub post: Option<Who>,

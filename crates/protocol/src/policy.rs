@@ -28,6 +28,7 @@ impl Policy {
         let policy = extensions.get(POLICY_EXTENSION).and_then(|bytes| Self::decode(bytes).ok());
         let known = |policy: &Self| {
             [policy.add, policy.remove, policy.post].into_iter().all(Who::is_valid)
+                && ![policy.add(), policy.post()].contains(&Who::AnyoneSparingAdmins)
                 && policy.admins.len() <= ADMINS
         };
         policy.filter(known).ok_or_else(|| Reason::Invalid.because("the group needs a policy"))
@@ -60,7 +61,17 @@ impl Policy {
 
     /// Whether `person` may remove a device of `owner`. Anyone may remove their own.
     pub fn may_remove(&self, person: AccountId, owner: AccountId) -> bool {
-        person == owner || self.may_remove_others(person)
+        person == owner
+            || self.may_remove_others(person)
+            || (self.remove() == Who::AnyoneSparingAdmins && !self.is_admin(owner))
+    }
+
+    /// Why a removal is refused that [`Self::may_remove`] does not allow.
+    pub fn removal_rule(&self) -> &'static str {
+        match self.remove() {
+            Who::AnyoneSparingAdmins => "only admins may remove an admin",
+            Who::Anyone | Who::Admins => "only admins may remove other people",
+        }
     }
 
     /// Whether this person may remove anybody's device.
@@ -83,10 +94,10 @@ impl Policy {
     /// and adds devices of these people. `None` if it may stay as it is.
     ///
     /// An admin who is left with no member is struck off. If no admin is a member then, and only
-    /// admins may remove, the owner of the longest-standing member succeeds, and of several, the
+    /// admins may remove one, the owner of the longest-standing member succeeds, and of several, the
     /// lowest account id. Nobody can get ahead of a member or put another there, and in such a group
-    /// no other member can cause an admin to go. If anyone may remove, a member could, so nobody
-    /// succeeds, and anyone may post instead.
+    /// no other member can cause an admin to go. If anyone may remove an admin, a member could, so
+    /// nobody succeeds, and anyone may post instead.
     ///
     /// It takes O(n) only if an admin's device is removed.
     pub fn after_removing(
@@ -107,7 +118,7 @@ impl Policy {
         }
         let mut next = self.clone();
         next.admins.retain(|admin| !gone.contains(admin));
-        if present.is_empty() && self.remove() == Who::Admins {
+        if present.is_empty() && self.remove() != Who::Anyone {
             let staying =
                 group.members().filter(|it| removed.binary_search(&it.id().into()).is_err());
             let senior = staying.map(|it| (it.since(), Certificate::of(it).account())).min();

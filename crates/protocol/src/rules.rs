@@ -255,7 +255,7 @@ fn check_policy(
     if !next.admins.iter().all(|admin| present.contains(admin) || is_awaited(admin)) {
         return forbidden("only a member can be made an admin");
     }
-    if present.is_empty() && [next.remove(), next.post()].contains(&Who::Admins) {
+    if present.is_empty() && [next.remove(), next.post()] != [Who::Anyone; 2] {
         return forbidden("a group in which only admins may remove or post must keep one");
     }
     Ok(true)

@@ -143,6 +143,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::Label { group, name, topic } => {
+            // Beside a topic, an empty name would be taken to mean that the name stays.
+            name.as_deref().map_or(Ok(()), Label::check_edit).map_err(CommandError::from)?;
             let label = Label::edit(name.as_deref(), topic.as_deref());
             phone.notes.errands.rename(&mut phone.device, group.parse()?, &label, now_ms)?.into()
         }

@@ -32,6 +32,7 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
   const targets = { group: group.id, people: chosen };
   const act = async (command: Promise<void>) => (await attempt(command)) && setChosen([]);
   const admin = !chosen.every((person) => group.policy?.admins.includes(person));
+  const isSpared = !isAdmin(me, group) && chosen.some((it) => group.policy?.admins.includes(it));
   const footer = chosen.length > 0 && (
     <>
       {isAdmin(me, group) && (
@@ -44,7 +45,7 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
         title={`Remove ${some(chosen)}?`}
         text="All their devices are removed. They keep what they have, and can read nothing that is sent afterwards."
         verb="Remove"
-        disabled={chosen.includes(me.person)}
+        disabled={chosen.includes(me.person) || isSpared}
         onConfirm={() => act(call("remove", targets))}
       >
         Remove {chosen.length}
@@ -63,6 +64,11 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
         onChange={(to) => (setFilter(to), setLimit(PAGE))}
       />
       {choosing && <Chosen {...picking} />}
+      {isSpared && (
+        <p className="banner" role="status">
+          Only admins can remove an admin.
+        </p>
+      )}
       <FailedRemoval group={group} />
       <Underway group={group} />
       <div className="card">

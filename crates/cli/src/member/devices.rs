@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use hawser_client::native::Client;
+use hawser_client::native::{Client, Error};
 use hawser_client::{Announcement, Device, Peer, Status, Wish};
+use hawser_protocol::wire::Reason;
 use hawser_protocol::{DeviceId, GroupId};
 use serde_json::json;
 
@@ -58,6 +59,8 @@ enum Command {
         /// The start of its id
         device: String,
     },
+    /// Revoke this device for good, so that it leaves its groups. Do this before you delete it
+    RevokeThis,
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
@@ -91,6 +94,18 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                 short(device)
             );
             session.say(json!({ "revoked": device.to_string() }), text)
+        }
+        Command::RevokeThis => {
+            let revocation = async {
+                match session.client.revoke(me.device).await {
+                    // A relay may close the connection before it has answered.
+                    Err(Error::Rejected(denial)) if denial.reason == Reason::Revoked => Ok(()),
+                    ended => ended,
+                }
+            };
+            session.queue_and_finish(revocation).await?;
+            let text = "This device is revoked, and is being removed from its groups.";
+            session.say(json!({ "revoked": me.device.to_string() }), text)
         }
     }
 }
@@ -183,16 +198,7 @@ async fn link(
 async fn share(device: DeviceId, session: &Session) -> Result<()> {
     let client = &session.client;
     session.ask(client.catch_up()).await?;
-    let lacking = move |it: &Device| -> Vec<GroupId> {
-        let me = it.id();
-        let groups = it.groups().filter(|it| {
-            it.status() == Status::Member
-                && !it.is_set_aside()
-                && !it.is_leaving(me)
-                && !it.is_staying(device)
-        });
-        groups.map(|group| group.id()).collect()
-    };
+    let lacking = move |it: &Device| Vec::from_iter(it.groups_without(device).map(|it| it.id()));
     let groups = client.inspect(lacking).await?;
     let mut left = groups.clone();
     for tries_left in (0..TRIES).rev() {
@@ -278,6 +284,7 @@ pub(crate) struct Name {
 }
 
 pub(super) async fn name(Name { name }: Name, session: &Session) -> Result<()> {
+    session.client.inspect(Device::check_valid).await?.map_err(Error::Command)?;
     session.queue_and_finish(session.client.set_display_name(name.trim())).await?;
     session.say(json!({ "display_name": name.trim() }), "Your display name is set.")
 }

@@ -71,7 +71,7 @@ pub(super) fn strangers(peers: &[Peer]) -> String {
 
 pub(super) fn who(who: Who) -> &'static str {
     match who {
-        Who::Anyone => "anyone",
+        Who::Anyone | Who::AnyoneSparingAdmins => "anyone",
         Who::Admins => "admins",
     }
 }

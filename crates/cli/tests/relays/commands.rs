@@ -297,3 +297,24 @@ fn a_repeated_send_has_its_line_although_the_message_has_disappeared() {
     assert!(!json!(ada.timeline("Quay")).to_string().contains("code is"));
     assert_eq!(ada.ok(&send), first);
 }
+
+#[test]
+fn a_group_in_which_anyone_may_remove_keeps_its_name_its_rules_and_an_admin() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    ada.fails(&["rename", "Quay", "  "], 3, "cannot be blank");
+    ada.ok(&["policy", "Quay", "--remove=anyone", "--post=admins"]);
+    bram.fails(&["remove", "Quay", "ada"], 3, "only admins may remove an admin");
+
+    ada.ok(&["devices", "revoke-this"]);
+    for command in [&["remove", "Quay", "bram"][..], &["create", "Pier"], &["name", "Ada"]] {
+        ada.fails(command, 3, "revoked");
+    }
+    bram.ok(&["send", "Quay", "I am in charge"]);
+    let policy = bram.ok(&["policy", "Quay"]).remove(0);
+    assert_eq!(
+        [&policy["admins"][0], &policy["remove"], &policy["post"]],
+        ["bram", "anyone", "admins"]
+    );
+}

@@ -9,7 +9,7 @@ use crate::group::{GroupView, Status};
 
 impl Device {
     /// Why the relays have [turned it away](crate::Event::Rejected), unless one has accepted it
-    /// since. This is only a relay's word, so it is not saved.
+    /// since. A revocation or an expiry is saved, but is only a relay's word: going online asks again.
     pub fn rejection(&self) -> Option<&Denial> {
         self.rejection.as_ref()
     }
@@ -17,8 +17,11 @@ impl Device {
     /// Fails if it has been told that it is revoked or has expired, so that nothing which it
     /// queued would ever go. Messages, wishes and new groups are turned down by this.
     pub fn check_valid(&self) -> Result<(), CommandError> {
-        let has_ended = |it: &&Denial| matches!(it.reason, Reason::Revoked | Reason::Expired);
-        self.rejection().filter(has_ended).map_or(Ok(()), |it| Err(it.clone().into()))
+        self.ending().map_or(Ok(()), |it| Err(it.clone().into()))
+    }
+
+    pub(super) fn ending(&self) -> Option<&Denial> {
+        self.rejection().filter(|it| matches!(it.reason, Reason::Revoked | Reason::Expired))
     }
 
     /// Whether a [revocation](Self::revoke) of this device is waiting for the relays.

@@ -16,6 +16,7 @@ use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{LookupId, MessageId, Peer};
 use crate::group::{Content, Group, GroupView, NAME_BYTES, sign_label};
+use crate::label::Label;
 use crate::roster::Roster;
 use crate::wish::{Wish, WishId};
 
@@ -35,6 +36,9 @@ impl Device {
         now_ms: u64,
     ) -> Result<GroupId, CommandError> {
         check_length(name.len(), NAME_BYTES)?;
+        if !name.is_empty() {
+            Label::check_edit(name)?;
+        }
         let cx = &mut self.cx;
         if policy.lacks_admin() {
             policy.admins.push(cx.identity.account());
@@ -79,6 +83,7 @@ impl Device {
         now_ms: u64,
     ) -> Result<MessageId, CommandError> {
         check_length(name.len(), NAME_BYTES)?;
+        Label::check_edit(name)?;
         self.write_in(group, now_ms, |group, cx| {
             if !group.may_rename(cx.device.id) {
                 return Err(Reason::Forbidden.because("only admins may rename the group").into());

@@ -205,7 +205,9 @@ impl Device {
     }
 
     fn handle_ready(&mut self, ready: Ready) {
-        self.rejection = None;
+        if self.rejection.take().is_some() {
+            self.cx.outlet.touch(Key::Rejection);
+        }
         self.connection.accepted(&mut self.cx.chance, self.cx.now_ms);
         self.cx.connected = true;
         self.cx.greeting_ms = self.cx.now_ms - self.cx.hello_ms;
@@ -242,6 +244,7 @@ impl Device {
             self.online = false;
             self.connection.stop();
             self.notice_disconnection();
+            self.cx.outlet.touch(Key::Rejection);
             let denial = self.rejection.insert(reason.because(&refusal.detail));
             self.cx.outlet.event(Event::Rejected(denial.clone()));
         } else {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_mls::SigningKey;
-use hawser_protocol::wire::{Enrolment, Federation, Message};
+use hawser_protocol::wire::{Enrolment, Federation, Message, Reason};
 use hawser_protocol::{GroupId, Identity};
 
 use super::Device;
@@ -55,6 +55,11 @@ impl Device {
                 Key::Revocation(id) => device.cx.revoked.load(id, value)?,
                 Key::SeenList(id) => device.cx.revoked.lists.load(id, value)?,
                 Key::Retention => device.cx.retention = decode(value)?,
+                Key::Rejection => {
+                    let (has_expired, detail): (bool, &str) = decode(value)?;
+                    let reason = if has_expired { Reason::Expired } else { Reason::Revoked };
+                    device.rejection = Some(reason.because(detail));
+                }
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
                 Key::FilePart(group, message, _) => {
@@ -121,6 +126,9 @@ impl Device {
             Key::Revocation(id) => self.cx.revoked.save(*id),
             Key::SeenList(id) => self.cx.revoked.lists.save(*id),
             Key::Retention => Some(encode(&self.cx.retention)),
+            Key::Rejection => {
+                self.ending().map(|it| encode(&(it.reason == Reason::Expired, &it.detail)))
+            }
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
             &Key::FilePart(group, message, index) => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_protocol::wire::{Policy, Reason};
+use hawser_protocol::wire::{Policy, Reason, Who};
 use hawser_protocol::{Denial, DeviceId};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,7 @@ pub(super) enum Edit {
 
 impl From<PolicyEdit> for Edit {
     fn from(PolicyEdit { add, remove, post, promote, demote }: PolicyEdit) -> Self {
+        let remove = remove.map(|it| if it == Who::Anyone { Who::AnyoneSparingAdmins } else { it });
         let demote = BTreeSet::from_iter(demote);
         let promote = promote.into_iter().filter(|it| !demote.contains(it)).collect();
         Self::Parts { rules: [add, remove, post].map(|it| it.map(Into::into)), promote, demote }

@@ -547,7 +547,7 @@ impl Pending {
             Aim::Remove(leavers)
                 if !policy.may_remove_others(me) && leavers.devices.iter().any(is_protected) =>
             {
-                refused("only admins may remove other people")
+                refused(policy.removal_rule())
             }
             Aim::Add(_) | Aim::Remove(_) => None,
             Aim::Policy(_) if !policy.is_admin(me) => refused("only admins may change the policy"),

@@ -270,7 +270,7 @@ pub(crate) fn check_removal(removal: &Removal, group: &Group, state: &State) -> 
     let named = removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device));
     for target in named.filter(|device| group.seat(**device).is_ok()) {
         if !group.policy.may_remove(asker, person(*target)?) {
-            return Err(Reason::Forbidden.because("only admins may remove other people"));
+            return Err(Reason::Forbidden.because(group.policy.removal_rule()));
         }
     }
     Ok(())
