@@ -42,7 +42,7 @@ commit whose GroupInfo has the wrong hash.
 | An extension in each leaf | A key package is signed before its epoch is known, and any member can reseat another. |
 
 **Cost.** The successor may be idle. An admin who cares should promote somebody before she goes. Seniority belongs to a device, so a person who replaces
-all of theirs starts again. A group in which anyone may remove keeps its policy for good once its last admin has gone.
+all of theirs starts again. A group in which anyone may remove keeps its policy for good once its last admin has gone, which [a later rule](anyone-may-remove-spares-admins.md) prevents.
 
 The three attackers that put a wrong external key in a GroupInfo now leave its other extensions in place, or the relay would refuse them at once.
 

@@ -42,7 +42,14 @@ test("what is written is kept, shown as it will read, and sent once", async ({ h
       return hit.tagName;
     });
     expect(hit).toBe("DIALOG");
+    const closing = await page.evaluateHandle(() => ({
+      hitsApp: new Promise((tell) => {
+        const look = () => tell(Boolean(document.elementFromPoint(200, 400)!.closest("#app")));
+        new MutationObserver(look).observe(document.body, { childList: true });
+      }),
+    }));
     await ada.tap("Reply");
+    expect(await closing.evaluate((it) => it.hitsApp)).toBe(false);
   });
 
   await test.step("an input method's keys are no commands", async () => {
@@ -116,6 +123,15 @@ test("what is written is kept, shown as it will read, and sent once", async ({ h
     expect([await kept(ada, "file/"), await kept(ada, "tray/")].map((it) => it.length)).toEqual([
       1, 0,
     ]);
+  });
+
+  await test.step("a browser that wrongly calls itself offline still sends", async () => {
+    const lie =
+      'Object.defineProperty(navigator, "onLine", { value: false }); dispatchEvent(new Event("offline"))';
+    await page.workers().at(-1)!.evaluate(lie);
+    await page.evaluate(lie);
+    await ada.say("Through the tunnel");
+    await expect(ada.saved().last()).toHaveText("Through the tunnel");
   });
 
   await test.step("a database connection that is dropped is opened again", async () => {
@@ -202,6 +218,15 @@ test("unread counts, notifications, searches and ticks keep up", async ({ harbor
     await ada.tap("Remove 1");
     await ada.tap("Remove");
     await ada.sees("2 members");
+  });
+
+  await test.step("a name of spaces is refused, even beside a topic", async () => {
+    await ada.manage(GROUP);
+    await ada.tap("Edit name and topic");
+    await page.getByRole("textbox", { name: "Name" }).fill("  ");
+    await page.getByRole("textbox", { name: "Topic" }).fill("Berth 4");
+    await ada.tap("Save");
+    await ada.glimpses("name cannot be blank");
   });
 });
 

@@ -49,6 +49,9 @@ impl Link {
     /// Takes the next step, if it is due. Returns whether there may be more.
     fn advance(&mut self, me: &mut Device, errands: &mut Errands, now_ms: u64) -> bool {
         let Some(device) = self.device(me).filter(|_| self.wake_ms <= now_ms) else { return true };
+        if me.device_list().valid_devices().all(|it| it.id != device) {
+            return false;
+        }
         self.wake_ms = now_ms + RETRY_MS;
         let lacking: Vec<_> = me.groups_without(device).collect();
         let idle = lacking.iter().filter(|group| group.wishes().next().is_none());

@@ -5,6 +5,8 @@ import { createPortal } from "react-dom";
 /** The longest gap in a double tap, as systems reckon it. */
 const DOUBLE_TAP_MS = 500;
 const PAUSE_MS = DOUBLE_TAP_MS + 100;
+/** The usual gap. A longer wait would be felt, as the page cannot be scrolled meanwhile. */
+const CLOSING_MS = 300;
 
 /** Whether the component has been on show for this long. */
 function useReady(afterMs: number) {
@@ -14,6 +16,15 @@ function useReady(afterMs: number) {
     return () => clearTimeout(timer);
   }, []);
   return ready;
+}
+
+let shielding: number | undefined;
+
+/** Keeps the second half of a double tap that closed a sheet from whatever was under it. */
+function shieldPage() {
+  document.body.classList.add("closing");
+  clearTimeout(shielding);
+  shielding = window.setTimeout(() => document.body.classList.remove("closing"), CLOSING_MS);
 }
 
 /**
@@ -33,7 +44,7 @@ export function Sheet(props: {
     const opener = document.activeElement as HTMLElement | null;
     dialog.current!.showModal();
     // A dialog gives the focus back if it is closed, but not if it is taken away.
-    return () => opener?.focus({ preventScroll: true });
+    return () => (opener?.focus({ preventScroll: true }), shieldPage());
   }, []);
   // Elsewhere it would take on the colours of whatever opened it.
   return createPortal(

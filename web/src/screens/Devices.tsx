@@ -157,7 +157,7 @@ function Other({
         className="quiet danger"
         title={`Revoke ${device.slice(0, 8)}?`}
         disabled={revoking}
-        text={`It can never connect again, and is removed from all its groups. You lose any group that none of your other devices is in. This one is in ${count(groups, "group")}.`}
+        text={`It can never connect again, and is removed from all its groups. You lose any group that none of your other devices is in. The one that you are using is in ${count(groups, "group")}.`}
         verb="Revoke for good"
         onConfirm={() => attempt(call("revoke", { device }))}
       >

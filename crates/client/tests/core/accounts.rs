@@ -18,6 +18,20 @@ fn revoke(world: &mut World, by: usize, target: usize) {
 }
 
 #[test]
+fn a_device_that_knows_of_its_revocation_queues_nothing() {
+    let (mut world, group) = World::with_group(2);
+    revoke(&mut world, 0, 0);
+    world.run(10_000);
+    let (device, now_ms) = (&mut world.phones[0].device, world.now_ms);
+    assert_eq!(device.rejection().map(|it| it.reason), Some(Reason::Revoked));
+    let refusal = device.check_valid().err();
+    assert_eq!(device.send(group, "hello".into(), now_ms).err(), refusal);
+    assert_eq!(device.wish(group, Wish::RemovePeople(vec!["p1".into()]), now_ms).err(), refusal);
+    assert_eq!(device.create_group("dock", Policy::open(), now_ms).err(), refusal);
+    assert!(refusal.is_some());
+}
+
+#[test]
 fn removing_a_person_removes_the_device_that_they_are_adding() {
     let mut escapes = Vec::new();
     for lead_ms in (0..300).step_by(10) {
