@@ -3,6 +3,10 @@
 //! Replicas without a leader tell each other where their logs end. Each can then see whether it
 //! would win, and how many preferred replicas might; it waits half a timeout for each of those.
 //! So one candidate stands, the best placed, and a node that alone is cut off bothers nobody.
+//!
+//! Timeouts measure the network, and never a disk. A replica whose vote is waiting for its disk says
+//! so, and meanwhile nobody stands, unless a quorum has much faster disks. So an election takes a
+//! few syncs, however long a sync is. See journal/elections-wait-for-disks.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +26,9 @@ const MAX_TURNS: usize = 6;
 /// A replica that cannot win still stands this often: its request may bring a voter the news of a
 /// committed membership, and the refusal may bring it the same.
 const HOPELESS_TIMEOUTS: u32 = 4;
+/// A disk is much faster than one that is still syncing, once it has been idle for this many times
+/// as long as its own sync took. Until then a new election would probably end no sooner.
+const SYNC_SPREAD: u32 = 4;
 
 /// All times are on the context's waking clock.
 #[derive(Default)]
@@ -34,10 +41,13 @@ pub(super) struct Election {
     turns_from: Duration,
     /// Tries since there was last a leader. Each makes the next wait longer, for slow disks.
     attempts: u32,
-    /// When this replica last stood, or else lost its leader.
+    /// When this replica last stood, waited for a disk or lost its leader.
     stood: Duration,
     /// Whether it would have won, when it last looked.
     hopeful: bool,
+    /// Since when the election has been waiting for this replica's disk, if it is.
+    syncing_since: Option<Duration>,
+    just_synced_until: Duration,
     reports: BTreeMap<NodeId, (Duration, Report)>,
 }
 
@@ -49,6 +59,7 @@ impl Election {
     pub(super) fn lose_leader(&mut self, context: &Context) {
         (self.leaderless_since, self.turns_from) = (context.awake, context.awake);
         (self.stood, self.attempts, self.hopeful) = (context.awake, 0, false);
+        self.syncing_since = None;
     }
 
     pub(super) fn leaderless_for(&self, context: &Context) -> Duration {
@@ -70,6 +81,19 @@ impl Election {
         self.attempts += 1;
         let wait = timeout * self.attempts.min(5) + context.jitter(timeout / 2);
         self.turns_from = context.awake + wait;
+    }
+
+    fn time_sync(&mut self, is_syncing: bool, now: Duration) {
+        self.syncing_since = is_syncing.then(|| self.syncing_since.unwrap_or(now));
+        if let Some(since) = self.syncing_since {
+            self.just_synced_until = now + SYNC_SPREAD * (now - since);
+        }
+    }
+
+    /// Starts every wait for a turn afresh, leaving time for votes to arrive first.
+    fn postpone(&mut self, context: &Context) {
+        let after = context.awake + context.config.timing.election_timeout;
+        (self.turns_from, self.stood) = (self.turns_from.max(after), context.awake);
     }
 
     pub(super) fn is_backing_off(&self, context: &Context) -> bool {
@@ -154,6 +178,8 @@ impl Shard {
         Report {
             id: self.id(),
             term: self.node.raft.term,
+            syncing: self.is_syncing(),
+            just_synced: context.awake < self.election.just_synced_until,
             end: self.end(),
             commit: Position { term: self.log().term_at(commit), index: commit },
             lineage: self.log().membership_at(commit).lineage,
@@ -161,14 +187,36 @@ impl Shard {
             lacking: context.completeness == Completeness::Lacking,
             used: self.log().is_used(),
             eager: self.node.raft.promotable() && hears_quorum && !context.is_reluctant(),
-            pledge: self.pledge(),
+            pledge: self.pledge().filter(|_| self.is_term_durable()),
             dead: context.declared_dead(),
             leavers: context.roster.removed().filter(|node| self.has_voter_on(*node)).collect(),
         }
     }
 
+    fn is_term_durable(&self) -> bool {
+        self.writes.durable().term == self.node.raft.term
+    }
+
+    fn is_syncing(&self) -> bool {
+        !self.is_term_durable() || self.writes.holds_votes()
+    }
+
+    /// Whether the election is waiting for this replica's disk, or for another's with no quorum of
+    /// much faster ones to turn to.
+    fn waits_for_disks(&self, context: &Context) -> bool {
+        let report =
+            |id: ReplicaId| self.election.report(id.node(), context).filter(|it| it.id == id);
+        let is_fast = |id| match report(id) {
+            Some(report) => !report.syncing && !report.just_synced,
+            None => id == self.id() && context.awake >= self.election.just_synced_until,
+        };
+        self.is_syncing()
+            || self.membership.replicas().filter_map(report).any(|it| it.syncing)
+                && !self.membership.has_quorum(is_fast)
+    }
+
     pub(super) fn broadcast_report(&self, context: &mut Context) {
-        if self.leader.is_none() && self.writes.durable().term == self.node.raft.term {
+        if self.leader.is_none() {
             let item = Item::Shard(self.shard, ShardItem::Report(self.own_report(context)));
             for outbox in context.peers.values_mut().map(|peer| peer.outbox(Lane::Log)) {
                 outbox.push_express(&item);
@@ -178,6 +226,10 @@ impl Shard {
     }
 
     pub(super) fn stand_in_turn(&mut self, context: &mut Context) {
+        self.election.time_sync(self.is_syncing(), context.awake);
+        if self.waits_for_disks(context) {
+            self.election.postpone(context);
+        }
         let log = &self.node.raft.raft_log;
         let ready = !self.dirty && self.writes.is_idle() && log.applied == log.committed;
         if !ready || !self.node.raft.promotable() {
