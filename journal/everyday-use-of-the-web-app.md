@@ -50,6 +50,7 @@ closes. Keys work at once.
 - **A revoked device** queued what it was asked. The library now refuses, and saves that it was told, as each command is a new process. That is only a relay's word, so the
   command line asks again before it refuses, and any relay's acceptance clears it. The first command after a revocation may queue its message before it hears. So the test
   that expected exit code 8 of that command now expects 8 with the message queued, or 3 with nothing queued.
+  The simulator's users also took it that any phone can make a group, which failed three of its tests. They now require a revoked one to refuse, with the same seeds.
 - **Erasing** destroyed the only key with which a person could revoke their last device. It now revokes first, and goes on after a reload.
 
 ## A name of spaces

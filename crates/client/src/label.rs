@@ -3,6 +3,7 @@
 use std::fmt;
 
 use hawser_protocol::Denial;
+use hawser_protocol::text::fold;
 use hawser_protocol::wire::Reason;
 
 /// The first line is the name, and the rest the topic.
@@ -24,8 +25,7 @@ impl<'a> Label<'a> {
     /// Refuses a text for [`rename`](crate::Device::rename) that would set a name with nothing in it
     /// to see. One that begins with its topic sets no name.
     pub fn check_edit(text: &str) -> Result<(), Denial> {
-        let is_blank =
-            Label::parse(text).name.chars().all(|it| it.is_whitespace() || it.is_control());
+        let is_blank = fold(Label::parse(text).name).chars().all(|it| it == ' ' || it.is_control());
         match is_blank && !text.starts_with('\n') {
             true => Err(Reason::Invalid.because("a group's name cannot be blank")),
             false => Ok(()),

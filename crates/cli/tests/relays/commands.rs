@@ -303,7 +303,7 @@ fn a_group_in_which_anyone_may_remove_keeps_its_name_its_rules_and_an_admin() {
     let fleet = Fleet::start(1, "");
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
-    ada.fails(&["rename", "Quay", "  "], 3, "cannot be blank");
+    ada.fails(&["rename", "Quay", " \u{200b} "], 3, "cannot be blank");
     ada.ok(&["policy", "Quay", "--remove=anyone", "--post=admins"]);
     bram.fails(&["remove", "Quay", "ada"], 3, "only admins may remove an admin");
 
