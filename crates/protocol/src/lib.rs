@@ -31,6 +31,7 @@ mod refusal;
 mod relays;
 mod retention;
 pub mod rules;
+mod seat_query;
 mod statement;
 pub mod text;
 mod trust;

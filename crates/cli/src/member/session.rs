@@ -140,6 +140,14 @@ impl Session {
         Ok(())
     }
 
+    /// Gives a relay a moment to answer. A change that is asked for before then may yield to an
+    /// earlier one that the device has not read.
+    pub(super) async fn connect(&self) {
+        let mut state = self.client.state();
+        let connected = state.wait_for(|it| it.relay.is_some() || it.failure.is_some());
+        drop(self.wait(SHORT_PATIENCE, connected).await);
+    }
+
     /// Catches up on the group that the command names, or else on all.
     pub(super) async fn catch_up(&self) -> Result<()> {
         self.catch_up_on(self.scope(), PATIENCE).await
