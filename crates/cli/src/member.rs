@@ -17,6 +17,7 @@ mod read;
 mod requests;
 mod send;
 mod session;
+mod targets;
 mod text;
 mod verify;
 
@@ -79,13 +80,13 @@ pub(crate) enum Enrolled {
     /// Add people to a group, with all their devices
     ///
     /// They can read what is sent from then on, even if they are offline now, and nothing earlier.
-    Add(changes::Targets),
+    Add(targets::Targets),
     /// Remove people from a group, with all their devices
     ///
     /// They cannot read anything that you send after this command, online or not, nor anything
     /// that anyone sends once it has succeeded. If it is refused, what you sent meanwhile fails. It
     /// waits for nothing, so they may miss what you had queued, and it calls off a queued `add`.
-    Remove(changes::Targets),
+    Remove(targets::Targets),
     /// Take this device out of a group
     Leave(groups::Which),
     /// Replace this device's key in a group, which locks out whoever may have copied it
@@ -161,8 +162,12 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Notify => habits::notify(session).await,
         Enrolled::Mute(which) => habits::mute(which.find(session).await?, true, session).await,
         Enrolled::Unmute(which) => habits::mute(which.find(session).await?, false, session).await,
-        Enrolled::Add(targets) => changes::add(targets, session).await,
-        Enrolled::Remove(targets) => changes::remove(targets, session).await,
+        Enrolled::Add(targets) => {
+            targets.apply(async |which, people| changes::add(which, people, session).await).await
+        }
+        Enrolled::Remove(targets) => {
+            targets.apply(async |which, people| changes::remove(which, people, session).await).await
+        }
         Enrolled::Leave(which) => {
             changes::leave(which.find_seat_to_remove(session).await?, session).await
         }

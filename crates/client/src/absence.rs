@@ -1,18 +1,23 @@
-//! Why the directory lists no device for a name.
+//! Why people cannot be added or removed. Each reason has their names in quotation marks, by which
+//! a [list](crate::people_list::PeopleList::named_in) finds their rows.
 
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{Account, Denial};
 
-/// Why the directory lists no device for a name.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// Why the directory lists no device for a name. It displays as words that follow the name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Absence {
     /// No account has that handle: it is misspelt, or its owner was never invited.
+    #[error("is nobody's handle")]
     Unknown,
     /// The person has been invited, and has never enrolled a device.
+    #[error("was invited, but has yet to enrol")]
     Unenrolled,
     /// The person has been off-boarded.
+    #[error("has been off-boarded")]
     Closed,
     /// Every device has been revoked or has expired, or the list cannot be trusted.
+    #[error("has no device")]
     NoDevice,
 }
 
@@ -27,12 +32,20 @@ impl Absence {
     }
 
     /// Why this person cannot be added.
-    pub fn denial(self, person: &str) -> Denial {
-        Reason::UnknownDevice.because(match self {
-            Self::Unknown => format!("nobody has the handle \"{person}\""),
-            Self::Unenrolled => format!("\"{person}\" was invited, but has yet to enrol"),
-            Self::Closed => format!("\"{person}\" has been off-boarded"),
-            Self::NoDevice => format!("\"{person}\" has no device"),
-        })
+    pub(crate) fn denial(self, person: &str) -> Denial {
+        Reason::UnknownDevice.because(format!("\"{person}\" {self}"))
+    }
+}
+
+/// Names that a change to a group's members was given, and that are no member's.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("nothing was done: the group has no \"{}\"", .0.join("\", \""))]
+pub struct NotMembers(pub Vec<String>);
+
+/// Adds to the reasons why some of a change cannot be made.
+pub(crate) fn add_failure(failures: &mut Option<Denial>, failure: Denial) {
+    match failures {
+        Some(earlier) => earlier.detail.extend(["; ", &failure.detail]),
+        None => *failures = Some(failure),
     }
 }

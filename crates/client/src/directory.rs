@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_protocol::limits::FOUND_ACCOUNTS;
 use hawser_protocol::text::search_key;
 use hawser_protocol::wire::{Found, Lookup, Refusal};
-use hawser_protocol::{Account, Denial, DeviceId};
+use hawser_protocol::{Account, Denial, DeviceId, handle};
 
 use crate::absence::Absence;
 use crate::context::Context;
@@ -112,7 +112,7 @@ pub(crate) fn listing(
     let start = search_key(typed);
     accounts.retain(|it| match prefix {
         true => search_key(it.handle()).starts_with(&start),
-        false => it.handle() == typed,
+        false => handle::selects(typed, it.handle()),
     });
     let (mut impostors, mut is_false) = (BTreeSet::new(), false);
     accounts.retain(|list| {

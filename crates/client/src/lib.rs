@@ -31,6 +31,7 @@ mod event;
 mod flight;
 mod group;
 pub mod habits;
+mod handle_set;
 pub mod history;
 mod inbox;
 mod isolation;
@@ -52,7 +53,7 @@ pub mod timeline;
 mod uploads;
 mod wish;
 
-pub use absence::Absence;
+pub use absence::{Absence, NotMembers};
 pub use account::Announcement;
 pub use agreement::agreement_code;
 pub use config::Config;
@@ -65,6 +66,7 @@ pub use event::{
     Listing, LookupId, MessageId, Peer, Received, Task, Transfer, Trouble, Upload, Via,
 };
 pub use group::{GroupView, NAME_BYTES, Status};
+pub use handle_set::HandleSet;
 pub use label::Label;
 pub use shared::Shared;
 pub use store::{Batch, LoadError};

@@ -27,7 +27,8 @@ pub enum Wish {
     /// Add these devices. If some cannot be added the rest still are, and the wish ends as
     /// [partial](Outcome::Partial).
     Add(Vec<DeviceId>),
-    /// Add every device that the directory lists for these handles.
+    /// Add every device that the directory lists for these handles. Here and in every other wish, a
+    /// handle may be any name that [selects](hawser_protocol::handle::selects) it.
     AddPeople(Vec<String>),
     /// Remove these devices. They cannot read what is sent after this wish: if it fails, so do the
     /// messages that were waiting for it.

@@ -1,14 +1,12 @@
 //! Adding, removing, leaving, rotating and renaming.
 
-use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use hawser_client::native::{CatchUp, Error, Ticket};
 use hawser_client::timeline::Errand;
-use hawser_client::{CommandError, Device, GroupView, Label, Wish};
-use hawser_protocol::GroupId;
+use hawser_client::{CommandError, Device, GroupView, HandleSet, Label, NotMembers, Wish};
+use hawser_protocol::{GroupId, handle};
 use serde_json::json;
 
 use super::groups::Which;
@@ -20,32 +18,7 @@ use crate::exit::usage;
 const SHORT_BACKLOG: Duration = Duration::from_millis(1500);
 const POLL: Duration = Duration::from_millis(10);
 
-#[derive(clap::Args)]
-pub(crate) struct Targets {
-    #[command(flatten)]
-    which: Which,
-    /// Their names, as `hawser people` lists them
-    #[arg(required_unless_present = "from")]
-    people: Vec<String>,
-    /// A file of more names, one a line
-    #[arg(long, value_name = "FILE")]
-    from: Option<PathBuf>,
-}
-
-impl Targets {
-    fn resolve(mut self) -> Result<(Which, Vec<String>)> {
-        if let Some(path) = self.from {
-            let list =
-                std::fs::read_to_string(&path).with_context(|| path.display().to_string())?;
-            self.people
-                .extend(list.lines().map(str::trim).filter(|it| !it.is_empty()).map(Into::into));
-        }
-        Ok((self.which, self.people))
-    }
-}
-
-pub(super) async fn add(targets: Targets, session: &Session) -> Result<()> {
-    let (which, people) = targets.resolve()?;
+pub(super) async fn add(which: Which, people: Vec<String>, session: &Session) -> Result<()> {
     let group = which.find_seat(session).await?;
     session.connect().await;
     let done = format!("Added {}", names(&people));
@@ -53,8 +26,7 @@ pub(super) async fn add(targets: Targets, session: &Session) -> Result<()> {
     session.announce(ticket, &done, "They are in the group already.").await
 }
 
-pub(super) async fn remove(targets: Targets, session: &Session) -> Result<()> {
-    let (which, people) = targets.resolve()?;
+pub(super) async fn remove(which: Which, people: Vec<String>, session: &Session) -> Result<()> {
     let group = which.find_seat_to_remove(session).await?;
     check_others(&people, session).await?;
     check_members(group, &not_being_added(group, &people, session).await?, session).await?;
@@ -127,7 +99,7 @@ async fn report(
 /// A device never removes itself, so its owner would stay in the group.
 pub(super) async fn check_others(people: &[String], session: &Session) -> Result<()> {
     let me = session.client.inspect(|it| it.person().to_owned()).await?;
-    if people.contains(&me) {
+    if people.iter().any(|it| handle::selects(it, &me)) {
         return Err(usage("nothing was done: to go yourself, use `hawser leave` on each device"));
     }
     Ok(())
@@ -176,7 +148,7 @@ pub(super) async fn check_members(
     } else if unknown.is_empty() {
         Ok(())
     } else {
-        Err(usage(format!("nothing was done: the group has no {}", names(&unknown))))
+        Err(usage(NotMembers(unknown).to_string()))
     }
 }
 
@@ -184,7 +156,7 @@ pub(super) async fn check_members(
 async fn strangers(group: GroupId, people: &[String], session: &Session) -> Result<Vec<String>> {
     let mut people = people.to_vec();
     let sift = move |group: GroupView| {
-        let members = BTreeSet::from_iter(group.members().into_iter().map(|it| it.person));
+        let members = HandleSet::from_iter(group.members().into_iter().map(|it| it.person));
         let is_found = |it: &str| !group.is_caught_up() && group.has_found(it) == Some(true);
         people.retain(|it| !members.contains(it) && !is_found(it));
         people

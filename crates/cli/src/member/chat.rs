@@ -23,6 +23,7 @@ const HISTORY: usize = 30;
 const HELP: &str = "\
 /members           who is here, and the rules
 /add PERSON...     /remove PERSON...     /leave
+                   put a handle that has spaces in \"quotation marks\"
 /verify            the code to read to another member
 /rotate            replace this device's key
 /rename NAME
@@ -138,7 +139,7 @@ impl Chat<'_> {
             return Ok(());
         };
         let (verb, rest) = command.split_once(' ').unwrap_or((command, ""));
-        let people: Vec<String> = rest.split_whitespace().map(Into::into).collect();
+        let people = super::targets::split(rest);
         let (ticket, done) = match (verb, people.is_empty()) {
             ("help", _) => return self.show(HELP),
             ("members", true) => return self.show(session.view(group, describe).await?),

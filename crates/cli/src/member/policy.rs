@@ -4,6 +4,7 @@ use anyhow::Result;
 use hawser_client::native::Error;
 use hawser_client::{CommandError, PolicyEdit, Wish};
 use hawser_protocol::GroupId;
+use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{Policy, Who};
 
 use super::changes::check_members;
@@ -59,10 +60,12 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     }
 
     check_members(group, &args.promote, session).await?;
-    if let Some(person) = args.demote.iter().find(|person| !admins.contains(person)) {
+    if let Some(person) =
+        args.demote.iter().find(|person| !admins.iter().any(|it| selects(person, it)))
+    {
         return Err(usage(format!("nothing was done: {person} is not an admin")));
     }
-    let is_demoted = |person| args.demote.contains(person);
+    let is_demoted = |person: &String| args.demote.iter().any(|it| selects(it, person));
     if !args.demote.is_empty() && admins.iter().chain(&args.promote).all(is_demoted) {
         return Err(usage("with no admin the rules could never change again; --promote someone"));
     }

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use hawser_client::{Device, GroupView};
 use hawser_protocol::GroupId;
+use hawser_protocol::handle::selects;
 use serde_json::json;
 
 use super::groups::Which;
@@ -72,8 +73,9 @@ pub(super) async fn decline(Decline { group, from }: Decline, session: &Session)
         None => None,
     };
     session.freshen().await?;
-    let is_theirs =
-        move |it: &GroupView| it.request().is_some_and(|it| Some(it.adder.person) == from);
+    let is_theirs = move |it: &GroupView| {
+        it.request().zip(from.as_ref()).is_some_and(|(it, from)| selects(from, &it.adder.person))
+    };
     let theirs = move |it: &Device| it.groups().filter(is_theirs).map(|it| it.id()).collect();
     let groups: Vec<GroupId> = match named {
         Some(group) => vec![group],

@@ -225,7 +225,7 @@ fn an_addition_that_is_made_in_part_is_not_called_refused() {
     let fleet = Fleet::start(1, "");
     let [ada, _] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay"]);
-    ada.fails(&["add", "Quay", "nobody"], 3, "nobody has no device");
+    ada.fails(&["add", "Quay", "nobody"], 3, "is nobody's handle");
     ada.sees("Quay", "devices", 1);
     ada.fails(&["add", "Quay", "bram", "nobody"], 10, "only in part");
     ada.sees("Quay", "devices", 2);

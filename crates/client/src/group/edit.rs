@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{Policy, Reason};
 use hawser_protocol::{Denial, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use super::targets::Loss;
 use crate::event::Peer;
+use crate::handle_set::HandleSet;
 use crate::roster::Roster;
 use crate::wish::PolicyEdit;
 
@@ -18,14 +20,14 @@ pub(super) enum Edit {
     Parts {
         /// Who may add, remove and post, where that is to be set.
         rules: [Option<i32>; 3],
-        promote: BTreeSet<String>,
-        demote: BTreeSet<String>,
+        promote: HandleSet,
+        demote: HandleSet,
     },
 }
 
 impl From<PolicyEdit> for Edit {
     fn from(PolicyEdit { add, remove, post, promote, demote }: PolicyEdit) -> Self {
-        let demote = BTreeSet::from_iter(demote);
+        let demote = HandleSet::from_iter(demote);
         let promote = promote.into_iter().filter(|it| !demote.contains(it)).collect();
         Self::Parts { rules: [add, remove, post].map(|it| it.map(Into::into)), promote, demote }
     }
@@ -37,11 +39,11 @@ impl Edit {
         match self {
             Self::Whole(policy) => policy == roster.policy(),
             Self::Parts { rules: wished, promote, demote } => {
-                let admins = admins(roster);
+                let admins = HandleSet::from_iter(admins(roster));
                 let mut rules = wished.iter().zip(rules(roster));
                 rules.all(|(wished, rule)| wished.is_none_or(|it| it == rule))
-                    && promote.is_subset(&admins)
-                    && demote.is_disjoint(&admins)
+                    && promote.iter().all(|it| admins.contains(it))
+                    && !demote.iter().any(|it| admins.contains(it))
                     && unseen_admin(demote, roster).is_none()
             }
         }
@@ -66,7 +68,8 @@ impl Edit {
         let is_named = |it: &Peer| policy.is_admin(it.account) || promote.contains(&it.person);
         let staying = roster.peers().filter(|it| is_named(it) && !departing.contains(&it.device));
         let admins = Vec::from_iter(staying.filter(|it| !demote.contains(&it.person)));
-        if let Some(person) = promote.iter().find(|it| admins.iter().all(|a| a.person != **it)) {
+        let present = HandleSet::from_iter(admins.iter().map(|it| it.person.clone()));
+        if let Some(person) = promote.iter().find(|it| !present.contains(it)) {
             return Err(Reason::UnknownDevice.because(format!("{person} is not in the group")));
         }
         if let Some(person) = unseen_admin(demote, roster) {
@@ -113,13 +116,15 @@ fn rules(roster: &Roster) -> [i32; 3] {
 
 /// One of these people who may be an admin that the founder listed, and that has yet to be added.
 /// A policy names accounts, and only a member's leaf says whose an account is.
-fn unseen_admin<'a>(people: &'a BTreeSet<String>, roster: &Roster) -> Option<&'a String> {
+fn unseen_admin<'a>(people: &'a HandleSet, roster: &Roster) -> Option<&'a String> {
     let policy = roster.policy();
     let is_awaiting = || {
         let present = policy.admins_present(roster.public(), &[]);
         policy.admins.iter().any(|admin| !present.contains(admin))
     };
-    people.iter().find(|person| is_awaiting() && roster.peers().all(|it| it.person != **person))
+    people
+        .iter()
+        .find(|person| is_awaiting() && roster.peers().all(|it| !selects(person, &it.person)))
 }
 
 /// The handles of the admins who are members.

@@ -111,9 +111,7 @@ impl Group {
         } else if is_false {
             cx.alarm(self.feed.cursor, Lie::FalseDeviceList);
         }
-        let peers = listing.devices;
-        let unknown = || Reason::UnknownDevice.because(format!("{person} has no device"));
-        let result = if peers.is_empty() { Err(unknown()) } else { Ok(peers) };
+        let result = listing.absence.map_or(Ok(listing.devices), |it| Err(it.denial(&person)));
         if let Standing::Member(member) = &self.standing {
             self.wishes.resolve(&person, &result, &member.roster, cx);
         }

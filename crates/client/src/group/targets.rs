@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::wire::Removal;
-use hawser_protocol::{AccountId, DeviceId};
+use hawser_protocol::{AccountId, DeviceId, handle};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Scope;
 use crate::event::Peer;
+use crate::handle_set::HandleSet;
 use crate::roster::Roster;
 
 /// A device that a record removes, or says is to be removed.
@@ -27,18 +28,18 @@ pub(super) struct Loss {
 pub(super) struct Entrants {
     pub(super) devices: BTreeSet<DeviceId>,
     /// People whose devices are to be looked up.
-    pub(super) people: BTreeSet<String>,
+    pub(super) people: HandleSet,
     /// The people that the wish named. It is empty if the wish named devices.
-    named: BTreeSet<String>,
+    named: HandleSet,
     /// Whose the devices are, as far as a lookup or a key package has said.
     owners: BTreeMap<DeviceId, String>,
     barred_devices: BTreeSet<DeviceId>,
-    barred_people: BTreeSet<String>,
+    barred_people: HandleSet,
 }
 
 impl Entrants {
     pub(super) fn new(devices: Vec<DeviceId>, people: Vec<String>) -> Self {
-        let (devices, people) = (BTreeSet::from_iter(devices), BTreeSet::from_iter(people));
+        let (devices, people) = (BTreeSet::from_iter(devices), HandleSet::from_iter(people));
         Self { devices, named: people.clone(), people, ..Self::default() }
     }
 
@@ -57,14 +58,18 @@ impl Entrants {
 
     /// Returns whether that is news.
     pub(super) fn learn_owner(&mut self, device: DeviceId, person: &str) -> bool {
-        self.devices.contains(&device) && self.owners.insert(device, person.into()).is_none()
+        // The spelling that the wish was given stays.
+        let is_known = self.owners.get(&device).is_some_and(|it| handle::selects(it, person));
+        !is_known
+            && self.devices.contains(&device)
+            && self.owners.insert(device, person.into()).is_none()
     }
 
     /// Has the owners of the devices that are left looked up again.
     pub(super) fn look_again(&mut self) {
         let left = self.devices.iter().filter(|device| !self.is_barred(device));
         let owners = left.filter_map(|device| self.owners.get(device));
-        let named = Vec::from_iter(owners.filter(|it| self.named.contains(*it)).cloned());
+        let named = Vec::from_iter(owners.filter(|it| self.named.contains(it)).cloned());
         self.people.extend(named);
     }
 
@@ -76,7 +81,8 @@ impl Entrants {
 
     /// Returns whether that is news. A device that was named by its id may turn out to be anyone's.
     pub(super) fn bar_person(&mut self, person: &str) -> bool {
-        let may_own = |it: &DeviceId| self.owners.get(it).is_none_or(|owner| owner == person);
+        let may_own =
+            |it: &DeviceId| self.owners.get(it).is_none_or(|owner| handle::selects(person, owner));
         let concerns = match self.named.is_empty() {
             true => self.devices.iter().any(may_own),
             false => self.named.contains(person),
@@ -105,17 +111,22 @@ impl Entrants {
             && !self.owners.contains_key(device)
     }
 
+    /// A device as a reason names it: by its owner, if that is known.
+    pub(super) fn name_of(&self, device: &DeviceId) -> String {
+        self.owners.get(device).cloned().unwrap_or_else(|| device.to_string())
+    }
+
     /// Drops the barred people, and those barred devices that no Addition can bring in. Returns
-    /// the name of one that was dropped.
+    /// the names of those that were dropped.
     pub(super) fn drop_barred(
         &mut self,
         is_void: impl Fn(DeviceId, Option<&String>) -> bool,
-    ) -> Option<String> {
+    ) -> BTreeSet<String> {
         let void = Vec::from_iter(self.barred().filter(|it| is_void(*it, self.owners.get(it))));
         void.iter().for_each(|device| _ = self.devices.remove(device));
-        let person = self.people.extract_if(.., |it| self.barred_people.contains(it)).last();
-        let name = |it: &DeviceId| self.owners.get(it).cloned().unwrap_or_else(|| it.to_string());
-        person.or_else(|| void.first().map(name))
+        let people =
+            Vec::from_iter(self.barred_people.iter().filter_map(|it| self.people.take(it)));
+        people.into_iter().chain(void.iter().map(|it| self.name_of(it))).collect()
     }
 }
 
@@ -128,7 +139,7 @@ pub(super) struct Leavers {
     pub(super) accounts: BTreeSet<AccountId>,
     /// What the wish named.
     named_devices: BTreeSet<DeviceId>,
-    named_people: BTreeSet<String>,
+    named_people: HandleSet,
     /// Whether the targets have been picked from a roster.
     is_resolved: bool,
     /// Whether one of them may have brought somebody in since the wish, who could bring them back.
@@ -146,7 +157,7 @@ impl Leavers {
         self.named_devices.contains(&peer.device) || self.named_people.contains(&peer.person)
     }
 
-    pub(super) fn people(&self) -> &BTreeSet<String> {
+    pub(super) fn people(&self) -> &HandleSet {
         &self.named_people
     }
 
@@ -178,7 +189,7 @@ impl Leavers {
 
     /// Whether the roster lacks somebody whom the wish names.
     pub(super) fn names_outsider(&self, roster: &Roster) -> bool {
-        let mut people = BTreeSet::from_iter(&self.named_people);
+        let mut people = self.named_people.clone();
         if !people.is_empty() {
             roster.peers().for_each(|peer| _ = people.remove(&peer.person));
         }

@@ -14,6 +14,7 @@ mod records;
 
 use std::collections::BTreeSet;
 
+use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{Policy, Reason};
 use hawser_protocol::{Denial, DeviceId};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::asked::Asked;
 use super::edit::Edit;
 use super::targets::{Entrants, Leavers};
+use crate::absence::add_failure;
 use crate::context::Scope;
 use crate::event::{GroupEvent, MessageId, Peer};
 use crate::roster::Roster;
@@ -326,7 +328,9 @@ impl Wishes {
                 }
                 // Others may have added these while the answer was on its way.
                 wish.done = wish.done.and(Some(roster.epoch()));
-                wish.snag = wish.snag.take().or(found.as_ref().err().cloned());
+                if let Err(denial) = found {
+                    add_failure(&mut wish.snag, denial.clone());
+                }
                 cx.touch(Part::Wish(wish.id));
             }
         }
@@ -349,8 +353,8 @@ impl Wishes {
             if let Aim::Add(entrants) = &mut wish.aim
                 && entrants.devices.remove(&device)
             {
-                wish.snag
-                    .get_or_insert_with(|| denial.reason.because(format!("{device}: {denial}")));
+                let why = format!("\"{}\": {denial}", entrants.name_of(&device));
+                add_failure(&mut wish.snag, denial.reason.because(why));
                 cx.touch(Part::Wish(wish.id));
             }
         }
@@ -500,11 +504,10 @@ impl Pending {
     /// Gives up those who are barred, but for devices that a signed Addition could still bring in.
     fn drop_barred(&mut self, is_void: impl Fn(DeviceId, Option<&String>) -> bool) {
         let unsigned = self.begun.is_none();
-        if let Aim::Add(entrants) = &mut self.aim
-            && let Some(name) = entrants.drop_barred(|it, owner| unsigned || is_void(it, owner))
-        {
+        let Aim::Add(entrants) = &mut self.aim else { return };
+        for name in entrants.drop_barred(|it, owner| unsigned || is_void(it, owner)) {
             let denial = overtaken();
-            self.snag.get_or_insert(denial.reason.because(format!("{name}: {denial}")));
+            add_failure(&mut self.snag, denial.reason.because(format!("\"{name}\": {denial}")));
         }
     }
 
@@ -544,7 +547,10 @@ impl Pending {
             )),
             Aim::Add(entrants)
                 if !policy.may_add_others(me)
-                    && entrants.people.iter().any(|them| them != cx.device.identity.handle()) =>
+                    && entrants
+                        .people
+                        .iter()
+                        .any(|them| !selects(them, cx.device.identity.handle())) =>
             {
                 refused("only admins may add other people")
             }

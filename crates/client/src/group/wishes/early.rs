@@ -14,6 +14,7 @@ use super::{Aim, Pending, Wishes};
 use crate::context::Scope;
 use crate::event::{MessageId, Peer};
 use crate::group::targets::sign_removals;
+use crate::handle_set::HandleSet;
 use crate::roster::Roster;
 use crate::store::Part;
 use crate::wish::WishId;
@@ -170,7 +171,7 @@ impl Wishes {
         // A leader that has been deposed may not know of a seat.
         let is_whole = seats.len() == list.seats.len() && list.next >= cursor;
         let is_member = list.asker_record.is_some();
-        let seated = BTreeSet::from_iter(seats.iter().map(|(peer, _)| &peer.person));
+        let seated = HandleSet::from_iter(seats.iter().map(|(peer, _)| peer.person.clone()));
         for (person, (first_query, found)) in &mut self.queries.people {
             if *first_query <= list.id && ((is_whole && is_member) || seated.contains(person)) {
                 *found = Some(seated.contains(person));
@@ -230,5 +231,5 @@ impl Pending {
 }
 
 fn partition(person: &str) -> u16 {
-    handle::partition(&handle::skeleton(person))
+    handle::partition(&handle::selected_skeleton(person))
 }

@@ -59,3 +59,22 @@ fn an_addition_that_was_made_in_part_inside_a_gap_ends_as_partial() {
     assert!(is_in(&world, group, 4));
     assert_partial(&outcome);
 }
+
+#[test]
+fn a_partial_addition_names_every_failure() {
+    let (mut world, group) = scene();
+    let wish = Wish::AddPeople(["P4", "x", "y"].map(Into::into).into());
+    let Outcome::Partial(why) = world.grant(1, group, wish) else { panic!() };
+    assert!(is_in(&world, group, 4));
+    assert_eq!(why.detail, r#""x" is nobody's handle; "y" is nobody's handle"#);
+}
+
+#[test]
+fn a_removal_calls_off_an_addition_that_spelt_the_handle_otherwise() {
+    let (mut world, group) = scene();
+    let wish = queue(&mut world, group, add("P4"));
+    world.wish(1, group, Wish::RemovePeople(people(["\u{ff50}4", "P3"])));
+    let outcome = come_back(&mut world, group, wish);
+    assert!(!is_in(&world, group, 4) && !is_in(&world, group, 3));
+    assert!(matches!(outcome, Outcome::Refused(why) if why.detail.contains("undo")));
+}

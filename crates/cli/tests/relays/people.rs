@@ -1,0 +1,46 @@
+//! Naming people, by hand and in a file.
+
+use crate::fleet::Fleet;
+use crate::member::{Member, text};
+
+#[test]
+fn a_spreadsheets_list_changes_a_group_or_names_each_row_and_its_cause() {
+    let fleet = Fleet::start(1, "");
+    let [ada, ..] = ["ada", "Müller", "Muller", "Ian"].map(|it| Member::enrol(&fleet, it, 0));
+    fleet.invite(&["emre"]);
+    ada.ok(&["create", "Büro"]);
+    let path = fleet.dir.path().join("crew.csv");
+    let from = |verb, bytes: &[u8]| {
+        std::fs::write(&path, bytes).unwrap();
+        [verb, "BU\u{308}RO", "--from", path.to_str().unwrap()]
+    };
+    let members = || {
+        let shown = ada.ok(&["show", "Büro"]).remove(0);
+        let members = shown["members"].as_array().unwrap().iter();
+        let mut people = Vec::from_iter(members.map(|it| text(&it["person"]).to_owned()));
+        people.sort();
+        people
+    };
+
+    for verb in ["add", "remove"] {
+        ada.fails(&from(verb, b"\r\n"), 2, "it names nobody");
+    }
+    ada.fails(&from("add", b"Ian\r\nM\xfcller\r\n"), 2, "row 2 is not UTF-8 text");
+    ada.fails(&from("add", b"Ian,Muller\r\n"), 2, "row 1 has a second column");
+    let table = "\u{feff}Gang;Handle\r\n4;mu\u{308}ller\r\n4;lan\r\n\r\n5;\"Emre\"\r\n";
+    ada.fails(&from("add", table.as_bytes()), 10, "crew.csv, row 3 (lan), row 5 (Emre): ");
+    for why in [r#"Emre\" was invited, but has yet to enrol"#, r#"lan\" is nobody's handle"#] {
+        ada.fails(&from("add", table.as_bytes()), 3, why);
+    }
+    assert_eq!(members(), ["Müller", "ada"]);
+
+    let utf16 = "\u{feff}ian\rmuller\r".encode_utf16().flat_map(u16::to_le_bytes);
+    ada.ok(&from("add", &Vec::from_iter(utf16)));
+    ada.ok(&["policy", "Büro", "--promote", "IAN"]);
+    ada.ok(&["policy", "Büro", "--demote", "ian"]);
+    assert_eq!(ada.ok(&["policy", "Büro"])[0]["admins"], serde_json::json!(["ada"]));
+    ada.fails(&["remove", "Büro", "ADA"], 2, "to go yourself");
+    ada.fails(&from("remove", b"lan\nIan\nemre\n"), 2, "row 1 (lan), row 3 (emre): nothing was");
+    ada.ok(&from("remove", "\u{feff}MÜLLER\r\n".as_bytes()));
+    assert_eq!(members(), ["Ian", "Muller", "ada"]);
+}
