@@ -95,6 +95,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 ## Devices
 
 - [Typed text is folded: loosely to find, strictly to select](typed-text-is-folded.md)
+- [A list of people is read as CSV, and no column is guessed](lists-of-people.md)
 - [A device saves before it speaks, and retries by forgetting](device-saves-then-speaks.md)
 - [A refused message keeps its number, and a blank fills it](numbers-never-move.md)
 - [Suspect a relay early, and leave it only when another answers](suspect-early-switch-late.md)
