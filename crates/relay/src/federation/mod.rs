@@ -13,6 +13,7 @@ mod found;
 mod node_plan;
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::Path;
 
 use hawser_mls::SigningKey;
@@ -23,6 +24,7 @@ use rustls::pki_types::{CertificateDer, DnsName};
 use serde::{Deserialize, Serialize};
 
 pub use self::directory::{Directory, DirectoryError};
+pub(crate) use self::directory::{PUBLIC, write};
 pub use self::found::{Founded, Plan, found};
 pub use self::node_plan::NodePlan;
 use crate::file::{self, FileError};
@@ -51,6 +53,10 @@ pub struct Federation {
     pub authority_key: Vec<u8>,
     /// The root of the nodes' certificates, in PEM.
     pub tls_root: String,
+    /// A `host:port` that the operator keeps pointing at some relay. Invitations carry it, for
+    /// devices to dial when all the relays that they know are gone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fallback_address: Option<String>,
     /// Every node that was ever certified.
     #[serde(rename = "node")]
     pub nodes: Vec<Member>,
@@ -141,6 +147,14 @@ impl Federation {
         self.nodes.iter().find(|node| node.name == name)
     }
 
+    /// Whether only this machine can reach its nodes, as when trying things out.
+    pub(crate) fn is_on_loopback(&self) -> bool {
+        let addresses = self.nodes.iter().flat_map(|node| [&node.address, &node.peer_address]);
+        addresses.filter_map(|address| split_address(address)).all(|(host, _)| {
+            host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+        })
+    }
+
     /// Which shard holds each group and device.
     pub fn layout(&self) -> Layout {
         Layout { regions: self.regions.len() as u8, shards_per_region: self.shards_per_region }
@@ -164,12 +178,25 @@ impl Federation {
             address: node.address.clone(),
             retired: false,
         };
+        // A device accepts any certified relay at an address, so the name is only a label.
+        let fallback = self.fallback_address.iter().map(|address| wire::Relay {
+            name: "fallback.invalid".into(),
+            region: 0,
+            address: address.clone(),
+            retired: true,
+        });
         wire::Federation {
             name: self.name.clone(),
             authority_key: self.authority_key.clone().into(),
             tls_root: self.root().to_vec().into(),
             regions: self.regions.clone(),
-            relays: self.nodes.iter().filter(|node| node.listed).map(relay).collect(),
+            relays: self
+                .nodes
+                .iter()
+                .filter(|node| node.listed)
+                .map(relay)
+                .chain(fallback)
+                .collect(),
         }
     }
 
@@ -186,6 +213,8 @@ impl Federation {
         )?;
         ensure(self.authority_key.len() == 32, "`authority_key` must be 64 hex digits".into())?;
         ensure(!self.root().is_empty(), "`tls_root` must be a certificate in PEM".into())?;
+        let is_sound = self.fallback_address.iter().all(|it| split_address(it).is_some());
+        ensure(is_sound, "`fallback_address` must be host:port".into())?;
         ensure(!self.nodes.is_empty(), "there must be at least one `node`".into())?;
         let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::from([OPERATOR.to_owned()]));
         let mut uids = BTreeSet::new();
