@@ -20,11 +20,13 @@ mod credentials;
 pub mod federation;
 mod file;
 pub mod flow;
+mod formats;
 mod founding;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 pub mod gateway;
 pub mod latency;
+mod learned_nodes;
 pub mod link;
 pub mod node;
 mod overload;

@@ -45,7 +45,7 @@ impl FileDisk {
             fs::create_dir_all(&scratch)?;
             fs::read_dir(scratch)?.try_for_each(|file| fs::remove_file(file?.path()))?;
         }
-        // A damaged marker is simply replaced: every block's checksum covers the version too.
+        // A damaged marker is simply replaced: every segment carries the version too.
         if !is_marked {
             let marker = format!("hawser archive {VERSION}\n");
             disk.write("FORMAT", marker.as_bytes(), Durability::Synced)?;
@@ -168,6 +168,7 @@ impl Disk for FileDisk {
             free_bytes: by_blocks.min(by_inodes.unwrap_or(u64::MAX)),
             reserve_bytes: self.reserve_bytes.unwrap_or(DiskSpace::default_reserve(capacity_bytes)),
             unarchived_bytes: 0,
+            unwritable: false,
         })
     }
 }
