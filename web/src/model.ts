@@ -185,6 +185,8 @@ export interface Member {
 }
 
 export interface Listing {
+  /** Why a whole handle has no device, in words that follow it. */
+  absence: string | null;
   people: { person: string; displayName: string | null; devices: string[] }[];
   more: boolean;
 }
@@ -226,6 +228,8 @@ export interface Queries {
     /** What `Overview.applied` was when it began. */
     asOf: number;
   };
+  groupsNamed(_: { words: string }): string[];
+  readList(_: { text: string }): { row: number; person: string }[];
   lacking(_: { device: string }): number;
   lookup(_: { person: string; prefix: boolean }): Listing;
   copy(_: { position: number }): Bytes | null;

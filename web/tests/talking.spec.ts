@@ -185,7 +185,7 @@ test("people are added and removed from a file, and a muted group tells only of 
     await ada.tap("Remove 2");
     await ada.tap("Remove");
     if (names.endsWith("emre")) break;
-    await ada.glimpses("Nothing was done: the group has no emer");
+    await ada.glimpses(`Nothing was done: the group has no "emer"`);
     await ada.tap("Clear");
   }
   await ada.sees("2 members");

@@ -1,7 +1,8 @@
 //! Why a request had no effect.
 
-use hawser_client::CommandError;
 use hawser_client::history::Missing;
+use hawser_client::people_list::BadList;
+use hawser_client::{CommandError, NotMembers};
 use hawser_protocol::BadId;
 
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +19,8 @@ pub(crate) enum Error {
     NotFailed,
     #[error("that message has no file")]
     NoFile,
-    #[error("nothing was done: the group has no {0}")]
-    Stranger(String),
+    #[error(transparent)]
+    NotMembers(#[from] NotMembers),
+    #[error(transparent)]
+    List(#[from] BadList),
 }

@@ -1,12 +1,13 @@
 //! What each screen shows. No answer grows with a group's history or its members.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
-use hawser_client::{Doubt, GroupView, Hold, Status, Task, agreement_code};
+use hawser_client::{Doubt, GroupView, HandleSet, Hold, Status, Task, agreement_code};
 use hawser_protocol::GroupId;
+use hawser_protocol::text::search_key;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
 
@@ -135,9 +136,9 @@ pub(crate) fn members(phone: &Phone, group: GroupId, filter: &str, limit: usize)
     for peer in group.iter().flat_map(GroupView::members) {
         *devices.entry(peer.person).or_default() += 1;
     }
-    let filter = filter.trim().to_lowercase();
+    let filter = search_key(filter);
     let mut found: Vec<_> =
-        devices.iter().filter(|(person, _)| person.to_lowercase().contains(&filter)).collect();
+        devices.iter().filter(|(person, _)| search_key(person).contains(&filter)).collect();
     found.sort_by_cached_key(|(person, _)| !is_admin(person));
     let people = found.iter().take(limit).map(|(person, devices)| {
         json!({ "person": person, "devices": devices, "admin": is_admin(person) })
@@ -149,9 +150,16 @@ pub(crate) fn members(phone: &Phone, group: GroupId, filter: &str, limit: usize)
 pub(crate) fn presence(phone: &Phone, group: GroupId, people: Vec<String>) -> Value {
     let group = phone.device.group(group).filter(|_| !people.is_empty());
     let members =
-        BTreeSet::from_iter(group.iter().flat_map(GroupView::members).map(|it| it.person));
+        HandleSet::from_iter(group.iter().flat_map(GroupView::members).map(|it| it.person));
     let (present, absent): (Vec<_>, _) = people.into_iter().partition(|it| members.contains(it));
     json!({ "present": present, "absent": absent })
+}
+
+/// The ids of the groups whose names hold these words.
+pub(crate) fn groups_named(phone: &Phone, words: &str) -> Value {
+    let words = search_key(words);
+    let named = phone.device.groups().filter(|it| search_key(it.name()).contains(&words));
+    named.map(|it| it.id().to_string()).collect()
 }
 
 /// What the user is to judge of an unconfirmed group.

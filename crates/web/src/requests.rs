@@ -1,9 +1,8 @@
 //! All that the page can ask for.
 
-use std::collections::BTreeSet;
-
+use hawser_client::people_list::PeopleList;
 use hawser_client::timeline::{Errand, Position};
-use hawser_client::{CommandError, GroupView, Label, PolicyEdit, Wish};
+use hawser_client::{CommandError, GroupView, HandleSet, Label, NotMembers, PolicyEdit, Wish};
 use hawser_protocol::wire::{Payload, Policy, Text, Who};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -25,6 +24,8 @@ pub(crate) enum Request {
     Doubt { group: String, limit: usize },
     Presence { group: String, people: Vec<String> },
     Search { words: String, limit: usize },
+    GroupsNamed { words: String },
+    ReadList { text: String },
     Lacking { device: String },
 
     Create { name: String, people: Vec<String>, announcements: bool },
@@ -102,6 +103,11 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Doubt { group, limit } => queries::doubt(phone, group.parse()?, limit),
         Request::Presence { group, people } => queries::presence(phone, group.parse()?, people),
         Request::Search { words, limit } => queries::search(phone, &words, limit)?,
+        Request::GroupsNamed { words } => queries::groups_named(phone, &words),
+        Request::ReadList { text } => {
+            let rows = PeopleList::parse(&text)?.rows.into_iter();
+            rows.map(|it| json!({ "row": it.number, "person": it.person })).collect()
+        }
         Request::Lacking { device } => phone.device.groups_without(device.parse()?).count().into(),
 
         Request::Create { name, people, announcements } => {
@@ -275,12 +281,11 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
 /// A misspelt name must not pass for a removal.
 fn check_members<'a>(
     group: GroupView,
-    mut people: impl Iterator<Item = &'a String>,
+    people: impl Iterator<Item = &'a String>,
 ) -> Result<(), Error> {
-    let members = group.members();
-    let members: BTreeSet<_> = members.iter().map(|peer| &peer.person).collect();
-    let stranger = people.find(|person| !members.contains(person));
-    stranger.map_or(Ok(()), |person| Err(Error::Stranger(person.clone())))
+    let members = HandleSet::from_iter(group.members().into_iter().map(|peer| peer.person));
+    let absent = Vec::from_iter(people.filter(|person| !members.contains(person)).cloned());
+    if absent.is_empty() { Ok(()) } else { Err(NotMembers(absent).into()) }
 }
 
 fn who(admins_only: bool) -> Who {

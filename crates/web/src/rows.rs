@@ -41,7 +41,8 @@ pub(crate) fn listing(listing: &Listing) -> Value {
         let name = listing.display_names.get(&peers[0].account);
         json!({ "person": peers[0].person, "displayName": name, "devices": devices })
     });
-    json!({ "people": people.collect::<Value>(), "more": listing.more })
+    let absence = listing.absence.map(|it| it.to_string());
+    json!({ "people": people.collect::<Value>(), "more": listing.more, "absence": absence })
 }
 
 /// The name by which the page knows an invitation.

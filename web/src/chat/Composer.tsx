@@ -13,7 +13,7 @@ import { Deliberate } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 import { intents } from "./intents";
 
-const MENTION = /(?<=^|\s)@(\S*)$/;
+const MENTION = /(?<![\p{Cased}\p{N}/._-])[@＠]([^\s@＠]*)$/u;
 let turn = Promise.resolve(true);
 
 /** What is sent next must not overtake a file that is still being read. */

@@ -10,8 +10,9 @@ import { Avatar, hue } from "../parts/Avatar";
 import { Confirm } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 import { react } from "./Actions";
+import { Link, splitAtLinks } from "./links";
 
-const SPECIAL = /(https:\/\/[!-~]*[\w/]|(?<![\p{L}\p{N}])@[\p{L}\p{N}._-]*[\p{L}\p{N}])/u;
+const MENTION = /((?<![\p{Cased}\p{N}])@[\p{L}\p{M}\p{N}._-]*[\p{L}\p{M}\p{N}])/u;
 /** A message with more links and mentions than this is shown plain. */
 const SPECIALS = 100;
 const ALARMS: Notice["kind"][] = [
@@ -153,15 +154,11 @@ function Words({ text }: { text: string }) {
 
 function dressed(piece: string) {
   const text = tamed(piece);
-  const parts = text.split(SPECIAL);
+  // Splitting leaves an odd number of parts, so every second one is still a link or a mention.
+  const parts = splitAtLinks(text).flatMap((it, index) => (index % 2 ? it : it.split(MENTION)));
   const dress = (part: string, index: number) => {
     if (index % 2 === 0) return part;
-    if (part.startsWith("@")) return <b key={index}>{part}</b>;
-    return (
-      <a key={index} href={part} dir="ltr" target="_blank" rel="noreferrer">
-        {part}
-      </a>
-    );
+    return part.startsWith("@") ? <b key={index}>{part}</b> : <Link key={index} address={part} />;
   };
   return parts.length > 2 * SPECIALS ? text : parts.map(dress);
 }

@@ -1,9 +1,10 @@
 import { FileUp } from "lucide-react";
-import { type ReactNode, useState } from "react";
+import { type ReactNode, useEffect, useRef, useState } from "react";
 import { useQuery } from "../app/device";
 import { count, some } from "../app/words";
 import type { Overview } from "../model";
 import { Avatar } from "./Avatar";
+import { type Check, checkDirectory, readList } from "./list";
 import { SearchBox } from "./Page";
 
 export interface Picking {
@@ -19,12 +20,12 @@ export function Picker({ me, ...picking }: Picking & { me: Overview }) {
   return (
     <>
       <SearchBox label="Find people" value={start} onChange={setStart} />
-      <Chosen {...picking} />
+      <Chosen {...picking} check={checkDirectory} />
       <div className="card">
         {people?.map(({ person, displayName }) => (
           <Person key={person} person={person} hint={displayName ?? undefined} {...picking} />
         ))}
-        {people?.length === 0 && <p className="hint">No name begins so. Capitals matter.</p>}
+        {people?.length === 0 && <p className="hint">No name begins so.</p>}
         {listing?.more && <p className="hint">There are more. Type more of the name.</p>}
         {!me.relay && <p className="hint">Finding people needs a connection.</p>}
       </div>
@@ -33,34 +34,69 @@ export function Picker({ me, ...picking }: Picking & { me: Overview }) {
 }
 
 /** Who is chosen so far, and a way to choose many at once. */
-export function Chosen({ chosen, onChange }: Picking) {
+export function Chosen({ chosen, onChange, check }: Picking & { check: Check }) {
+  const [problems, setProblems] = useState<string[]>([]);
+  const latest = useRef<File>(null);
+  useEffect(() => () => void (latest.current = null), []);
+  useEffect(() => {
+    if (chosen.length === 0) ((latest.current = null), setProblems([]));
+  }, [chosen.length]);
   const read = async (input: HTMLInputElement) => {
-    const lines = (await input.files?.[0]?.text())?.split("\n") ?? [];
-    onChange([...new Set([...chosen, ...lines.map((line) => line.trim()).filter(Boolean)])]);
+    const file = input.files?.[0];
+    if (!file) return;
+    const isWanted = () => latest.current === file;
+    latest.current = file;
     input.value = "";
+    setProblems([]);
+    try {
+      const rows = await readList(file);
+      const people = rows.map(({ person }) => person);
+      onChange([...new Set([...chosen, ...people])]);
+      const causes = await check(people, isWanted);
+      const found = rows.flatMap(({ row, person }, at) =>
+        causes[at] ? `Row ${row}: "${person}" ${causes[at]}` : [],
+      );
+      if (isWanted()) setProblems(found);
+    } catch (error) {
+      if (isWanted()) setProblems([`${file.name}: ${(error as Error).message}`]);
+    }
   };
   return (
-    <div className="chosen">
-      <small role="status">
-        {chosen.length > 0
-          ? `${count(chosen.length, "person", "people")}: ${some(chosen)}`
-          : "Nobody chosen"}
-      </small>
-      {chosen.length > 0 && (
-        <button type="button" className="quiet" onClick={() => onChange([])}>
-          Clear
-        </button>
+    <>
+      <div className="chosen">
+        <small role="status">
+          {chosen.length > 0
+            ? `${count(chosen.length, "person", "people")}: ${some(chosen)}`
+            : "Nobody chosen"}
+        </small>
+        {chosen.length > 0 && (
+          <button type="button" className="quiet" onClick={() => onChange([])}>
+            Clear
+          </button>
+        )}
+        <label
+          className="button quiet"
+          title="One handle a line, or CSV with a column headed “handle”"
+        >
+          <FileUp size={18} /> From a file
+          <input
+            type="file"
+            accept=".txt,.csv,.tsv"
+            className="unseen"
+            onChange={(event) => read(event.target)}
+          />
+        </label>
+      </div>
+      {problems.length > 0 && (
+        <div role="alert">
+          <ul className="problems" tabIndex={0} aria-label="Problems in the file">
+            {problems.map((problem) => (
+              <li key={problem}>{problem}</li>
+            ))}
+          </ul>
+        </div>
       )}
-      <label className="button quiet" title="A text file with one name a line">
-        <FileUp size={18} /> From a file
-        <input
-          type="file"
-          accept=".txt,.csv"
-          className="unseen"
-          onChange={(event) => read(event.target)}
-        />
-      </label>
-    </div>
+    </>
   );
 }
 

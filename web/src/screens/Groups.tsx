@@ -10,6 +10,7 @@ import {
   Users,
 } from "lucide-react";
 import { useState } from "react";
+import { useQuery } from "../app/device";
 import { useArrival } from "../app/focus";
 import { useSearch } from "../app/search";
 import { isSafariTab, persist, useEvictable } from "../app/storage";
@@ -144,7 +145,8 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
 
 function Results({ me, words, shown }: { me: Overview; words: string; shown: boolean }) {
   const { hits, showMore } = useSearch(me, words, shown);
-  const groups = me.groups.filter(({ name }) => name.toLowerCase().includes(words.toLowerCase()));
+  const named = useQuery("groupsNamed", { words });
+  const groups = me.groups.filter(({ id }) => named?.includes(id));
   if (hits?.length === 0 && groups.length === 0) {
     return (
       <Empty

@@ -6,6 +6,7 @@ import { count, some } from "../app/words";
 import type { Group, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { FailedRemoval, Underway } from "../parts/Changes";
+import { checkMembers } from "../parts/list";
 import { Page, SearchBox } from "../parts/Page";
 import { Chosen, Person } from "../parts/Picker";
 import { Confirm } from "../parts/Sheet";
@@ -63,7 +64,7 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
         value={filter}
         onChange={(to) => (setFilter(to), setLimit(PAGE))}
       />
-      {choosing && <Chosen {...picking} />}
+      {choosing && <Chosen {...picking} check={checkMembers(group.id)} />}
       {isSpared && (
         <p className="banner" role="status">
           Only admins can remove an admin.
