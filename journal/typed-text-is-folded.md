@@ -40,3 +40,15 @@ depended on whether the keyboard composed its accents. File names kept only lett
 - `admin offboard` and `invite --another-device` still want the exact spelling, which their refusal gives. They cannot be undone.
 - A file's name now keeps marks, punctuation and symbols outside ASCII, and a joiner after such a character. Look-alikes of `.`, `/` and `\`
   among those are replaced. So is the Hangul filler, an invisible letter that the old rule let through.
+
+## Links
+
+The web app's pattern took only ASCII, and only up to a last letter, digit or slash. Both `linkify-it` and `linkifyjs` got accents, brackets, `=` and `-` right.
+The first found no link in a Chinese sentence, and the second ran on past its full stop. We use the second, on text that is first cut at such punctuation and at
+changes of direction. It is also cut where a script without spaces follows an ASCII letter or digit, so a path such as `JR東日本` must be percent-encoded.
+The old pattern had kept out look-alike hosts as a side effect, so now a link shows its real host whenever that is not what was written.
+
+## Size
+
+The WebAssembly had hardly any Unicode tables. Its data grew from 112 to 445 KB, in a build with other changes too, and about 110 KB of its code is now for text and lists.
+Compressed, that build is 1.40 MB against 1.18 MB. Files are decoded by the browser, which keeps `encoding_rs` out of it. Links and lists add 11 KB to the compressed script.
