@@ -86,6 +86,7 @@ impl Rig {
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     hawser_relay::fuzzing::decode(data);
+    hawser_sequencer::fuzzing::read_range(data);
     drop(Certificate::parse(data.to_vec().into()));
     drop(Account::replay(AccountId::default(), &[data.to_vec().into()]));
     RIG.with_borrow_mut(|rig| rig.feed(data));

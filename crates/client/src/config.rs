@@ -17,7 +17,14 @@ pub struct Config {
     /// Whether the device has a store. If not, it yields no [`Batch`](crate::Batch), encodes
     /// nothing, and holds nothing back.
     pub persistent: bool,
-    /// How many bytes the relay may send ahead of what has been processed and saved.
+    /// Whether the driver answers [`Device::poll_read`](crate::Device::poll_read). If not, the
+    /// commits that the device has fetched ahead of a backlog stay in memory as well as in the store.
+    // This keeps one page of about 1 MiB in memory for a group, in place of up to 1 GiB. It is off
+    // because a device would wait for ever for a driver that does not answer. Turn it on in one that
+    // does; the native driver and the web app do. See journal/commits-are-fetched-first.md.
+    pub reads_pages: bool,
+    /// How many bytes the relay may send ahead of what has been processed and saved. If a backlog
+    /// is over a quarter of this, a device with a store fetches its commits first.
     pub credit_bytes: u64,
     /// How long a connection may be silent, with nothing awaited, before it is pinged. It is
     /// pinged sooner just after a message.
@@ -85,6 +92,7 @@ impl Default for Config {
         Self {
             region: 0,
             persistent: true,
+            reads_pages: false,
             credit_bytes: 1 << 20,
             idle_ping_ms: 20_000,
             key_packages: Some(16),

@@ -64,5 +64,5 @@ pub use event::{
 pub use group::{GroupView, NAME_BYTES, Status};
 pub use label::Label;
 pub use shared::Shared;
-pub use store::{Batch, LoadError};
+pub use store::{Batch, LoadError, page_key_prefix};
 pub use wish::{Hold, Outcome, PolicyEdit, Wish, WishId};

@@ -26,8 +26,16 @@ const DEVICE_LIST: Lists = Lists(&[(3, ITEM)]);
 const FOUND: Lists = Lists(&[(2, DEVICE_LIST)]);
 const READY: Lists = Lists(&[(40, DEVICE_LIST)]);
 const RELAYS: Lists = Lists(&[(1, ITEM)]);
-const NOTICE: Lists =
-    Lists(&[(1, RECORD), (10, TURN), (3, READY), (13, FOUND), (17, RELAYS), (40, DEVICE_LIST)]);
+const RANGE: Lists = Lists(&[(4, RECORD)]);
+const NOTICE: Lists = Lists(&[
+    (1, RECORD),
+    (10, TURN),
+    (3, READY),
+    (13, FOUND),
+    (17, RELAYS),
+    (29, RANGE),
+    (40, DEVICE_LIST),
+]);
 
 impl Lists {
     fn check(&self, message: &[u8]) -> Result<(), Denial> {
@@ -55,7 +63,7 @@ impl Lists {
 /// A part of a RelayFrame that cannot be decoded.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct BadNotice {
-    /// The group that it is about, if it is a whole Record, Entry or Turn and that much can be read.
+    /// The group that it is about, if it is a whole Record, Entry, Turn or Range and that much can be read.
     pub group: Option<GroupId>,
     /// What is wrong with it.
     pub denial: Denial,
@@ -79,11 +87,11 @@ fn decode(notice: Bytes) -> Result<Notice, Denial> {
     Notice::decode(notice).map_err(|error| Reason::Malformed.because(error))
 }
 
-/// The group of an encoded notice of a kind that holds what members sent: a Record, an Entry or a
-/// Turn. It is the first field of each.
+/// The group of an encoded notice of a kind that holds what members sent: a Record, an Entry, a
+/// Turn or a Range. It is the first field of each.
 fn group_of(notice: &[u8]) -> Option<GroupId> {
     let (_, body) =
-        fields(notice).next()?.ok().filter(|(key, _)| [1, 8, 10].contains(&(key >> 3)))?;
+        fields(notice).next()?.ok().filter(|(key, _)| [1, 8, 10, 29].contains(&(key >> 3)))?;
     let (_, group) = fields(body).next()?.ok().filter(|(key, _)| key >> 3 == 1)?;
     GroupId::decode(group).ok()
 }
@@ -128,7 +136,7 @@ mod tests {
     use super::*;
     use crate::wire::record::Body;
     use crate::wire::{
-        CommitBody, DeviceList, Found, Pong, Ready, Record, RelayFrame, Relays, Turn,
+        CommitBody, DeviceList, Found, Pong, Range, Ready, Record, RelayFrame, Relays, Turn,
     };
 
     /// Every list of large items that a notice can have, with this many empty ones.
@@ -140,6 +148,7 @@ mod tests {
             record(Body::Commit(CommitBody { proposals: bytes(), ..CommitBody::default() })),
             Turn { proposals: bytes(), ..Turn::default() }.into(),
             Turn { reseat: bytes(), ..Turn::default() }.into(),
+            Range { records: vec![<_>::default(); items], ..Range::default() }.into(),
             list().into(),
             Ready { list: list(), ..Ready::default() }.into(),
             Found { lists: vec![list()], ..Found::default() }.into(),

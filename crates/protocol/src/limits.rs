@@ -16,6 +16,9 @@ pub const FRAME_BYTES: usize = 15 << 20;
 /// The largest record. The gate takes none that would not fit in a frame.
 pub const RECORD_BYTES: usize = FRAME_BYTES - (1 << 10);
 
+/// The most bytes of records in a Range, unless it has only one.
+pub const RANGE_BYTES: usize = 1 << 20;
+
 /// The largest ciphertext of one message.
 pub const MESSAGE_BYTES: usize = 128 << 10;
 

@@ -25,13 +25,13 @@ macro_rules! envelope {
 envelope!(Request, request: Post(Post), Hello(Hello), Ping(Ping), Credit(Credit), Follow(Follow),
     Enter(Enter), Create(Create), Ask(Ask), Propose(Propose), Commit(Commit), Stock(Stock),
     Claim(Claim), Lookup(Lookup), Amend(Amendment), Register(Grant), Upload(Upload), Fetch(Fetch),
-    DatedPost(DatedPost), Unfollow(Unfollow), Offers(Offers));
+    DatedPost(DatedPost), Unfollow(Unfollow), Offers(Offers), ReadRange(ReadRange));
 
 envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Pong(Pong),
     Head(Head), Gap(Gap), Seat(Seat), Offered(Offered), Entry(Entry), Collect(Collect), TreeWanted(TreeWanted), Turn(Turn), Shelf(Shelf),
     Claimed(Claimed), Found(Found), Revoked(Revoked), Retry(Retry), Refusal(Refusal),
     Relays(Relays), Stalled(Stalled), Resumed(Resumed), Receipt(Receipt), Slice(Slice),
-    Referral(Referral), Busy(Busy), Retention(Retention), DeviceList(DeviceList));
+    Referral(Referral), Busy(Busy), Retention(Retention), DeviceList(DeviceList), Range(Range));
 
 /// Writes what must precede an encoded [`Record`] of this length to make it a [`RelayFrame`].
 ///

@@ -18,12 +18,13 @@ pub(crate) enum Overload {
     Archive,
     Lookups,
     Files,
+    RangeReads,
     /// One of the sequencer's limits on a person, which has its own words.
     Person,
 }
 
 /// The name in metrics and the words for the device, in the order of [`Overload`].
-const REASONS: [(&str, &str); 11] = [
+const REASONS: [(&str, &str); 12] = [
     ("device_rate", "this device is making too many requests"),
     ("unread_answers", "earlier answers are still unread"),
     ("node_thread", "this relay has a backlog of requests"),
@@ -34,6 +35,7 @@ const REASONS: [(&str, &str); 11] = [
     ("archive", "the relays are behind with storing history"),
     ("lookups", "too many people are being looked up"),
     ("files", "too many files are being sent or read"),
+    ("range_reads", "too many ranges of history are being read"),
     ("person", "this person has reached a limit"),
 ];
 

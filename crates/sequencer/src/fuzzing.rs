@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hawser_protocol::wire::{
-    CommitBody, CreationBody, MessageBody, Policy, Record, Removal, Revocation, Warrants,
-    record::Body,
+    CommitBody, CreationBody, Message, MessageBody, Policy, ReadRange, Record, Removal, Revocation,
+    Warrants, record::Body,
 };
 use hawser_protocol::{DeviceId, Window};
 
@@ -12,7 +12,8 @@ use crate::entry::Transition;
 use crate::format;
 use crate::history::{Checkpoint, EpochStart, Welcomes};
 use crate::layout::Layout;
-use crate::state::{Group, Snapshot, State};
+use crate::range_read::RangeRead;
+use crate::state::{Group, Snapshot, Span, State};
 
 /// Gives the same bytes to each decoder. Any result will do but a panic or a large allocation.
 pub fn decode(data: &[u8]) {
@@ -23,6 +24,29 @@ pub fn decode(data: &[u8]) {
         let mut state = State::new(Layout { regions: 1, shards_per_region: 1 });
         drop(state.apply(0, entry, &mut VecDeque::new()));
     }
+}
+
+/// Reads the bytes as a ReadRange from a device that was added by record 6 and removed by record 21,
+/// in a log whose every third record is a commit. It must get nothing from outside its membership.
+pub fn read_range(data: &[u8]) {
+    let Ok(request) = ReadRange::decode(data) else { return };
+    let membership = Span { group: request.group, record: 6, epoch: 2, last_record: Some(21) };
+    let Ok(read) = RangeRead::within(membership, request) else { return };
+    let item = |at: u64| {
+        let number = if request.commits { 3 * at } else { at };
+        let record = Record { number, ..Record::default() }.encode_to_vec().into();
+        let start = EpochStart { record, group_info: Default::default() };
+        (at, if request.commits { format::encode(&start) } else { start.record })
+    };
+    let range =
+        read.answer((request.first..40).map(item), false, None).expect("the items are sound");
+    let step = if request.commits { 3 } else { 1 };
+    let allowed = (7..=21).filter(|it| it % step == 0);
+    let asked =
+        Vec::from_iter(allowed.filter(|it| (request.first..=request.last).contains(&(it / step))));
+    let given = Vec::from_iter(range.records.iter().map(|record| record.number));
+    assert!(asked.starts_with(&given) && given.is_empty() == asked.is_empty());
+    assert_eq!(range.more, given.len() < asked.len());
 }
 
 /// Lets the bytes choose records, and holds the gate to the words of `docs/protocol.md`.
@@ -136,4 +160,20 @@ fn device(number: u8) -> DeviceId {
 
 fn devices(set: u8) -> impl Iterator<Item = DeviceId> {
     (0..8).filter(move |number| set >> number & 1 == 1).map(device)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ranged_read_gives_what_was_asked_for_within_the_membership_and_nothing_else() {
+        let numbers = || (0..25).chain([u64::MAX]);
+        for (first, last) in numbers().flat_map(|first| numbers().map(move |last| (first, last))) {
+            for (commits, max_bytes) in [(false, 0), (false, 999), (true, 9), (true, u32::MAX)] {
+                let request = ReadRange { commits, first, last, max_bytes, ..ReadRange::default() };
+                read_range(&request.encode_to_vec());
+            }
+        }
+    }
 }

@@ -66,7 +66,7 @@ impl Layout {
             Some(Kind::Claim(claim)) => self.device_shard(claim.device),
             Some(Kind::Amend(amendment)) => self.account_shard(amendment.account),
             Some(Kind::Register(grant)) => self.account_shard(grant.account),
-            Some(Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_))
+            Some(Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_) | Kind::ReadRange(_))
             | Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Unfollow(_) | Kind::Offers(_))
             | None => return Route::Local,
         })

@@ -26,6 +26,7 @@ mod origin;
 mod output;
 mod owner;
 mod paged_map;
+mod range_read;
 mod reseats;
 mod room;
 mod sequencer;
@@ -43,6 +44,7 @@ pub use job::{DirectoryKeys, Done, Job};
 pub use layout::{Layout, Route, ShardId};
 pub use origin::{Now, Origin};
 pub use output::{Fence, Output, Published, Ticket};
+pub use range_read::RangeRead;
 pub use sequencer::{
     AccountQuery, AccountReport, ApplyError, CANVASS_SAMPLE, DAILY_BYTES, DepartureReport,
     DeviceReport, FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport,

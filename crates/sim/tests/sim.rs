@@ -27,6 +27,7 @@ fn every_promise_holds_under_every_fault() {
     for path in [
         "archive: fetches from a keeper",
         "archive: fetches that had to be decoded",
+        "device: commits are fetched ahead of messages",
         "device: files fetched",
         "device: files found expired",
         "device: seats lost",

@@ -43,6 +43,12 @@ pub fn describe(code: &str) -> Result<String, JsError> {
     Ok(about.to_string())
 }
 
+/// The first byte of the keys that [`Core::load`] does not need, as [`Core::poll_read`] asks for them.
+#[wasm_bindgen]
+pub fn page_key_prefix() -> u8 {
+    hawser_client::page_key_prefix()
+}
+
 #[wasm_bindgen]
 impl Core {
     /// A new device. Only a locked invitation needs its passcode.
@@ -194,6 +200,16 @@ impl Core {
         self.0.handle_saved();
     }
 
+    /// The key of a saved pair that the device is waiting for.
+    pub fn poll_read(&self) -> Option<Vec<u8>> {
+        self.0.device.poll_read()
+    }
+
+    /// Takes that pair's value, if the store has one.
+    pub fn handle_read(&mut self, key: &[u8], value: Option<Vec<u8>>, now_ms: f64) {
+        self.0.device.handle_read(key, value.as_deref(), now_ms as u64);
+    }
+
     /// `["dial", link, address]`, `["send", link, frame]` or `["close", link]`.
     pub fn poll_action(&mut self) -> Option<Array> {
         let (verb, link, object) = match self.0.device.poll_action()? {
@@ -213,7 +229,7 @@ impl Core {
 fn config(region: u32) -> Config {
     // A browser checks the host in a relay's address, and cannot learn the relay's name.
     // A page stays open for days, and its user goes on writing while a change is under way.
-    Config { any_relay: true, awaits_wishes: false, ..Config::watchful(region) }
+    Config { any_relay: true, reads_pages: true, awaits_wishes: false, ..Config::watchful(region) }
 }
 
 fn bytes(bytes: &[u8]) -> JsValue {

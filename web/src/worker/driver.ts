@@ -78,6 +78,8 @@ export class Driver {
 
   private async turn() {
     const news: News[] = [];
+    const key = this.core?.poll_read();
+    if (key) this.core?.handle_read(key, await this.store.value(key), now());
     this.listen();
     await this.save(news);
     const orders = [...(this.search ? [this.search] : []), ...this.orders.splice(0)];
@@ -196,7 +198,8 @@ export class Driver {
 
   private async rest() {
     if (this.orders.length > 0 || this.search) return;
-    const waitMs = this.reports.length > 0 ? 0 : Math.min(this.slackMs(), 60_000);
+    const hasWork = this.reports.length > 0 || this.core?.poll_read();
+    const waitMs = hasWork ? 0 : Math.min(this.slackMs(), 60_000);
     let timer;
     await new Promise<void>((wake) => {
       this.wake = wake;

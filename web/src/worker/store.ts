@@ -4,6 +4,7 @@
 // pairs. So neighbours share a page: pairs whose keys differ only at the very end, and the summaries
 // of segments whose ids do. A start reads those summaries, and none of the segments.
 
+import { page_key_prefix } from "../../core/core";
 import type { Bytes } from "../model";
 import { Displaced } from "./seeds";
 import type { Vault } from "./vault";
@@ -13,6 +14,8 @@ const PAGE_PLACES = 32;
 const SHARED_BYTES = 16 << 10;
 const [PAIRS, LARGE, NOTES, FILE, DRAFT] = ["pairs/", "large/", "notes", "file/", "draft/"];
 const [HEAD, SUMMARIES, SEGMENT] = ["head", "summaries/", "segment/"];
+/** The pairs that a start does not read, because the core asks for each when it needs it. */
+const ON_DEMAND = "on-demand/";
 
 type Numbered = [id: number, value: Bytes | null];
 
@@ -61,6 +64,11 @@ export class Store {
   async outline(): Promise<[head: Bytes, summaries: Bytes[]] | null> {
     const [head, pages] = await Promise.all([this.vault.read(HEAD), this.vault.list(SUMMARIES)]);
     return head && [head, pages.flatMap(([, page]) => [...decode(page).values()])];
+  }
+
+  /** The value of a pair that `load` leaves out. */
+  async value(key: Uint8Array): Promise<Bytes | undefined> {
+    return decode(await this.vault.read(ON_DEMAND + String.fromCharCode(...key))).get(0);
   }
 
   async segment(id: number): Promise<Bytes> {
@@ -125,6 +133,7 @@ export class Store {
   }
 
   private pairEdits([key, value]: Batch[0][0]): Edit[] {
+    if (key[0] === page_key_prefix()) return [[ON_DEMAND + String.fromCharCode(...key), 0, value]];
     const [start, last] = [String.fromCharCode(...key.subarray(0, -1)), key[key.length - 1]];
     const place = last % PAGE_PLACES;
     const shared = PAIRS + start + String.fromCharCode(last - place);

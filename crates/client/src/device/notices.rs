@@ -90,7 +90,10 @@ impl Device {
                 });
             }
             Kind::Head(head) => self.tell(head.group, |group, _| group.handle_head(&head)),
-            Kind::Gap(gap) => self.tell(gap.group, |group, cx| group.handle_gap(&gap, cx)),
+            Kind::Gap(gap) => {
+                self.tell_with_shelf(gap.group, |it, shelf, cx| it.handle_gap(&gap, shelf, cx));
+            }
+            Kind::Range(range) => self.tell(range.group, |group, cx| group.handle_range(range, cx)),
             Kind::Seat(seat) => self.handle_seat(seat),
             Kind::Offered(offered) => self.handle_offered(offered),
             Kind::Entry(entry) => self.handle_entry(&entry),
@@ -284,6 +287,7 @@ fn followed_group(notice: &Kind) -> Option<GroupId> {
         Kind::Record(it) => Some(it.group),
         Kind::Head(it) => Some(it.group),
         Kind::Gap(it) => Some(it.group),
+        Kind::Range(it) => Some(it.group),
         Kind::Entry(it) => Some(it.group),
         Kind::Collect(it) => Some(it.group),
         Kind::TreeWanted(it) => Some(it.group),

@@ -48,7 +48,7 @@ impl Device {
         device.cx.outlet.stage_migration(migrated);
         for (key, value) in &values {
             match key.clone() {
-                Key::Format | Key::Identity => {}
+                Key::Format | Key::Identity | Key::CommitPage(..) => {}
                 Key::Shelf => device.shelf.ledger = decode(value)?,
                 Key::Leaf(number) => device.shelf.load_leaf(number, value)?,
                 Key::Package(number) => device.shelf.load_package(number, value)?,
@@ -66,6 +66,12 @@ impl Device {
         for (id, parts) in groups {
             device.groups.insert(id, Box::new(Group::load(&parts, &mut device.cx.scope(id))?));
             device.stirred.push(id);
+        }
+        for (key, value) in &values {
+            if let (Key::CommitPage(id, first_epoch), false) = (key, device.cx.config.reads_pages) {
+                let group = device.groups.get_mut(id).ok_or(LoadError::Damaged)?;
+                group.prefetch.saved.load_page(*first_epoch, value);
+            }
         }
         Ok(device)
     }
@@ -105,7 +111,31 @@ impl Device {
         self.settle();
     }
 
-    fn save(&self, key: &Key) -> Option<Vec<u8>> {
+    /// The key of a stored value that the device is waiting for, if it [reads pages](Config::reads_pages).
+    /// This yields the same key until it is [answered](Self::handle_read).
+    pub fn poll_read(&self) -> Option<Vec<u8>> {
+        let wanted = |id: &GroupId| Some(Key::CommitPage(*id, self.groups.get(id)?.wanted_page()?));
+        // The page may be in the batch that is being saved.
+        let key = self.unsettled.iter().find_map(wanted).filter(|_| self.cx.outlet.is_saved());
+        key.as_ref().map(encode)
+    }
+
+    /// Takes what the store holds under the key that [`Self::poll_read`] gave.
+    pub fn handle_read(&mut self, key: &[u8], value: Option<&[u8]>, now_ms: u64) {
+        self.set_time(now_ms);
+        if let Ok(Key::CommitPage(id, first_epoch)) = decode(key) {
+            self.tell_with_shelf(id, |group, shelf, cx| {
+                match value {
+                    Some(value) => group.prefetch.saved.load_page(first_epoch, value),
+                    None => group.prefetch.saved.clear(cx),
+                }
+                group.replay(shelf, cx);
+            });
+        }
+        self.settle();
+    }
+
+    fn save(&mut self, key: &Key) -> Option<Vec<u8>> {
         match key {
             Key::Format => Some(encode(&FORMAT)),
             Key::Identity => {
@@ -123,6 +153,10 @@ impl Device {
             Key::Retention => Some(encode(&self.cx.retention)),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
+            Key::CommitPage(id, first_epoch) => {
+                let saved = &mut self.groups.get_mut(id)?.prefetch.saved;
+                saved.save_page(*first_epoch, self.cx.config.reads_pages)
+            }
             &Key::FilePart(group, message, index) => {
                 Some(encode(&self.cx.uploads.part(group, message, index)?))
             }

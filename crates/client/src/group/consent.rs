@@ -96,7 +96,7 @@ impl Group {
     /// Counts something that was downloaded against the quota.
     pub(crate) fn charge(&mut self, notice: &Kind) {
         if let Consent::Pending(pending) = &mut self.consent
-            && matches!(notice, Kind::Record(_) | Kind::Entry(_) | Kind::Turn(_))
+            && matches!(notice, Kind::Record(_) | Kind::Range(_) | Kind::Entry(_) | Kind::Turn(_))
         {
             let bytes = notice.encoded_len();
             pending.bytes = Some(pending.bytes.unwrap_or(0) + bytes + RECORD_OVERHEAD_BYTES);

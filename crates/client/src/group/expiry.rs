@@ -4,22 +4,44 @@
 //! first record that is kept, and reads. The next commit shows whether one is missing, or the current
 //! epoch's Entry does if there is none. Until then the device signs nothing, since its roster may be
 //! stale. Either way it rejoins before it sends, as it has lost count of its own messages.
+//!
+//! Expired commits that the device has [prefetched](super::prefetch) are first applied from its
+//! store, so it skips only the records between them.
 
 use hawser_protocol::limits::CURRENT_EPOCH;
-use hawser_protocol::wire::{Entry, Gap, Reason};
+use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record};
 
 use super::{Group, Standing};
+use crate::consent::Consent;
 use crate::context::Scope;
 use crate::event::{GapCause, GroupEvent, Lie};
 use crate::roster::Roster;
+use crate::shelf::Shelf;
 use crate::store::Part;
 
 impl Group {
-    pub(crate) fn handle_gap(&mut self, gap: &Gap, cx: &mut Scope) {
+    /// Sends what it takes to be reading the log, and to have the commits of a long backlog.
+    pub(super) fn follow(&mut self, cx: &mut Scope) {
+        if let Some(epoch) = self.roster().map(Roster::epoch) {
+            let has_quota = matches!(self.consent, Consent::Pending(_));
+            self.prefetch.advance(epoch, has_quota, &mut self.feed, cx);
+        }
+        self.feed.fetch_again(self.delayed.first_due(), cx);
+        self.feed.advance(cx);
+    }
+
+    pub(crate) fn handle_range(&mut self, range: Range, cx: &mut Scope) {
+        if let Some(epoch) = self.roster().map(Roster::epoch) {
+            self.prefetch.handle_range(range, epoch, &self.feed, cx);
+        }
+    }
+
+    pub(crate) fn handle_gap(&mut self, gap: &Gap, shelf: &mut Shelf, cx: &mut Scope) {
         if self.feed.again.is_some_and(|next| next < gap.first_kept) {
             self.give_up_left(gap.first_kept, cx);
         } else if gap.first_kept > self.feed.cursor {
             self.lose(gap.first_kept, cx);
+            self.replay(shelf, cx);
         }
     }
 
@@ -30,7 +52,9 @@ impl Group {
 
     /// The records before this one have expired unread.
     pub(super) fn lose(&mut self, first_kept: u64, cx: &mut Scope) {
-        let Some(roster) = self.roster().cloned() else { return };
+        if self.roster().is_none() {
+            return;
+        }
         let from = self.feed.cursor;
         if self.was_current(cx) {
             // The device's clock may be wrong, but not if the relay's own agrees with it.
@@ -39,19 +63,86 @@ impl Group {
             }
             cx.alarm(from, Lie::EarlyGap);
         }
+        if first_kept > from && self.prefetch.saved.last_page().is_some() {
+            self.prefetch.replays_until = Some(first_kept);
+            self.feed.fetch_again(None, cx);
+        } else if first_kept > from && self.keys_mut().is_some_and(|it| !it.footing.creating) {
+            self.skip_to(first_kept, cx);
+        } else {
+            self.report_gap(cx);
+            self.stand_lost(self.roster().map_or(0, Roster::epoch), first_kept, cx);
+        }
+    }
+
+    /// Applies the saved commits that have expired, and goes on to the first record that is kept.
+    /// It stops at a page that is not in memory, and is called again when that has been read.
+    pub(crate) fn replay(&mut self, shelf: &mut Shelf, cx: &mut Scope) {
+        while let Some(first_kept) = self.prefetch.replays_until
+            && let Some(epoch) = self.roster().map(Roster::epoch)
+        {
+            self.prefetch.saved.forget_through(epoch, cx);
+            let mut commits = match self.prefetch.saved.first_page_after(epoch) {
+                None if cx.device.config.reads_pages => return,
+                commits => commits.unwrap_or_default(),
+            };
+            commits.retain(|commit| commit.number < first_kept);
+            if commits.is_empty() {
+                self.prefetch.replays_until = None;
+                self.skip_to(first_kept, cx);
+                self.feed.restart();
+            } else if !commits.iter().all(|commit| self.replay_commit(commit, shelf, cx)) {
+                self.prefetch.saved.clear(cx);
+            }
+        }
+    }
+
+    /// Returns whether the commit began the next epoch.
+    fn replay_commit(&mut self, commit: &Record, shelf: &mut Shelf, cx: &mut Scope) -> bool {
+        let epoch = self.roster().map(Roster::epoch);
+        self.skip_to(commit.number, cx);
+        let is_in_gap = self.skipped.is_some();
+        self.handle_record(commit, shelf, cx);
+        // It is put off while earlier messages are to be fetched again, but those have expired too.
+        if self.feed.cursor == commit.number && self.delayed.first_due().is_some() {
+            self.give_up_left(u64::MAX, cx);
+            self.handle_record(commit, shelf, cx);
+        }
+        if self.is_replaying_without_messages() {
+            self.escrow.clear(cx);
+            // The gap goes on, so it is not reported again.
+            self.skipped = is_in_gap.then_some(self.feed.cursor);
+        }
+        self.roster().map(Roster::epoch) > epoch
+    }
+
+    /// Messages limit what escrow hands over, so nothing is kept in escrow while this holds.
+    pub(super) fn is_replaying_without_messages(&self) -> bool {
+        self.prefetch.replays_until.is_some() && self.is_blind()
+    }
+
+    /// The page of saved commits that [`Self::replay`] is waiting for.
+    pub(crate) fn wanted_page(&self) -> Option<u64> {
+        self.prefetch.replays_until.and_then(|_| self.prefetch.saved.missing_page())
+    }
+
+    fn report_gap(&mut self, cx: &mut Scope) {
         self.outbox.withdraw_waiting_names(cx);
         if self.skipped.is_none() {
+            let from = self.feed.cursor;
             cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });
         }
-        let Some(member) = self.keys_mut().filter(|it| !it.footing.creating && first_kept > from)
-        else {
-            return self.stand_lost(roster.epoch(), first_kept, cx);
-        };
-        member.note_skipped(first_kept - from);
+    }
+
+    /// Moves the cursor over expired records, if any lie before this one, and keeps the keys.
+    fn skip_to(&mut self, next: u64, cx: &mut Scope) {
+        let records = next.saturating_sub(self.feed.cursor);
+        let Some(roster) = self.roster().filter(|_| records > 0).cloned() else { return };
+        self.report_gap(cx);
+        self.keys_mut().into_iter().for_each(|member| member.note_skipped(records));
         self.senders.lose_count(cx);
         self.stand(Standing::Watching { roster, blind: true, unreadable: false }, cx);
-        self.skipped = Some(first_kept);
-        self.restart_at(first_kept);
+        self.skipped = Some(next);
+        self.restart_at(next);
     }
 
     /// Whether it has met a commit that shows an earlier one to have expired. A message of its own

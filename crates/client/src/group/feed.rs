@@ -1,10 +1,13 @@
 //! Following one group's log on the current connection.
 
-use hawser_protocol::wire::{Follow, Stamp, Unfollow};
+use hawser_protocol::wire::{Follow, Message, Record, Stamp, Unfollow};
 
 use crate::context::Scope;
 use crate::event::{GroupEvent, Lie};
 use crate::repeat::Repeat;
+
+/// About the size of a short message's record.
+const TYPICAL_RECORD_BYTES: u64 = 512;
 
 #[derive(Debug, Default)]
 pub(super) struct Feed {
@@ -29,6 +32,10 @@ pub(super) struct Feed {
     head: Option<u64>,
     /// Where the backlog began, and how far it was last reported to be done.
     backlog: Option<(u64, Option<u64>)>,
+    /// The size of the backlog's records that have been read.
+    read_bytes: u64,
+    /// Whether the relay has been told to send no records while commits are fetched.
+    is_suspended: bool,
     pub(super) repeat: Repeat,
 }
 
@@ -46,10 +53,40 @@ impl Feed {
         self.head.is_some()
     }
 
+    pub(super) fn head(&self) -> Option<u64> {
+        self.head
+    }
+
+    /// Moves the cursor past a record.
+    pub(super) fn pass(&mut self, record: &Record) {
+        self.cursor += 1;
+        self.last = Stamp { time_ms: record.time_ms, tag: record.time_tag };
+        if self.head > Some(self.cursor) {
+            self.read_bytes += record.encoded_len() as u64;
+        }
+    }
+
+    /// An estimate of the size of the whole backlog, or zero unless one is being read.
+    pub(super) fn backlog_bytes(&self) -> u64 {
+        let head = self.head.filter(|head| *head > self.cursor && !self.has_turned_back);
+        let unread = head.map(|head| (head - self.cursor).saturating_mul(TYPICAL_RECORD_BYTES));
+        unread.map_or(0, |unread| unread.saturating_add(self.read_bytes))
+    }
+
+    /// Has the relay stop sending records, or start again. Those on their way are still taken.
+    pub(super) fn set_suspended(&mut self, is_suspended: bool, cx: &mut Scope) {
+        match (std::mem::replace(&mut self.is_suspended, is_suspended), is_suspended) {
+            (false, true) => cx.device.outlet.request(Unfollow { group: cx.group }.into()),
+            (true, false) => self.restart(),
+            _ => {}
+        }
+    }
+
     /// Forgets all that the relay has said, so that it is asked again.
     pub(super) fn restart(&mut self) {
         (self.following, self.refused, self.head, self.backlog) = (false, false, None, None);
         (self.has_turned_back, self.again) = (false, None);
+        (self.read_bytes, self.is_suspended) = (0, false);
     }
 
     /// Has the relay send records from this one on, which is before the cursor, or else goes back
@@ -59,6 +96,7 @@ impl Feed {
             None if self.has_turned_back => self.restart(),
             Some(next) if self.has_head() && self.again.is_none_or(|again| again > next) => {
                 (self.has_turned_back, self.again, self.head) = (true, Some(next), None);
+                self.is_suspended = false;
                 let follow = Follow { group: cx.group, next, last: Stamp::default() };
                 cx.device.outlet.request(follow.into());
             }

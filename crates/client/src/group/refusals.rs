@@ -120,6 +120,9 @@ impl Group {
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
+        if refusal.subject() == Subject::ReadRange {
+            return self.prefetch.handle_refusal(refusal, &self.feed, cx);
+        }
         let denial = refusal.reason().because(&refusal.detail);
         let epoch = self.roster().map(Roster::epoch);
         if (refusal.subject(), denial.reason) == (Subject::Ask, Reason::NotAMember)

@@ -80,6 +80,9 @@ impl Group {
         let Some(secret) = self.keys_mut().and_then(|it| it.keys.take_epoch_secret()) else {
             return;
         };
+        if self.is_replaying_without_messages() {
+            return;
+        }
         // The secret of a key package outlasts its leaf, and opens the Welcome. So the chain of masks
         // ends with that leaf, or this device's disk would open every epoch since.
         let is_packaged = |it: &hawser_mls::Member| {

@@ -20,8 +20,8 @@ use zeroize::Zeroizing;
 use super::Error;
 use super::freshness::Freshness;
 use super::seal::{Seal, Secret, Seed, create_private_dir, random};
-use crate::LoadError;
 use crate::timeline::{Entry, Errand, Position};
+use crate::{LoadError, page_key_prefix};
 
 const FILE: &str = "device.db";
 /// The first had no copies of files, and is given their table when it is opened.
@@ -105,15 +105,25 @@ impl Store {
         Ok(!self.db.prepare("SELECT 1 FROM pairs")?.exists([])?)
     }
 
+    /// All but the pages, which the device asks for when it needs them.
     pub(super) fn pairs(&self) -> Result<Pairs, Error> {
-        let mut select =
-            self.db.prepare("SELECT key, seed, sealed FROM pairs JOIN seeds USING (slot)")?;
+        self.pairs_where("substr(key, 1, 1) != ?", &[page_key_prefix()])
+    }
+
+    pub(super) fn value(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        Ok(self.pairs_where("key = ?", key)?.pop().map(|(_, value)| value))
+    }
+
+    fn pairs_where(&self, condition: &str, term: &[u8]) -> Result<Pairs, Error> {
+        let mut select = self.db.prepare(&format!(
+            "SELECT key, seed, sealed FROM pairs JOIN seeds USING (slot) WHERE {condition}"
+        ))?;
         let open = |row: &Row| {
             let (key, seed, sealed): (Vec<u8>, Seed, Vec<u8>) = row.try_into()?;
             let value = self.seal.open(&key, &seed, sealed)?;
             Ok((key, value))
         };
-        select.query_and_then([], open)?.collect()
+        select.query_and_then([term], open)?.collect()
     }
 
     /// Saves all of this, durably, or none of it.

@@ -79,7 +79,12 @@ impl Tenure {
     ) -> Result<Self, Error> {
         let region = store.note(REGION)?.and_then(|it| it.try_into().ok()).unwrap_or_default();
         let load = if store.is_latest()? { Device::resume } else { Device::load };
-        let config = Config { any_relay: true, awaits_wishes, ..Config::watchful(region) };
+        let config = Config {
+            any_relay: true,
+            reads_pages: true,
+            awaits_wishes,
+            ..Config::watchful(region)
+        };
         let mut pairs = store.pairs()?;
         let saved = pairs.extract_if(.., |(key, _)| key == ERRANDS).next();
         let errands: Errands = saved.map(|(_, it)| decode(&it)).transpose()?.unwrap_or_default();
@@ -106,6 +111,9 @@ impl Tenure {
 
     /// How long the device can be left alone.
     pub(super) fn slack(&self) -> Duration {
+        if self.device.poll_read().is_some() {
+            return Duration::ZERO;
+        }
         let wake_ms = self.device.poll_timeout().unwrap_or(u64::MAX);
         Duration::from_millis(wake_ms.saturating_sub(self.now_ms()))
     }
@@ -145,6 +153,9 @@ impl Tenure {
     /// Gives the device what has arrived, saves what it changed, and only then acts for it.
     pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
         self.device.reseed(random());
+        if let Some(key) = self.device.poll_read() {
+            self.device.handle_read(&key, store.value(&key)?.as_deref(), self.now_ms());
+        }
         self.listen();
         while let Some(mut batch) = self.device.poll_batch() {
             let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;

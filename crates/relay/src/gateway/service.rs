@@ -32,7 +32,11 @@ impl Service {
         self.is_stalled()
             && matches!(
                 request,
-                Kind::Follow(_) | Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_)
+                Kind::Follow(_)
+                    | Kind::Enter(_)
+                    | Kind::Lookup(_)
+                    | Kind::Fetch(_)
+                    | Kind::ReadRange(_)
             )
     }
 }

@@ -173,6 +173,9 @@ impl Gateway {
             (Some(Kind::Entry(entry)), _) if backed_up => {
                 About { subject: Subject::Enter, group: entry.group, number: entry.epoch }
             }
+            (Some(Kind::Range(range)), _) if backed_up => {
+                About { subject: Subject::ReadRange, group: range.group, number: range.first }
+            }
             (Some(Kind::Found(found)), _) if backed_up => {
                 About { number: found.id, ..About::subject(Subject::Lookup) }
             }

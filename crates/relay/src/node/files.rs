@@ -3,7 +3,7 @@
 //! A part is uploaded to the leader of its group's shard, and becomes a blob of that shard's
 //! archive. Any node serves it. All that is here is soft state: losing it costs a repeat.
 
-mod allowance;
+pub(super) mod allowance;
 mod downloads;
 mod uploads;
 

@@ -17,6 +17,7 @@ mod members;
 mod offers;
 mod operator;
 mod pulse;
+mod range_limit;
 mod reads;
 mod referrals;
 mod restores;
@@ -51,6 +52,7 @@ use self::links::Links;
 use self::lookups::Lookups;
 use self::offers::OfferQueue;
 use self::pulse::{Batch, Pulse};
+use self::range_limit::RangeLimit;
 use self::reads::Reader;
 pub use self::service::PARTING;
 use self::service::Service;
@@ -107,6 +109,7 @@ pub struct Node {
     /// The serial of the retention that the gateways were last told of.
     retention_serial: u64,
     readers: BTreeMap<hawser_archive::Ticket, Reader>,
+    range_limit: RangeLimit,
     files: Files,
     links: Links,
     lookups: Lookups,
@@ -149,6 +152,7 @@ impl Node {
             relays: Vec::new(),
             retention_serial: 0,
             readers: BTreeMap::new(),
+            range_limit: RangeLimit::default(),
             files: Files::default(),
             links: Links::default(),
             lookups: Lookups::new(seed),
@@ -488,6 +492,7 @@ impl Node {
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
         self.forget_idle_transfers();
+        self.range_limit.forget_idle(self.now.instant);
         self.links.forget_idle(&self.cluster);
         self.complete_changes();
         self.review_balance();

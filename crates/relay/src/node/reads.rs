@@ -1,23 +1,28 @@
-//! Answering what gateways and the sequencer ask about the past.
+//! Answering what gateways, devices and the sequencer ask about the past.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_archive::{Read, ShardId, Unavailable};
-use hawser_protocol::GroupId;
-use hawser_protocol::wire::Follow;
-use hawser_sequencer::{Span, StampVerdict, Stream};
+use hawser_protocol::wire::{Follow, Notice, ReadRange, Reason, Request};
+use hawser_protocol::{AccountId, GroupId};
+use hawser_sequencer::{Origin, RangeRead, Span, StampVerdict, Stream};
 
 use super::Node;
 use crate::link::{Access, Caller, Content, Page, Position, Update, has_entered};
+use crate::overload::Overload;
 
 /// The size of a page for a gateway, and for the sequencer when it replays commits.
 const PAGE_BYTES: usize = 128 << 10;
 const REPLAY_BYTES: usize = 1 << 20;
+/// How long a device is told to wait when there is no room for its ranged read.
+const RANGE_RETRY: Duration = Duration::from_millis(250);
 
 /// Who is waiting for a read.
 pub(super) enum Reader {
     Gateway { gateway: u8, group: GroupId, from: u64 },
+    Device { origin: Origin, person: AccountId, request: ReadRange },
     Sequencer(hawser_sequencer::Ticket),
 }
 
@@ -54,6 +59,36 @@ impl Node {
             Stream::Epochs(_) => REPLAY_BYTES,
             Stream::Welcomes(_) | Stream::Checkpoints(_) | Stream::KeyPackages(_) => 1,
         };
+        self.read_page(shard, stream, numbers, max_bytes, reader);
+    }
+
+    pub(super) fn read_range(&mut self, origin: Origin, request: ReadRange) {
+        let about = Request::from(request).about();
+        let checked = RangeRead::check(&self.sequencer, origin.device, request)
+            .and_then(|read| Ok((read, self.sequencer.owner(origin.device)?)));
+        match checked {
+            Err(denial) => self.notify(origin, about.refuse(denial)),
+            Ok((read, person)) if self.range_limit.admit(person, self.now.instant) => {
+                let shard = self.settings.layout.group_shard(request.group);
+                let reader = Reader::Device { origin, person, request };
+                let numbers = request.first..=request.last;
+                self.read_page(shard, read.stream(), numbers, read.max_bytes(), reader);
+            }
+            Ok(_) => {
+                let refusal = self.stats.refusals.refuse(about, Overload::RangeReads, RANGE_RETRY);
+                self.notify(origin, refusal.into());
+            }
+        }
+    }
+
+    fn read_page(
+        &mut self,
+        shard: u16,
+        stream: Stream,
+        numbers: RangeInclusive<u64>,
+        max_bytes: usize,
+        reader: Reader,
+    ) {
         match self.archive.read_through(ShardId(shard), archived(stream), numbers, max_bytes) {
             Read::Ready(page) => self.answer_read(reader, Ok(page)),
             Read::Pending(ticket) => drop(self.readers.insert(ticket, reader)),
@@ -69,6 +104,18 @@ impl Node {
             Reader::Gateway { gateway, group, from } => {
                 let content = result.map_or(Content::Unavailable, |page| content(from, page));
                 self.updates.push_back(Update::Page(gateway, Page { group, from, content }));
+            }
+            Reader::Device { origin, person, request } => {
+                let bytes = result.iter().flat_map(|page| &page.records).map(|it| it.data.len());
+                self.range_limit.finish(person, bytes.sum(), self.now.instant);
+                let page = result.map_err(|error| Reason::Unavailable.because(error));
+                let range = page.and_then(|page| {
+                    let read = RangeRead::check(&self.sequencer, origin.device, request)?;
+                    let items = page.records.into_iter().map(|it| (it.number, it.data));
+                    read.answer(items, page.more, page.expired_through)
+                });
+                let refuse = |denial| Request::from(request).about().refuse(denial);
+                self.notify(origin, range.map_or_else(refuse, Notice::from));
             }
             Reader::Sequencer(ticket) => {
                 // Copied, as the sequencer keeps some for long and each may be part of a segment.

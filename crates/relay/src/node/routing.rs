@@ -135,6 +135,7 @@ impl Node {
         match request.kind {
             Some(Kind::Upload(upload)) => self.upload(origin, upload),
             Some(Kind::Lookup(lookup)) => self.look_up(origin, lookup),
+            Some(Kind::ReadRange(request)) => self.read_range(origin, request),
             Some(Kind::Fetch(fetch)) => self.fetch(origin, fetch),
             _ => {
                 self.sequencer.handle_request(self.now, origin, request);

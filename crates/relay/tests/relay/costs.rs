@@ -10,20 +10,20 @@ use bytes::Bytes;
 use hawser_mls::{ContentType, Epoch, PrivateMessage, SigningKey};
 use hawser_protocol::limits::{
     ASK_REMOVALS, COMMIT_BYTES, DEVICE_PROPOSALS, FREE_LIST_ENTRIES, KEY_PACKAGE_BYTES,
-    MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS, PROPOSAL_BYTES, SLICE_BYTES,
-    STOCK_PACKAGES, TREE_BYTES,
+    MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS, PROPOSAL_BYTES, RANGE_BYTES,
+    SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
 };
 use hawser_protocol::wire::{
     Ask, Claim, Commit, Create, Credit, DatedPost, DeviceFrame, Enter, Federation, Fetch, Follow,
-    Lookup, Message, Need, Offers, Ping, Post, Propose, Request, Stock, Unfollow, Upload,
-    request::Kind,
+    Lookup, Message, MessageBody, Need, Offers, Ping, Post, Propose, ReadRange, Record, Request,
+    Stock, Unfollow, Upload, record::Body, request::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, sequence_data};
 use hawser_relay::Charge;
 use hawser_relay::gateway::Limits;
 use hawser_relay::link::{Access, Caller, Command, Position, SessionId, Update};
 use hawser_sequencer::sim::{Entries, Host, steps};
-use hawser_sequencer::{Layout, OfferScan, Origin, Output, Snapshot};
+use hawser_sequencer::{Layout, OfferScan, Origin, Output, RangeRead, Snapshot};
 use rand::RngExt;
 
 use crate::hoards::unread_bytes;
@@ -109,6 +109,10 @@ fn costliest(
         Kind::Upload(_) => {
             let (size, slice) = (PART_BYTES as u32, vec![0; SLICE_BYTES].into());
             ("Upload", 32, Upload { group, digest, size, offset: 0, slice }.into())
+        }
+        Kind::ReadRange(_) => {
+            let (last, max_bytes) = (u64::MAX, u32::MAX);
+            ("ReadRange", MANY, ReadRange { group, last, max_bytes, ..<_>::default() }.into())
         }
         Kind::Fetch(_) => ("Fetch", MANY, Fetch { group, digest, ..Fetch::default() }.into()),
     }
@@ -222,14 +226,24 @@ impl Relay {
     }
 
     /// Takes the gateway's commands as a node does. Files are left out, as they need an archive.
+    /// Every ranged read gets a full page, with none of the node's limits on them.
     fn serve(&mut self) {
         let Rig { gateway, now, .. } = &mut self.rig;
         let commands = Vec::from_iter(std::iter::from_fn(|| gateway.poll_charged(*now)));
         let waiting = commands.iter().flat_map(|it| &it.1).map(Charge::weight).sum();
         self.cost.held = self.cost.held.max(waiting);
+        let message = MessageBody { ciphertext: vec![0; RANGE_BYTES].into(), ..<_>::default() };
+        let record = Record { body: Some(Body::Message(message)), ..Record::default() };
+        let page = Bytes::from(record.encode_to_vec());
         for (command, _) in commands {
             match command {
                 Command::Request(_, Request { kind: Some(Kind::Upload(_) | Kind::Fetch(_)) }) => {}
+                Command::Request(caller, Request { kind: Some(Kind::ReadRange(request)) }) => {
+                    let read =
+                        self.input(|it| RangeRead::check(&it.sequencer, caller.device, request));
+                    let range = read.unwrap().answer([(0, page.clone())], true, None).unwrap();
+                    self.update(Update::Notify(caller, Box::new(range.into())));
+                }
                 Command::Request(caller, request) => {
                     self.input(|it| it.sequencer.handle_request(it.now, origin(caller), request));
                 }

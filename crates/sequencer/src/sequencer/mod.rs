@@ -238,7 +238,7 @@ impl Sequencer {
                 Ok(())
             }
             Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Unfollow(_) | Kind::Offers(_))
-            | Some(Kind::Upload(_) | Kind::Fetch(_))
+            | Some(Kind::Upload(_) | Kind::Fetch(_) | Kind::ReadRange(_))
             | None => Err(Reason::Malformed.because("not a request that the sequencer handles")),
         }
     }

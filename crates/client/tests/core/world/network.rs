@@ -121,6 +121,9 @@ impl World {
     /// Does all that a device asks of its driver.
     pub(crate) fn pump(&mut self, index: usize) {
         let phone = &mut self.phones[index];
+        while let Some(key) = phone.device.poll_read() {
+            phone.device.handle_read(&key, phone.disk.get(&key).map(Vec::as_slice), self.now_ms);
+        }
         if let Some(batch) = phone.device.poll_batch() {
             assert!(phone.writing.replace((batch, phone.commands.len())).is_none());
             let (disk_ms, crashes) = (phone.disk_ms, phone.crashes);

@@ -7,7 +7,7 @@ use hawser_protocol::wire::request::Kind;
 use hawser_protocol::wire::*;
 use hawser_protocol::{About, Authority, Trust};
 use hawser_sequencer::sim::{Errand, Host};
-use hawser_sequencer::{Now, Origin, Stream};
+use hawser_sequencer::{Now, Origin, RangeRead, Stream};
 
 #[derive(Default)]
 struct Session {
@@ -89,6 +89,7 @@ impl Relay {
             _ if !session.ready => panic!("a request before Ready: {request:?}"),
             Some(Kind::Unfollow(unfollow)) => drop(session.cursors.remove(&unfollow.group)),
             Some(Kind::Offers(asked)) => self.offer(id, asked),
+            Some(Kind::ReadRange(read)) => self.read_range(id, *read),
             Some(Kind::Follow(follow)) => self.follow(id, *follow),
             _ => self.host.sequencer.handle_request(self.host.now, self.origin(id), request),
         }
@@ -126,6 +127,18 @@ impl Relay {
         }
         self.tell(id, Head { group, next: end });
         self.sessions.get_mut(&id).unwrap().cursors.insert(group, next);
+    }
+
+    fn read_range(&mut self, id: u64, request: ReadRange) {
+        let read = RangeRead::check(&self.host.sequencer, self.sessions[&id].device, request);
+        let range = read.and_then(|read| {
+            let items = self.host.history[&read.stream()].range(request.first..);
+            let mut items = items.map(|(number, (_, bytes))| (*number, bytes.clone())).peekable();
+            let first_kept = items.peek().map(|it| it.0).filter(|it| *it > request.first);
+            read.answer(items, false, first_kept.map(|it| it - 1))
+        });
+        let refuse = |denial| Request::from(request).about().refuse(denial);
+        self.tell(id, range.map_or_else(refuse, Notice::from));
     }
 
     fn welcome(&mut self, id: u64) {

@@ -6,18 +6,18 @@ use std::time::{Duration, Instant};
 
 /// For each person, the time until which their allowance is spent.
 #[derive(Default)]
-pub(super) struct Allowances(BTreeMap<AccountId, Instant>);
+pub(in crate::node) struct Allowances(BTreeMap<AccountId, Instant>);
 
 impl Allowances {
-    pub(super) fn debt(&self, person: AccountId, now: Instant) -> Duration {
+    pub(in crate::node) fn debt(&self, person: AccountId, now: Instant) -> Duration {
         self.0.get(&person).map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
     }
 
-    pub(super) fn spend(&mut self, person: AccountId, cost: Duration, now: Instant) {
+    pub(in crate::node) fn spend(&mut self, person: AccountId, cost: Duration, now: Instant) {
         self.0.insert(person, now + self.debt(person, now) + cost);
     }
 
-    pub(super) fn forget_rested(&mut self, now: Instant) {
+    pub(in crate::node) fn forget_rested(&mut self, now: Instant) {
         self.0.retain(|_, until| *until > now);
     }
 }

@@ -1,0 +1,129 @@
+//! Fetching a group's commits ahead of its messages.
+//!
+//! A message can be decrypted only after every earlier commit has been applied. A device that never
+//! stays connected for long enough to catch up would see a commit expire unread, and lose all the
+//! messages after it. Commits are a small share of a log, so a device with a long backlog first
+//! [saves](super::saved_commits) those. It [applies](super::expiry) them if the relays' copies expire.
+
+use hawser_protocol::limits::RANGE_BYTES;
+use hawser_protocol::wire::{Range, ReadRange, Reason, Refusal, Stamp};
+
+use super::feed::Feed;
+use super::saved_commits::SavedCommits;
+use crate::context::Scope;
+use crate::repeat::Repeat;
+
+/// A backlog of no more than this share of the device's credit is already on its way when the Head
+/// comes, so a request for its commits would only wait behind it.
+const SHORT_BACKLOG_DIVISOR: u64 = 4;
+/// The size of a connection's first page. Each later one is twice as large, as in TCP's slow start,
+/// so that a few seconds on a slow link save something and a fast link needs few round trips.
+const FIRST_PAGE_BYTES: usize = 32 << 10;
+/// A page is at most the device's credit, or this share of it in a stranger's group.
+const QUOTA_DIVISOR: u64 = 32;
+/// After this many unanswered repeats the feed resumes. The first few may only have been queued
+/// behind records on a slow link.
+const SILENCES: u8 = 3;
+
+#[derive(Default)]
+pub(crate) struct Prefetch {
+    pub(crate) saved: SavedCommits,
+    /// While saved commits are being applied in place of expired records: the first that is kept.
+    pub(super) replays_until: Option<u64>,
+    /// The first epoch of the request that is unanswered.
+    asked: Option<u64>,
+    /// How many answers in a row have said that there are more commits.
+    full_pages: u32,
+    /// Nothing more is asked for until the log's head is beyond this.
+    finished_head: u64,
+    pub(super) repeat: Repeat,
+}
+
+impl Prefetch {
+    /// Asks for the next page if one is needed. Once a single page has proved too little, the feed
+    /// is suspended, so that messages take none of the link from commits. A group that `has_quota`
+    /// gets small pages, as it is paused only after it has exceeded that.
+    pub(super) fn advance(&mut self, epoch: u64, has_quota: bool, feed: &mut Feed, cx: &mut Scope) {
+        let is_needed = feed.head() > Some(self.finished_head)
+            && feed.backlog_bytes() > cx.device.config.credit_bytes / SHORT_BACKLOG_DIVISOR
+            && cx.device.config.persistent;
+        if is_needed && self.asked.is_none() {
+            let credit = cx.device.config.credit_bytes / if has_quota { QUOTA_DIVISOR } else { 1 };
+            let bytes = (FIRST_PAGE_BYTES << self.full_pages.min(8)).min(RANGE_BYTES);
+            let max_bytes = credit.min(bytes as u64) as u32;
+            let request = ReadRange { max_bytes, ..self.next_request(epoch, feed, cx) };
+            self.asked = Some(request.first);
+            cx.device.request(request, &mut self.repeat);
+        }
+        feed.set_suspended(is_needed && self.full_pages > 0, cx);
+    }
+
+    fn next_request(&self, epoch: u64, feed: &Feed, cx: &Scope) -> ReadRange {
+        let (epoch, cursor, stamp) = match self.saved.last_page() {
+            Some(page) if page.last_epoch > epoch => (page.last_epoch, page.cursor, page.stamp),
+            _ => (epoch, feed.cursor, Stamp::default()),
+        };
+        let (first, last) = (epoch.saturating_add(1), u64::MAX);
+        ReadRange { group: cx.group, cursor, stamp, commits: true, first, last, max_bytes: 0 }
+    }
+
+    pub(super) fn handle_range(&mut self, range: Range, epoch: u64, feed: &Feed, cx: &mut Scope) {
+        let Range { commits, first, mut records, more, .. } = range;
+        if self.asked.take_if(|asked| commits && *asked == first).is_none() {
+            return;
+        }
+        self.repeat.reset();
+        // The feed may have brought some of them meanwhile.
+        let (next, is_empty) = (self.next_request(epoch, feed, cx), records.is_empty());
+        records.drain(..next.first.saturating_sub(first).min(records.len() as u64) as usize);
+        let is_taken =
+            records.is_empty() || self.saved.append(records, next.first, next.cursor, cx);
+        if more && is_taken && !is_empty {
+            self.full_pages += 1;
+        } else {
+            self.finish(feed);
+        }
+    }
+
+    pub(super) fn handle_refusal(&mut self, refusal: &Refusal, feed: &Feed, cx: &mut Scope) {
+        if self.asked != Some(refusal.number) {
+            return;
+        }
+        if !refusal.reason().is_final() {
+            self.full_pages = 0;
+            return cx.device.put_off(refusal, &mut self.repeat);
+        }
+        self.repeat.reset();
+        self.rewind();
+        if refusal.reason() == Reason::RolledBack && self.saved.last_page().is_some() {
+            // The relays have lost some of these, and other commits may have taken their epochs.
+            self.saved.clear(cx);
+        } else {
+            self.finish(feed);
+        }
+    }
+
+    fn finish(&mut self, feed: &Feed) {
+        (self.full_pages, self.finished_head) = (0, feed.head().unwrap_or(0));
+    }
+
+    /// Forgets what the relay has been asked and has said, so that it is asked again.
+    pub(super) fn rewind(&mut self) {
+        (self.asked, self.full_pages, self.finished_head) = (None, 0, 0);
+    }
+
+    /// The membership has ended, or the device has lost its place in the log.
+    pub(super) fn clear(&mut self, cx: &mut Scope) {
+        std::mem::take(self).saved.clear(cx);
+    }
+
+    /// Forgets a request that has waited too long.
+    pub(super) fn expire(&mut self, now_ms: u64) {
+        if self.repeat.expire(now_ms) {
+            self.asked = None;
+            if self.repeat.silences() >= SILENCES {
+                self.full_pages = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Access control for a device's ranged read of a group's history.
+//!
+//! A device may read exactly the records that a Follow would give it: those of one membership,
+//! up to the commit that ended it.
+
+use bytes::Bytes;
+use hawser_protocol::limits::RANGE_BYTES;
+use hawser_protocol::wire::{Follow, Message, Range, ReadRange, Reason, Record};
+use hawser_protocol::{Denial, DeviceId};
+
+use crate::continuity::StampVerdict;
+use crate::format;
+use crate::history::{EpochStart, Stream};
+use crate::sequencer::Sequencer;
+use crate::state::Span;
+
+/// A [`ReadRange`] that its sender is entitled to.
+///
+/// Do not keep one while history is being read. The device may be removed meanwhile, so
+/// [check](Self::check) the request again just before [answering](Self::answer).
+#[derive(Debug)]
+pub struct RangeRead {
+    request: ReadRange,
+    membership: Span,
+}
+
+impl RangeRead {
+    /// Checks a request against what this node has applied.
+    pub fn check(
+        sequencer: &Sequencer,
+        device: DeviceId,
+        request: ReadRange,
+    ) -> Result<Self, Denial> {
+        let ReadRange { group, cursor, stamp, .. } = request;
+        let verdict = sequencer.judge_cursor(&Follow { group, next: cursor, last: stamp });
+        if verdict != StampVerdict::Consistent {
+            return Err(Reason::RolledBack.because("the log has lost records that were read"));
+        }
+        if sequencer.head(group).unwrap_or(0) < cursor {
+            return Err(Reason::Unavailable.because("this node has not come so far in that group"));
+        }
+        let membership = sequencer.seat_as_of(device, group, cursor.saturating_sub(1));
+        let stranger = || Reason::NotAMember.because("this device was not a member at that record");
+        Self::within(membership.ok_or_else(stranger)?, request)
+    }
+
+    pub(crate) fn within(membership: Span, request: ReadRange) -> Result<Self, Denial> {
+        if request.first > request.last {
+            return Err(Reason::Invalid.because("the range ends before it begins"));
+        }
+        // The commit that adds a device reaches it as a Welcome. A founder also reads the creation.
+        let is_after_joining = if request.commits {
+            request.first > membership.epoch
+        } else {
+            request.first > membership.record || membership.record == 0
+        };
+        if !is_after_joining {
+            return Err(Reason::Forbidden.because("the range begins before this device joined"));
+        }
+        Ok(Self { request, membership })
+    }
+
+    /// The stream to read.
+    pub fn stream(&self) -> Stream {
+        let stream = if self.request.commits { Stream::Epochs } else { Stream::Records };
+        stream(self.request.group)
+    }
+
+    /// How much of it to read.
+    pub fn max_bytes(&self) -> usize {
+        (self.request.max_bytes as usize).clamp(1, RANGE_BYTES)
+    }
+
+    /// The answer, from a page of the stream's numbered items. `more` says whether the stream goes
+    /// on after them, and `expired_through` is the last number that was asked for and has expired.
+    pub fn answer(
+        self,
+        items: impl IntoIterator<Item = (u64, Bytes)>,
+        more: bool,
+        expired_through: Option<u64>,
+    ) -> Result<Range, Denial> {
+        let ReadRange { group, commits, first, last, .. } = self.request;
+        let mut range = Range { group, commits, first, ..Range::default() };
+        if let Some(expired) = expired_through {
+            return Ok(Range { first_kept: expired + 1, ..range });
+        }
+        let (removal, mut bytes) = (self.membership.last_record.unwrap_or(u64::MAX), 0);
+        for (wanted, (number, item)) in (first..=last).zip(items) {
+            let unreadable = || Reason::Unavailable.because("this node cannot read that history");
+            let record = self.decode(item).filter(|_| number == wanted).ok_or_else(unreadable)?;
+            if record.number > removal {
+                return Ok(range);
+            }
+            bytes += record.encoded_len();
+            if bytes > self.max_bytes() && number > first {
+                return Ok(Range { more: true, ..range });
+            }
+            let is_last = record.number == removal || number == last;
+            range.records.push(record);
+            if is_last {
+                return Ok(range);
+            }
+        }
+        Ok(Range { more, ..range })
+    }
+
+    fn decode(&self, item: Bytes) -> Option<Record> {
+        if self.request.commits {
+            Record::decode(format::decode::<EpochStart>(&item).ok()?.record).ok()
+        } else {
+            // This copies, so that the answer does not keep a whole segment in memory.
+            Record::decode(&item[..]).ok()
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! A scene in which a device never stays connected for long enough to catch up.
+
+use hawser_client::page_key_prefix;
+
+use super::*;
+
+#[test]
+fn a_device_that_connected_briefly_reads_a_message_although_the_commits_before_it_have_expired() {
+    let world = &mut started(Shape { credit_bytes: 1 << 10, ..shape(3, 2) }, 0);
+    let group = found(world, Who::Anyone, &[]);
+    world.set_online(1, false);
+    (0..100).for_each(|_| _ = say(world, 0, group, "old", 100));
+    for _ in 0..3 {
+        wish(world, 0, group, Wish::Rotate);
+        assert!(say(world, 0, group, "expires", 5000));
+    }
+    world.set_online(0, false);
+    world.skipped_ms += 20 * DAY_MS;
+    run_for(world, 10_000);
+    world.set_online(0, true);
+    assert!(say(world, 0, group, "young", 10_000));
+
+    world.set_online(1, true);
+    let has_saved_commits = (0..10_000).any(|_| {
+        run_for(world, 1);
+        world.phones[1].store.keys().any(|key| key[0] == page_key_prefix())
+    });
+    assert!(has_saved_commits);
+    world.set_online(1, false);
+    world.skipped_ms += 20 * DAY_MS;
+    run_for(world, 10_000);
+
+    world.set_online(1, true);
+    run_for(world, 30_000);
+    assert_eq!(Vec::from_iter(read(world, 1).into_iter().filter(|it| it != "old")), ["young"]);
+    assert_eq!(seen(world, 1).filter(|it| matches!(it, GroupEvent::Gap { .. })).count(), 1);
+    assert!(say(world, 1, group, "back", 10_000));
+}
