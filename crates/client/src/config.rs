@@ -23,9 +23,11 @@ pub struct Config {
     // because a device would wait for ever for a driver that does not answer. Turn it on in one that
     // does; the native driver and the web app do. See journal/commits-are-fetched-first.md.
     pub reads_pages: bool,
-    /// How many bytes the relay may send ahead of what has been processed and saved. If a backlog
-    /// is over a quarter of this, a device with a store fetches its commits first.
+    /// How many bytes the relay may send ahead of what has been processed and saved.
     pub credit_bytes: u64,
+    /// A device with a store saves the commits of a larger backlog than this before it reads on, in
+    /// case they expire first. A smaller one is all on its way by the time that it could ask.
+    pub prefetch_after_bytes: u64,
     /// How long a connection may be silent, with nothing awaited, before it is pinged. It is
     /// pinged sooner just after a message.
     pub idle_ping_ms: u64,
@@ -94,6 +96,7 @@ impl Default for Config {
             persistent: true,
             reads_pages: false,
             credit_bytes: 1 << 20,
+            prefetch_after_bytes: 256 << 10,
             idle_ping_ms: 20_000,
             key_packages: Some(16),
             rotate_every_ms: Some(7 * DAY_MS),

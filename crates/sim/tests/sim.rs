@@ -27,7 +27,6 @@ fn every_promise_holds_under_every_fault() {
     for path in [
         "archive: fetches from a keeper",
         "archive: fetches that had to be decoded",
-        "device: commits are fetched ahead of messages",
         "device: files fetched",
         "device: files found expired",
         "device: seats lost",
@@ -138,6 +137,16 @@ fn every_promise_holds_when_phones_are_put_back_from_backups() {
     let output = soak.args(["soak", "--from", "8301290", "--seeds", "60"]).output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(report.contains("60 run, 0 failed"), "{report}");
+}
+
+#[test]
+fn every_promise_holds_when_phones_save_commits_that_then_expire() {
+    let mut soak = Command::new(env!("CARGO_BIN_EXE_hawser-sim"));
+    soak.args(["soak", "--from=0", "--seeds=40"]).env("HAWSER_HARSH", "behind");
+    let output = soak.output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(report.contains("40 run, 0 failed"), "{report}");
+    assert!(report.contains("recovery: saved commits are read after a gap"), "{report}");
 }
 
 #[test]

@@ -13,9 +13,6 @@ use super::saved_commits::SavedCommits;
 use crate::context::Scope;
 use crate::repeat::Repeat;
 
-/// A backlog of no more than this share of the device's credit is already on its way when the Head
-/// comes, so a request for its commits would only wait behind it.
-const SHORT_BACKLOG_DIVISOR: u64 = 4;
 /// The size of a connection's first page. Each later one is twice as large, as in TCP's slow start,
 /// so that a few seconds on a slow link save something and a fast link needs few round trips.
 const FIRST_PAGE_BYTES: usize = 32 << 10;
@@ -45,7 +42,7 @@ impl Prefetch {
     /// gets small pages, as it is paused only after it has exceeded that.
     pub(super) fn advance(&mut self, epoch: u64, has_quota: bool, feed: &mut Feed, cx: &mut Scope) {
         let is_needed = feed.head() > Some(self.finished_head)
-            && feed.backlog_bytes() > cx.device.config.credit_bytes / SHORT_BACKLOG_DIVISOR
+            && feed.backlog_bytes() > cx.device.config.prefetch_after_bytes
             && cx.device.config.persistent;
         if is_needed && self.asked.is_none() {
             let credit = cx.device.config.credit_bytes / if has_quota { QUOTA_DIVISOR } else { 1 };

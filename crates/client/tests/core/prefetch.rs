@@ -13,12 +13,13 @@ use crate::world::{Crash, World};
 
 const READER: usize = 1;
 /// With this, a backlog of more than eight records is a long one.
-const CREDIT_BYTES: u64 = 16 << 10;
+const LONG_BACKLOG_BYTES: u64 = 4 << 10;
 
 /// The reader has gone offline, and a long backlog has begun.
 fn behind(members: usize, reads_pages: bool) -> (World, GroupId) {
     let mut world = World::new(1);
-    (world.config.credit_bytes, world.config.reads_pages) = (CREDIT_BYTES, reads_pages);
+    (world.config.prefetch_after_bytes, world.config.reads_pages) =
+        (LONG_BACKLOG_BYTES, reads_pages);
     world.witness = 0;
     let group = world.form_group(members, Policy::open());
     world.go_offline(READER);
@@ -131,9 +132,8 @@ fn a_few_large_messages_are_a_long_backlog() {
 #[test]
 fn messages_wait_while_many_commits_are_fetched_and_the_saved_copies_go_once_they_are_read() {
     let (mut world, group) = behind(2, true);
+    (0..50).for_each(|_| say(&mut world, 0, group, &"x".repeat(100_000)));
     rotate(&mut world, group, 150);
-    world.phones[READER].config.credit_bytes = 256 << 10;
-    world.crash(READER);
     let before = world.requests.len();
     world.verify(group);
     let own = world.requests[before..].iter().filter(|(phone, _)| *phone == READER);
@@ -318,7 +318,7 @@ fn commits_that_the_relays_have_lost_in_a_rollback_are_fetched_afresh() {
 #[test]
 fn the_commits_of_a_strangers_group_count_against_its_quota() {
     let mut world = World::new(1);
-    world.config.credit_bytes = CREDIT_BYTES;
+    world.config.prefetch_after_bytes = LONG_BACKLOG_BYTES;
     let bytes = Limit { each: 4000, total: 4000 };
     world.config.unaccepted = Some(Quota { bytes, ..Quota::default() });
     let group = world.form_group(2, Policy::open());

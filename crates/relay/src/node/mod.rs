@@ -115,6 +115,7 @@ pub struct Node {
     lookups: Lookups,
     offers: OfferQueue,
     service: Service,
+    change_timeout: members::ChangeTimeout,
     space: space::Space,
     started: Instant,
     /// Its `wall_ms` is the cluster's time, never this machine's.
@@ -158,6 +159,7 @@ impl Node {
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
             service: Service::Closed,
+            change_timeout: members::ChangeTimeout::default(),
             space: space::Space::default(),
             started: now.instant,
             now: Now { wall_ms: 0, ..now },
@@ -495,6 +497,7 @@ impl Node {
         self.range_limit.forget_idle(self.now.instant);
         self.links.forget_idle(&self.cluster);
         self.complete_changes();
+        self.abort_blocking_changes();
         self.review_balance();
     }
 }

@@ -9,7 +9,7 @@ fn a_device_that_connected_briefly_reads_a_message_although_the_commits_before_i
     let world = &mut started(Shape { credit_bytes: 1 << 10, ..shape(3, 2) }, 0);
     let group = found(world, Who::Anyone, &[]);
     world.set_online(1, false);
-    (0..100).for_each(|_| _ = say(world, 0, group, "old", 100));
+    (0..600).for_each(|_| _ = say(world, 0, group, "old", 50));
     for _ in 0..3 {
         wish(world, 0, group, Wish::Rotate);
         assert!(say(world, 0, group, "expires", 5000));
