@@ -10,6 +10,7 @@
 //! that was [delayed](Kind::Delayed), which enters when it can be read, with the log's time.
 
 mod errands;
+mod gaps;
 mod released;
 mod scribe;
 

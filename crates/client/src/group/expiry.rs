@@ -100,7 +100,6 @@ impl Group {
     fn replay_commit(&mut self, commit: &Record, shelf: &mut Shelf, cx: &mut Scope) -> bool {
         let epoch = self.roster().map(Roster::epoch);
         self.skip_to(commit.number, cx);
-        let is_in_gap = self.skipped.is_some();
         self.handle_record(commit, shelf, cx);
         // It is put off while earlier messages are to be fetched again, but those have expired too.
         if self.feed.cursor == commit.number && self.delayed.first_due().is_some() {
@@ -109,8 +108,6 @@ impl Group {
         }
         if self.is_replaying_without_messages() {
             self.escrow.clear(cx);
-            // The gap goes on, so it is not reported again.
-            self.skipped = is_in_gap.then_some(self.feed.cursor);
         }
         self.roster().map(Roster::epoch) > epoch
     }

@@ -82,7 +82,7 @@ fn is_kept_out(device: &Device, group: GroupView) -> bool {
 /// The groups of whose backlog the timeline has only a part. The rest may delete some of that, so
 /// readers in every process wait for it. This is saved in the transaction that saves the entries.
 pub(super) struct Backlogs {
-    /// Each one's cursor, and when that last moved.
+    /// Each one's progress, and when that last moved.
     moving: BTreeMap<GroupId, (u64, Instant)>,
 }
 
@@ -103,10 +103,10 @@ impl Backlogs {
             }
         }
         let stall = if device.relay().is_some() { STALL } else { OFFLINE_STALL };
-        self.moving.retain(|id, (cursor, moved)| {
-            let now = behind(*id).map(|group| group.cursor());
-            if let Some(now) = now.filter(|now| now != cursor) {
-                (*cursor, *moved) = (now, Instant::now());
+        self.moving.retain(|id, (progress, moved)| {
+            let now = behind(*id).map(|group| group.progress());
+            if let Some(now) = now.filter(|now| now != progress) {
+                (*progress, *moved) = (now, Instant::now());
             }
             let is_moving = now.is_some() && moved.elapsed() < stall;
             notes.extend((!is_moving).then(|| (format!("{BACKLOG}{id}"), 0)));

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use hawser_protocol::wire::{Payload, payload};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
+use super::gaps::OpenGaps;
 use super::{Cause, Entry, Errand, Kind, Message};
 use crate::device::Device;
 use crate::event::{
@@ -30,13 +31,19 @@ pub struct Scribe {
     /// Each person's devices in each group.
     seats: BTreeMap<GroupId, BTreeMap<String, Vec<DeviceId>>>,
     unsent: BTreeMap<(GroupId, MessageId), Bytes>,
+    gaps: OpenGaps,
 }
 
 impl Scribe {
     /// A scribe for a device that has just been made or loaded.
     pub fn new(device: &Device) -> Self {
         let people = [(device.id(), device.identity().certificate().clone().into())].into();
-        let mut scribe = Self { people, seats: BTreeMap::new(), unsent: BTreeMap::new() };
+        let mut scribe = Self {
+            people,
+            seats: BTreeMap::new(),
+            unsent: BTreeMap::new(),
+            gaps: OpenGaps::default(),
+        };
         for group in device.groups() {
             scribe.meet(Some(group));
             group.unsent().for_each(|(id, payload)| scribe.queued(group.id(), id, payload.clone()));
@@ -55,6 +62,9 @@ impl Scribe {
         let mut entries = Vec::new();
         for event in events {
             let &Event::Group(group, ref event) = event else { continue };
+            if self.gaps.is_continued_by(group, event) {
+                continue;
+            }
             if let Some(entry) = self.entry(device, group, event, now_ms) {
                 // What a removal leaves undone is listed before it, as part of the membership that it
                 // ends. Declining a later request erases all that comes after.

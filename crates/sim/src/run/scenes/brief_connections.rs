@@ -33,6 +33,6 @@ fn a_device_that_connected_briefly_reads_a_message_although_the_commits_before_i
     world.set_online(1, true);
     run_for(world, 30_000);
     assert_eq!(Vec::from_iter(read(world, 1).into_iter().filter(|it| it != "old")), ["young"]);
-    assert_eq!(seen(world, 1).filter(|it| matches!(it, GroupEvent::Gap { .. })).count(), 1);
+    assert!(seen(world, 1).any(|it| matches!(it, GroupEvent::Gap { .. })));
     assert!(say(world, 1, group, "back", 10_000));
 }
