@@ -99,6 +99,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A used key is erased by overwriting its seed, in a row that never moves](seeds-that-never-move.md)
 - [Processes pass the device between them, and all read one timeline](processes-pass-the-device.md)
 - [Each group is caught up by itself, and the store says when](catching-up-is-per-group.md)
+- [A device that is far behind saves commits before it reads messages](commits-are-fetched-first.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](conversations-are-folds.md)
 - [A message waits for the additions that were asked for before it](messages-wait-for-additions.md)
 - [A file keeps its place among its sender's messages](a-file-keeps-its-place.md)

@@ -4,7 +4,7 @@ Bug: M2
 
 Found by: the independent review of `48cb672` (the promises, checked from outside; the simulators).
 
-Open: A device that is away for more than 30 days, or connects in that time too briefly to catch up, misses even the newer messages of a group whose keys changed more than 30 days before its return; it shows a gap and rejoins.
+Open: A device that is away for more than 30 days, or that was removed and added again in a backlog which expired before it could read that far, misses even the newer messages of a group whose keys changed more than 30 days before its return; it shows a gap and rejoins.
 
 **How it showed.** A device came back after 32.5 days to a group in which no key had changed. One message had expired. It showed a gap,
 and never read the messages of day 3 or of a moment before.
@@ -20,7 +20,7 @@ each commit that it meets ([`expiry.rs`](../crates/client/src/group/expiry.rs)).
 - A sender's expired messages may have moved its ratchet by more than 1,000 keys. So each sender's first message may skip two more for each
   skipped record, up to 2²⁰.
 
-What is left needs an expired commit. The keys after it are gone, and the device shows the gap.
+A device that connects briefly now [saves the commits first](commits-are-fetched-first.md). What is left needs a commit or a Welcome that expired before the device fetched it. The keys after it are gone, and the device shows the gap.
 To read the younger messages it would need every commit since it left. An absence has no bound, so the relays would have to keep commits
 for as long as a device's term, which is two years. `a_message_can_be_read_for_30_days_although_the_commit_before_it_has_expired` shows the loss, and is expected to fail.
 
