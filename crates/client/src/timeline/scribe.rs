@@ -288,7 +288,12 @@ mod tests {
         };
         let [phone, tablet, leaver] = [peer("dana", 1), peer("dana", 2), peer("emre", 3)];
         let people = [&phone, &leaver].map(|it| (it.device, it.clone())).into();
-        let mut scribe = Scribe { people, seats: BTreeMap::new(), unsent: BTreeMap::new() };
+        let mut scribe = Scribe {
+            people,
+            seats: BTreeMap::new(),
+            unsent: BTreeMap::new(),
+            gaps: OpenGaps::default(),
+        };
         let newcomers = vec![tablet, peer("femi", 4)];
         let change = Change {
             committer: DeviceId::default(),
