@@ -96,7 +96,7 @@ fn enrol(
     let credential =
         Certificate { device_key: <_>::default(), ..certificate.clone() }.encode_to_vec();
     let greeted = line.greet_with(|challenge| Hello {
-        version: 4,
+        version: 5,
         certificate: certificate.encode_to_vec().into(),
         proof: sign(&secret, "hawser hello", [challenge.node.as_bytes(), &challenge.nonce]).into(),
         credit: 1 << 30,

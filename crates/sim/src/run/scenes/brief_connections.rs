@@ -21,9 +21,10 @@ fn a_device_that_connected_briefly_reads_a_message_although_the_commits_before_i
     assert!(say(world, 0, group, "young", 10_000));
 
     world.set_online(1, true);
+    // With so little credit, each commit is a page.
     let has_saved_commits = (0..10_000).any(|_| {
         run_for(world, 1);
-        world.phones[1].store.keys().any(|key| key[0] == page_key_prefix())
+        world.phones[1].store.keys().filter(|key| key[0] == page_key_prefix()).count() >= 3
     });
     assert!(has_saved_commits);
     world.set_online(1, false);
