@@ -89,11 +89,12 @@ impl Device {
                     group.handle_record(&record, shelf, cx);
                 });
             }
-            Kind::Head(head) => self.tell(head.group, |group, _| group.handle_head(&head)),
             Kind::Gap(gap) => {
                 self.tell_with_shelf(gap.group, |it, shelf, cx| it.handle_gap(&gap, shelf, cx));
             }
             Kind::Range(range) => self.tell(range.group, |group, cx| group.handle_range(range, cx)),
+            Kind::Head(head) => self.tell(head.group, |group, cx| group.handle_head(&head, cx)),
+            Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
             Kind::Seat(seat) => self.handle_seat(seat),
             Kind::Offered(offered) => self.handle_offered(offered),
             Kind::Entry(entry) => self.handle_entry(&entry),
@@ -210,7 +211,6 @@ impl Device {
     fn handle_ready(&mut self, ready: Ready) {
         self.connection.accepted(&mut self.cx.chance, self.cx.now_ms);
         self.cx.connected = true;
-        self.cx.greeting_ms = self.cx.now_ms - self.cx.hello_ms;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
         if let Some(relay) = self.connection.relay() {
             self.cx.outlet.event(Event::Connected { relay });
