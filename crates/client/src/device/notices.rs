@@ -89,9 +89,12 @@ impl Device {
                     group.handle_record(&record, shelf, cx);
                 });
             }
+            Kind::Gap(gap) => {
+                self.tell_with_shelf(gap.group, |it, shelf, cx| it.handle_gap(&gap, shelf, cx));
+            }
+            Kind::Range(range) => self.tell(range.group, |group, cx| group.handle_range(range, cx)),
             Kind::Head(head) => self.tell(head.group, |group, cx| group.handle_head(&head, cx)),
             Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
-            Kind::Gap(gap) => self.tell(gap.group, |group, cx| group.handle_gap(&gap, cx)),
             Kind::Seat(seat) => self.handle_seat(seat),
             Kind::Offered(offered) => self.handle_offered(offered),
             Kind::Entry(entry) => self.handle_entry(&entry),
@@ -289,6 +292,7 @@ fn followed_group(notice: &Kind) -> Option<GroupId> {
         Kind::Record(it) => Some(it.group),
         Kind::Head(it) => Some(it.group),
         Kind::Gap(it) => Some(it.group),
+        Kind::Range(it) => Some(it.group),
         Kind::Entry(it) => Some(it.group),
         Kind::Collect(it) => Some(it.group),
         Kind::TreeWanted(it) => Some(it.group),
