@@ -37,7 +37,8 @@ A waiting order was only ever in memory, so an upgrade, which restarts every nod
 
 **Tests.** `a_confirmed_move_outlasts_an_addition_that_overlaps_it` was an expected failure. `a_command_that_lists_a_node_keeps_the_addresses_that_another_has_saved` and
 `a_change_is_called_off_before_the_loss_of_most_of_the_next_list_stops_writes` fail without their fixes. `a_replacement_is_recorded_whole_or_not_at_all_and_not_again_after_a_call_off` covers the rule, and
-`a_membership_of_format_6_keeps_a_change_that_is_half_done` reads bytes that release 0.1.0 wrote.
+`a_membership_of_format_6_keeps_a_change_that_is_half_done` reads bytes that release 0.1.0 wrote. On real relays, `status_fails_until_a_change_that_the_cluster_called_off_is_acknowledged` covers the report.
+In 14 real races of `move` and `add`, both succeeded in 5 and one failed in 9. No move that had succeeded was lost, from the cluster or the folder.
 
 **Tests that changed.** Four tests of withdrawing, undoing and confirming went with those mechanisms, and `a_call_off_voids_every_order_that_waits_whether_or_not_its_node_is_told` took their place.
 `an_addition_that_waited_on_a_cut_off_node_does_not_undo_a_later_move` expected the old order still to end a drain, and now expects it to do nothing.

@@ -205,7 +205,9 @@ fn status_fails_until_a_change_that_the_cluster_called_off_is_acknowledged() {
     Operator::load(&directory).unwrap().order::<bool>(&nodes[0], &add).unwrap();
     await_status(&fleet, "files wait");
 
-    ana.say(&texts("more than the backlog", 40, 40_000));
+    // The backlog is then over half full, and the call-off waits only for its 30 s.
+    ana.say(&texts("meanwhile", 20, 40_000));
+    await_status(&fleet, "Writes   will stop if one more node is lost");
     fleet.admin_refuses(&["status"], "CALLED OFF the addition or removal of n1, n2");
     assert!(fleet.admin(&["acknowledge-call-off"]).contains("n1, n2"));
     fleet.admin(&["status"]);
