@@ -31,7 +31,30 @@ impl Reason {
 
     /// Whether this means "no", and not "not now".
     pub fn is_final(self) -> bool {
-        self > Self::NotAMember && self != Self::Full
+        match self {
+            Self::Unavailable
+            | Self::Overloaded
+            | Self::WrongEpoch
+            | Self::OutOfOrder
+            | Self::Halted
+            | Self::Queued
+            | Self::NotAMember
+            | Self::Full => false,
+            Self::Malformed
+            | Self::UnsupportedVersion
+            | Self::TooLarge
+            | Self::BadCredential
+            | Self::Expired
+            | Self::InvitationUsed
+            | Self::Revoked
+            | Self::UnknownDevice
+            | Self::NoKeyPackage
+            | Self::GroupExists
+            | Self::Invalid
+            | Self::Forbidden
+            | Self::RolledBack
+            | Self::HandleTaken => true,
+        }
     }
 }
 
