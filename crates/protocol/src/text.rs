@@ -3,9 +3,11 @@
 //! Text that *selects* something, such as a handle or a group's name, is compared by [`fold`],
 //! which keeps accents. Text that only *finds* candidates is compared by [`search_key`].
 
+use std::sync::OnceLock;
+
 use caseless::Caseless;
-use unicode_normalization::UnicodeNormalization;
-use unicode_normalization::char::is_combining_mark;
+use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
+use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfkc_quick};
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 use unicode_script::{Script, UnicodeScript};
 
@@ -35,10 +37,41 @@ pub fn fold(text: &str) -> String {
 /// A text [folded](fold), and without the accents that people leave out when they search.
 /// Marks that spell a word, as in Devanagari, Thai or kana, stay.
 pub fn search_key(text: &str) -> String {
-    let folded = fold(text);
-    if folded.is_ascii() {
-        return folded;
+    if text.is_ascii() {
+        return fold(text);
     }
+    let mut key = String::with_capacity(text.len() + 1);
+    for word in text.split_whitespace() {
+        let start = key.len();
+        if word.chars().try_for_each(|it| simple_key(it).map(|it| key.push(it))).is_none() {
+            key.replace_range(start.., &word_key(word));
+        }
+        if key.len() > start {
+            key.push(' ');
+        }
+    }
+    key.pop();
+    key
+}
+
+/// A character's search key, if that is one character whatever stands beside it.
+///
+/// A search takes the key of every message, so these are memoised, a block at a time.
+fn simple_key(it: char) -> Option<char> {
+    const BLOCK: usize = 128;
+    static BLOCKS: [OnceLock<Box<[Option<char>; BLOCK]>>; 1024] = [const { OnceLock::new() }; _];
+    let work_out = |code: usize| {
+        let it = char::from_u32(code as u32)?;
+        let stands_alone = it.nfkc().all(|it| canonical_combining_class(it) == 0)
+            && is_nfkc_quick(it.nfkc()) == IsNormalized::Yes;
+        word_key(it.encode_utf8(&mut [0; 4])).parse().ok().filter(|_| stands_alone)
+    };
+    let (block, place) = (it as usize / BLOCK, it as usize % BLOCK);
+    let fill = || Box::new(std::array::from_fn(|place| work_out(block * BLOCK + place)));
+    BLOCKS.get(block)?.get_or_init(fill)[place]
+}
+
+fn word_key(word: &str) -> String {
     // The general diacritics, and the vowel points of Hebrew and Arabic, come before Syriac.
     let is_accent = |it: &char| *it < '\u{700}' && is_combining_mark(*it);
     // Unicode does not decompose these.
@@ -51,7 +84,7 @@ pub fn search_key(text: &str) -> String {
         '\u{2bb}' | '\u{2bc}' => '\'',
         _ => it,
     };
-    folded.nfd().filter(|it| !is_accent(it)).map(base).nfc().collect()
+    fold(word).nfd().filter(|it| !is_accent(it)).map(base).nfc().collect()
 }
 
 /// The letters and digits of a code that was copied by hand, in lower case and with ASCII digits.

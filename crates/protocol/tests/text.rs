@@ -51,6 +51,8 @@ fn a_search_ignores_accents_but_not_marks_that_spell() {
         ("nguyen", "Nguyễn"),
         ("محمد", "مُحَمَّد"),
         ("ｸﾚｰﾝ", "クレーン"),
+        ("ｶﾞｽ", "ガス"),
+        ("\u{1112}\u{1161}\u{11ab}", "한"),
     ] {
         assert_eq!(search_key(typed), search_key(text));
     }
