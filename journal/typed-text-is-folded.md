@@ -52,3 +52,16 @@ The old pattern had kept out look-alike hosts as a side effect, so now a link sh
 
 The WebAssembly had hardly any Unicode tables. Its data grew from 112 to 445 KB, in a build with other changes too, and about 110 KB of its code is now for text and lists.
 Compressed, that build is 1.40 MB against 1.18 MB. Files are decoded by the browser, which keeps `encoding_rs` out of it. Links and lists add 11 KB to the compressed script.
+
+## Speed
+
+A search folds every message. The first version ran the whole pipeline on each, which was 10 to 30 times slower than 0.1.0 outside ASCII. Now each character's key is
+memoised, and only a word with a combining or expanding character takes the pipeline. The two gave the same words for every character up to U+2FFFF, in two contexts.
+These are nanoseconds for one sentence, over three alternating runs on a busy machine, each the best of 200 batches.
+
+| Text | Lower case only | Whole pipeline | Memoised |
+|---|---|---|---|
+| English | 26 to 30 | 58 to 99 | 58 to 91 |
+| German | 147 to 230 | 4,742 to 7,770 | 155 to 271 |
+| Russian | 519 to 730 | 6,496 to 10,166 | 215 to 345 |
+| Chinese | 322 to 358 | 3,716 to 4,212 | 161 to 177 |
