@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub(crate) now_ms: u64,
     /// How far the relays' clock is ahead of the device's.
     pub(crate) skew_ms: i64,
+    /// From when the clock is trusted to erase things: at a greeting, or once none has come in time.
+    pub(crate) clock_trusted_ms: u64,
     /// When the last Hello was sent, and how long its answer took. The skew may be that much too small.
     pub(crate) hello_ms: u64,
     pub(crate) greeting_ms: u64,

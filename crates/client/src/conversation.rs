@@ -1,12 +1,13 @@
 //! A group's timeline as it now reads: edits and reactions applied, and what was deleted or has
 //! disappeared gone.
 //!
-//! A [`Conversation`] is a function of the entries, the time and the read mark, and has nothing of
+//! A [`Conversation`] is a function of the entries, their [`Timer`]s and the time, and has nothing of
 //! its own to save. All members list messages in one order, so all who hold a message read it alike.
 
 mod said;
 #[cfg(test)]
 mod tests;
+mod timer;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +21,10 @@ use crate::event::Peer;
 use crate::timeline::{Cause, Entry, Kind, Message, Position};
 use said::Source;
 pub use said::{Said, Words, mentions};
+pub use timer::{Clock, Timer};
+
+/// What stands for a disappearing message where its words are not to be shown.
+pub(crate) const DISAPPEARING: &str = "A disappearing message";
 
 /// One group's messages, and what happened between them.
 pub struct Conversation {
@@ -27,13 +32,15 @@ pub struct Conversation {
     /// In order of position.
     items: Vec<Item>,
     by_record: BTreeMap<u64, Position>,
-    expiries: BTreeSet<(u64, Position)>,
+    /// When each item is due: those that have been shown, and those that have not.
+    expiries: Expiries,
+    unshown: Expiries,
     /// The notices that hold an unsent message which is to disappear.
     unsent: BTreeMap<Position, Source>,
     erasures: Vec<(Position, Entry)>,
-    /// All up to here has been read.
-    read: Position,
 }
+
+type Expiries = BTreeSet<(u64, Position)>;
 
 /// Something to show.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -58,8 +65,8 @@ pub enum Body {
 impl Conversation {
     /// One with no entries yet.
     pub fn new(group: GroupId) -> Self {
-        let (items, by_record, expiries, unsent, erasures) = Default::default();
-        Self { group, items, by_record, expiries, unsent, erasures, read: 0 }
+        let (items, by_record, expiries, unshown, unsent, erasures) = Default::default();
+        Self { group, items, by_record, expiries, unshown, unsent, erasures }
     }
 
     /// One that goes on from what [`Self::into_items`] gave, or from any stretch of that.
@@ -105,17 +112,39 @@ impl Conversation {
         self.items.last()
     }
 
-    /// Notes that all up to a position has been read.
-    pub fn mark_read(&mut self, position: Position) {
-        self.read = self.read.max(position);
+    /// Gives the message at a position its timer. Until then, it counts as having arrived at its
+    /// entry's time.
+    pub fn set_timer(&mut self, position: Position, timer: Timer) {
+        let Some(said) = self.said_at(position).filter(|it| it.timer().is_some()) else { return };
+        let old = said.timer();
+        said.set_timer(timer);
+        self.unschedule(position, old);
+        self.schedule(position, Some(timer));
     }
 
-    /// Drops the messages whose time is up. One from another device that is [unread](Self::mark_read)
-    /// leaves a [`Kind::Gap`], or else a relay could hide it by dating it early.
-    pub fn expire(&mut self, now_ms: u64) {
-        let kept = self.expiries.split_off(&(now_ms.saturating_add(1), 0));
-        let due = std::mem::replace(&mut self.expiries, kept);
-        let due: BTreeSet<_> = due.into_iter().map(|(_, position)| position).collect();
+    /// Starts the lifetime of the message at a position. Returns whether it had yet to start.
+    pub fn mark_shown(&mut self, position: Position, now_ms: u64) -> bool {
+        let timer = self.said_at(position).and_then(|it| it.timer()).filter(|it| it.is_unshown());
+        timer.inspect(|timer| self.set_timer(position, timer.shown(now_ms))).is_some()
+    }
+
+    /// For a driver that keeps no timers: each message up to a position was shown at its entry's time.
+    pub fn mark_read(&mut self, position: Position) {
+        let read = self.items.iter().take_while(|item| item.position <= position);
+        let unshown = read.filter(|item| item.said().is_some_and(Said::is_unshown));
+        for (position, time_ms) in Vec::from_iter(unshown.map(|it| (it.position, it.time_ms))) {
+            self.mark_shown(position, time_ms);
+        }
+    }
+
+    /// Drops the messages whose time is up. One that was never shown leaves a [`Kind::Gap`].
+    pub fn expire(&mut self, clock: impl Into<Clock>) {
+        let (clock, mut due) = (clock.into(), BTreeSet::new());
+        let by = [(&mut self.expiries, clock.now_ms), (&mut self.unshown, clock.earliest_ms())];
+        for (expiries, now_ms) in by {
+            let kept = expiries.split_off(&(now_ms.saturating_add(1), 0));
+            due.extend(std::mem::replace(expiries, kept).into_iter().map(|(_, position)| position));
+        }
         if due.is_empty() {
             return;
         }
@@ -135,8 +164,7 @@ impl Conversation {
                 continue;
             };
             said.record.and_then(|record| self.by_record.remove(&record));
-            let is_unread = item.position > self.read && said.sources[0].ends.is_none();
-            let gap = is_unread.then(|| Kind::Gap {
+            let gap = said.is_unshown().then(|| Kind::Gap {
                 from: said.record.unwrap_or_default(),
                 reason: format!("one from {} disappeared before it was read", said.sender.person),
             });
@@ -149,9 +177,14 @@ impl Conversation {
         }
     }
 
-    /// When [`Self::expire`] next has something to do.
+    /// When [`Self::expire`] next has something to do, if the clock is right.
     pub fn next_expiry_ms(&self) -> Option<u64> {
-        self.expiries.first().map(|(time_ms, _)| *time_ms)
+        self.next_expiries_ms().into_iter().flatten().min()
+    }
+
+    /// The same, for what has been shown and for what has not.
+    pub(crate) fn next_expiries_ms(&self) -> [Option<u64>; 2] {
+        [&self.expiries, &self.unshown].map(|it| it.first().map(|(time_ms, _)| *time_ms))
     }
 
     /// Entries to store in place of those that hold deleted or expired words. A conversation made
@@ -204,7 +237,7 @@ impl Conversation {
         match Payload::parse(&message.payload).and_then(|it| it.kind) {
             None => said.unknown = Some(message.payload),
             Some(payload::Kind::Text(text)) => {
-                said.expires_ms = expiry_ms(source, &text);
+                dated_timer(source, &text).into_iter().for_each(|timer| said.set_timer(timer));
                 said.words = Words::Text(text.body);
                 said.file = text.file.filter(Attachment::is_sound).map(Box::new);
                 said.reply_to = (text.reply_to != 0).then_some(text.reply_to);
@@ -226,14 +259,14 @@ impl Conversation {
         match &mut body {
             Body::Said(said) => {
                 self.by_record.extend(said.record.map(|record| (record, position)));
-                self.expiries.extend(said.expires_ms.map(|time_ms| (time_ms, position)));
+                self.schedule(position, said.timer());
             }
             Body::Notice(kind) => {
                 let payload = unsent(kind).and_then(|it| Payload::parse(it.as_ref()?));
                 if let Some(payload::Kind::Text(text)) = payload.and_then(|it| it.kind)
-                    && let Some(time_ms) = expiry_ms(source, &text)
+                    && let Some(timer) = dated_timer(source, &text)
                 {
-                    self.expiries.insert((time_ms, position));
+                    self.schedule(position, Some(timer.shown(time_ms)));
                     self.unsent.insert(position, source);
                 }
             }
@@ -294,9 +327,9 @@ impl Conversation {
             epoch: said.epoch,
             payload,
         };
-        let expires_ms = said.expires_ms;
+        let timer = said.timer();
         *said = Said { words: Words::Deleted, ..Said::unreadable(first, &left) };
-        expires_ms.map(|time_ms| self.expiries.remove(&(time_ms, first.position)));
+        self.unschedule(first.position, timer);
         self.erase(first, Kind::Message(left));
         edits.into_iter().for_each(|edit| self.erase(edit, BLANK));
     }
@@ -309,7 +342,7 @@ impl Conversation {
             match body {
                 Body::Said(said) => {
                     said.record.and_then(|record| self.by_record.remove(&record));
-                    said.expires_ms.map(|time_ms| self.expiries.remove(&(time_ms, position)));
+                    self.unschedule(position, said.timer());
                     said.sources.into_iter().for_each(|it| self.erase(it, BLANK));
                 }
                 // It says how something that the user asked for ended, which may be waited for.
@@ -318,6 +351,23 @@ impl Conversation {
                 Body::Notice(_) => self.erase(Source { position, time_ms, ends: None }, BLANK),
             }
         }
+    }
+
+    fn schedule(&mut self, position: Position, timer: Option<Timer>) {
+        let Some(timer) = timer else { return };
+        let expiries = if timer.is_unshown() { &mut self.unshown } else { &mut self.expiries };
+        expiries.insert((timer.expires_ms, position));
+    }
+
+    fn unschedule(&mut self, position: Position, timer: Option<Timer>) {
+        let Some(timer) = timer else { return };
+        self.expiries.remove(&(timer.expires_ms, position));
+        self.unshown.remove(&(timer.expires_ms, position));
+    }
+
+    fn said_at(&mut self, position: Position) -> Option<&mut Said> {
+        let index = self.items.binary_search_by_key(&position, |item| item.position).ok()?;
+        if let Body::Said(said) = &mut self.items[index].body { Some(said) } else { None }
     }
 
     fn erase(&mut self, Source { position, time_ms, ends }: Source, kind: Kind) {
@@ -346,6 +396,17 @@ impl Item {
         }
     }
 
+    /// What the list of groups shows of it, which has no words of an unshown message.
+    pub(crate) fn preview(&self) -> Self {
+        let mut item = self.abridged();
+        if let Body::Said(said) = &mut item.body
+            && said.unshown_s.take().is_some()
+        {
+            (said.words, said.file) = (Words::Text(DISAPPEARING.into()), None);
+        }
+        item
+    }
+
     /// As much of it as a line in a list can show.
     pub(crate) fn abridged(&self) -> Self {
         let mut item = self.clone();
@@ -372,9 +433,10 @@ pub(crate) fn amended_record(entry: &Entry) -> Option<u64> {
 /// What stands in for an entry of which nothing is left.
 const BLANK: Kind = Kind::Done { epoch: None };
 
-fn expiry_ms(source: Source, text: &Text) -> Option<u64> {
-    let lifetime_ms = u64::from(text.lifetime_s) * 1000;
-    (lifetime_ms != 0).then(|| source.time_ms.saturating_add(lifetime_ms))
+/// The timer of a message that arrived at its entry's time.
+fn dated_timer(source: Source, text: &Text) -> Option<Timer> {
+    let timer = Timer::unshown(text.lifetime_s, source.time_ms)?;
+    Some(if source.ends.is_some() { timer.shown(source.time_ms) } else { timer })
 }
 
 /// Where a notice keeps a message of this device that the log may not have.

@@ -149,6 +149,7 @@ impl Device {
                 retention: Retention::default(),
                 now_ms: 0,
                 skew_ms: 0,
+                clock_trusted_ms: u64::MAX,
                 hello_ms: 0,
                 greeting_ms: 0,
                 connected: false,
@@ -285,7 +286,10 @@ impl Device {
     }
 
     fn set_time(&mut self, now_ms: u64) {
+        /// How long a relay has to correct the clock of a device that has just been loaded.
+        const GREETING_MS: u64 = 4000;
         self.cx.now_ms = self.cx.now_ms.max(now_ms);
+        self.cx.clock_trusted_ms = self.cx.clock_trusted_ms.min(now_ms.saturating_add(GREETING_MS));
     }
 
     /// Forgets the requests that have waited too long, so that they are sent again.

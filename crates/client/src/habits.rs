@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::conversation::{Conversation, Words};
+use crate::conversation::{Conversation, DISAPPEARING, Words};
 use crate::timeline::Position;
 
 /// One group's settings on one device.
@@ -68,7 +68,7 @@ impl Habits {
             let text = match (&said.words, said.expires_ms) {
                 (Words::Deleted, _) => return None,
                 _ if self.muted && !mention => return None,
-                (_, Some(_)) => "A disappearing message".into(),
+                (_, Some(_)) => DISAPPEARING.into(),
                 _ => said.excerpt()?,
             };
             Some(Alert { position: item.position, from: said.sender.person.clone(), text, mention })

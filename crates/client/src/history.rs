@@ -8,6 +8,7 @@
 //! with the rest, so no transaction has to hold all the segments that one batch of entries touches.
 
 mod search;
+mod stored;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -16,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hawser_protocol::GroupId;
 
-use crate::conversation::{self, Conversation, Item};
+use crate::conversation::{self, Clock, Conversation, Item, Timer};
 use crate::habits::Unread;
 use crate::store::{LoadError, decode, encode};
 use crate::timeline::{Entry, Kind, Position};
@@ -57,7 +58,7 @@ pub struct History {
     is_queue_dirty: bool,
     erased: Vec<Position>,
     /// The time of the last [`Self::advance`].
-    now_ms: u64,
+    clock: Clock,
 }
 
 /// What to save in one transaction. `None` deletes.
@@ -98,7 +99,7 @@ impl History {
     ) -> Result<(), LoadError> {
         (self.newest, self.next_id, self.queue) = decode(head)?;
         for bytes in summaries {
-            let (id, summary): (_, Summary) = decode(bytes.as_ref())?;
+            let (id, summary) = stored::read_summary(bytes.as_ref())?;
             self.groups.entry(summary.group).or_default().push(id);
             self.summaries.insert(id, summary);
         }
@@ -107,11 +108,16 @@ impl History {
     }
 
     /// Takes a segment that was missing.
-    pub fn supply(&mut self, id: SegmentId, bytes: &[u8], now_ms: u64) -> Result<(), LoadError> {
-        let group = self.summaries.get(&id).ok_or(LoadError::Damaged)?.group;
-        self.resident.insert(id, Conversation::from_items(group, decode(bytes)?));
+    pub fn supply(
+        &mut self,
+        id: SegmentId,
+        bytes: &[u8],
+        clock: impl Into<Clock>,
+    ) -> Result<(), LoadError> {
+        let &Summary { group, read, .. } = self.summaries.get(&id).ok_or(LoadError::Damaged)?;
+        self.resident.insert(id, stored::read_segment(bytes, group, read)?);
         self.clean.push_back((id, bytes.len()));
-        self.expire(id, now_ms);
+        self.expire(id, clock.into());
         Ok(())
     }
 
@@ -140,8 +146,9 @@ impl History {
 
     /// Applies the queue, and erases what has expired, as far as the segments in memory allow.
     /// The driver may save at any point, and go on later.
-    pub fn advance(&mut self, now_ms: u64) -> Result<(), Missing> {
-        self.now_ms = now_ms;
+    pub fn advance(&mut self, clock: impl Into<Clock>) -> Result<(), Missing> {
+        let clock = clock.into();
+        self.clock = clock;
         let mut touched = BTreeSet::new();
         let mut result = Ok(());
         while let Some((position, entry)) = self.queue.pop_front() {
@@ -153,19 +160,17 @@ impl History {
             self.is_queue_dirty = true;
         }
         touched.into_iter().for_each(|id| self.settle(id));
-        Vec::from_iter(self.resident.keys().copied())
-            .iter()
-            .for_each(|id| self.expire(*id, now_ms));
+        Vec::from_iter(self.resident.keys().copied()).iter().for_each(|id| self.expire(*id, clock));
         result?;
         // Last segments come first, as the list of groups shows them.
         for id in Vec::from_iter(self.groups.values().filter_map(|ids| ids.last().copied())) {
             let summary = &self.summaries[&id];
-            if summary.latest.is_none() || summary.is_due(now_ms) {
+            if summary.latest.is_none() || summary.is_due(clock) {
                 self.require([id])?;
                 self.summarise(id);
             }
         }
-        let due = self.summaries.iter().find(|(_, summary)| summary.is_due(now_ms));
+        let due = self.summaries.iter().find(|(_, summary)| summary.is_due(clock));
         self.require(due.map(|(id, _)| *id))
     }
 
@@ -175,7 +180,7 @@ impl History {
         let is_late = self.is_behind()
             || !self.dirty.is_empty()
             || lasts.any(|id| self.summaries[id].latest.is_none());
-        let expiries = self.summaries.values().filter_map(|summary| summary.expiry_ms);
+        let expiries = self.summaries.values().filter_map(|summary| summary.due_ms(self.clock));
         expiries.chain(is_late.then_some(0)).min()
     }
 
@@ -191,7 +196,7 @@ impl History {
         let mut changes = Changes { erased: std::mem::take(&mut self.erased), ..<_>::default() };
         self.clean.retain(|(id, _)| !self.dirty.contains(id));
         for id in std::mem::take(&mut self.dirty) {
-            let bytes = self.resident.get(&id).map(|segment| encode(&segment.items()));
+            let bytes = self.resident.get(&id).map(stored::write_segment);
             self.clean.extend(bytes.as_ref().map(|bytes| (id, bytes.len())));
             changes.segments.push((id, bytes));
         }
@@ -229,6 +234,17 @@ impl History {
         Ok(())
     }
 
+    /// Starts the lifetime of the disappearing message at a position. Marking it as read does not.
+    pub fn mark_shown(&mut self, group: GroupId, position: Position) -> Result<(), Missing> {
+        let now_ms = self.clock.now_ms;
+        if let Some(&id) = self.ids(group).get(self.place(group, position))
+            && self.segment_mut(id)?.mark_shown(position, now_ms)
+        {
+            self.settle(id);
+        }
+        Ok(())
+    }
+
     /// What waits to be read in a group.
     pub fn unread(&self, group: GroupId) -> Unread {
         let parts = || self.ids(group).iter().map(|id| self.summaries[id].unread);
@@ -241,7 +257,7 @@ impl History {
     /// A group's latest item, with only the opening of its words.
     pub fn latest(&self, group: GroupId) -> Option<&Item> {
         let summary = &self.summaries[self.ids(group).last()?];
-        summary.latest.as_deref().filter(|_| !summary.is_due(self.now_ms))
+        summary.latest.as_deref().filter(|_| !summary.is_due(self.clock))
     }
 
     /// Up to `count` items around a position, or else the latest.
@@ -317,16 +333,18 @@ impl History {
             // A later entry in the queue may be looking for this one.
             let record = item.and_then(|item| item.said()?.record);
             self.summaries.entry(id).and_modify(|it| it.cover(record));
+            if let Some(timer) = Timer::on_arrival(entry, self.clock) {
+                self.segment_mut(id)?.set_timer(position, timer);
+            }
             touched.insert(id);
         }
         Ok(())
     }
 
-    fn expire(&mut self, id: SegmentId, now_ms: u64) {
-        if self.summaries[&id].is_due(now_ms) {
+    fn expire(&mut self, id: SegmentId, clock: Clock) {
+        if self.summaries[&id].is_due(clock) {
             if let Some(segment) = self.resident.get_mut(&id) {
-                segment.mark_read(self.summaries[&id].read);
-                segment.expire(now_ms);
+                segment.expire(clock);
             }
             self.settle(id);
         }

@@ -36,8 +36,7 @@ pub type Position = u64;
 pub struct Entry {
     /// Where.
     pub group: GroupId,
-    /// The log's time, or the device's for what has no place in the log. It is at most a day ahead
-    /// of the device's when it is written.
+    /// The log's time, or the device's for what has no place in the log.
     pub time_ms: u64,
     /// What this device had asked for, if this is how that ended. Each errand ends once.
     pub ends: Option<Errand>,
@@ -101,8 +100,8 @@ pub enum Kind {
         /// Who sent it, according to the relay.
         sender: Peer,
     },
-    /// Messages are missed from here until the next [`Kind::Epoch`], or one has disappeared that may
-    /// not have been seen.
+    /// Messages are missed from here until the next [`Kind::Epoch`], or one has disappeared that was
+    /// never shown.
     Gap {
         /// The first record missed.
         from: u64,

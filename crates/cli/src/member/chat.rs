@@ -58,7 +58,10 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     };
     client.conversation(group).await?;
     let end = client.newest().await?;
-    let mut reader = Follower::new(session, group, read::back(client, group, end, HISTORY).await?);
+    // It marks all as read, so it leaves out nothing that is unread.
+    let start =
+        read::back(client, group, end, HISTORY).await?.min(client.habits(group).await?.read);
+    let mut reader = Follower::new(session, group, start);
     let mut alerts = client.alerts(end).await?;
     let (name, pending) = session.view(group, look).await?;
     session.options.say_aside(format!("{BOLD}{name}{BOLD:#}  {DIM}/help lists commands{DIM:#}"))?;

@@ -315,12 +315,24 @@ pub(super) fn warn(text: String) -> Result<()> {
     Ok(())
 }
 
+fn warn_of_clock(skew_ms: i64) {
+    const TOLERATED_MINUTES: u64 = 5;
+    let minutes = (skew_ms.unsigned_abs() + 30_000) / 60_000;
+    if minutes > TOLERATED_MINUTES {
+        let error = humantime::format_duration(Duration::from_secs(60 * minutes));
+        let way = if skew_ms < 0 { "ahead of" } else { "behind" };
+        eprintln!("hawser: this device's clock is {error} {way} the relays'");
+    }
+}
+
 pub(super) async fn status(session: &Session) -> Result<()> {
     let client = &session.client;
     let reached = session.catch_up().await;
     if reached.is_ok() {
         session.flush().await?;
     }
+    client.erase_expired().await?;
+    warn_of_clock(client.state().borrow().clock_skew_ms.unwrap_or(0));
     let look = move |it: &Device| {
         let relay = it.serving_relay().map(|relay| relay.name.clone());
         let unmade = it.groups().filter(|group| group.status() == Status::Creating).count();

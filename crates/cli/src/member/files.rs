@@ -84,6 +84,7 @@ pub(super) async fn save(Save { which, number, to }: Save, session: &Session) ->
         write_new(&to, &bytes).map(|()| to.clone())
     };
     let path = path.with_context(|| format!("cannot save to {}", to.display()))?;
+    client.mark_shown(group, [position..=position]).await?;
     let shown = path.display().to_string();
     session.say(json!({ "path": shown, "size": bytes.len() }), format!("Saved {shown}"))
 }

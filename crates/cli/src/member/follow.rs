@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
-use std::time::SystemTime;
 
 use hawser_client::native::{CatchUp, Client, Error};
 use hawser_client::timeline::{Entry, Kind, Position};
@@ -17,9 +16,6 @@ use tokio::time::timeout;
 use super::session::{SHORT_PATIENCE, Session};
 
 const PAGE: usize = 256;
-/// A message whose time ran out while this was following is shown if that was no longer ago than
-/// this. Otherwise a little delay, or a fast clock, would hide every short-lived message.
-const GRACE_MS: u64 = 10_000;
 
 type Page = VecDeque<(Position, Entry)>;
 type Fetch = Pin<Box<dyn Future<Output = (Cursor, Result<Page, Error>)>>>;
@@ -34,7 +30,8 @@ pub(super) struct Follower {
 struct Cursor {
     client: Client,
     group: GroupId,
-    began_ms: u64,
+    /// Until the first check, entries may have been on the device long enough to have expired.
+    may_be_old: bool,
     /// The last entry that has been fetched, and the last that has been checked for gone words.
     fetched: Position,
     checked: Position,
@@ -42,8 +39,8 @@ struct Cursor {
 
 impl Follower {
     pub(super) fn new(session: &Session, group: GroupId, after: Position) -> Self {
-        let (client, began_ms) = (session.client.clone(), now_ms());
-        let cursor = Cursor { client, group, began_ms, fetched: after, checked: after };
+        let client = session.client.clone();
+        let cursor = Cursor { client, group, may_be_old: true, fetched: after, checked: after };
         let connecting = connect(session, CatchUp::Group(group));
         let first = async move {
             connecting.await;
@@ -96,33 +93,26 @@ impl Cursor {
 
     /// Erases what is gone from the entries up to a position.
     async fn check(&mut self, end: Position) -> Result<(), Error> {
-        let stale_ms = self.began_ms.max(now_ms().saturating_sub(GRACE_MS));
+        let may_be_old = std::mem::take(&mut self.may_be_old);
         let mut must_fold = false;
         while self.checked < end {
             let page = self.client.entries_after(Some(self.group), self.checked, PAGE).await?;
-            must_fold |= page.iter().any(|(_, entry)| may_erase(entry, stale_ms));
+            must_fold |= page.iter().any(|(_, entry)| may_erase(entry, may_be_old));
             self.checked = page.last().map_or(end, |(position, _)| end.min(*position));
         }
         if must_fold {
-            self.client.conversation_at(self.group, stale_ms.min(now_ms())).await?;
+            self.client.conversation(self.group).await?;
         }
         Ok(())
     }
 }
 
 /// Whether folding this entry may erase words. An edit may be of a message that is gone.
-fn may_erase(entry: &Entry, stale_ms: u64) -> bool {
+fn may_erase(entry: &Entry, may_be_old: bool) -> bool {
     let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else { return false };
     match Payload::parse(&message.payload).and_then(|it| it.kind) {
-        Some(Says::Text(text)) => {
-            let lifetime_ms = u64::from(text.lifetime_s) * 1000;
-            lifetime_ms != 0 && entry.time_ms.saturating_add(lifetime_ms) <= stale_ms
-        }
+        Some(Says::Text(text)) => may_be_old && text.lifetime_s != 0,
         Some(Says::Edit(_) | Says::Deletion(_)) => true,
         Some(Says::Reaction(_)) | None => false,
     }
-}
-
-fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

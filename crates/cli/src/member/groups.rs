@@ -130,6 +130,7 @@ pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
 
 pub(super) async fn list(session: &Session) -> Result<()> {
     session.freshen().await?;
+    session.client.erase_expired().await?;
     let describe = |group: GroupView| {
         let epoch = group.epoch().map_or("-".into(), |epoch| epoch.to_string());
         let status = match (group.request(), group.trouble()) {

@@ -35,9 +35,10 @@ pub(super) async fn search(args: Search, session: &Session) -> Result<()> {
         true => conversation.items().iter().rev().collect(),
         false => conversation.search(&args.words.join(" ")).collect(),
     };
-    let found = items.into_iter().filter_map(|item| Some((item.time_ms, item.said()?)));
+    let found = items.into_iter().filter_map(|item| Some((item, item.said()?)));
     let found = found.filter(|(_, said)| !args.mentions || said.mentions(&me));
-    for (time_ms, said) in found.take(args.last).collect::<Vec<_>>().into_iter().rev() {
+    let found = Vec::from_iter(found.take(args.last));
+    for &(&Item { time_ms, .. }, said) in found.iter().rev() {
         let object = json!({
             "record": said.record,
             "time_ms": time_ms,
@@ -50,7 +51,7 @@ pub(super) async fn search(args: Search, session: &Session) -> Result<()> {
         });
         session.say(object, text::said(time_ms, said))?;
     }
-    Ok(())
+    Ok(client.mark_shown(group, found.iter().map(|(it, _)| it.position..=it.position)).await?)
 }
 
 #[derive(clap::Args)]

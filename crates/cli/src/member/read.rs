@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use hawser_client::GroupView;
-use hawser_client::native::{Client, Habit};
+use hawser_client::native::{Client, Error, Habit};
 use hawser_client::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
 
@@ -47,13 +47,25 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     session.warn(group).await?;
     // What was deleted or has disappeared must not be printed.
     let end = client.newest().await?;
-    client.conversation(group).await?;
+    let conversation = client.conversation(group).await?;
+    let read = client.habits(group).await?.read;
     let mut position = match args {
         Args { all: true, .. } => 0,
-        Args { new: true, .. } => client.habits(group).await?.read,
+        Args { new: true, .. } => read,
         Args { after: Some(position), .. } => position,
         Args { last, .. } => back(client, group, end, last).await?,
     };
+    let me = client.inspect(|device| device.person().to_owned()).await?;
+    let [unread, to_print] =
+        [read, read.max(position)].map(|it| conversation.unread(it, &me).count());
+    drop(conversation);
+    let skipped = unread - to_print;
+    if skipped > 0 && args.after.is_none() {
+        let skipped = text::count(skipped, "earlier unread message");
+        eprintln!("hawser: this leaves out {skipped}, which --new shows");
+    }
+    let mut printed =
+        Printed { group, after: position, moves_mark: skipped == 0 && position <= end };
     let print = |position, entry: &Entry| {
         session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())
     };
@@ -63,7 +75,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             let (position, entry) = reader.next().await?;
             print(position, &entry)?;
             if !reader.has_more() {
-                client.set_habit(group, Habit::Read(position)).await?;
+                printed.up_to(position, client).await?;
             }
         }
     }
@@ -73,9 +85,27 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         let Some((last, _)) = page.last() else { break };
         page.iter().try_for_each(|(position, entry)| print(*position, entry))?;
         position = *last;
-        client.set_habit(group, Habit::Read(position)).await?;
+        printed.up_to(position, client).await?;
     }
     unsent(session, group).await?.iter().try_for_each(|line| session.options.say_aside(line))
+}
+
+/// Tells the device what has been printed, so that disappearing messages' lifetimes start.
+struct Printed {
+    group: GroupId,
+    after: Position,
+    /// The read mark must not pass an unread message that was left out.
+    moves_mark: bool,
+}
+
+impl Printed {
+    async fn up_to(&mut self, position: Position, client: &Client) -> Result<(), Error> {
+        let first = std::mem::replace(&mut self.after, position) + 1;
+        match self.moves_mark {
+            true => client.set_habit(self.group, Habit::Read(position)).await,
+            false => client.mark_shown(self.group, [first..=position]).await,
+        }
+    }
 }
 
 /// The position that has this many lines after it, up to `end`.

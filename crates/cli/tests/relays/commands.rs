@@ -93,11 +93,13 @@ fn a_muted_group_tells_only_of_mentions_and_nothing_is_told_that_was_read_or_tak
 
 #[test]
 fn a_message_that_disappears_unread_is_shown_as_a_gap() {
-    let fleet = Fleet::start(1, "");
+    let fleet = Fleet::init(1, "").with_movable_clock().launched();
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
     let sent = ada.ok(&["send", "Quay", "--disappear=1s", "the code is 7291"]).remove(0);
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    bram.ok(&["status"]);
+    fleet.skip_to(30.01);
+    eventually("the erasure", || (bram.ok(&["groups"])[0]["unread"] == 0).then_some(()));
     let gaps = |member: &Member| {
         let entries = member.ok(&["read", "Quay", "--all"]);
         assert!(!json!(entries).to_string().contains("code is"));

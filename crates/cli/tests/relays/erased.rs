@@ -5,13 +5,13 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::fleet::{Fleet, HAWSER, PATIENCE};
-use crate::member::{Member, Running};
+use crate::member::{Member, Running, said};
 
-/// Bram has yet to fetch a message that has disappeared, one that is deleted far later in the log,
-/// and the deletion of one that he has. All three have the word "secret".
+/// Bram has seen a message whose time is now up. He has yet to fetch one that is deleted far later in
+/// the log, and the deletion of one that he has. All three have the word "secret".
 fn scene() -> (Fleet, Member) {
     let fleet = Fleet::start(1, "");
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
@@ -19,8 +19,8 @@ fn scene() -> (Fleet, Member) {
     bram.ok(&["accept", "Quay"]);
     let say = |words| ada.ok(&["send", "Quay", words])[0]["record"].to_string();
     let fetched = say("a fetched secret");
-    bram.expect("Quay", &["ada: a fetched secret"]);
     ada.ok(&["send", "Quay", "--disappear=1s", "a fleeting secret"]);
+    bram.expect("Quay", &["ada: a fetched secret", "ada: a fleeting secret"]);
     let unfetched = say("an unfetched secret");
     let path = fleet.dir.path().join("lines");
     fs::write(&path, "filler\n".repeat(600)).unwrap();
@@ -108,14 +108,12 @@ fn an_edit_of_another_message_does_not_hide_one_that_has_just_run_out() {
         assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
     };
     signal("STOP");
-    let began = Instant::now();
     ada.ok(&["send", "Quay", "--disappear=1s", "a fleeting secret"]);
     ada.ok(&["edit", "Quay", &typo, "mended"]);
     ada.ok(&["send", "Quay", "the end"]);
     sleep(Duration::from_secs(1));
     signal("CONT");
-    // The message is due to be shown for only 10 s after it has run out.
-    assert!(secrets(&reader).len() == 1 || began.elapsed() > Duration::from_secs(10));
+    assert_eq!(secrets(&reader).len(), 1);
 }
 
 /// The deletion is on the disk already, but in a later page of the timeline.
@@ -125,4 +123,23 @@ fn notify_prints_nothing_that_is_deleted_later_in_a_backlog() {
     bram.ok(&["status"]);
     let printed = secrets(&bram.spawn(&["notify"]));
     assert!(!printed.iter().any(|it| it.contains("unfetched")), "it printed deleted words");
+}
+
+#[test]
+fn only_a_message_that_is_printed_begins_to_disappear_or_counts_as_read() {
+    let fleet = Fleet::init(1, "").with_movable_clock().launched();
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    bram.ok(&["create", "Quay", "ada"]);
+    for words in ["skipped", "searched", "last"] {
+        ada.ok(&["send", "Quay", "--disappear=1h", words]);
+    }
+    assert_eq!(bram.spawn(&["notify"]).next()["text"], "A disappearing message");
+    fleet.skip_to(0.1);
+    assert_eq!(said(&bram.ok(&["read", "Quay", "-n1"])), ["ada: last"]);
+    assert_eq!(bram.ok(&["search", "Quay", "searched"]).len(), 1);
+    fleet.skip_to(0.2);
+    assert_eq!(said(&bram.ok(&["read", "Quay", "--new"])), ["ada: skipped"]);
+    assert_eq!(bram.ok(&["groups"])[0]["unread"], 0);
+    fleet.skip_to(0.3);
+    assert_eq!(said(&bram.timeline("Quay")), [""; 0]);
 }

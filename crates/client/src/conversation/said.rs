@@ -7,6 +7,7 @@ use hawser_protocol::AccountId;
 use hawser_protocol::wire::Attachment;
 use serde::{Deserialize, Serialize};
 
+use super::Timer;
 use crate::event::Peer;
 use crate::timeline::{Errand, Message, Position};
 
@@ -30,8 +31,11 @@ pub struct Said {
     pub reply_to: Option<u64>,
     /// Each person's reaction.
     pub reactions: BTreeMap<String, String>,
-    /// When it disappears.
+    /// When it disappears. Showing it for the first time brings that forward.
     pub expires_ms: Option<u64>,
+    /// The rest of its [`Timer`]. A history stores this apart, as release 0.1.0 had none.
+    #[serde(skip)]
+    pub(super) unshown_s: Option<u32>,
     /// Its payload, if that is [unreadable](Words::Unreadable), for a later version to read.
     pub unknown: Option<Bytes>,
     /// The message itself, and then each edit.
@@ -72,6 +76,7 @@ impl Said {
             reply_to: None,
             reactions: BTreeMap::new(),
             expires_ms: None,
+            unshown_s: None,
             unknown: None,
             sources: vec![source],
             edited_in: 0,
@@ -83,6 +88,24 @@ impl Said {
     /// owns nothing.
     pub(super) fn is_by(&self, peer: &Peer) -> bool {
         self.sender.account == peer.account && peer.account != AccountId::default()
+    }
+
+    pub(crate) fn is_from_this_device(&self) -> bool {
+        self.sources[0].ends.is_some()
+    }
+
+    /// Its timer, if it is to disappear.
+    pub fn timer(&self) -> Option<Timer> {
+        Some(Timer { expires_ms: self.expires_ms?, unshown_s: self.unshown_s })
+    }
+
+    pub(super) fn set_timer(&mut self, timer: Timer) {
+        (self.expires_ms, self.unshown_s) = (Some(timer.expires_ms), timer.unshown_s);
+    }
+
+    /// Whether it is to disappear, and has yet to be shown.
+    pub fn is_unshown(&self) -> bool {
+        self.unshown_s.is_some()
     }
 
     /// Its words, if it has any.

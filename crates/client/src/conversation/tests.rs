@@ -113,14 +113,16 @@ fn only_anothers_message_that_disappears_unread_leaves_a_gap_and_that_has_none_o
         ("bram", text()),
     ]);
     entries[3].ends = Some(crate::timeline::Errand::Message(1));
-    let conversation = read_up_to(&mut entries, 1, 64_000);
+    let due_ms = 62_000 + 30 * 24 * 3_600_000;
+    assert_eq!(words(&read_up_to(&mut entries, 1, due_ms - 1)), [Some("secret two")]);
+    let conversation = read_up_to(&mut entries, 1, due_ms);
     let gap = Kind::Gap { from: 2, reason: "one from ada disappeared before it was read".into() };
     assert_eq!(
         conversation.items(),
         [Item { position: 2, time_ms: 2000, body: Body::Notice(gap) }]
     );
     assert!(conversation.message(2).is_none() && !holds(&entries, "secret"));
-    assert_eq!(read(&mut entries, 64_000).items(), conversation.items());
+    assert_eq!(read(&mut entries, due_ms).items(), conversation.items());
 }
 
 #[test]

@@ -250,6 +250,12 @@ impl Device {
             && self.groups().all(|group| group.trouble().is_none())
     }
 
+    /// How far the relays' clock is ahead of the device's. That is `None` while a first greeting may
+    /// be about to tell, and then 0 until one does.
+    pub fn clock_skew_ms(&self, now_ms: u64) -> Option<i64> {
+        (self.cx.clock_trusted_ms <= now_ms).then_some(self.cx.skew_ms)
+    }
+
     /// Whether it waits for nothing in this group.
     pub fn is_group_settled(&self, group: GroupId) -> bool {
         !self.unsettled.contains(&group)

@@ -208,6 +208,7 @@ impl Device {
         self.connection.accepted(&mut self.cx.chance, self.cx.now_ms);
         self.cx.connected = true;
         self.cx.greeting_ms = self.cx.now_ms - self.cx.hello_ms;
+        self.cx.clock_trusted_ms = 0;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
         if let Some(relay) = self.connection.relay() {
             self.cx.outlet.event(Event::Connected { relay });

@@ -330,13 +330,18 @@ impl Escrow {
         let (now_ms, log_ms) = (cx.device.now_ms, cx.device.log_ms());
         let span_ms = 2 * cx.device.retention.kept_ms(log_ms);
         let left_ms = |kept: &Kept| kept.time_ms.saturating_add(span_ms).saturating_sub(log_ms);
-        if self.epochs.values().next().is_some_and(|first| left_ms(first) == 0) {
+        let trusted_ms = cx.device.clock_trusted_ms;
+        if trusted_ms <= now_ms && self.epochs.values().next().is_some_and(|it| left_ms(it) == 0) {
             // Taking a little more makes this rare.
             let old = self.epochs.iter().take_while(|(_, it)| left_ms(it) <= span_ms / 64);
             let next = old.last().map_or(0, |(epoch, _)| epoch + 1);
             self.forget_before(next, cx);
         }
-        let expiry_ms = self.epochs.values().next().map(|it| now_ms.saturating_add(left_ms(it)));
+        let expiry_ms = self
+            .epochs
+            .values()
+            .next()
+            .map(|it| now_ms.saturating_add(left_ms(it)).max(trusted_ms));
         self.pending.values().map(|it| it.due_ms).chain(expiry_ms).filter(|it| *it > now_ms).min()
     }
 

@@ -3,7 +3,7 @@
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::conversation::{Conversation, Item};
+use crate::conversation::{Clock, Conversation, Item};
 use crate::habits::{Habits, Unread};
 use crate::timeline::Position;
 
@@ -18,13 +18,15 @@ pub(super) struct Summary {
     pub(super) records: Option<(u64, u64)>,
     /// Its other messages' records, in order.
     pub(super) late: Vec<u64>,
-    /// When something in it next disappears.
+    /// When something in it that has been shown next disappears.
     pub(super) expiry_ms: Option<u64>,
     /// Its items up to here have been read.
     pub(super) read: Position,
     pub(super) unread: Unread,
     /// Its last item, abridged, if it is its group's last segment.
     pub(super) latest: Option<Box<Item>>,
+    /// When something unshown next disappears. It is [stored](super::stored) last.
+    pub(super) unshown_expiry_ms: Option<u64>,
 }
 
 impl Summary {
@@ -39,6 +41,7 @@ impl Summary {
     ) -> Self {
         let items = segment.items();
         let last = &items[items.len() - 1];
+        let [expiry_ms, unshown_expiry_ms] = segment.next_expiries_ms();
         let mut summary = Self {
             group,
             items: items.len(),
@@ -46,10 +49,11 @@ impl Summary {
             last: last.position,
             records: None,
             late: Vec::new(),
-            expiry_ms: segment.next_expiry_ms(),
+            expiry_ms,
+            unshown_expiry_ms,
             read,
             unread: Habits { read, ..Habits::default() }.unread(segment, me),
-            latest: is_last.then(|| Box::new(last.abridged())),
+            latest: is_last.then(|| Box::new(last.preview())),
         };
         for record in items.iter().filter_map(|item| item.said()?.record) {
             match before.is_some_and(|before| record <= before) {
@@ -78,7 +82,13 @@ impl Summary {
             || self.late.binary_search(&record).is_ok()
     }
 
-    pub(super) fn is_due(&self, now_ms: u64) -> bool {
-        self.expiry_ms.is_some_and(|time_ms| time_ms <= now_ms)
+    /// What the clock will show when something in it next disappears.
+    pub(super) fn due_ms(&self, clock: Clock) -> Option<u64> {
+        let unshown_ms = self.unshown_expiry_ms.and_then(|it| it.checked_add(clock.lead_ms()));
+        self.expiry_ms.into_iter().chain(unshown_ms).min()
+    }
+
+    pub(super) fn is_due(&self, clock: Clock) -> bool {
+        self.due_ms(clock).is_some_and(|time_ms| time_ms <= clock.now_ms)
     }
 }

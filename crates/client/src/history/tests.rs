@@ -10,6 +10,7 @@ use crate::habits::Habits;
 use crate::timeline::Message;
 
 const GROUPS: [GroupId; 2] = [GroupId::from_bytes([1; 16]), GroupId::from_bytes([2; 16])];
+const DAY_MS: u64 = 24 * 3_600_000;
 const ME: &str = "ada";
 
 /// A driver, with its disk.
@@ -137,8 +138,7 @@ fn a_history_reads_as_a_whole_conversation_does_through_evictions_and_restarts()
         for position in 1..=1000 {
             let (group, whole, _) = &mut wholes[chance.below(2) as usize];
             let entry = entry(*group, 1000 * position, random_kind(&mut chance, position));
-            whole.push(position, entry.clone());
-            assert_eq!(driver.history.push(entry), position);
+            assert_eq!(push_to_both(&mut driver, whole, &entry), position);
             match chance.below(40) {
                 0 => (driver.save(), driver.restart()).0,
                 1..4 => driver.save(),
@@ -178,7 +178,7 @@ fn late_messages_and_what_is_applied_again_read_as_in_a_whole_conversation() {
             }
             for entry in entries {
                 let (_, whole, _) = wholes.iter_mut().find(|it| it.0 == entry.group).unwrap();
-                whole.push(driver.history.push(entry.clone()), entry.clone());
+                push_to_both(&mut driver, whole, &entry);
                 // Both must expire a late message at the same point, as in `compare`.
                 if entry.time_ms < driver.now_ms {
                     driver.finish();
@@ -196,6 +196,15 @@ fn late_messages_and_what_is_applied_again_read_as_in_a_whole_conversation() {
     }
 }
 
+fn push_to_both(driver: &mut Driver, whole: &mut Conversation, entry: &Entry) -> Position {
+    let position = driver.history.push(entry.clone());
+    whole.push(position, entry.clone());
+    if let Some(timer) = Timer::on_arrival(entry, driver.now_ms.into()) {
+        whole.set_timer(position, timer);
+    }
+    position
+}
+
 fn compare(
     driver: &mut Driver,
     wholes: &mut [(GroupId, Conversation, Habits)],
@@ -203,13 +212,15 @@ fn compare(
 ) {
     // What a late deletion leaves depends on when expiry is done, so both do it at the same point.
     driver.finish();
-    driver.now_ms = 1000 * driver.history.newest;
+    // Late in each run, unshown messages come due too.
+    let leap_ms = if driver.history.newest > 700 { 30 * DAY_MS - 500_000 } else { 0 };
+    driver.now_ms = 1000 * driver.history.newest + leap_ms;
     driver.finish();
     let (words, mut hits) = (format!("BOX{}", chance.below(10)), Vec::new());
     for (group, whole, habits) in wholes {
         whole.expire(driver.now_ms);
         let items = Conversation::from_items(*group, whole.items().to_vec()).into_items();
-        assert_eq!(driver.history.latest(*group), items.last().map(Item::abridged).as_ref());
+        assert_eq!(driver.history.latest(*group), items.last().map(Item::preview).as_ref());
         let around = chance.below(driver.history.newest + 1);
         let end = (items.partition_point(|it| it.position < around) + 10).max(20).min(items.len());
         let start = end.saturating_sub(20);
@@ -223,7 +234,10 @@ fn compare(
         assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
         driver.save();
         habits.read = habits.read.max(around);
-        whole.mark_read(around);
+        for item in &items[start..end] {
+            whole.mark_shown(item.position, driver.now_ms);
+            driver.ask(|history| history.mark_shown(*group, item.position));
+        }
         driver.ask(|history| history.mark_read(*group, around));
         assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
         hits.extend(whole.search(&words).take(15).map(|item| (item.time_ms, item.position)));
@@ -244,6 +258,8 @@ fn words_leave_the_disk_from_segments_that_are_not_in_memory() {
     (3..500).for_each(|record| push(&mut driver, record, text("filler".into(), 0)));
     push(&mut driver, 500, text("expired".into(), 60));
     driver.finish();
+    driver.ask(|history| history.mark_shown(GROUPS[0], 500));
+    driver.finish();
     assert!(["deleted", "edited", "expired"].iter().all(|words| driver.holds(words)));
     driver.restart();
     driver.now_ms = 60_000;
@@ -251,6 +267,51 @@ fn words_leave_the_disk_from_segments_that_are_not_in_memory() {
     push(&mut driver, 502, Payload::edit(2, "new"));
     driver.finish();
     assert!(!["deleted", "edited", "expired"].iter().any(|words| driver.holds(words)));
+}
+
+#[test]
+fn a_clock_that_is_known_to_be_fast_neither_erases_an_unshown_message_nor_wakes_for_it() {
+    let mut history = History::new(ME);
+    history.push(entry(GROUPS[0], 0, message("eve", 1, text("secret".into(), 60))));
+    history.advance(0).unwrap();
+    for skew_ms in [None, Some(-365 * DAY_MS as i64)] {
+        history.advance(Clock { now_ms: 365 * DAY_MS, skew_ms }).unwrap();
+        assert!(history.take_changes().erased.is_empty());
+        assert_eq!(history.poll_timeout(), skew_ms.map(|_| 395 * DAY_MS + 60_000));
+    }
+}
+
+#[test]
+fn a_message_that_release_0_1_0_stored_unread_waits_to_be_shown() {
+    let (mut segment, mut driver) = (Conversation::new(GROUPS[0]), Driver::default());
+    for (record, words) in (1..).zip(["was read", "is shown", "is skipped"]) {
+        segment.push(record, entry(GROUPS[0], 0, message("eve", record, text(words.into(), 60))));
+    }
+    // It counted every lifetime from the log's time, and its summaries lacked the last field.
+    segment.mark_read(3);
+    let mut summary = encode(&(0u32, Summary::of(GROUPS[0], &segment, None, 1, ME, true)));
+    assert_eq!(summary.pop(), Some(0));
+    driver.head = Some(encode(&(3u64, 1u32, Vec::<()>::new())));
+    driver.summaries.insert(0, summary);
+    driver.segments.insert(0, encode(&segment.items()));
+
+    let left_at = |driver: &mut Driver, now_ms| {
+        driver.now_ms = now_ms;
+        driver.restart();
+        driver.finish();
+        let items = driver.ask(|it| Ok(it.segment(0)?.items().to_vec()));
+        Vec::from_iter(items.iter().map(|it| it.said().map_or("gap", |it| it.text().unwrap())))
+            .join(", ")
+    };
+    assert_eq!(left_at(&mut driver, 1000), "was read, is shown, is skipped");
+    driver.ask(|history| history.mark_read(GROUPS[0], 3));
+    driver.finish();
+    assert_eq!(left_at(&mut driver, DAY_MS), "is shown, is skipped");
+    driver.ask(|history| history.mark_shown(GROUPS[0], 2));
+    driver.finish();
+    assert_eq!(left_at(&mut driver, DAY_MS + 59_999), "is shown, is skipped");
+    assert_eq!(left_at(&mut driver, DAY_MS + 60_000), "is skipped");
+    assert_eq!(left_at(&mut driver, 30 * DAY_MS + 60_000), "gap");
 }
 
 #[test]

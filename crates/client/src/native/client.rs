@@ -1,5 +1,7 @@
 //! The API.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -12,7 +14,7 @@ use super::handle::Handle;
 use super::store::{End, Store};
 use super::tenure::{Question, REFUSED_NAME, Tenure};
 use super::{Alerts, CatchUp, Error, Habit, Reader, Secret, State, habits, reader};
-use crate::conversation::Conversation;
+use crate::conversation::{Clock, Conversation};
 use crate::habits::{Habits, Unread};
 use crate::timeline::{Entry, Errand, Kind, Position};
 use crate::{Announcement, CommandError, Device, Listing, Wish};
@@ -349,6 +351,28 @@ impl Client {
         Ok(conversation)
     }
 
+    /// Starts the lifetime of each disappearing message of a group at these positions, unless it has
+    /// started. Call it when their words are shown.
+    pub async fn mark_shown(
+        &self,
+        group: GroupId,
+        positions: impl IntoIterator<Item = RangeInclusive<Position>>,
+    ) -> Result<(), Error> {
+        let positions = Vec::from_iter(positions);
+        self.handle.read(move |store| store.mark_shown(group, positions, wall_ms())).await
+    }
+
+    /// Erases the messages whose time is up, in every group.
+    pub async fn erase_expired(&self) -> Result<(), Error> {
+        let timers = self.handle.read(|store| store.timers(None, 0..=Position::MAX)).await?;
+        let clock = self.clock(wall_ms());
+        let due = timers.into_iter().filter(|(.., timer)| timer.is_due(clock));
+        for group in BTreeSet::from_iter(due.map(|(group, ..)| group)) {
+            self.conversation(group).await?;
+        }
+        Ok(())
+    }
+
     /// How a group is used on this device.
     pub async fn habits(&self, group: GroupId) -> Result<Habits, Error> {
         self.handle.read(move |store| habits::load(store, group)).await
@@ -356,7 +380,14 @@ impl Client {
 
     /// Changes that.
     pub async fn set_habit(&self, group: GroupId, habit: Habit) -> Result<(), Error> {
-        self.handle.read(move |store| habits::save(store, group, habit)).await
+        let save = move |store: &Store| {
+            if let Habit::Read(position) = habit {
+                let newly_read = habits::load(store, group)?.read + 1..=position;
+                store.mark_shown(group, [newly_read], wall_ms())?;
+            }
+            habits::save(store, group, habit)
+        };
+        self.handle.read(save).await
     }
 
     /// What waits to be read in a group.
@@ -382,6 +413,10 @@ impl Client {
         self.handle.read(move |store| store.set_note(&note, position)).await
     }
 
+    fn clock(&self, now_ms: u64) -> Clock {
+        Clock { now_ms, skew_ms: self.handle.state.borrow().clock_skew_ms }
+    }
+
     async fn person(&self) -> Result<String, Error> {
         self.inspect(|device| device.person().to_owned()).await
     }
@@ -403,8 +438,9 @@ impl Client {
                 conversation.push(position, entry);
             }
         }
-        conversation.mark_read(self.habits(group).await?.read);
-        conversation.expire(time_ms);
+        let timers = self.handle.read(move |store| store.timers(Some(group), 0..=after)).await?;
+        timers.into_iter().for_each(|(_, position, timer)| conversation.set_timer(position, timer));
+        conversation.expire(self.clock(time_ms));
         Ok(conversation)
     }
 

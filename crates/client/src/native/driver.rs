@@ -158,7 +158,11 @@ impl Driver {
         tenure.turn(&mut self.store, state)?;
         if tenure.may_end() && self.lock.is_wanted()? {
             self.tenure = None;
-            *state = State { failure: state.failure.take(), ..State::default() };
+            *state = State {
+                failure: state.failure.take(),
+                clock_skew_ms: state.clock_skew_ms,
+                ..State::default()
+            };
             self.lock.release()?;
         }
         Ok(())

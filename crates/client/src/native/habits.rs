@@ -14,7 +14,8 @@ const LIFETIME: &str = "lifetime";
 /// A change to a group's [`Habits`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Habit {
-    /// All up to here has been read. The mark never moves back.
+    /// All up to here has been read, and so [shown](super::Client::mark_shown). The mark never
+    /// moves back.
     Read(Position),
     /// See [`Habits::muted`].
     Muted(bool),

@@ -29,6 +29,8 @@ pub struct State {
     pub transfers: Vec<Transfer>,
     /// How many [announcements](crate::Device::announcements) the user has yet to see.
     pub announcements: usize,
+    /// See [`Device::clock_skew_ms`](crate::Device::clock_skew_ms).
+    pub clock_skew_ms: Option<i64>,
     /// Why nothing more will come from the relays, if nothing will.
     pub failure: Option<Error>,
 }

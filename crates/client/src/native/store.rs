@@ -7,6 +7,7 @@
 mod copies;
 #[cfg(test)]
 mod tests;
+mod timers;
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -14,18 +15,20 @@ use std::path::Path;
 use std::time::Duration;
 
 use hawser_protocol::GroupId;
-use rusqlite::{Connection, OptionalExtension, Row, TransactionBehavior, params};
+use rusqlite::{Connection, OptionalExtension, Row, Transaction, TransactionBehavior, params};
 use zeroize::Zeroizing;
 
 use super::Error;
 use super::freshness::Freshness;
 use super::seal::{Seal, Secret, Seed, create_private_dir, random};
 use crate::LoadError;
+use crate::conversation::{Clock, Timer};
 use crate::timeline::{Entry, Errand, Position};
 
 const FILE: &str = "device.db";
-/// The first had no copies of files, and is given their table when it is opened.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+/// That of release 0.1.0, which had no timers.
+const RELEASED_VERSION: u32 = 2;
 /// The note that holds the digest of the last save's marks.
 const FRESHNESS: &str = "freshness";
 /// How long to wait for another process's transaction.
@@ -74,11 +77,7 @@ impl Store {
         let db = connect(dir)?;
         match version(&db)? {
             0 => return Err(Error::NotEnrolled(dir.into())),
-            1 => {
-                db.execute_batch(include_str!("store/schema.sql"))?;
-                db.pragma_update(None, "user_version", VERSION)?;
-            }
-            VERSION => {}
+            RELEASED_VERSION | VERSION => {}
             other => return Err(LoadError::Format(other).into()),
         }
         let (passphrase, salt, seed, proof): (bool, Seed, Seed, Vec<u8>) =
@@ -88,7 +87,22 @@ impl Store {
         }
         let seal = secret.derive(&salt)?;
         seal.open(b"", &seed, proof).map_err(|_| Error::WrongSecret)?;
-        Ok(Self { db, seal, freshness: Freshness::new(&dir.join(FILE)) })
+        let store = Self { db, seal, freshness: Freshness::new(&dir.join(FILE)) };
+        if version(&store.db)? != VERSION {
+            store.migrate()?;
+        }
+        Ok(store)
+    }
+
+    /// It is one transaction, which another process may have made first.
+    fn migrate(&self) -> Result<(), Error> {
+        let tx = Transaction::new_unchecked(&self.db, TransactionBehavior::Immediate)?;
+        if version(&tx)? == RELEASED_VERSION {
+            tx.execute_batch(include_str!("store/schema.sql"))?;
+            self.make_released_timers()?;
+            tx.pragma_update(None, "user_version", VERSION)?;
+        }
+        Ok(tx.commit()?)
     }
 
     /// Deletes the database of a device that was never let in.
@@ -122,6 +136,7 @@ impl Store {
         changes: Changes,
         entries: &[Entry],
         notes: &Notes,
+        clock: Clock,
     ) -> Result<(), Error> {
         let tx = self.db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         for (key, value) in changes {
@@ -134,14 +149,17 @@ impl Store {
             let (seed, sealed) = self.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
             let row = params![position, entry.group.to_bytes(), entry.ends.map(code), seed, sealed];
             tx.prepare_cached("INSERT INTO timeline VALUES (?, ?, ?, ?, ?)")?.execute(row)?;
+            if let Some(timer) = Timer::on_arrival(entry, clock) {
+                timers::insert(&tx, &self.seal, position, timer)?;
+            }
         }
         notes.iter().try_for_each(|(name, number)| set_note(&tx, name, *number))?;
         set_note(&tx, FRESHNESS, self.freshness.renew()?)?;
         Ok(tx.commit()?)
     }
 
-    /// Puts entries in place of those at their positions, and drops their files. Any process may
-    /// do this.
+    /// Puts entries in place of those at their positions, and drops their files and timers. Any
+    /// process may do this.
     pub(super) fn replace(&self, entries: &[(Position, Entry)]) -> Result<(), Error> {
         let tx = self.db.unchecked_transaction()?;
         for (position, entry) in entries {
@@ -149,6 +167,7 @@ impl Store {
             tx.prepare_cached("UPDATE timeline SET seed = ?, sealed = ? WHERE position = ?")?
                 .execute(params![seed, sealed, position])?;
             tx.prepare_cached("DELETE FROM copies WHERE position = ?")?.execute([position])?;
+            tx.prepare_cached("DELETE FROM timers WHERE position = ?")?.execute([position])?;
         }
         Ok(tx.commit()?)
     }

@@ -13,6 +13,7 @@ use super::links::{Bell, Links, News};
 use super::seal::random;
 use super::store::{Notes, Store};
 use super::{Error, State};
+use crate::conversation::Clock;
 use crate::store::{decode, encode};
 use crate::timeline::{Errands, Scribe};
 use crate::{
@@ -67,7 +68,7 @@ impl Tenure {
         let mut device = Device::enrol(invitation, Config::default(), random())?;
         if let (true, Some(batch)) = (store.is_empty()?, device.poll_batch()) {
             let notes = [(REGION.into(), region.into())];
-            store.save(batch.changes, &[], &notes.into())?;
+            store.save(batch.changes, &[], &notes.into(), Clock::default())?;
         }
         Ok(())
     }
@@ -146,6 +147,7 @@ impl Tenure {
 
     /// Saves what the device has changed, and only then acts for it.
     pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
+        state.clock_skew_ms = self.device.clock_skew_ms(self.now_ms()).or(state.clock_skew_ms);
         while let Some(mut batch) = self.device.poll_batch() {
             let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let mut entries = self.scribe.write(&self.device, &batch.events, wall_ms);
@@ -160,7 +162,8 @@ impl Tenure {
                 self.notes.insert(REFUSED_NAME.into(), 1);
             }
             self.backlogs.update(&self.device, &entries, &mut self.notes);
-            store.save(batch.changes, &entries, &std::mem::take(&mut self.notes))?;
+            let clock = Clock { now_ms: wall_ms, skew_ms: state.clock_skew_ms };
+            store.save(batch.changes, &entries, &std::mem::take(&mut self.notes), clock)?;
             self.device.handle_saved();
         }
         let mut ended = Notes::new();

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Payload, payload};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::{Cause, Entry, Errand, Kind, Message};
@@ -14,11 +13,8 @@ use crate::event::{
 use crate::group::GroupView;
 use crate::wish::Outcome;
 
-/// How far ahead of the device's clock an entry may be dated. A message disappears by that date, which
-/// is the relay's word. The margin is for a clock that is slow, and may yet be put right.
-const LEAD_MS: u64 = 24 * 60 * 60 * 1000;
-/// A message that is shown for less than this may be marked as read without having been seen.
-const GLIMPSE_MS: u64 = 10_000;
+/// The latest date of an entry, early in the year 9999. A relay could give one that no app can show.
+const LATEST_MS: u64 = 253_370_764_800_000;
 
 /// Writes a device's timeline.
 ///
@@ -68,12 +64,6 @@ impl Scribe {
                 entries.extend([entry].into_iter().chain(removal));
             }
             let GroupEvent::Received(received) = event else { continue };
-            if is_glimpsed(received, now_ms) {
-                let sender = &received.author.person;
-                let reason = format!("one from {sender} came just before it was to disappear");
-                let kind = Kind::Gap { from: received.record, reason };
-                entries.push(Entry { group, time_ms: now_ms, ends: None, kind });
-            }
             entries.extend(received.overtaken_by.iter().map(|it| Entry {
                 group,
                 time_ms: it.time_ms,
@@ -180,7 +170,7 @@ impl Scribe {
             | GroupEvent::Uploaded(_)
             | GroupEvent::CommitRefused { .. } => return None,
         };
-        Some(Entry { group, time_ms: time_ms.min(now_ms.saturating_add(LEAD_MS)), ends, kind })
+        Some(Entry { group, time_ms: time_ms.min(LATEST_MS), ends, kind })
     }
 
     fn cause(&mut self, via: &Via, record: u64, device: &Device, group: GroupId) -> Cause {
@@ -247,16 +237,6 @@ impl Scribe {
         let unknown = || Peer { device, account: AccountId::default(), person: device.to_string() };
         self.people.get(&device).cloned().unwrap_or_else(unknown)
     }
-}
-
-/// Whether a message has come with only moments left of a lifetime at least twice as long, which a
-/// relay can arrange. One with nothing left is unread when it goes, and leaves a gap for that reason.
-fn is_glimpsed(received: &Received, now_ms: u64) -> bool {
-    let kind = Payload::parse(&received.payload).and_then(|it| it.kind);
-    let Some(payload::Kind::Text(text)) = kind else { return false };
-    let lifetime_ms = u64::from(text.lifetime_s) * 1000;
-    let left_ms = received.time_ms.saturating_add(lifetime_ms).saturating_sub(now_ms);
-    (1..GLIMPSE_MS.min(lifetime_ms / 2)).contains(&left_ms)
 }
 
 fn message(received: &Received) -> Message {

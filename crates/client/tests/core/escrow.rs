@@ -366,6 +366,20 @@ fn a_mask_leaves_the_disk_once_every_member_has_shown_a_later_epoch_or_after_six
 }
 
 #[test]
+fn a_device_that_starts_with_a_fast_clock_keeps_its_masks_while_a_relay_may_yet_correct_it() {
+    let (mut world, group) = World::with_group(3);
+    world.grant(0, group, Wish::Rotate);
+    let (disk, config) = (world.phones[0].disk.clone(), world.config.clone());
+    let mut device = hawser_client::Device::resume(disk, config, [1; 32]).unwrap();
+    let mut erases_after = |after_ms: u64| {
+        device.retry_group(group, world.now_ms + 365 * crate::world::DAY_MS + after_ms).unwrap();
+        let batch = device.poll_batch().inspect(|_| device.handle_saved());
+        batch.is_some_and(|it| it.changes.iter().any(|(_, value)| value.is_none()))
+    };
+    assert_eq!([0, 3000, 5000].map(&mut erases_after), [false, false, true]);
+}
+
+#[test]
 fn a_relay_that_replays_or_reorders_inside_a_gap_is_exposed_and_repeats_nothing() {
     // Each is the message whose record is altered, and the one that is served in its place.
     for (place, copy) in [(2, 1), (3, 2), (4, 2), (4, 3)] {

@@ -1,7 +1,7 @@
 //! What a device's timeline says of people, and what it keeps.
 
-use hawser_client::conversation::{Body, Conversation, Item, Said, Words};
-use hawser_client::timeline::{Kind, Scribe};
+use hawser_client::conversation::{Body, Clock, Conversation, Item, Said, Timer, Words};
+use hawser_client::timeline::{Entry, Kind, Scribe};
 use hawser_client::{Quota, Status, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Policy, Text, notice};
@@ -15,11 +15,28 @@ mod orders;
 fn conversation(world: &World, phone: usize, group: GroupId) -> Conversation {
     let phone = &world.phones[phone];
     let entries = Scribe::new(&phone.device).write(&phone.device, &phone.history, world.now_ms);
+    arrive(entries, group, world.now_ms.into())
+}
+
+fn arrive(entries: Vec<Entry>, group: GroupId, clock: Clock) -> Conversation {
     let mut conversation = Conversation::new(group);
     for (position, entry) in (1..).zip(entries).filter(|(_, entry)| entry.group == group) {
+        let timer = Timer::on_arrival(&entry, clock);
         conversation.push(position, entry);
+        timer.into_iter().for_each(|timer| conversation.set_timer(position, timer));
     }
     conversation
+}
+
+fn show_code(conversation: &mut Conversation, now_ms: u64) {
+    let position = conversation.search("7291").next().unwrap().position;
+    conversation.mark_shown(position, now_ms);
+}
+
+/// How many messages with the code, and how many gaps, are left by then.
+fn left(conversation: &mut Conversation, clock: impl Into<Clock>) -> (usize, usize) {
+    conversation.expire(clock);
+    (conversation.search("7291").count(), gaps(conversation))
 }
 
 fn say(world: &mut World, phone: usize, group: GroupId, payload: Payload) -> u64 {
@@ -130,11 +147,13 @@ fn a_relay_that_dates_a_message_in_the_future_cannot_keep_it_from_disappearing()
     let scribes = [0, 1].map(|phone| Scribe::new(&world.phones[phone].device));
     world.settle();
     for (phone, mut scribe) in world.phones.iter().zip(scribes) {
-        let mut conversation = Conversation::new(group);
         let entries = scribe.write(&phone.device, &phone.history, world.now_ms);
-        (1..).zip(entries).for_each(|(position, entry)| _ = conversation.push(position, entry));
+        let mut conversation = arrive(entries, group, world.now_ms.into());
         assert_eq!(conversation.search("7291").count(), 1);
-        conversation.expire(world.now_ms + DAY_MS + 30_000);
+        if phone.device.id() != world.id(0) {
+            show_code(&mut conversation, world.now_ms);
+        }
+        conversation.expire(world.now_ms + 30_000);
         assert_eq!(conversation.search("7291").count(), 0);
     }
 }
@@ -157,10 +176,10 @@ fn misdated(shift_ms: i64) -> (World, Conversation) {
 }
 
 #[test]
-#[should_panic(expected = "it has outlasted its hour")]
 fn a_relay_cannot_add_hours_to_a_disappearing_message() {
     let (world, mut conversation) = misdated(DAY_MS as i64);
-    conversation.expire(world.now_ms + DAY_MS / 2);
+    show_code(&mut conversation, world.now_ms);
+    conversation.expire(world.now_ms + 3_600_000);
     assert_eq!(conversation.search("7291").count(), 0, "it has outlasted its hour");
 }
 
@@ -184,15 +203,36 @@ fn gaps(conversation: &Conversation) -> usize {
         .count()
 }
 
-/// A page that is open marks as read whatever it shows, for however short a time.
 #[test]
-fn a_relay_cannot_cut_a_disappearing_message_to_a_moment_without_a_trace() {
-    for (left_ms, expected) in [(3_600_000, 0), (60_000, 0), (5000, 1)] {
-        let (world, mut conversation) = misdated(left_ms - 3_600_000);
-        conversation.mark_read(u64::MAX);
-        conversation.expire(world.now_ms + 3_600_000);
-        assert_eq!((conversation.search("7291").count(), gaps(&conversation)), (0, expected));
+fn a_message_lasts_its_whole_time_from_when_it_is_first_shown_whatever_its_date() {
+    for shift_ms in [0, -3_540_000, -3_595_000, -40 * DAY_MS as i64] {
+        let (world, mut conversation) = misdated(shift_ms);
+        let shown_ms = world.now_ms + DAY_MS;
+        assert_eq!(left(&mut conversation, shown_ms), (1, 0));
+        [shown_ms, shown_ms + 1000].into_iter().for_each(|it| show_code(&mut conversation, it));
+        assert_eq!(left(&mut conversation, shown_ms + 3_599_999), (1, 0));
+        assert_eq!(left(&mut conversation, shown_ms + 3_600_000), (0, 0));
     }
+}
+
+#[test]
+fn an_unshown_message_goes_thirty_days_late_but_not_by_a_clock_that_is_known_to_be_fast() {
+    let (world, mut conversation) = misdated(3650 * DAY_MS as i64);
+    let now_ms = world.now_ms + 3_600_000 + 30 * DAY_MS;
+    for skew_ms in [None, Some(-1)] {
+        assert_eq!(left(&mut conversation, Clock { now_ms, skew_ms }), (1, 0));
+    }
+    assert_eq!(left(&mut conversation, now_ms), (0, 1));
+}
+
+#[test]
+fn putting_right_a_clock_that_was_known_to_be_years_slow_erases_nothing_unshown() {
+    let (world, _) = received_while_slow(0);
+    let phone = &world.phones[1];
+    let entries = Scribe::new(&phone.device).write(&phone.device, &phone.history, 0);
+    let (group, clock) =
+        (entries[0].group, Clock { now_ms: 0, skew_ms: Some(world.now_ms as i64) });
+    assert_eq!(left(&mut arrive(entries, group, clock), world.now_ms), (1, 0));
 }
 
 /// Phone 1's conversation, when it has been sent a message that is to last an hour through an honest
@@ -201,11 +241,9 @@ fn received_while_slow(slow_ms: u64) -> (World, Conversation) {
     let (mut world, group) = World::with_group(2);
     let text = Text { body: "The gate code is 7291".into(), lifetime_s: 3600, ..Text::default() };
     say(&mut world, 0, group, text.into());
-    let (phone, mut conversation) = (&world.phones[1], Conversation::new(group));
-    let wall_ms = world.now_ms - slow_ms;
+    let (phone, wall_ms) = (&world.phones[1], world.now_ms - slow_ms);
     let entries = Scribe::new(&phone.device).write(&phone.device, &phone.history, wall_ms);
-    (1..).zip(entries).for_each(|(position, entry)| _ = conversation.push(position, entry));
-    (world, conversation)
+    (world, arrive(entries, group, wall_ms.into()))
 }
 
 #[test]
@@ -218,7 +256,6 @@ fn putting_right_all_or_part_of_a_clock_that_was_up_to_a_day_slow_erases_nothing
 }
 
 #[test]
-#[should_panic(expected = "it has gone before its hour is up")]
 fn putting_right_a_clock_that_was_days_slow_erases_nothing_early() {
     let (world, mut conversation) = received_while_slow(3 * DAY_MS);
     conversation.expire(world.now_ms);

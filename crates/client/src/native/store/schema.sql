@@ -30,3 +30,8 @@ CREATE TABLE IF NOT EXISTS copies (
     position INTEGER NOT NULL, part INTEGER NOT NULL, seed BLOB NOT NULL, sealed BLOB NOT NULL,
     PRIMARY KEY (position, part)
 ) STRICT;
+
+-- The timer of each disappearing message. It goes when the entry is replaced.
+CREATE TABLE IF NOT EXISTS timers (
+    position INTEGER PRIMARY KEY, seed BLOB NOT NULL, sealed BLOB NOT NULL
+) STRICT;

@@ -38,7 +38,7 @@ fn no_file_holds_a_value_in_the_clear_or_the_seed_of_one_that_is_gone() {
             changes.insert(key, (rng.next_u32() % 10 > 2).then_some(value));
         }
         live.extend(changes.clone());
-        store.save(changes.into_iter().collect(), &[], &Notes::new()).unwrap();
+        store.save(changes.into_iter().collect(), &[], &Notes::new(), Clock::default()).unwrap();
         ever.extend(seeds(&store));
     }
 
@@ -70,7 +70,35 @@ fn only_the_right_secret_opens_a_store() {
 fn a_value_moved_to_another_key_is_damage() {
     let dir = TempDir::new().unwrap();
     let mut store = Store::create(dir.path(), &Secret::KeyFile(dir.path().join("key"))).unwrap();
-    store.save(vec![(vec![1], Some(vec![7]))], &[], &Notes::new()).unwrap();
+    store.save(vec![(vec![1], Some(vec![7]))], &[], &Notes::new(), Clock::default()).unwrap();
     store.db.execute("UPDATE pairs SET key = x'02'", []).unwrap();
     assert!(matches!(store.pairs(), Err(Error::Load(LoadError::Damaged))));
+}
+
+#[test]
+fn a_store_of_release_0_1_0_is_given_timers_by_its_read_marks() {
+    use hawser_protocol::wire::{Payload, Text};
+
+    use crate::timeline::{Kind, Message};
+
+    let (dir, group) = (TempDir::new().unwrap(), GroupId::default());
+    let secret = Secret::KeyFile(dir.path().join("key"));
+    let sender =
+        crate::Peer { device: <_>::default(), account: <_>::default(), person: "eve".into() };
+    let payload = Payload::from(Text { lifetime_s: 60, ..Text::default() }).to_bytes();
+    let kind = Kind::Message(Message { sender, record: None, epoch: None, payload });
+    let entries = [None, None, Some(Errand::Message(1))].map(|ends| Entry {
+        group,
+        time_ms: 1000,
+        ends,
+        kind: kind.clone(),
+    });
+    let mut store = Store::create(dir.path(), &secret).unwrap();
+    let read = [(format!("bookmark/{group}"), 1)].into();
+    store.save(Vec::new(), &entries, &read, Clock::default()).unwrap();
+    store.db.execute_batch("DROP TABLE timers; PRAGMA user_version = 2").unwrap();
+
+    let timers = Store::open(dir.path(), &secret).unwrap().timers(None, 0..=3).unwrap();
+    let due = |now_ms: u64| Vec::from_iter(timers.iter().map(|it| it.2.is_due(now_ms.into())));
+    assert_eq!([due(60_999), due(61_000)], [[false; 3], [true, false, true]]);
 }

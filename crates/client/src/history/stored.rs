@@ -1,0 +1,45 @@
+//! Segments and summaries as bytes. Each ends with what release 0.1.0 did not store: the timers of
+//! unshown messages.
+
+use hawser_protocol::GroupId;
+
+use super::{SegmentId, Summary};
+use crate::conversation::{Conversation, Item, Timer};
+use crate::store::{LoadError, decode, encode};
+use crate::timeline::Position;
+
+pub(super) fn write_segment(segment: &Conversation) -> Vec<u8> {
+    let timers = segment.items().iter().filter_map(|it| Some((it.position, it.said()?.timer()?)));
+    encode(&(segment.items(), Vec::from_iter(timers.filter(|(_, timer)| timer.is_unshown()))))
+}
+
+/// In a segment of release 0.1.0, others' messages after `read` become unshown.
+pub(super) fn read_segment(
+    bytes: &[u8],
+    group: GroupId,
+    read: Position,
+) -> Result<Conversation, LoadError> {
+    let (items, rest): (Vec<Item>, _) =
+        postcard::take_from_bytes(bytes).map_err(|_| LoadError::Damaged)?;
+    let timers: Vec<_> = match rest {
+        [] => items.iter().filter(|it| it.position > read).filter_map(released_timer).collect(),
+        rest => decode(rest)?,
+    };
+    let mut segment = Conversation::from_items(group, items);
+    timers.into_iter().for_each(|(position, timer)| segment.set_timer(position, timer));
+    Ok(segment)
+}
+
+/// A summary of release 0.1.0 with any expiry is due at once, so that its segment is rewritten.
+pub(super) fn read_summary(bytes: &[u8]) -> Result<(SegmentId, Summary), LoadError> {
+    decode(bytes).or_else(|_| {
+        let (id, summary): (_, Summary) = decode(&[bytes, &encode(&None::<u64>)].concat())?;
+        Ok((id, Summary { expiry_ms: summary.expiry_ms.and(Some(0)), ..summary }))
+    })
+}
+
+fn released_timer(item: &Item) -> Option<(Position, Timer)> {
+    let said = item.said().filter(|said| !said.is_from_this_device())?;
+    let lifetime_s = said.expires_ms?.saturating_sub(item.time_ms) / 1000;
+    Some((item.position, Timer::unshown(lifetime_s.try_into().ok()?, item.time_ms)?))
+}
