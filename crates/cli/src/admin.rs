@@ -2,6 +2,7 @@
 
 mod accounts;
 mod addresses;
+mod call_off;
 mod certificates;
 mod console;
 mod disks;
@@ -97,8 +98,10 @@ enum Command {
         #[command(flatten)]
         mode: Mode,
     },
-    /// Call off every addition and removal that is not complete, and any move or drain that is not recorded yet. Interrupt its command first
+    /// Call off every addition and removal that is not complete, and any move or drain that is not recorded yet
     CallOff,
+    /// Stop reporting a change that the cluster called off by itself, if you will not repeat it
+    AcknowledgeCallOff,
     /// Strike off, at once and for good, nodes that will never run again
     DeclareDead {
         #[arg(required = true)]
@@ -205,11 +208,11 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let all = |goal, names: Vec<String>| names.into_iter().map(|name| (name, goal)).collect();
     match args.command {
         Command::Certify { nodes, lifetime } => {
-            certificates::certify(refreshed(directory)?.0, &nodes, lifetime.valid_for)
+            certificates::certify(refreshed(directory)?.0, &nodes, lifetime.valid_for, json)
         }
         Command::Renew { nodes, lifetime } => {
             let (directory, joining) = refreshed(directory)?;
-            certificates::renew(&directory, &joining, &nodes, lifetime.valid_for)
+            certificates::renew(&directory, &joining, &nodes, lifetime.valid_for, json)
         }
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::Status => status::show(&mut console(directory)?),
@@ -226,7 +229,8 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
             nodes::change(console(directory)?, all(Goal::Removed, nodes), mode)
         }
         Command::Replace { pairs, mode } => nodes::replace(console(directory)?, pairs, mode),
-        Command::CallOff => nodes::call_off(console(directory)?),
+        Command::CallOff => call_off::run(console(directory)?),
+        Command::AcknowledgeCallOff => call_off::acknowledge(console(directory)?),
         Command::DeclareDead { nodes, accept_loss, mode } => {
             nodes::change(console(directory)?, all(Goal::Dead { accept_loss }, nodes), mode)
         }
