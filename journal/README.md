@@ -46,6 +46,8 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Election timers stand still while votes wait for a disk](elections-wait-for-disks.md)
 - [`raft` is pinned at 0.7.0, and three of its later fixes are made outside it](raft-is-pinned.md)
 - [Votes change only when history has moved, and the nodes decide when that is](votes-wait-for-history.md)
+- [An old list of nodes expires, and then only the operator can resume it](old-lists-expire.md)
+- [Draining is advice, and a running relay always shows a device the way](draining-is-advice.md)
 - [An operator's order is a compare-and-set on the list's version](orders-are-compare-and-set.md)
 - [A verdict on history is dated, and the operator waits for one newer than the question](verdicts-are-dated.md)
 - [A node is not ready, and has no vote, until it holds its share of history](ready-means-repaired.md)
@@ -71,6 +73,8 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A time is believed only if a majority of clocks showed it at one moment](clocks-must-agree-at-one-moment.md)
 - [The agreed time is a value that clocks reported, and is not extrapolated](agreed-time-is-not-extrapolated.md)
 - [A full disk is waited out, and the cluster takes what a majority has room for](full-disks-are-waited-out.md)
+- [A relay never waits for its log](diagnostics-never-block.md)
+- [The check, status and alerts cover what browsers see](health-covers-what-browsers-see.md)
 - [Retention is signed by the authority, and a shorter one waits](retention-is-signed.md)
 - [A node with 2.5 million fragments restarts in time, so it still checks every one](a-full-node-restarts-in-time.md)
 - [A file is sealed parts, and each part is a segment that never enters a log](files-are-segments.md)
@@ -93,6 +97,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 ## Devices
 
 - [Typed text is folded: loosely to find, strictly to select](typed-text-is-folded.md)
+- [A list of people is read as CSV, and no column is guessed](lists-of-people.md)
 - [A device saves before it speaks, and retries by forgetting](device-saves-then-speaks.md)
 - [A refused message keeps its number, and a blank fills it](numbers-never-move.md)
 - [Suspect a relay early, and leave it only when another answers](suspect-early-switch-late.md)
@@ -108,6 +113,9 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [In a browser, neighbouring values share a page, and joining stays on one thread](neighbours-share-a-page.md)
 - [Browser tests that could fail by chance](browser-tests-that-could-fail-by-chance.md)
 - [The page holds a stretch of the timeline, and joining checks certificates in batches](the-page-holds-a-stretch.md)
+- [Everyday use of the web app: state that outlives a screen, and screens that say only what is known](everyday-use-of-the-web-app.md)
+- [What a browser says of itself is a hint](a-browsers-word-is-a-hint.md)
+- [Where anyone may remove, admins are spared, so the last has a successor](anyone-may-remove-spares-admins.md)
 
 ## Attack and overload
 

@@ -15,7 +15,7 @@ use crate::file::{self, FileError};
 pub(super) const ROOT_KEY: &str = "authority/tls-root.key";
 pub(super) const LIFETIME: Duration = YEAR.saturating_mul(5);
 pub(super) const SECRET: u32 = 0o600;
-pub(super) const PUBLIC: u32 = 0o644;
+pub(crate) const PUBLIC: u32 = 0o644;
 const HEADER: &str =
     "# A Hawser federation. This file is public, and every node needs a recent copy.
 # `name`, `regions` and `shards_per_region` must never change.\n\n";
@@ -126,6 +126,14 @@ impl Directory {
         let _lock = self.lock_and_merge()?;
         let nodes = self.federation.nodes.iter_mut().filter(|node| node.name == name);
         nodes.for_each(|node| node.listed = listed);
+        self.publish()
+    }
+
+    /// Sets the [fallback address](Federation::fallback_address) that later invitations carry.
+    pub fn set_fallback_address(&mut self, address: String) -> Result<(), DirectoryError> {
+        let _lock = self.lock_and_merge()?;
+        self.federation.fallback_address = Some(address);
+        self.federation.check().map_err(DirectoryError::Plan)?;
         self.publish()
     }
 
@@ -245,7 +253,7 @@ fn write_pair([certificate, key]: &[PathBuf; 2], pem: &Pem) -> Result<(), Direct
 }
 
 /// Makes or replaces a file, all at once. Commands share the draft's name, so hold the [`lock`].
-pub(super) fn write(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryError> {
+pub(crate) fn write(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryError> {
     let (folder, draft) = (path.parent().unwrap_or(path), path.with_added_extension("new"));
     let attempt = || {
         DirBuilder::new().recursive(true).mode(0o755).create(folder)?;

@@ -16,11 +16,13 @@ mod kernel;
 mod listener;
 mod lobby;
 mod mailbox;
+mod members;
 mod ordering;
 mod shared;
 mod space;
 mod threads;
 mod tls;
+mod web_certificate;
 mod workers;
 
 use std::path::PathBuf;
@@ -114,10 +116,7 @@ impl Relay {
         let mut threads = Threads::new(Shared::new(Mailbox::new(move || waker.wake()), mailboxes));
 
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
-        threads.spawn("space", move |shared| {
-            space::watch(&disk, shared);
-            Ok(())
-        })?;
+        threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let node = Node::new(now(), config.node(directory_key), cluster, rand::random());
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
@@ -131,6 +130,11 @@ impl Relay {
                 devices::Server::new(index, gateway, poll, devices_tls.clone(), app.clone());
             threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
         }
+        let learned = config.learned_nodes();
+        threads.spawn("members", move |shared| {
+            members::watch(&learned, shared);
+            Ok(())
+        })?;
         let handshakes = config.file.limits.handshakes;
         threads.spawn("acceptor", move |shared| {
             devices::accept(devices, sockets, handshakes, shared);
