@@ -106,6 +106,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Processes pass the device between them, and all read one timeline](processes-pass-the-device.md)
 - [Each group is caught up by itself, and the store says when](catching-up-is-per-group.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](conversations-are-folds.md)
+- [A disappearing message's lifetime starts when it is shown](lifetimes-start-when-shown.md)
 - [A message waits for the additions that were asked for before it](messages-wait-for-additions.md)
 - [A file keeps its place among its sender's messages](a-file-keeps-its-place.md)
 - [One tab holds the keys, and the database fences out the rest](one-tab-holds-the-keys.md)

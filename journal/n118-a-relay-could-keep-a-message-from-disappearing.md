@@ -4,7 +4,7 @@ Bug: N118
 
 Found by: not recorded.
 
-Open: A lying relay can have a disappearing message last up to a day longer. Putting right a clock that was over a day slow makes such messages go early; an unread one is then shown as a gap.
+Fixed by [counting from when a message is shown](lifetimes-start-when-shown.md). What follows was written before that.
 
 **How it showed.** A relay dated a record ten years ahead. The message in it was to last 30 seconds, and stayed on its sender's and its reader's devices for those ten years.
 A relay that dated a record a day back had the message in it erased on arrival, with nothing to show that it had existed.

@@ -118,6 +118,8 @@ export interface Message extends Placed {
   changing: boolean;
   mentionsMe: boolean;
   expiresMs: number | null;
+  /** Whether it is to disappear, and its lifetime has yet to start. */
+  unshown: boolean;
   isReply: boolean;
   quote: { position: number; from: string; text: string } | null;
   reactions: [emoji: string, count: number][];
@@ -271,6 +273,7 @@ export interface Commands {
   rotate(_: In): void;
   rule(_: In<{ rule: Rule; adminsOnly: boolean }>): void;
   admins(_: In<{ people: string[]; admin: boolean }>): void;
+  shown(_: In<{ position: number }>): void;
   read(_: In<{ position: number }>): void;
   mute(_: In<{ muted: boolean }>): void;
   lifetime(_: In<{ seconds: number }>): void;

@@ -83,7 +83,7 @@ impl Core {
 
     /// Takes a segment of the history that was missing.
     pub fn supply(&mut self, id: SegmentId, segment: &[u8], wall_ms: f64) -> Result<(), JsError> {
-        Ok(self.0.history.supply(id, segment, wall_ms as u64)?)
+        Ok(self.0.history.supply(id, segment, self.0.clock(wall_ms as u64))?)
     }
 
     /// Answers a query, or carries out a command. Pass the answer on only after saving. If it is

@@ -5,7 +5,7 @@ mod files;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hawser_client::conversation::Body;
+use hawser_client::conversation::{Body, Clock};
 use hawser_client::history::{Changes, History, Missing, Search};
 use hawser_client::timeline::{Kind, Position, Scribe};
 use hawser_client::{CommandError, Device, Event, GroupEvent, MessageId};
@@ -148,7 +148,11 @@ impl Phone {
                 self.note_file(position, &entry);
             }
         }
-        self.history.advance(wall_ms)
+        self.history.advance(self.clock(wall_ms))
+    }
+
+    pub(crate) fn clock(&self, wall_ms: u64) -> Clock {
+        Clock { now_ms: wall_ms, skew_ms: self.device.clock_skew_ms(wall_ms) }
     }
 
     pub(crate) fn poll_batch(&mut self) -> Option<Batch> {

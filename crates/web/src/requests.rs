@@ -49,6 +49,7 @@ pub(crate) enum Request {
     Rule { group: String, rule: Rule, admins_only: bool },
     Admins { group: String, people: Vec<String>, admin: bool },
     Read { group: String, position: Position },
+    Shown { group: String, position: Position },
     Mute { group: String, muted: bool },
     Lifetime { group: String, seconds: u32 },
     Link {},
@@ -205,6 +206,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.history.mark_read(group.parse()?, position)?;
             let read = &mut phone.notes.habits_mut(group.parse()?).read;
             *read = position.max(*read);
+            Value::Null
+        }
+        Request::Shown { group, position } => {
+            phone.history.mark_shown(group.parse()?, position)?;
             Value::Null
         }
         Request::Mute { group, muted } => {

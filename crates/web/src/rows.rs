@@ -83,6 +83,7 @@ fn message(said: &Said, quoted: Option<&Item>, me: &str) -> Value {
         "edited": said.is_edited(),
         "mentionsMe": said.mentions(me),
         "expiresMs": said.expires_ms,
+        "unshown": said.is_unshown(),
         "isReply": said.reply_to.is_some(),
         "quote": quoted.and_then(quote),
         "reactions": counts.into_iter().take(12).collect::<Vec<_>>(),

@@ -8,6 +8,7 @@ import { Attachment, Cover, thumbnailOf } from "../files/Attachment";
 import type { Failure, Group, Message, Notice, Stretch } from "../model";
 import { Avatar, hue } from "../parts/Avatar";
 import { Confirm } from "../parts/Sheet";
+import { Shown } from "../parts/Shown";
 import { attempt } from "../parts/Toasts";
 import { react } from "./Actions";
 
@@ -80,6 +81,7 @@ export function Bubble({ group, message, opens, posting, onChoose, onJump }: Pro
           ) : (
             <Words text={text} />
           )}
+          {message.unshown && <Shown {...{ group, position }} />}
           <span className="meta">
             {message.expiresMs && <Timer size={12} role="img" aria-label="Will disappear" />}
             {message.edited && "edited "}

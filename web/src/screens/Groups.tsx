@@ -20,6 +20,7 @@ import { Connection } from "../parts/Connection";
 import { SearchBox } from "../parts/Page";
 import { Empty } from "../parts/Splash";
 import { toast } from "../parts/Toasts";
+import { Shown } from "../parts/Shown";
 
 /** Where the list stays beside an open screen, as in styles/screens.css. */
 const WIDE = matchMedia("(min-width: 760px)");
@@ -162,6 +163,7 @@ function Results({ me, words, shown }: { me: Overview; words: string; shown: boo
       {hits?.map(({ group, row }) => (
         <a key={row.position} className="item line" href={`#/group/${group}/at/${row.position}`}>
           <Avatar name={row.from} />
+          {row.unshown && <Shown group={group} position={row.position} />}
           <span className="lines">
             <span>
               <strong>{me.groups.find(({ id }) => id === group)?.name}</strong>

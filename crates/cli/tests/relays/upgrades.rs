@@ -161,15 +161,17 @@ fn a_released_federation_opens_whole_and_goes_on_talking() {
     assert_queued_work_is_done(&fleet);
     lost.fails(&["status"], 3, "revoked");
 
-    // One message's half hour is over. The other's week is not, and is still Ada's setting.
+    // One message's half hour is over for Ada, but Bram has yet to read it. A week is her setting.
     ada.ok(&["send", OFFICE, "new"]);
-    let office = || Some(bram.ok(&["read", OFFICE, "--all"])).filter(|it| said(it).len() > 1);
+    let office = || Some(bram.ok(&["read", OFFICE, "--all"])).filter(|it| said(it).len() > 2);
     let office = eventually("the new message", office);
-    assert_eq!(said(&office), ["ada: gone in a week", "ada: new"]);
-    let gaps = office.iter().filter(|it| it["kind"] == "gap").map(|it| text(&it["reason"]));
-    assert_eq!(Vec::from_iter(gaps), ["one from ada disappeared before it was read"]);
+    assert_eq!(said(&office), ["ada: gone in half an hour", "ada: gone in a week", "ada: new"]);
+    ada.expect(OFFICE, &["ada: gone in a week", "ada: new"]);
     let messages = office.iter().filter(|it| it["kind"] == "message");
-    assert_eq!(Vec::from_iter(messages.map(|it| it["lifetime_s"].clone())), [7 * 86_400; 2]);
+    assert_eq!(
+        Vec::from_iter(messages.map(|it| it["lifetime_s"].clone())),
+        [1800, 604_800, 604_800]
+    );
     assert_eq!(bram.ok(&["show", OFFICE])[0]["policy"]["add"], json!("admins"));
 
     let quay = quay(&fleet);
