@@ -23,7 +23,7 @@ fn a_group_lives_out_its_life_on_one_relay() {
     assert_eq!(said(&bram.ok(&["read", "Quay", "--new"])), [""; 0]);
 
     bram.fails(&["remove", "Quay", "chidi"], 3, "only admins");
-    ada.fails(&["remove", "Quay", "chid"], 2, "has no chid");
+    ada.fails(&["remove", "Quay", "chid"], 2, r#"has no \"chid\""#);
     ada.fails(&["add", "Quay", "nobody"], 3, "nobody");
     ada.fails(&["policy", "Quay", "--demote=ada"], 2, "no admin");
     ada.ok(&["policy", "Quay", "--post=admins", "--promote=bram"]);
