@@ -11,7 +11,7 @@
 - A device whose rejoin an operator has barred leaves without keys, if its user has asked to leave. What it had queued then fails, aloud.
 
 **Wrong guesses.** Waiting for one group looked like the whole fix, but `send` never waited for catching up at all. Three loops read "until there is no more" from a timeline that a backlog was growing: the search for failures at the end of every command,
-the fold, and `read`'s printing. Each now stops at the position where it began. With only the first mended, `read --timeout 1s` warned after a second and still took 4.86 s.
+the fold, and `read`'s printing. Each now stops at the position where it began. With only the first mended, `read --timeout 1s` warned after a second and still took 4.86 s. With all three it took 1.92 s, as the fold comes after the wait.
 
 Each call to the device's thread also waited for one of the backlog's transactions, and a command makes a dozen calls. After such a transaction, calls now go first, for at most as long as it took. That was not measured by itself.
 

@@ -33,6 +33,8 @@ That deleted the day's cap on dates, the gap for a message with moments left, an
 | Delayed messages | The relays' clock, once caught up | None |
 | The words of an unsent disappearing message | The device's clock at both ends | None |
 
+**Cost.** With 60,000 unshown messages in place of lasting ones, `read -n1` took 0.40 s against 0.30 s, and `read --new` 2.17 s against 1.65 s. `status`, which opens every timer, took 0.18 s against 0.06 s. Those are single runs of a test build on a busy machine.
+
 **What is left.** An error that the device cannot know of still counts: a clock that is over 30 days fast while no relay answers, or that leaps so far between two greetings, erases unshown messages, with gaps.
 Setting a clock forward ends running lifetimes early, and setting it back prolongs them. A relay that lies about the time can keep an unshown message on the device, much as it could by delivering it late.
 A quotation in a reply, or an edit printed without its message, shows words and starts nothing.
