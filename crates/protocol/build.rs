@@ -2,7 +2,7 @@
 
 use prost_types::field_descriptor_proto::Label;
 
-const FILES: [&str; 6] = ["identity", "group", "policy", "request", "notice", "payload"];
+const FILES: [&str; 7] = ["identity", "group", "policy", "push", "request", "notice", "payload"];
 const IDS: [&str; 3] = [".hawser.v1.AccountId", ".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
 /// Absent, these read as their default, which spares every reader an `Option`.
 const NEVER_OPTIONAL: &[&str] = &[
@@ -34,6 +34,8 @@ const STORED: &[&str] = &[
     "GroupName",
     "ListHead",
     "Policy",
+    "PushCursor",
+    "PushSubscription",
     "Relay",
     "Removal",
     "Renew",
@@ -60,7 +62,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .skip_debug(IDS.iter().chain(&[".hawser.v1.Invitation", ".hawser.v1.Attachment"]));
     // Every Request is as large as the largest kind.
     config.boxed(".hawser.v1.Hello.link").boxed(".hawser.v1.Enrolment.link");
-    config.boxed(".hawser.v1.Ask.query");
+    config.boxed(".hawser.v1.Ask.query").boxed(".hawser.v1.PushReport.subscription");
     for id in IDS {
         config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
     }

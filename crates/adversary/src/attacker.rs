@@ -221,7 +221,10 @@ impl Attacker {
     fn overhear(&mut self, Record { group, body, .. }: Record) {
         let event = match body {
             Some(Body::Message(message)) if self.keyring.find(message.sender).is_none() => {
-                self.last_seen = Some(wire::Post { group, ciphertext: message.ciphertext }.into());
+                self.last_seen = Some(
+                    wire::Post { group, ciphertext: message.ciphertext, ..Default::default() }
+                        .into(),
+                );
                 Trigger::Message
             }
             Some(Body::Commit(body)) => {

@@ -325,7 +325,7 @@ impl Forge<'_> {
         let data = sequence_data(sequence.saturating_add_signed(post.sequence_offset));
         let ciphertext = keys.encrypt(&vec![post.kind; post.bytes + 1], &data, Padding::None, rng);
         let group = keys.public().group_id().try_into().ok()?;
-        Some(wire::Post { group, ciphertext: ciphertext.ok()?.into() }.into())
+        Some(wire::Post { group, ciphertext: ciphertext.ok()?.into(), ..Default::default() }.into())
     }
 
     /// `None` until it has claimed a victim's key package.

@@ -4,6 +4,7 @@ mod account;
 mod commands;
 mod files;
 mod notices;
+mod push;
 mod requests;
 mod saved;
 
@@ -26,6 +27,7 @@ use crate::group::Group;
 use crate::inbox::Inbox;
 use crate::isolation::Isolation;
 use crate::outlet::Outlet;
+use crate::push::PushReporter;
 use crate::revocations::Revocations;
 use crate::shelf::Shelf;
 use crate::store::Key;
@@ -67,6 +69,7 @@ pub struct Device {
     downloads: Downloads,
     inbox: Inbox,
     isolation: Isolation,
+    push: PushReporter,
     /// The groups that the current call has changed.
     stirred: Vec<GroupId>,
     /// The latest revocation that every group has been advanced for.
@@ -167,6 +170,7 @@ impl Device {
             downloads: Downloads::default(),
             inbox: Inbox::default(),
             isolation: Isolation::default(),
+            push: PushReporter::default(),
             stirred: Vec::new(),
             revocations_seen: 0,
             unsettled: BTreeSet::new(),
@@ -211,6 +215,7 @@ impl Device {
 
     /// Closes every link. Commands still work, and wait for the next connection.
     pub fn go_offline(&mut self) {
+        self.report_going_offline();
         self.online = false;
         self.connection.stop();
         self.settle();
@@ -311,6 +316,9 @@ impl Device {
         if self.directory.repeat.expire(now_ms) {
             self.directory.rewind();
         }
+        if self.push.repeat.expire(now_ms) {
+            self.push.rewind();
+        }
         let mut ignored = self.repeat_files() >= SILENCES;
         for group in self.groups.values_mut() {
             if group.expire(now_ms) >= SILENCES && !self.connection.is_stalled() {
@@ -378,6 +386,7 @@ impl Device {
             self.account.advance(&mut self.cx);
             self.directory.advance(&mut self.cx);
             self.advance_files();
+            self.advance_push();
             self.repeat_by(self.shelf.repeat.deadline());
             self.repeat_by(self.account.repeat.deadline());
             self.wake_by(self.account.renewal_ms(&self.cx));

@@ -53,6 +53,10 @@ pub enum Event {
     Rejected(Denial),
     /// The relay holds this device's key packages, so others can add it.
     Stocked,
+    /// The relays have saved or dropped the push subscription. See [`Device::push_status`].
+    ///
+    /// [`Device::push_status`]: crate::Device::push_status
+    PushStatusChanged,
     /// The answer to a lookup.
     Found {
         /// Which.

@@ -1,6 +1,7 @@
 //! How a person uses a group on one device, and so what they are told of.
 //!
-//! Habits are the driver's to keep. They never reach a relay, or another device.
+//! Habits are the driver's to keep. They never reach another device. A relay learns only of mutes,
+//! from a device that [subscribes to push](crate::Device::set_push_muted).
 
 use serde::{Deserialize, Serialize};
 

@@ -43,6 +43,7 @@ pub mod native;
 mod outlet;
 mod peer;
 pub mod people_list;
+mod push;
 mod repeat;
 mod revocations;
 mod roster;
@@ -68,6 +69,7 @@ pub use event::{
 pub use group::{GroupView, NAME_BYTES, Status};
 pub use handle_set::HandleSet;
 pub use label::Label;
+pub use push::PushStatus;
 pub use shared::Shared;
 pub use store::{Batch, LoadError, page_key_prefix};
 pub use wish::{Hold, Outcome, PolicyEdit, Wish, WishId};

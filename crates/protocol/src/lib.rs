@@ -27,6 +27,7 @@ mod payload;
 mod planted;
 mod policy;
 mod post;
+pub mod push;
 mod refusal;
 mod relays;
 mod retention;

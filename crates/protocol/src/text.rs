@@ -102,19 +102,61 @@ pub fn code(typed: &str) -> String {
 ///
 /// In scripts that put no space after a name, any letter may begin the next word.
 pub fn mentions(text: &str, handle: &str) -> bool {
-    if !text.contains('@') && !text.contains('\u{ff20}') {
-        return false;
+    Mentions::of(text).contains(handle)
+}
+
+/// The places in a text where a [mention](mentions) may begin, for trying many handles.
+#[derive(Debug, Default)]
+pub struct Mentions {
+    folded: String,
+    /// Sorted by the text that follows each, as in a suffix array, so that a handle takes a search.
+    starts: Vec<usize>,
+}
+
+impl Mentions {
+    /// Finds them.
+    pub fn of(text: &str) -> Self {
+        if !text.contains('@') && !text.contains('\u{ff20}') {
+            return Self::default();
+        }
+        let folded = fold(text);
+        let signs =
+            folded.match_indices('@').filter(|(at, _)| !folded[..*at].ends_with(is_in_word));
+        let mut starts = Vec::from_iter(signs.map(|(at, _)| at + 1));
+        starts.sort_unstable_by_key(|at| sort_key(&folded[*at..]));
+        Self { folded, starts }
     }
-    let (text, handle) = (fold(text), fold(handle));
-    let in_word = |it: char| (it.is_alphanumeric() && !is_unspaced(it)) || matches!(it, '-' | '_');
-    let ends_word = |rest: &str| {
-        !rest.starts_with(is_combining_mark)
-            && !rest.strip_prefix('.').unwrap_or(rest).starts_with(in_word)
-    };
-    text.match_indices('@').any(|(at, _)| {
-        !text[..at].ends_with(in_word)
-            && text[at + 1..].strip_prefix(&handle).is_some_and(ends_word)
-    })
+
+    /// Whether the text can mention nobody.
+    pub fn is_empty(&self) -> bool {
+        self.starts.is_empty()
+    }
+
+    /// Whether it mentions this handle.
+    pub fn contains(&self, handle: &str) -> bool {
+        if self.is_empty() {
+            return false;
+        }
+        let handle = fold(handle);
+        let key = sort_key(&handle);
+        let first = self.starts.partition_point(|at| sort_key(&self.folded[*at..]) < key);
+        let ends_word = |rest: &str| {
+            !rest.starts_with(is_combining_mark)
+                && !rest.strip_prefix('.').unwrap_or(rest).starts_with(is_in_word)
+        };
+        (self.starts[first..].iter().map(|at| &self.folded[*at..]))
+            .take_while(|text| text.as_bytes().starts_with(key))
+            .any(|text| text.strip_prefix(&handle).is_some_and(ends_word))
+    }
+}
+
+/// Only a text's first bytes are compared, or sorting a repetitive one would take quadratic time.
+fn sort_key(text: &str) -> &[u8] {
+    &text.as_bytes()[..text.len().min(64)]
+}
+
+fn is_in_word(it: char) -> bool {
+    (it.is_alphanumeric() && !is_unspaced(it)) || matches!(it, '-' | '_')
 }
 
 /// Korean has spaces, but joins its particles and titles to a name.

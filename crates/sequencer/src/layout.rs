@@ -62,7 +62,9 @@ impl Layout {
             Some(Kind::Ask(ask)) => self.group_shard(ask.group),
             Some(Kind::Propose(propose)) => self.group_shard(propose.group),
             Some(Kind::Commit(commit)) => self.group_shard(commit.group),
-            Some(Kind::Hello(_) | Kind::Stock(_)) => self.device_shard(device),
+            Some(Kind::Hello(_) | Kind::Stock(_) | Kind::PushReport(_) | Kind::Sleep(_)) => {
+                self.device_shard(device)
+            }
             Some(Kind::Claim(claim)) => self.device_shard(claim.device),
             Some(Kind::Amend(amendment)) => self.account_shard(amendment.account),
             Some(Kind::Register(grant)) => self.account_shard(grant.account),

@@ -88,7 +88,10 @@ fn strangers_stale_epochs_oversized_messages_and_invalid_commits() {
 
     let oversized = ana.seal(&"x".repeat(MESSAGE_BYTES));
     assert_eq!(ana.refusal(oversized), Reason::TooLarge);
-    assert_eq!(ana.refusal(Post { group: GROUP, ciphertext: "plain".into() }), Reason::Malformed);
+    assert_eq!(
+        ana.refusal(Post { group: GROUP, ciphertext: "plain".into(), ..Default::default() }),
+        Reason::Malformed
+    );
     let sound = ana.build(Vec::new());
     let mut forged = sound.commit.to_vec();
     *forged.iter_mut().nth_back(80).unwrap() ^= 1;

@@ -177,7 +177,7 @@ impl<C: MlsConfig> Foreigner<C> {
         let message =
             self.keys.encrypt_application_message(&plaintext, self.sent.to_be_bytes().into());
         let ciphertext = message.unwrap().to_bytes().unwrap().into();
-        self.line.send(vec![Post { group: self.group, ciphertext }.into()]);
+        self.line.send(vec![Post { group: self.group, ciphertext, ..Default::default() }.into()]);
         while self.saved < self.sent {
             assert_eq!(self.step(), None);
         }

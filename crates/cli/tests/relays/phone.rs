@@ -260,7 +260,7 @@ impl Phone {
         let data = sequence_data(self.acknowledged + self.outbox.len() as u64 + 1);
         let ciphertext =
             self.mls().encrypt(text.as_bytes(), &data, Padding::None, &mut rand::rng());
-        Post { group: GROUP, ciphertext: ciphertext.unwrap().into() }
+        Post { group: GROUP, ciphertext: ciphertext.unwrap().into(), ..Default::default() }
     }
 
     /// Sends messages in one frame, without waiting for them to be saved.

@@ -286,6 +286,7 @@ impl Device {
         self.cx.connected
             && !self.shelf.is_stocking()
             && self.account.is_settled()
+            && self.push.is_settled()
             && !self.directory.is_waiting()
             && self.cx.outlet.is_saved()
     }

@@ -84,6 +84,7 @@ impl Device {
             Kind::Record(record) => {
                 if matches!(record.body, Some(Body::Message(_))) {
                     self.connection.heard_message(self.cx.now_ms);
+                    self.push.note_message();
                 }
                 self.tell_with_shelf(record.group, |group, shelf, cx| {
                     group.handle_record(&record, shelf, cx);
@@ -125,6 +126,7 @@ impl Device {
             Kind::Retention(retention) => self.cx.learn_retention(retention),
             Kind::Receipt(receipt) => self.handle_receipt(&receipt),
             Kind::Slice(slice) => self.handle_slice(&slice),
+            Kind::PushSaved(saved) => self.push.handle_saved(saved.id, &mut self.cx),
             Kind::Retry(_) => self.retry(),
             Kind::Stalled(stall) => {
                 self.connection.stalled(stall.dial_every_ms, &mut self.cx.chance, self.cx.now_ms);
@@ -160,6 +162,7 @@ impl Device {
         self.cx.uploads.rewind();
         self.shelf.rewind();
         self.account.rewind();
+        self.push.rewind();
         self.directory.rewind();
         self.groups.values_mut().for_each(|group| group.rewind());
         self.stirred.extend(&self.unsettled);
@@ -223,6 +226,7 @@ impl Device {
             self.cx.learn_retention(retention);
         }
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
+        self.push.handle_ready(&ready.push_key);
         self.account.handle_ready(&ready.list, &mut self.cx);
         self.stirred.extend(self.groups.keys());
     }
@@ -264,6 +268,7 @@ impl Device {
         }
         let group = match refusal.subject() {
             Subject::Stock => return self.shelf.handle_refusal(refusal, &mut self.cx),
+            Subject::Push => return self.push.handle_refusal(refusal, &mut self.cx),
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
             Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),

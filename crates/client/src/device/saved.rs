@@ -60,6 +60,7 @@ impl Device {
                     let reason = if has_expired { Reason::Expired } else { Reason::Revoked };
                     device.rejection = Some(reason.because(detail));
                 }
+                Key::Push => device.push.settings = decode(value)?,
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
                 Key::FilePart(group, message, _) => {
@@ -159,6 +160,7 @@ impl Device {
             Key::Rejection => {
                 self.ending().map(|it| encode(&(it.reason == Reason::Expired, &it.detail)))
             }
+            Key::Push => Some(encode(&self.push.settings)),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
             Key::CommitPage(id, first_epoch) => {

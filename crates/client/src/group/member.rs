@@ -173,7 +173,7 @@ impl Member {
                 .ok()
                 .map(Into::into)
         };
-        outbox.post(self.roster.epoch(), held_by, seal, cx);
+        outbox.post(&self.roster, held_by, seal, cx);
     }
 
     /// Notes that the leaf key was replaced at this time.

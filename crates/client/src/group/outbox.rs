@@ -12,11 +12,13 @@ use hawser_protocol::wire::{DatedPost, GroupName, MessageBody, Post, Reason, Rec
 use hawser_protocol::{Denial, Purpose, Window, tag_in, tagged_data};
 use serde::{Deserialize, Serialize};
 
+use super::alert::alert;
 use super::asked::Asked;
 use super::content::Content;
 use crate::context::Scope;
 use crate::event::{Failure, GroupEvent, MessageId};
 use crate::repeat::Repeat;
+use crate::roster::Roster;
 use crate::store::Part;
 use crate::uploads::Clearance;
 use crate::wish::WishId;
@@ -162,14 +164,15 @@ impl Outbox {
 
     /// Posts what may be in flight, up to the first letter that waits for the wish `held_by`, or
     /// for its file. Wish 0 holds
-    /// every letter of the user's. `seal` encrypts for `epoch`, given the authenticated data and the content.
+    /// every letter of the user's. `seal` encrypts for the roster's epoch, given the authenticated data and the content.
     pub(super) fn post(
         &mut self,
-        epoch: u64,
+        roster: &Roster,
         held_by: Option<WishId>,
         mut seal: impl FnMut(&[u8], &Content, &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
     ) {
+        let epoch = roster.epoch();
         let size = |letter: &Letter| letter.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
         let mut bytes: usize = self.letters.iter().take(self.posted).map(size).sum();
         let most = FLIGHT_LETTERS - self.restraint;
@@ -190,7 +193,9 @@ impl Outbox {
             let sequence = self.counters.taken + 1 + self.posted as u64;
             let Some(ciphertext) = letter.seal(epoch, sequence, &mut seal, cx) else { break };
             bytes += ciphertext.len();
-            let post = Post { group: cx.group, ciphertext };
+            let mentions = alert(&letter.content, roster).filter(|_| letter.refused.is_none());
+            let (alert, mentions) = (mentions.is_some(), mentions.unwrap_or_default());
+            let post = Post { group: cx.group, ciphertext, alert, mentions };
             match until_ms {
                 Some(until_ms) => cx.device.request(DatedPost { post, until_ms }, &mut self.repeat),
                 None => cx.device.request(post, &mut self.repeat),

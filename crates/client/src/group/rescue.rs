@@ -109,7 +109,9 @@ impl Group {
         };
         let Record { number, time_ms, .. } = *record;
         let purpose = Purpose::of(&message.ciphertext);
-        let header = Post { group: cx.group, ciphertext: message.ciphertext.clone() }.header();
+        let header =
+            Post { group: cx.group, ciphertext: message.ciphertext.clone(), ..Default::default() }
+                .header();
         if !window.admits(epoch, time_ms) {
             // It may have raced the addition of this device, which then knows none of its numbers.
             if self.senders.is_counted(sender) {

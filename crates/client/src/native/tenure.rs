@@ -259,7 +259,7 @@ impl Tenure {
                     drop(reply.send(result.map_err(Error::Fetch)));
                 }
             }
-            Event::Group(..) | Event::Stocked | Event::Transfer(_) => {}
+            Event::Group(..) | Event::Stocked | Event::PushStatusChanged | Event::Transfer(_) => {}
         }
     }
 

@@ -437,7 +437,11 @@ fn evidence_that_no_device_list_took_stops_nobody() {
             .unwrap()
             .into();
         let host = &mut world.relay.host;
-        host.sequencer.handle_request(host.now, origin, Post { group, ciphertext }.into());
+        host.sequencer.handle_request(
+            host.now,
+            origin,
+            Post { group, ciphertext, ..Default::default() }.into(),
+        );
     }
     let cursor = world.view(1, group).cursor();
     world.run(30_000);

@@ -73,7 +73,12 @@ impl Impostor {
         inject(
             world,
             self.phone,
-            Post { group: self.group, ciphertext: ciphertext.unwrap().into() }.into(),
+            Post {
+                group: self.group,
+                ciphertext: ciphertext.unwrap().into(),
+                ..Default::default()
+            }
+            .into(),
         );
     }
 

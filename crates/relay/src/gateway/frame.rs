@@ -3,7 +3,9 @@
 use bytes::{Buf, Bytes};
 use hawser_protocol::fields::{fields, take_delimited};
 use hawser_protocol::limits::{ASK_BYTES, REQUEST_FIELDS};
-use hawser_protocol::wire::{Addition, Follow, Message, Reason, Removal, Request, Sibling};
+use hawser_protocol::wire::{
+    Addition, Follow, Message, PushCursor, Reason, Removal, Request, Sibling,
+};
 use hawser_protocol::{Denial, DeviceId};
 
 /// The key that precedes each request in a DeviceFrame.
@@ -30,8 +32,23 @@ const PROPOSE: Lists = Lists(0, &[(3, item::<Bytes>())]);
 const COMMIT: Lists = Lists(0, &[(4, item::<Bytes>())]);
 const STOCK: Lists = Lists(0, &[(2, item::<Bytes>())]);
 const OFFERS: Lists = Lists(0, &[(1, item::<Follow>())]);
-const REQUEST: Lists =
-    Lists(0, &[(2, HELLO), (8, ASK), (9, PROPOSE), (10, COMMIT), (11, STOCK), (24, OFFERS)]);
+const POST: Lists = Lists(0, &[(4, item::<DeviceId>())]);
+const DATED_POST: Lists = Lists(0, &[(1, POST)]);
+const PUSH_REPORT: Lists = Lists(0, &[(4, item::<PushCursor>())]);
+const REQUEST: Lists = Lists(
+    0,
+    &[
+        (1, POST),
+        (2, HELLO),
+        (8, ASK),
+        (9, PROPOSE),
+        (10, COMMIT),
+        (11, STOCK),
+        (22, DATED_POST),
+        (24, OFFERS),
+        (30, PUSH_REPORT),
+    ],
+);
 
 impl Lists {
     /// The memory that decoding would take for the items of a message's lists, at any depth.

@@ -136,7 +136,7 @@ fn post(group: GroupId, bytes: usize) -> Post {
         encrypted_sender_data: &[0; 28],
         ciphertext: &vec![0; bytes],
     };
-    Post { group, ciphertext: message.to_bytes().into() }
+    Post { group, ciphertext: message.to_bytes().into(), ..Default::default() }
 }
 
 fn origin(Caller { session, device }: Caller) -> Origin {

@@ -302,7 +302,7 @@ fn one_person_who_leaves_the_node_short_of_memory_has_nobody_elses_flight_refuse
     rig.gateway.set_short_of_memory(weight > 48 * MIB);
 
     // A device sends this many messages to a group before it waits for a record.
-    let post = Post { group: GROUP, ciphertext: vec![0; 1000].into() };
+    let post = Post { group: GROUP, ciphertext: vec![0; 1000].into(), ..Default::default() };
     rig.gateway.handle_frame(rig.now, ana.session, &frame(post, 256));
     assert_eq!(rig.refusals(ana.session).len(), 0, "so many messages were refused");
 }

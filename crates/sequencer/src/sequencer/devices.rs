@@ -50,7 +50,7 @@ impl Sequencer {
                 time_ms: now.wall_ms,
                 shelf: device.shelf(now.wall_ms),
                 list,
-                retention: None,
+                ..Ready::default()
             })
         }))
     }

@@ -240,6 +240,7 @@ impl Sequencer {
             }
             Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Unfollow(_) | Kind::Offers(_))
             | Some(Kind::Upload(_) | Kind::Fetch(_) | Kind::ReadRange(_))
+            | Some(Kind::PushReport(_) | Kind::Sleep(_))
             | None => Err(Reason::Malformed.because("not a request that the sequencer handles")),
         }
     }

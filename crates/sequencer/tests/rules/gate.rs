@@ -79,7 +79,11 @@ fn only_admins_post_where_the_policy_says_so() {
 fn bad_messages_are_refused_by_name_and_change_nothing() {
     let mut dock = Dock::open(2);
     let (good, stranger) = (dock.phones[1].post(1), dock.enrol());
-    let with = |ciphertext: Vec<u8>| Post { group: GROUP, ciphertext: ciphertext.into() };
+    let with = |ciphertext: Vec<u8>| Post {
+        group: GROUP,
+        ciphertext: ciphertext.into(),
+        ..Default::default()
+    };
     let elsewhere = Post { group: GroupId::default(), ..good.clone() };
     assert_eq!(dock.refusal(1, with(vec![0; MESSAGE_BYTES + 1])), Some(Reason::TooLarge));
     assert_eq!(dock.refusal(1, with(good.ciphertext[..40].to_vec())), Some(Reason::Malformed));

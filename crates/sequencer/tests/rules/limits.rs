@@ -59,7 +59,7 @@ fn post_until_refused(dock: &mut Dock, phone: usize, bytes: usize) -> (u64, Dura
         let Phone { group, rng, .. } = &mut dock.phones[phone];
         let (text, data) = (vec![0; bytes], sequence_data(sequence));
         let sealed = group.as_mut().unwrap().encrypt(&text, &data, Padding::None, rng).unwrap();
-        let post = Post { group: GROUP, ciphertext: sealed.into() };
+        let post = Post { group: GROUP, ciphertext: sealed.into(), ..Default::default() };
         if let [Kind::Refusal(refusal)] = &dock.send(phone, post)[..] {
             assert_eq!(refusal.reason(), Reason::Overloaded);
             return (sequence - 1, Duration::from_millis(refusal.retry_after_ms.into()));

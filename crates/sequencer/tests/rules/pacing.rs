@@ -440,7 +440,8 @@ fn flood(senders: Range<usize>, seconds: usize) -> usize {
             let data = sequence_data(taken[sender] as u64 + 1);
             let Phone { group, rng, .. } = &mut dock.phones[sender];
             let sealed = group.as_mut().unwrap().encrypt(&[0; 97_000], &data, Padding::None, rng);
-            let post = Post { group: GROUP, ciphertext: sealed.unwrap().into() };
+            let post =
+                Post { group: GROUP, ciphertext: sealed.unwrap().into(), ..Default::default() };
             taken[sender] += usize::from(dock.refusal(sender, post).is_none());
         }
         dock.node.wait(STEP);

@@ -66,7 +66,7 @@ impl Phone {
         let group = self.group.as_mut().expect("a member");
         let data = sequence_data(sequence);
         let ciphertext = group.encrypt(b"ahoy", &data, Padding::None, &mut self.rng).unwrap();
-        Post { group: GROUP, ciphertext: ciphertext.into() }
+        Post { group: GROUP, ciphertext: ciphertext.into(), ..Default::default() }
     }
 
     pub(crate) fn remove(&self, device: DeviceId) -> Proposal {

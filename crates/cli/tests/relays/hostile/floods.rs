@@ -301,7 +301,7 @@ fn measure_that_a_revoked_phones_small_hellos_do_not_keep_out_its_owners_larger_
 fn costly(me: &Identity, groups: &[GroupId], nth: u64) -> Vec<(&'static str, Request)> {
     let (group, device) = (groups[nth as usize % groups.len()], me.device());
     let cursor = |group: &GroupId| Follow { group: *group, ..Follow::default() };
-    let post = Post { group, ciphertext: vec![0; 100].into() };
+    let post = Post { group, ciphertext: vec![0; 100].into(), ..Default::default() };
     let (digest, removals) = (vec![1; 32].into(), vec![Removal::default(); 30]);
     let fetch = Fetch { group, digest, ..Fetch::default() };
     let upload = Upload {

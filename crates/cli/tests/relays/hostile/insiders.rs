@@ -205,7 +205,10 @@ fn a_replay_under_a_later_key_costs_its_sender_no_message() {
     quay.say(0, "two", 1..2);
     let two = posts(&quay, 0).pop().unwrap();
     let ciphertext = under_a_later_key(&quay.handsets[2].disk, &two, 1000);
-    let (refusal, before) = (quay.refusal(2, Post { group: quay.group, ciphertext }), epoch(&quay));
+    let (refusal, before) = (
+        quay.refusal(2, Post { group: quay.group, ciphertext, ..Default::default() }),
+        epoch(&quay),
+    );
     assert_eq!(refusal.detail, "it is another device's message");
     let later = Vec::from_iter((0..400).map(|n| format!("later {n}")));
     later.iter().for_each(|it| _ = quay.send(0, it));
@@ -282,7 +285,7 @@ fn want(quay: &Quay, keys: &mut Group, key: &[u8; 32], first: u8, sequence: u64)
     let plaintext = [&[WANT], &key[..], &[first, 50], &epochs, &[0, 0]].concat();
     let data = Purpose::Want.mark(tagged_data(sequence, 0, keys.own_member().id().into()));
     let ciphertext = keys.encrypt(&plaintext, &data, Padding::None, &mut rand::rng()).unwrap();
-    Post { group: quay.group, ciphertext: ciphertext.into() }
+    Post { group: quay.group, ciphertext: ciphertext.into(), ..Default::default() }
 }
 
 /// The answers in a log that these keys open.

@@ -31,7 +31,7 @@ fn a_removed_device_cannot_send_commit_fetch_or_come_back() {
             .unwrap();
     let (commit, group_info) = (back.commit.into(), back.group_info.into());
     let attempts: [Request; 6] = [
-        Post { group, ciphertext: ciphertext.unwrap().into() }.into(),
+        Post { group, ciphertext: ciphertext.unwrap().into(), ..Default::default() }.into(),
         Commit { epoch, ..quay.build(&keys, CommitRequest::default()) }.into(),
         Commit { group, epoch, commit, group_info, ..Commit::default() }.into(),
         Ask { group, need: Need::Rejoin.into(), unreadable: epoch, ..Ask::default() }.into(),
@@ -71,7 +71,7 @@ fn once_a_revocation_is_confirmed_no_group_takes_a_message_that_the_lost_phone_c
         let mut keys = quay.handsets[at].device.group(group).unwrap().keys().unwrap().clone();
         let ciphertext =
             keys.encrypt(b"\x01hi", &sequence_data(1), Padding::None, &mut rand::rng());
-        (at, Post { group, ciphertext: ciphertext.unwrap().into() })
+        (at, Post { group, ciphertext: ciphertext.unwrap().into(), ..Default::default() })
     };
     let posts = groups.into_iter().flat_map(|group| [(group, 1), (group, 2)]).map(post);
     let (posts, mut senders) = (Vec::from_iter(posts), [1, 2].map(|at| quay.line(at)));

@@ -209,7 +209,11 @@ fn a_message_that_nobody_can_decrypt_is_flagged_and_skipped() {
     let mut ciphertext =
         keys.encrypt(b"\x01", &data, hawser_mls::Padding::None, &mut rand::rng()).unwrap();
     *ciphertext.last_mut().unwrap() ^= 1;
-    let post = hawser_protocol::wire::Post { group: quay.group, ciphertext: ciphertext.into() };
+    let post = hawser_protocol::wire::Post {
+        group: quay.group,
+        ciphertext: ciphertext.into(),
+        ..Default::default()
+    };
     let mut line = quay.line(0);
     line.send(vec![post.into()]);
     let sender = quay.id(0);

@@ -1,0 +1,89 @@
+//! The device's commands for Web Push.
+
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{PushCursor, PushLevel, PushReport, PushSubscription};
+
+use super::Device;
+use crate::error::CommandError;
+use crate::push::PushStatus;
+
+impl Device {
+    /// The federation's VAPID public key (RFC 8292), which a push service wants in order to make a
+    /// subscription. `None` until a relay has accepted the device, or if the federation has no push.
+    pub fn push_key(&self) -> Option<&[u8]> {
+        Some(&self.push.key[..]).filter(|key| !key.is_empty())
+    }
+
+    /// Has the relays wake this device through a push service, in place of any earlier one. It ends
+    /// in [`PushStatusChanged`](crate::Event::PushStatusChanged). Repeating it changes nothing.
+    pub fn subscribe_push(
+        &mut self,
+        subscription: PushSubscription,
+        now_ms: u64,
+    ) -> Result<(), CommandError> {
+        subscription.check()?;
+        self.check_valid()?;
+        self.set_time(now_ms);
+        self.push.subscribe(Some(subscription), &mut self.cx);
+        self.hurry();
+        Ok(())
+    }
+
+    /// Has the relays forget the subscription.
+    pub fn unsubscribe_push(&mut self, now_ms: u64) {
+        self.set_time(now_ms);
+        self.push.subscribe(None, &mut self.cx);
+        self.hurry();
+    }
+
+    /// The subscription, unless the relays have dropped it.
+    pub fn push_subscription(&self) -> Option<&PushSubscription> {
+        self.push.settings.subscription.as_deref()
+    }
+
+    /// How the subscription stands.
+    pub fn push_status(&self) -> PushStatus {
+        self.push.status()
+    }
+
+    /// Sets whether only mentions in a group are worth a push. The relays are told only while the
+    /// device has a subscription.
+    pub fn set_push_muted(&mut self, group: GroupId, muted: bool, now_ms: u64) {
+        self.set_time(now_ms);
+        self.push.set_muted(group, muted, &mut self.cx);
+        self.settle();
+    }
+
+    /// Says whether the app will itself tell its user of messages, as it is taken to at first. Say
+    /// `false` when it may be suspended, so that pushes leave at once though its socket stays open.
+    pub fn set_awake(&mut self, awake: bool, now_ms: u64) {
+        self.set_time(now_ms);
+        self.push.set_awake(awake);
+        self.settle();
+    }
+
+    pub(super) fn advance_push(&mut self) {
+        if self.push.due_ms().is_some_and(|due_ms| due_ms <= self.cx.now_ms) {
+            let report = self.push_report();
+            self.cx.outlet.request(report.into());
+        }
+        self.wake_by(self.push.due_ms());
+        self.repeat_by(self.push.repeat.deadline());
+    }
+
+    /// Tells the relays, just before the link closes, of what was read since the last report.
+    pub(super) fn report_going_offline(&mut self) {
+        if self.cx.connected && self.push.is_in_use() && self.cx.outlet.is_saved() {
+            let report = PushReport { awake: false, ..self.push_report() };
+            self.connection.send([report.into()]);
+        }
+    }
+
+    fn push_report(&mut self) -> PushReport {
+        let cursors = self.groups.iter().map(|(id, group)| {
+            let level = if group.consent.is_given() { PushLevel::All } else { PushLevel::Nothing };
+            PushCursor { group: *id, next: group.view(*id).cursor(), level: level.into() }
+        });
+        self.push.report(cursors.collect(), &mut self.cx)
+    }
+}

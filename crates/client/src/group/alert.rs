@@ -1,0 +1,25 @@
+//! What the relay is told about a message, so that it wakes the right devices.
+
+use hawser_protocol::DeviceId;
+use hawser_protocol::push::MENTIONS;
+use hawser_protocol::text::Mentions;
+use hawser_protocol::wire::{Payload, payload::Kind};
+
+use super::content::Content;
+use crate::roster::Roster;
+
+/// The devices that a message mentions, or `None` if it should wake nobody. A program's own bytes
+/// count as a message.
+pub(super) fn alert(content: &Content, roster: &Roster) -> Option<Vec<DeviceId>> {
+    let Content::Payload(bytes) = content else { return None };
+    let mentions = match Payload::parse(bytes).and_then(|payload| payload.kind) {
+        Some(Kind::Text(text)) => Mentions::of(&text.body),
+        Some(Kind::Reaction(_) | Kind::Edit(_) | Kind::Deletion(_)) => return None,
+        None => return Some(Vec::new()),
+    };
+    if mentions.is_empty() {
+        return Some(Vec::new());
+    }
+    let mentioned = roster.peers().filter(|peer| mentions.contains(&peer.person));
+    Some(mentioned.map(|peer| peer.device).take(MENTIONS).collect())
+}
