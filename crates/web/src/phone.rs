@@ -219,6 +219,7 @@ impl Phone {
                 self.backlogs.retain(|_, (done, total)| done < total);
             }
             Event::Group(group, GroupEvent::Removed { .. }) => drop(self.backlogs.remove(&group)),
+            Event::PushStatusChanged => {}
             Event::Connected { .. } | Event::Group(..) | Event::Stalled(_) | Event::Transfer(_) => {
             }
             Event::Fetched { id, result } => self.handle_fetched(id, result),
