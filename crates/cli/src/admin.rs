@@ -126,6 +126,10 @@ enum Command {
         #[command(flatten)]
         lifetime: Lifetime,
     },
+    /// Give a federation that has none its key for Web Push, which wakes phones whose apps are closed
+    ///
+    /// `hawser init` does this for a new federation. Repeating it keeps the key.
+    EnablePush,
     /// Show how long messages are kept, or change that for the whole cluster
     ///
     /// A longer period takes effect at once. A shorter one waits until the messages that are already
@@ -218,6 +222,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
             certificates::renew(&directory, &joining, &nodes, lifetime.valid_for, json)
         }
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
+        Command::EnablePush => certificates::enable_push(&directory, json),
         Command::Status => status::show(&mut console(directory)?),
         Command::Wait => status::wait(&mut console(directory)?),
         Command::Resume(args) => resume::run(console(directory)?, &args),

@@ -42,6 +42,7 @@ mod habits;
 mod handle;
 mod links;
 mod lock;
+mod push;
 mod reader;
 mod seal;
 mod state;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use hawser_cluster::{NodeId, Timing};
 use hawser_protocol::DirectoryKey;
 use hawser_sequencer::DirectoryKeys;
+use ipnet::IpNet;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
@@ -18,6 +19,7 @@ use crate::founding::Permit;
 use crate::gateway::{self, Limits};
 use crate::learned_nodes::LearnedNodes;
 use crate::node;
+use crate::push::{EndpointPolicy, KEY_FILE, VapidKey};
 
 /// A node's config file, checked, with the federation that it names.
 #[derive(Debug, Clone)]
@@ -60,6 +62,8 @@ pub struct File {
     pub files: node::FileLimits,
     #[serde(default)]
     pub web: Web,
+    #[serde(default)]
+    pub push: Push,
 }
 
 /// The `[listen]` table.
@@ -167,6 +171,19 @@ table!(Web, "The `[web]` table.":
     plain: bool = false,
 );
 
+table!(Push, "The `[push]` table.":
+    key: PathBuf = KEY_FILE.into(),
+    contact: String = String::new(),
+    // This keeps the relay to the push services that are named. The gain was not measured. It is off
+    // because UnifiedPush lets each user choose a service. Set it if all use known ones. See
+    // journal/push-is-derived-from-the-log.md.
+    allow_hosts: Vec<String> = Vec::new(),
+    // This lets a push service be at an internal address. The gain was not measured. It is off
+    // because any device could then make the relay post to that network. Set it to the address of a
+    // service of your own. See journal/push-is-derived-from-the-log.md.
+    allow_networks: Vec<IpNet> = Vec::new(),
+);
+
 impl Config {
     /// Reads and checks a config file.
     pub fn load(path: &Path) -> Result<Self, FileError> {
@@ -187,6 +204,14 @@ impl Config {
             *relative = path.with_file_name("").join(&relative);
         }
         file.cluster.run_dir = path.with_file_name("").join(&file.cluster.run_dir);
+        file.push.key = path.with_file_name("").join(&file.push.key);
+        let contact = &file.push.contact;
+        if !(contact.is_empty()
+            || contact.starts_with("mailto:")
+            || contact.starts_with("https://"))
+        {
+            return Err(FileError::invalid(path, "`push.contact` must be a mailto: or https: URL"));
+        }
         let federation = load(&file.federation)?;
         let id = file.check(&federation).map_err(|problem| FileError::invalid(path, problem))?;
         let permit = Permit::new(path, &file.data_dir);
@@ -253,6 +278,24 @@ impl Config {
     /// Reads the key with which the node countersigns revocations.
     pub fn directory_key(&self) -> Result<DirectoryKey, FileError> {
         load_directory_key(&self.file.directory_key, &self.federation)
+    }
+
+    /// Reads the key with which the node signs pushes, if it has one.
+    pub(crate) fn push_key(&self) -> Result<Option<VapidKey>, FileError> {
+        VapidKey::load(&self.file.push.key)
+    }
+
+    /// Some push services refuse a sender that names no contact.
+    pub(crate) fn push_contact(&self) -> String {
+        match self.file.push.contact.as_str() {
+            "" => format!("https://{}", self.member().address),
+            contact => contact.into(),
+        }
+    }
+
+    pub(crate) fn push_policy(&self) -> EndpointPolicy {
+        let Push { allow_hosts, allow_networks, .. } = self.file.push.clone();
+        EndpointPolicy { hosts: allow_hosts, networks: allow_networks }
     }
 
     /// The node core's settings.

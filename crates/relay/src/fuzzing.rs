@@ -12,6 +12,7 @@ use crate::admin::{AccountReport, GroupReport, Order, Status};
 use crate::config::Config;
 use crate::federation::Federation;
 use crate::node::datagram::Datagram;
+use crate::push::{EndpointPolicy, VapidKey, outcome};
 use crate::runtime::admin::http::Request;
 use crate::runtime::devices::{Site, upgrade, websocket};
 
@@ -25,7 +26,21 @@ pub fn decode(data: &[u8]) {
     if let Ok(datagram) = Datagram::decode(Bytes::copy_from_slice(data)) {
         assert_eq!(Datagram::decode(datagram.encode().1).ok(), Some(datagram));
     }
+    push(data);
     assert_eq!(messages(data, 1 + data.len() % 17), messages(data, usize::MAX));
+}
+
+/// Reads the bytes as a push endpoint, a `Retry-After` and a key. Nothing is resolved or dialled.
+fn push(data: &[u8]) {
+    let (text, policy) = (String::from_utf8_lossy(data), EndpointPolicy::default());
+    for url in [text.to_string(), format!("https://{text}")] {
+        let Some(endpoint) = policy.endpoint(&url) else { continue };
+        let host = endpoint.uri().host().expect("it has an authority").trim_matches(['[', ']']);
+        assert!(endpoint.origin().starts_with("https://"));
+        assert!(host.parse().ok().is_none_or(|address| policy.allows(address)));
+    }
+    outcome(hyper::StatusCode::TOO_MANY_REQUESTS, &text, std::time::UNIX_EPOCH);
+    drop(VapidKey::parse(data));
 }
 
 /// The WebSocket messages before the first fault, when the bytes come in pieces of this size.

@@ -30,6 +30,7 @@ mod learned_nodes;
 pub mod link;
 pub mod node;
 mod overload;
+mod push;
 mod runtime;
 mod shares;
 pub mod sizing;

@@ -1,7 +1,9 @@
 //! What a leader puts in its shard's log.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use hawser_protocol::wire::{Policy, Retention};
+use hawser_protocol::wire::{Policy, PushCursor, PushSubscription, Retention};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +25,11 @@ pub(crate) enum Action {
     /// An encoded `Record`, with a transition if it begins an epoch.
     Record(Bytes, Option<Box<Transition>>),
     /// A silent group's tree again, so that the history under its last checkpoint can expire.
-    Checkpoint { group: GroupId, epoch: u64, checkpoint: Bytes },
+    Checkpoint {
+        group: GroupId,
+        epoch: u64,
+        checkpoint: Bytes,
+    },
     /// An entry for an account's device list, whose rules decide as it is applied.
     List {
         account: AccountId,
@@ -34,9 +40,15 @@ pub(crate) enum Action {
         skeleton: String,
     },
     /// An operator sets when these devices' suspensions in a group end.
-    Suspend { group: GroupId, until: Vec<(DeviceId, u64)> },
+    Suspend {
+        group: GroupId,
+        until: Vec<(DeviceId, u64)>,
+    },
     /// The leader could not read this checkpoint of a silent group, to write it again.
-    RefreshFailed { group: GroupId, checkpoint: u64 },
+    RefreshFailed {
+        group: GroupId,
+        checkpoint: u64,
+    },
     Stock {
         device: DeviceId,
         batch: u64,
@@ -59,13 +71,51 @@ pub(crate) enum Action {
     /// A leader's first entry. The shard keeps the key if it has none yet.
     Lead(StampKey),
     /// A device has shown an authentic record with this time, which the log does not have.
-    Rollback { lost_ms: u64 },
+    Rollback {
+        lost_ms: u64,
+    },
     /// The operator knows of the rollbacks that had ended by this time.
-    AcknowledgeRollbacks { until_ms: u64 },
+    AcknowledgeRollbacks {
+        until_ms: u64,
+    },
     /// The authority has changed how long records are kept. Its signature has been checked.
     Retain(Retention),
     /// The leader has applied these shards' revocations and expiries up to these marks.
     AcknowledgeEndings(Vec<(ShardId, EndingMark)>),
+    /// An encoded `Record` of a message that should wake devices.
+    AlertingMessage(Bytes, Alert),
+    Push(DeviceId, PushAction),
+}
+
+/// What is logged with such a message, but not sent to members.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Alert {
+    /// The sender's account, which this shard's own directory may not hold.
+    pub(crate) sender: AccountId,
+    pub(crate) mentions: Vec<DeviceId>,
+}
+
+/// A change to what is known of one device's push subscription.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PushAction {
+    /// The cursors are in order of group.
+    Report {
+        subscription: Arc<PushSubscription>,
+        is_awake: bool,
+        cursors: Vec<PushCursor>,
+    },
+    Unsubscribe,
+    /// A push to the subscription with this serial needs no further try.
+    Sent {
+        serial: u64,
+        group: GroupId,
+        record: u64,
+        is_mention: bool,
+    },
+    /// That subscription is dead.
+    Drop {
+        serial: u64,
+    },
 }
 
 /// What is saved with the record that begins an epoch, in the same entry, but not sent to every

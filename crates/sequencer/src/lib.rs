@@ -8,6 +8,7 @@
 //! |---|---|---|
 //! | `state` | Seats, epochs and the directory: what the logs add up to | every node |
 //! | `desk` | A group's uncommitted tip, whose turn it is, and repair | the leader |
+//! | `push` | Which devices to wake, and which are awake | the leader |
 //! | `trees` | Public ratchet trees, loaded from history when needed | any node |
 //! | `job` | Signature checks and other slow work | worker threads |
 
@@ -26,6 +27,7 @@ mod origin;
 mod output;
 mod owner;
 mod paged_map;
+mod push;
 mod range_read;
 mod reseats;
 mod room;
@@ -44,6 +46,7 @@ pub use job::{DirectoryKeys, Done, Job};
 pub use layout::{Layout, Route, ShardId};
 pub use origin::{Now, Origin};
 pub use output::{Fence, Output, Published, Ticket};
+pub use push::{Push, PushOutcome};
 pub use range_read::RangeRead;
 pub use sequencer::{
     AccountQuery, AccountReport, ApplyError, CANVASS_SAMPLE, DAILY_BYTES, DepartureReport,

@@ -1,4 +1,4 @@
-//! `hawser admin certify`, `forget` and `renew`, which change the federation's directory.
+//! `hawser admin certify`, `forget`, `renew` and `enable-push`, which change the federation's directory.
 
 use std::time::Duration;
 
@@ -87,4 +87,13 @@ pub(super) fn renew(
         folders.join("\n  ")
     );
     say(json, json!({ "nodes": names, "folders": folders }), text)
+}
+
+pub(super) fn enable_push(directory: &Directory, json: bool) -> Result<()> {
+    let files = Vec::from_iter(directory.enable_push()?.iter().map(|it| it.display().to_string()));
+    let text = format!(
+        "Copy push.key to each node, beside its relay.toml, and restart the nodes one at a time:\n  {}",
+        files.join("\n  ")
+    );
+    say(json, json!({ "files": files }), text)
 }

@@ -26,6 +26,8 @@ pub enum CatchUp {
     Group(GroupId),
     /// The Welcomes that are waiting, and not the messages after them.
     Welcomes,
+    /// The device's own requests, and no group.
+    Account,
 }
 
 impl CatchUp {
@@ -34,7 +36,7 @@ impl CatchUp {
         let named = if let Self::Group(id) = self { device.group(id) } else { None };
         let others = device.groups().filter(move |group| match self {
             Self::All => true,
-            Self::Group(_) => false,
+            Self::Group(_) | Self::Account => false,
             Self::Welcomes => group.status() == Status::Joining,
         });
         named.into_iter().chain(others).filter(|group| !is_caught_up(device, *group))
@@ -47,6 +49,7 @@ impl CatchUp {
             Self::All => device.is_settled() || device.groups().any(is_busy),
             Self::Group(id) => device.is_account_settled() || device.group(id).is_some_and(is_busy),
             Self::Welcomes => true,
+            Self::Account => device.is_account_settled(),
         };
         device.relay().is_some() && self.pending(device).next().is_none() && is_rest_done()
     }

@@ -392,7 +392,13 @@ impl Client {
             }
             habits::save(store, group, habit)
         };
-        self.handle.read(save).await
+        self.handle.read(save).await?;
+        let Habit::Muted(muted) = habit else { return Ok(()) };
+        self.run(move |device, now| {
+            device.set_push_muted(group, muted, now);
+            Ok(())
+        })
+        .await
     }
 
     /// What waits to be read in a group.
@@ -459,7 +465,7 @@ impl Client {
         self.handle.command(move |tenure, store| queue(tenure, store, group, key, &payload)).await
     }
 
-    async fn run<T: Send + 'static>(
+    pub(super) async fn run<T: Send + 'static>(
         &self,
         command: impl FnOnce(&mut Device, u64) -> Result<T, CommandError> + Send + 'static,
     ) -> Result<T, Error> {

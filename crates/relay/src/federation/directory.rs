@@ -11,6 +11,7 @@ use super::certificates::{Pem, Root, YEAR};
 use super::node_plan::NodePlan;
 use super::{FILE, Federation, Member, OPERATOR, load_authority, split_address};
 use crate::file::{self, FileError};
+use crate::push::{KEY_FILE, VapidKey};
 
 pub(super) const ROOT_KEY: &str = "authority/tls-root.key";
 pub(super) const LIFETIME: Duration = YEAR.saturating_mul(5);
@@ -99,7 +100,9 @@ impl Directory {
         let _lock = self.lock_and_merge()?;
         self.edit(|members| members.retain(|node| node.name != name))?;
         let folder = self.folder(name);
-        for path in ["node.key", "node.crt", "relay.toml", FILE].map(|file| folder.join(file)) {
+        for path in
+            ["node.key", "node.crt", "relay.toml", KEY_FILE, FILE].map(|file| folder.join(file))
+        {
             match fs::remove_file(&path) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
                     return Err(DirectoryError::Write(path, error));
@@ -149,6 +152,35 @@ impl Directory {
         self.issue_operator(lifetime)
     }
 
+    /// Makes the federation's key for Web Push unless it has one, and puts it in each node's folder.
+    /// Returns those files.
+    pub fn enable_push(&self) -> Result<Vec<PathBuf>, DirectoryError> {
+        let _lock = lock(&self.path)?;
+        // A second key, made in a copy without the authority's folder, would void every subscription.
+        load_authority(&self.path, &self.federation)?;
+        self.make_push_key()?;
+        let nodes = self.federation.nodes.iter();
+        let nodes = nodes.filter(|node| node.listed || self.folder(&node.name).is_dir());
+        nodes.map(|node| self.copy_push_key(&node.name)).collect()
+    }
+
+    pub(super) fn make_push_key(&self) -> Result<(), DirectoryError> {
+        if VapidKey::load(&self.push_key())?.is_none() {
+            let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+            write(&self.push_key(), &key.serialize_pem(), SECRET)?;
+        }
+        Ok(())
+    }
+
+    fn copy_push_key(&self, node: &str) -> Result<PathBuf, DirectoryError> {
+        let copy = self.folder(node).join(KEY_FILE);
+        write(&copy, &file::read(&self.push_key())?, SECRET).map(|()| copy)
+    }
+
+    fn push_key(&self) -> PathBuf {
+        self.path.join("authority").join(KEY_FILE)
+    }
+
     /// Writes this command's changes to the public file, and takes up those of other commands.
     pub fn save(&mut self) -> Result<(), DirectoryError> {
         let _lock = self.lock_and_merge()?;
@@ -178,6 +210,9 @@ impl Directory {
         let authority = load_authority(&self.path, &self.federation)?;
         let key = authority.endorse(SigningKey::from_seed(&rand::random())).to_bytes();
         write(&config.with_file_name("directory.key"), &(hex::encode(key) + "\n"), SECRET)?;
+        if self.push_key().exists() {
+            self.copy_push_key(&node.name)?;
+        }
         write(&config, &node.config(), PUBLIC)?;
         Ok(config)
     }

@@ -54,6 +54,7 @@ pub fn found(dir: &Path, plan: &Plan) -> Result<Founded, DirectoryError> {
     write(&dir.join(ROOT_KEY), &root.key, SECRET)?;
     write(&dir.join("tls-root.crt"), &federation.tls_root, PUBLIC)?;
     let mut directory = Directory::new(dir, federation);
+    directory.make_push_key()?;
     directory.issue_operator(LIFETIME)?;
     let configs = plan.nodes.iter().map(|node| directory.equip(node, LIFETIME));
     let configs: Vec<_> = configs.collect::<Result<_, _>>()?;

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::limits::FRAME_BYTES;
-use hawser_protocol::wire::{Notice, Reason, Refusal, Relays, Retention, Subject};
+use hawser_protocol::wire::{Notice, Reason, Refusal, Relays, Retention, Sleep, Subject};
 use hawser_protocol::{About, AccountId, Denial, DeviceId, Trust};
 use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
@@ -40,7 +40,7 @@ use self::service::{Service, full, unavailable};
 use self::session::{Phase, Sessions};
 pub use self::stats::Stats;
 use crate::link::{Command, SessionId};
-use crate::shares::{Charge, Shares};
+use crate::shares::{Charge, Pool, Shares};
 
 /// The largest frame from a device that has not been greeted.
 const HELLO_BYTES: usize = 256 << 10;
@@ -94,6 +94,7 @@ pub struct Gateway {
     relays: (Relays, u64),
     /// `None` while it has never been changed.
     retention: Option<Retention>,
+    push_key: Bytes,
     sessions: Sessions,
     /// The sessions that each device has proved itself on, oldest first.
     devices: HashMap<DeviceId, Vec<SessionId>>,
@@ -133,6 +134,7 @@ impl Gateway {
             busy_ms: 0,
             relays: Default::default(),
             retention: None,
+            push_key: Bytes::new(),
             sessions: Sessions::default(),
             devices: HashMap::default(),
             proven: 0,
@@ -153,6 +155,11 @@ impl Gateway {
             stats: Stats::default(),
             settings,
         }
+    }
+
+    /// Gives the VAPID public key, which devices are told as they are greeted.
+    pub fn set_push_key(&mut self, key: Bytes) {
+        self.push_key = key;
     }
 
     /// Starts a session, and challenges it.
@@ -450,6 +457,13 @@ impl Gateway {
     fn detach(&mut self, id: SessionId) {
         let Some(session) = self.sessions.get(id) else { return };
         self.feed.unsubscribe_all(session);
+        // It is charged as the reports were, so that it stays behind them in the node's queue.
+        if session.has_reported_awake
+            && let Some((caller, payer)) = session.caller().zip(session.payer(Pool::Requests))
+        {
+            let command = Command::Request(caller, Sleep {}.into());
+            self.commands.push_back((command, Some(self.shares.charge(payer, 0))));
+        }
         if let Some(device) = session.device.take()
             && let Some(sessions) = self.devices.get_mut(&device)
         {

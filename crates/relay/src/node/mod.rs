@@ -36,7 +36,7 @@ use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Cluster, Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
-use hawser_sequencer::{CANVASS_SAMPLE, Now, Sequencer, Stream};
+use hawser_sequencer::{CANVASS_SAMPLE, Now, Push, PushOutcome, Sequencer, Stream};
 
 use self::balance::Balance;
 pub use self::balance::Load;
@@ -57,7 +57,7 @@ use self::reads::Reader;
 pub use self::service::PARTING;
 use self::service::Service;
 pub use self::settings::Settings;
-pub use self::stats::Stats;
+pub use self::stats::{PushStats, Stats};
 use crate::latency::Stage;
 use crate::link::{Command, Publication, Update};
 
@@ -94,8 +94,8 @@ struct Shard {
 /// 3. pass on gateways' [commands](Self::handle_command) and jobs' [results](Self::handle_done);
 /// 4. call [`advance`](Self::advance), after [`take_deferred`](Self::take_deferred) if requests
 ///    are to take turns;
-/// 5. drain [`poll_update`](Self::poll_update), [`poll_job`](Self::poll_job) and the cluster's
-///    frames and jobs.
+/// 5. drain [`poll_update`](Self::poll_update), [`poll_job`](Self::poll_job),
+///    [`poll_push`](Self::poll_push) and the cluster's frames and jobs.
 pub struct Node {
     settings: Settings,
     cluster: Cluster,
@@ -357,6 +357,18 @@ impl Node {
     /// The next update for [its gateway](Update::gateway), or for all of them.
     pub fn poll_update(&mut self) -> Option<Update> {
         self.updates.pop_front()
+    }
+
+    /// The next push to send. Each must be answered with [`Self::handle_push_outcome`].
+    pub fn poll_push(&mut self) -> Option<Push> {
+        self.sequencer.poll_push().inspect(|_| self.stats.pushes.in_flight += 1)
+    }
+
+    /// Takes the end of a try at a push.
+    pub fn handle_push_outcome(&mut self, push: &Push, outcome: PushOutcome) {
+        self.stats.pushes.count(outcome);
+        self.sequencer.handle_push_outcome(self.now, push, outcome);
+        self.drain_sequencer();
     }
 
     /// The next job to run.

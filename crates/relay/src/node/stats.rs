@@ -1,5 +1,7 @@
 //! What a node counts.
 
+use hawser_sequencer::PushOutcome;
+
 /// A node's own figures. Counters run from its start.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Stats {
@@ -39,4 +41,31 @@ pub struct Stats {
     pub snapshots: u64,
     /// Counter: failures of the archive's disk.
     pub disk_faults: u64,
+    /// Tries at pushes.
+    pub pushes: PushStats,
+}
+
+/// How many tries at pushes are under way, and a counter for each [`PushOutcome`].
+#[derive(Debug, Clone, Copy, Default)]
+#[expect(missing_docs, reason = "the outcomes explain the fields")]
+pub struct PushStats {
+    pub in_flight: u64,
+    pub accepted: u64,
+    pub rejected: u64,
+    pub gone: u64,
+    pub unusable: u64,
+    pub failed: u64,
+}
+
+impl PushStats {
+    pub(super) fn count(&mut self, outcome: PushOutcome) {
+        self.in_flight -= 1;
+        *match outcome {
+            PushOutcome::Accepted => &mut self.accepted,
+            PushOutcome::Rejected => &mut self.rejected,
+            PushOutcome::Gone => &mut self.gone,
+            PushOutcome::Unusable => &mut self.unusable,
+            PushOutcome::Failed(_) => &mut self.failed,
+        } += 1;
+    }
 }

@@ -40,6 +40,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     let (file, member, mut warnings) = (&config.file, config.member(), Vec::new());
     let certificate = Certificate::load(config)?;
     config.directory_key()?;
+    config.push_key()?;
     if Site::load(&file.web)?.get("/", false).is_none() && file.web.root.is_some() {
         warnings.push("`web.root` has no index.html, so browsers will find no app".into());
     }

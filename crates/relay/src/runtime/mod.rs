@@ -3,6 +3,7 @@
 //! ```text
 //! acceptor ──sockets──▶ gateways ──commands──▶ node ──jobs──▶ workers
 //!                       gateways ◀──updates─── node ◀─results─ workers
+//!  push services ◀───── push ◀──────pushes────▶ node
 //!                       admin ◀─────visits────▶ node ◀────────▶ peers, log
 //! ```
 
@@ -18,6 +19,7 @@ mod lobby;
 mod mailbox;
 mod members;
 mod ordering;
+mod push;
 mod shared;
 mod space;
 mod threads;
@@ -45,6 +47,7 @@ use crate::file::FileError;
 use crate::formats;
 use crate::gateway::Gateway;
 use crate::node::Node;
+use crate::push::{Vapid, VapidKey};
 
 /// A running relay. Dropping it stops it without handing over.
 pub struct Relay {
@@ -81,6 +84,8 @@ impl Relay {
     fn open(mut config: Config) -> Result<Self, RelayError> {
         let certificate = Certificate::load(&config)?;
         let directory_key = config.directory_key()?;
+        let vapid_key = config.push_key()?;
+        let push_key = vapid_key.as_ref().map(VapidKey::public_key).unwrap_or_default();
         let (peers_tls, devices_tls) = (certificate.for_peers(), certificate.for_devices());
         let app = Arc::new(devices::Site::load(&config.file.web)?);
         let sockets = devices::make_room(&mut config.file.limits.connections);
@@ -117,15 +122,18 @@ impl Relay {
 
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
         threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
+        let vapid = vapid_key.map(|key| Vapid::new(key, config.push_contact()));
+        let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
         let node = Node::new(now(), config.node(directory_key), cluster, rand::random());
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
         let permit = config.permit.clone();
         threads.spawn("node", move |shared| {
-            ordering::run(node, driver, workers, rest, balanced, permit, shared)
+            ordering::run(node, driver, (workers, pushes), rest, balanced, permit, shared)
         })?;
         for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
-            let gateway = Gateway::new(now(), config.gateway(index), rand::random());
+            let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
+            gateway.set_push_key(push_key.clone());
             let server =
                 devices::Server::new(index, gateway, poll, devices_tls.clone(), app.clone());
             threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;

@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hawser_cluster::Driver;
+use hawser_sequencer::Push;
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::backlog::Backlog;
 use super::check::NO_SPARE_NODE;
@@ -35,7 +37,7 @@ const STARTING_POLL: Duration = Duration::from_millis(2);
 pub(super) fn run(
     mut node: Node,
     mut driver: Driver,
-    workers: Workers,
+    (workers, pushes): (Workers, UnboundedSender<Push>),
     rest: Duration,
     balanced: Option<usize>,
     permit: Permit,
@@ -74,6 +76,7 @@ pub(super) fn run(
                     node.handle_command(command);
                 }
                 NodeMail::Done(done) => node.handle_done(*done),
+                NodeMail::Pushed(push, outcome) => node.handle_push_outcome(&push, outcome),
                 NodeMail::DiskSpace(space) => node.handle_disk_space(space),
                 NodeMail::Visit(visit) => visit(&mut node),
                 NodeMail::Renew(tls) => driver.renew_tls(*tls)?,
@@ -106,6 +109,8 @@ pub(super) fn run(
         while let Some(job) = node.poll_job() {
             workers.submit(job, shared);
         }
+        // The channel closes only when the relay is stopping.
+        std::iter::from_fn(|| node.poll_push()).for_each(|push| drop(pushes.send(push)));
         backlog.judge(began, shared);
         let spent = shared.gateways.iter().map(|it| it.spent.load(Relaxed)).sum();
         let connections = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
-use hawser_sequencer::Now;
+use hawser_sequencer::{Now, Push, PushOutcome};
 
 use super::lobby::{Occupant, Place};
 use super::mailbox::Mailbox;
@@ -37,11 +37,11 @@ pub(super) struct Shared {
     stopped: AtomicBool,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly all mail is commands")]
 pub(super) enum NodeMail {
     /// With when the gateway passed it on.
     Command(Command, Option<Charge>, Instant),
     Done(Box<node::Done>),
+    Pushed(Push, PushOutcome),
     DiskSpace(hawser_archive::DiskSpace),
     Visit(Box<dyn FnOnce(&mut node::Node) + Send>),
     Renew(Box<hawser_cluster::Tls>),

@@ -13,10 +13,12 @@ use hawser_protocol::limits::{
     MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS, PROPOSAL_BYTES, RANGE_BYTES,
     SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
 };
+use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::wire::{
     Ask, Claim, Commit, Create, Credit, DatedPost, DeviceFrame, Enter, Federation, Fetch, Follow,
-    Lookup, Message, MessageBody, Need, Offers, Ping, Post, Propose, ReadRange, Record, Request,
-    Stock, Unfollow, Upload, record::Body, request::Kind,
+    Lookup, Message, MessageBody, Need, Offers, Ping, Post, Propose, PushCursor, PushReport,
+    PushSubscription, ReadRange, Record, Request, Sleep, Stock, Unfollow, Upload, record::Body,
+    request::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, sequence_data};
 use hawser_relay::Charge;
@@ -114,6 +116,17 @@ fn costliest(
             let (last, max_bytes) = (u64::MAX, u32::MAX);
             ("ReadRange", MANY, ReadRange { group, last, max_bytes, ..<_>::default() }.into())
         }
+        Kind::PushReport(_) => {
+            let url = format!("https://{nth:0>width$}", width = URL_BYTES - "https://".len());
+            let (p256dh, auth) = (vec![4; 65].into(), vec![0; 16].into());
+            let subscription =
+                PushSubscription { endpoint: url.clone(), p256dh, auth, app_url: url };
+            let cursor = |it: Follow| PushCursor { group: it.group, next: u64::MAX, level: 0 };
+            let cursors = cursors().into_iter().take(GROUPS).map(cursor).collect();
+            let subscription = Some(subscription.into());
+            ("PushReport", 2, PushReport { id, subscription, awake: true, cursors }.into())
+        }
+        Kind::Sleep(_) => ("Sleep", MANY, Sleep {}.into()),
         Kind::Fetch(_) => ("Fetch", MANY, Fetch { group, digest, ..Fetch::default() }.into()),
     }
 }

@@ -3,6 +3,7 @@
 //! This is the generic cell rate algorithm. A request is allowed while any token is left, and its
 //! whole cost is then charged, so one that is larger than the bucket is delayed and never refused.
 
+use std::hash::Hash;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -29,18 +30,17 @@ impl Bucket {
     }
 }
 
-/// A bucket for each person.
-#[derive(Default)]
-pub(crate) struct Buckets(HashMap<Owner, Bucket>);
+/// A bucket for each person, or for each key of another kind.
+pub(crate) struct Buckets<K = Owner>(HashMap<K, Bucket>);
 
-impl Buckets {
-    pub(crate) fn charge(
-        &mut self,
-        owner: Owner,
-        cost: Duration,
-        most_debt: Duration,
-        now: Instant,
-    ) {
+impl<K> Default for Buckets<K> {
+    fn default() -> Self {
+        Self(HashMap::default())
+    }
+}
+
+impl<K: Eq + Hash> Buckets<K> {
+    pub(crate) fn charge(&mut self, owner: K, cost: Duration, most_debt: Duration, now: Instant) {
         // Full buckets are dropped instead of growing the table, which takes amortised constant time.
         if self.0.len() == self.0.capacity() {
             self.0.retain(|_, bucket| now < bucket.full_at);
@@ -50,7 +50,7 @@ impl Buckets {
     }
 
     /// How long until a person's bucket of this size has a token, if it has none now.
-    pub(crate) fn wait(&self, owner: Owner, burst: Duration, now: Instant) -> Option<Duration> {
+    pub(crate) fn wait(&self, owner: K, burst: Duration, now: Instant) -> Option<Duration> {
         Some(self.0.get(&owner)?.empty_until(burst, now)? - now)
     }
 }

@@ -14,6 +14,7 @@ mod lost_trees;
 mod offers;
 mod posts;
 mod proposals;
+mod push;
 mod quota;
 mod rations;
 mod reign;
@@ -33,7 +34,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Notice, Reason, Refusal, Request, Subject, request::Kind};
+use hawser_protocol::wire::{Notice, PushSaved, Reason, Refusal, Request, Subject, request::Kind};
 use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId};
 
 use self::expulsions::Revokers;
@@ -58,6 +59,7 @@ use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Payer, Work};
 use crate::layout::{Layout, Route, ShardId};
 use crate::origin::{Now, Origin};
 use crate::output::{Fence, Output, Purpose, Ticket};
+use crate::push::Dispatcher;
 use crate::state::{Applied, Snapshot, Span, State, stranger};
 use crate::trees::Trees;
 
@@ -83,7 +85,7 @@ pub enum ApplyError {
 ///   [`resign`](Self::resign) as soon as a proposal might be dropped. In between, the log must be
 ///   just what was proposed, in order;
 /// - bring each authenticated request to the node that [`Layout::route`] names;
-/// - after any input, [`poll`](Self::poll) until there is nothing left, and call
+/// - after any input, [`poll`](Self::poll) and [`poll_push`](Self::poll_push) until there is nothing left, and call
 ///   [`handle_timeout`](Self::handle_timeout) at the [`deadline`](Self::deadline).
 pub struct Sequencer {
     keys: Arc<DirectoryKeys>,
@@ -107,6 +109,7 @@ pub struct Sequencer {
     group_rate: u64,
     revokers: Revokers,
     shut_out: ShutOutChecks,
+    push: Dispatcher,
     now: Now,
     out: VecDeque<Output>,
 }
@@ -132,6 +135,7 @@ impl Sequencer {
             group_rate: GROUP_BYTES_PER_S,
             revokers: Revokers::default(),
             shut_out: ShutOutChecks::default(),
+            push: Dispatcher::new(layout),
             now,
             out: VecDeque::new(),
         }
@@ -230,6 +234,12 @@ impl Sequencer {
             Some(Kind::Claim(claim)) => self.claim(origin, about, claim),
             Some(Kind::Amend(it)) => self.amend(origin, about, Event::Amended(it)),
             Some(Kind::Register(grant)) => self.amend(origin, about, Event::Invited(grant)),
+            Some(Kind::PushReport(report)) => self.take_push_report(origin, report),
+            Some(Kind::Sleep(_)) => {
+                self.push.handle_sleep(origin, &self.state, self.now.instant);
+                self.propose_for_push();
+                Ok(())
+            }
             Some(Kind::Follow(cursor)) => {
                 self.report_rollback(&cursor);
                 Ok(())
@@ -240,7 +250,6 @@ impl Sequencer {
             }
             Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Unfollow(_) | Kind::Offers(_))
             | Some(Kind::Upload(_) | Kind::Fetch(_) | Kind::ReadRange(_))
-            | Some(Kind::PushReport(_) | Kind::Sleep(_))
             | None => Err(Reason::Malformed.because("not a request that the sequencer handles")),
         }
     }
@@ -259,7 +268,10 @@ impl Sequencer {
         self.answer_applied(shard, refusal);
         match applied.map_err(ApplyError::Skipped)? {
             Applied::Routine => {}
-            Applied::Message(sender, sequence) => {
+            Applied::Message(sender, sequence, alert) => {
+                if let Some((group, mentions)) = alert {
+                    self.push.note_alert(group, &mentions, now.instant);
+                }
                 self.charge(shard, sender, quota::message_bytes(entry.len(), sequence));
                 // A message halts no group, so no revoker can be answered.
                 return Ok(());
@@ -268,11 +280,22 @@ impl Sequencer {
             Applied::Epoch(group, author, added) => {
                 self.charge(shard, author, entry.len());
                 self.epoch_began(group, &added);
+                for device in added.into_iter().filter(|it| self.state.subscriber(*it).is_some()) {
+                    self.push.check_soon(device, group, now.instant);
+                }
             }
             Applied::Checkpoint | Applied::Retention => self.note_refreshed(shard),
             Applied::Listed(Ok(Some(appended))) => self.listed(appended),
             Applied::Listed(_) => {}
             Applied::EndingsAcknowledged => self.endings_acknowledged(shard),
+            Applied::PushReported(device) => {
+                if let Some((to, id)) = self.push.note_reported(device, now.instant) {
+                    self.notify(to, PushSaved { id });
+                }
+            }
+            Applied::PushSent(device, group, serial) => {
+                self.push.note_sent(device, group, serial, now.instant)
+            }
             Applied::Swept(swept) => self.note_swept(shard, swept),
         }
         self.answer_revokers();
@@ -289,18 +312,23 @@ impl Sequencer {
 
     /// A shard's state as of the last entry applied.
     pub fn snapshot(&self, shard: ShardId) -> Snapshot {
-        Snapshot { shard: self.state.shard(shard).clone(), debts: self.quota.large_debts() }
+        Snapshot {
+            shard: self.state.shard(shard).clone(),
+            debts: self.quota.large_debts(),
+            push: self.state.push(shard).clone(),
+        }
     }
 
     /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node.
     pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: Snapshot) {
         self.now = now;
         self.resign(shard);
-        let old = self.state.replace(shard, snapshot.shard);
+        let old = self.state.replace(shard, snapshot.shard, snapshot.push);
         self.discard(old);
         snapshot.debts.into_iter().for_each(|debt| self.quota.inherit(debt));
         // The entries that the snapshot skips may have revoked members of any group.
         self.reigns.iter_mut().flatten().for_each(Reign::restart_review);
+        self.push.restart_reviews();
         self.acknowledge_endings_everywhere();
         self.answer_revokers();
     }
@@ -357,7 +385,8 @@ impl Sequencer {
         if self.shard_to_review().is_some() || self.has_expulsions_due() {
             return self.now.instant;
         }
-        self.alarms.first().map_or(self.upkeep_at, |(at, _)| self.upkeep_at.min(*at))
+        let alarm = self.alarms.first().map(|(at, _)| *at);
+        alarm.into_iter().chain(self.push.deadline(self.now.instant)).fold(self.upkeep_at, Ord::min)
     }
 
     /// Does whatever has fallen due.
@@ -373,6 +402,8 @@ impl Sequencer {
             self.review_slice(shard);
         }
         self.continue_expulsions();
+        self.push.advance(&self.state, now);
+        self.propose_for_push();
         if self.upkeep_at <= now.instant {
             self.upkeep();
         }

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use hawser_protocol::limits::{MESSAGE_BYTES, RECORD_BYTES};
+use hawser_protocol::push::MENTIONS;
 use hawser_protocol::wire::{
     DatedPost, Message, MessageBody, Post, Reason, Record, Subject, Who, record::Body,
 };
 use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId, Purpose, names_another};
 
 use super::Sequencer;
-use crate::entry::{Action, Transition};
+use crate::entry::{Action, Alert, Transition};
 use crate::origin::Origin;
 use crate::output::Fence;
 use crate::owner::{Candidate, Owner};
@@ -50,6 +51,11 @@ impl Sequencer {
         if post.ciphertext.len() > MESSAGE_BYTES {
             return Err(Reason::TooLarge.because(format!("the limit is {MESSAGE_BYTES} bytes")));
         }
+        if post.mentions.len() > MENTIONS {
+            return Err(
+                Reason::TooLarge.because(format!("a message may mention {MENTIONS} devices"))
+            );
+        }
         let malformed =
             || Reason::Malformed.because("not a numbered private message for this group");
         let header = post.header().ok_or_else(malformed)?;
@@ -84,7 +90,9 @@ impl Sequencer {
         if !self.desk(group)?.latecomers.admits(sender, sequence, now.instant) {
             return Err(Reason::Halted.because("a removal must be committed first"));
         }
-        let (taken, rate) = (self.append(group, Body::Message(message), None), self.group_rate);
+        let alert = post.alert.then(|| self.alert(group, sender, post.mentions)).transpose()?;
+        let (taken, rate) =
+            (self.append_with(group, Body::Message(message), None, alert), self.group_rate);
         let (desk, state) = self.desk_and_state(group)?;
         if taken.as_ref().is_err_and(|denial| denial.reason == Reason::WrongEpoch) {
             desk.latecomers.note_refused(sender, sequence, now.instant);
@@ -105,6 +113,16 @@ impl Sequencer {
         body: Body,
         transition: Option<Box<Transition>>,
     ) -> Result<(), Denial> {
+        self.append_with(group, body, transition, None)
+    }
+
+    fn append_with(
+        &mut self,
+        group: GroupId,
+        body: Body,
+        transition: Option<Box<Transition>>,
+        alert: Option<Alert>,
+    ) -> Result<(), Denial> {
         let shard = self.state.layout.group_shard(group);
         let time_ms = self.log_time_ms(shard);
         let time_tag = self.time_tag(shard, time_ms);
@@ -121,7 +139,11 @@ impl Sequencer {
             return Err(Reason::TooLarge.because(format!("a record may have {RECORD_BYTES} bytes")));
         }
         tip.apply(&record, transition.as_deref())?;
-        self.propose_behind(fence, shard, Action::Record(encoded.into(), transition));
+        let action = match alert {
+            Some(alert) => Action::AlertingMessage(encoded.into(), alert),
+            None => Action::Record(encoded.into(), transition),
+        };
+        self.propose_behind(fence, shard, action);
         Ok(())
     }
 }

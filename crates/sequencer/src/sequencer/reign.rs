@@ -86,6 +86,7 @@ impl Sequencer {
         });
         reign.note_applied(state.time_ms, now, self.time_in_doubt);
         reign.restart_review();
+        self.push.lead(shard, &self.state);
         self.propose(shard, Action::Lead(self.stamp_key(shard)));
         self.acknowledge_endings(shard);
         self.review_slice(shard);
@@ -112,7 +113,8 @@ impl Sequencer {
     /// This node no longer leads the shard. What it proposed may or may not be committed.
     pub fn resign(&mut self, shard: ShardId) {
         if let Some(reign) = self.reigns[usize::from(shard)].take() {
-            self.discard(reign);
+            let push = self.push.resign(shard);
+            self.discard((reign, push));
         }
     }
 }

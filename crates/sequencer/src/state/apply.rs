@@ -8,8 +8,8 @@ use hawser_protocol::wire::{ListEntry, Message, Reason, Record, record::Body};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::group::Seat;
-use super::{Appended, ClaimId, Device, Group, Shard, State, Swept};
-use crate::entry::{Action, LogEntry, Transition};
+use super::{Appended, ClaimId, Device, Group, PushState, Shard, State, Swept};
+use crate::entry::{Action, Alert, LogEntry, PushAction, Transition};
 use crate::format;
 use crate::history::{EpochStart, Stream};
 use crate::layout::ShardId;
@@ -18,8 +18,8 @@ use crate::output::{Output, Published};
 /// What an entry did, as far as a leader cares.
 pub(crate) enum Applied {
     Routine,
-    /// A device sent the message with this number.
-    Message(DeviceId, u64),
+    /// A device sent the message with this number. If it alerts: in which group, and whom it mentions.
+    Message(DeviceId, u64, Option<(GroupId, Vec<DeviceId>)>),
     Stocked(DeviceId),
     /// A device began a group's epoch, with these new members.
     Epoch(GroupId, DeviceId, Vec<DeviceId>),
@@ -30,6 +30,9 @@ pub(crate) enum Applied {
     /// Retention may have changed.
     Retention,
     EndingsAcknowledged,
+    PushReported(DeviceId),
+    /// With the serial of the subscription.
+    PushSent(DeviceId, GroupId, u64),
 }
 
 /// Where an entry's effects go.
@@ -37,6 +40,7 @@ struct Effects<'a> {
     shard: ShardId,
     time_ms: u64,
     out: &'a mut VecDeque<Output>,
+    push: &'a mut PushState,
 }
 
 impl Effects<'_> {
@@ -59,10 +63,28 @@ impl State {
             state.retention.note_delay(state.time_ms, until_ms);
         }
         let previous_ms = std::mem::replace(&mut state.time_ms, time_ms);
-        let mut effects = Effects { shard, time_ms, out };
+        let mut effects = Effects { shard, time_ms, out, push: &mut self.push[usize::from(shard)] };
         match entry.action {
             Action::Record(bytes, transition) => {
-                return state.apply_record(bytes, transition.as_deref(), effects);
+                return state.apply_record(bytes, transition.as_deref(), None, effects);
+            }
+            Action::AlertingMessage(bytes, alert) => {
+                return state.apply_record(bytes, None, Some(alert), effects);
+            }
+            Action::Push(device, action) => {
+                let applied = match action {
+                    PushAction::Report { .. } | PushAction::Unsubscribe => {
+                        Applied::PushReported(device)
+                    }
+                    PushAction::Sent { group, serial, .. } => {
+                        Applied::PushSent(device, group, serial)
+                    }
+                    PushAction::Drop { .. } => Applied::Routine,
+                };
+                if !state.directory.has_ended(device) {
+                    effects.push.apply(device, action, time_ms);
+                }
+                return Ok(applied);
             }
             Action::Checkpoint { group: id, epoch, checkpoint } => {
                 let group = state.groups.get_mut(&id).filter(|group| !group.is_disbanded());
@@ -86,6 +108,8 @@ impl State {
             Action::List { account, entry, skeleton } => {
                 let entry = ListEntry::decode(entry).map_err(|e| Reason::Malformed.because(e))?;
                 let appended = state.directory.append(account, entry, &skeleton, time_ms);
+                let ended = appended.iter().flatten().flat_map(|it| &it.ended);
+                ended.for_each(|device| effects.push.unsubscribe(*device));
                 return Ok(Applied::Listed(appended));
             }
             Action::Stock { device: id, batch, one_time, last_resort, expires_ms } => {
@@ -108,6 +132,13 @@ impl State {
             }
             Action::Sweep => {
                 let swept = state.sweep_slice();
+                let is_disbanded =
+                    |id: &&GroupId| state.groups.get(*id).is_some_and(|it| it.is_disbanded());
+                swept
+                    .groups
+                    .iter()
+                    .filter(is_disbanded)
+                    .for_each(|id| effects.push.forget_group(*id));
                 let expire = |before_ms| Output::Expire { shard, before_ms };
                 effects.out.extend(swept.expire_before_ms.map(expire));
                 return Ok(Applied::Swept(swept));
@@ -134,6 +165,7 @@ impl Shard {
         &mut self,
         bytes: Bytes,
         transition: Option<&Transition>,
+        alert: Option<Alert>,
         mut effects: Effects<'_>,
     ) -> Result<Applied, Denial> {
         let record = Record::decode(bytes.clone()).map_err(|e| Reason::Malformed.because(e))?;
@@ -165,8 +197,10 @@ impl Shard {
             Some(Body::Message(message)) => Some((message.sender, message.sequence)),
             _ => None,
         };
+        alert.iter().for_each(|alert| effects.push.note_alert(id, number, alert));
+        let alert = alert.map(|alert| (id, alert.mentions));
         let (mut applied, author) = match &record.body {
-            Some(Body::Message(it)) => (Applied::Message(it.sender, it.sequence), it.sender),
+            Some(Body::Message(it)) => (Applied::Message(it.sender, it.sequence, alert), it.sender),
             Some(Body::Commit(commit)) => (Applied::Routine, commit.committer),
             Some(Body::Creation(creation)) => (Applied::Routine, creation.creator),
             _ => (Applied::Routine, DeviceId::default()),
@@ -188,6 +222,7 @@ impl Shard {
             for device in &added {
                 self.memberships.begin(*device, id, group.seat(*device)?);
             }
+            effects.push.forget_members(id, &removed);
             applied = Applied::Epoch(id, author, added.clone());
         }
         let published =

@@ -8,6 +8,7 @@ mod directory;
 mod endings;
 mod group;
 mod memberships;
+mod push;
 mod retention;
 mod sweep;
 
@@ -27,6 +28,8 @@ use self::endings::KnownEndings;
 pub(crate) use self::group::{Group, stranger};
 use self::memberships::Memberships;
 pub use self::memberships::Span;
+use self::push::PushState;
+pub(crate) use self::push::{Subscriber, find_cursor};
 use self::retention::Retention;
 pub(crate) use self::retention::STOP_MS;
 use self::sweep::Sweep;
@@ -42,6 +45,20 @@ use crate::paged_map::PagedMap;
 pub struct Snapshot {
     pub(crate) shard: Shard,
     pub(crate) debts: Vec<Debt>,
+    pub(crate) push: PushState,
+}
+
+/// A [`Snapshot`] of format 9, which had no push.
+#[derive(Deserialize)]
+struct SnapshotV9 {
+    shard: Shard,
+    debts: Vec<Debt>,
+}
+
+impl From<SnapshotV9> for Snapshot {
+    fn from(SnapshotV9 { shard, debts }: SnapshotV9) -> Self {
+        Self { shard, debts, push: PushState::default() }
+    }
 }
 
 impl Snapshot {
@@ -52,7 +69,7 @@ impl Snapshot {
 
     /// Reads what [`encode`](Self::encode) wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
-        format::decode(bytes)
+        format::decode_or_migrate::<SnapshotV9, _>(bytes)
     }
 }
 
@@ -94,16 +111,25 @@ impl Shard {
 pub(crate) struct State {
     pub(crate) layout: Layout,
     shards: Vec<Shard>,
+    push: Vec<PushState>,
 }
 
 impl State {
     pub(crate) fn new(layout: Layout) -> Self {
         let shards = vec![Shard::default(); layout.shards().into()];
-        Self { layout, shards }
+        Self { layout, push: vec![PushState::default(); shards.len()], shards }
     }
 
     pub(crate) fn shard(&self, shard: ShardId) -> &Shard {
         &self.shards[usize::from(shard)]
+    }
+
+    pub(crate) fn push(&self, shard: ShardId) -> &PushState {
+        &self.push[usize::from(shard)]
+    }
+
+    pub(crate) fn subscriber(&self, device: DeviceId) -> Option<&Subscriber> {
+        self.push(self.layout.device_shard(device)).subscriber(device)
     }
 
     pub(crate) fn group(&self, id: GroupId) -> Option<&Arc<Group>> {
@@ -227,7 +253,13 @@ impl State {
     }
 
     /// Replaces a shard's state, and returns the old one.
-    pub(crate) fn replace(&mut self, shard: ShardId, new: Shard) -> Shard {
-        std::mem::replace(&mut self.shards[usize::from(shard)], new)
+    pub(crate) fn replace(
+        &mut self,
+        shard: ShardId,
+        new: Shard,
+        push: PushState,
+    ) -> (Shard, PushState) {
+        let at = usize::from(shard);
+        (std::mem::replace(&mut self.shards[at], new), std::mem::replace(&mut self.push[at], push))
     }
 }

@@ -35,7 +35,9 @@ pub(super) fn make_room(connections: &mut usize) -> usize {
     // If this fails, the lower limit stands.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
-    let room = descriptors.saturating_sub(RESERVED + DOORSTEP).max(descriptors / 8);
+    let room = descriptors
+        .saturating_sub(RESERVED + DOORSTEP + super::push::sockets())
+        .max(descriptors / 8);
     if room < *connections {
         tracing::info!(descriptors, connections = room, "descriptors limit the connections");
         *connections = room;

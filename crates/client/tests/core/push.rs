@@ -1,0 +1,183 @@
+//! Which messages wake which devices.
+
+use std::time::Duration;
+
+use hawser_client::{PushStatus, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, Policy, PushSubscription, request::Kind};
+use hawser_sequencer::PushOutcome::{self, Accepted, Failed, Gone};
+use hawser_sequencer::sim::steps;
+
+use crate::world::World;
+
+const NONE: [(usize, bool); 0] = [];
+const MESSAGE: [(usize, bool); 1] = [(1, false)];
+const MENTION: [(usize, bool); 1] = [(1, true)];
+
+fn subscribe(world: &mut World, phone: usize, name: &str) {
+    let (p256dh, auth) = (vec![4; 65].into(), vec![0; 16].into());
+    let endpoint = format!("https://push.example/{name}");
+    let subscription = PushSubscription { endpoint, p256dh, auth, app_url: String::new() };
+    world.phones[phone].device.subscribe_push(subscription, world.now_ms).unwrap();
+    world.settle();
+}
+
+/// A group of three, in which phone 1 has subscribed and gone offline.
+fn asleep() -> (World, GroupId) {
+    let (mut world, group) = World::with_group(3);
+    subscribe(&mut world, 1, "first");
+    assert_eq!(world.phones[1].device.push_status(), PushStatus::On);
+    world.go_offline(1);
+    (world, group)
+}
+
+fn say(world: &mut World, phone: usize, group: GroupId, payload: Payload) {
+    world.phones[phone].device.send(group, payload.to_bytes(), world.now_ms).unwrap();
+}
+
+/// Lets time pass, and answers the pushes. Gives each one's phone, and whether it is for a mention.
+fn pushes(world: &mut World, span_ms: u64, outcome: PushOutcome) -> Vec<(usize, bool)> {
+    world.run(span_ms);
+    let mut woken = Vec::new();
+    while let Some(push) = world.relay.host.sequencer.poll_push() {
+        let host = &mut world.relay.host;
+        host.sequencer.handle_push_outcome(host.now, &push, outcome);
+        woken.push(((0..99).find(|it| world.id(*it) == push.device).unwrap(), push.is_mention));
+    }
+    world.run(0);
+    woken
+}
+
+/// The pushes that leave within a second of a text from phone 0.
+fn text(world: &mut World, group: GroupId, body: &str) -> Vec<(usize, bool)> {
+    say(world, 0, group, Payload::text(body));
+    pushes(world, 1000, Accepted)
+}
+
+fn visit(world: &mut World, phone: usize) {
+    world.go_online(phone);
+    world.settle();
+    world.go_offline(phone);
+}
+
+#[test]
+fn a_group_is_pushed_once_until_the_device_returns() {
+    let (mut world, group) = asleep();
+    assert_eq!(text(&mut world, group, "one"), MESSAGE);
+    assert_eq!(text(&mut world, group, "two"), NONE);
+    world.crash(1);
+    visit(&mut world, 1);
+    assert_eq!(pushes(&mut world, 60_000, Accepted), NONE);
+    assert_eq!(text(&mut world, group, "three"), MESSAGE);
+}
+
+#[test]
+fn reactions_edits_commits_and_ones_own_messages_wake_nobody() {
+    let (mut world, group) = asleep();
+    let sibling = world.enrol_sibling(1);
+    world.grant(0, group, Wish::Add(vec![world.id(sibling)]));
+    for payload in [Payload::reaction(1, "+"), Payload::edit(1, "@p1"), Payload::deletion(1)] {
+        say(&mut world, 0, group, payload);
+    }
+    say(&mut world, sibling, group, Payload::text("a note for @p1"));
+    assert_eq!(pushes(&mut world, 60_000, Accepted), NONE);
+    assert_eq!(text(&mut world, group, "hello"), MESSAGE);
+}
+
+#[test]
+fn only_mentions_pass_a_mute_and_they_are_a_minute_apart() {
+    let (mut world, group) = asleep();
+    world.phones[1].device.set_push_muted(group, true, world.now_ms);
+    visit(&mut world, 1);
+    assert_eq!(text(&mut world, group, "@p2 and @p10"), NONE);
+    assert_eq!(text(&mut world, group, "@p2, @P1, @p0"), MENTION);
+    assert_eq!(text(&mut world, group, "@p1?"), NONE);
+    assert_eq!(pushes(&mut world, 60_000, Accepted), MENTION);
+    assert_eq!(pushes(&mut world, 120_000, Accepted), NONE);
+}
+
+#[test]
+fn a_connected_device_is_pushed_to_only_if_it_stops_reporting() {
+    let (mut world, group) = asleep();
+    world.go_online(1);
+    world.settle();
+    for _ in 0..45 {
+        assert_eq!(text(&mut world, group, "@p1"), NONE);
+    }
+    world.relay.fail_over();
+    assert_eq!(pushes(&mut world, 80_000, Accepted), NONE);
+
+    world.intercept = Box::new(|it| matches!(it.kind, Some(Kind::PushReport(_))).then(Vec::new));
+    say(&mut world, 0, group, Payload::text("are you there?"));
+    assert_eq!(pushes(&mut world, 12_500, Accepted), MESSAGE);
+    assert!(world.phones[1].device.relay().is_some());
+}
+
+#[test]
+fn a_new_leader_repeats_only_the_pushes_whose_end_was_not_logged() {
+    let (mut world, group) = asleep();
+    say(&mut world, 0, group, Payload::text("one"));
+    world.run(1000);
+    assert!(world.relay.host.sequencer.poll_push().is_some());
+    world.relay.fail_over();
+    assert_eq!(pushes(&mut world, 100, Accepted), MESSAGE);
+    world.relay.fail_over();
+    assert_eq!(text(&mut world, group, "two"), NONE);
+}
+
+#[test]
+fn retries_back_off_and_keep_to_the_wait_that_the_service_asks_for() {
+    let (mut world, group) = asleep();
+    say(&mut world, 0, group, Payload::text("one"));
+    let tries = (0..100).flat_map(|_| pushes(&mut world, 1000, Failed(Duration::ZERO))).count();
+    assert!((6..=7).contains(&tries), "{tries}");
+    assert_eq!(pushes(&mut world, 200_000, Failed(Duration::from_hours(1))), MESSAGE);
+    assert_eq!(pushes(&mut world, 3_599_000, Accepted), NONE);
+    assert_eq!(pushes(&mut world, 200_000, Accepted), MESSAGE);
+}
+
+#[test]
+fn a_dead_subscription_is_dropped_and_its_device_is_told() {
+    let (mut world, group) = asleep();
+    say(&mut world, 0, group, Payload::text("one"));
+    assert_eq!(pushes(&mut world, 1000, Gone), MESSAGE);
+    assert_eq!(text(&mut world, group, "@p1"), NONE);
+    visit(&mut world, 1);
+    assert!(matches!(world.phones[1].device.push_status(), PushStatus::Dropped(_)));
+
+    subscribe(&mut world, 1, "second");
+    visit(&mut world, 1);
+    assert_eq!(text(&mut world, group, "two"), MESSAGE);
+    world.phones[1].device.unsubscribe_push(world.now_ms);
+    visit(&mut world, 1);
+    assert_eq!(world.phones[1].device.push_status(), PushStatus::Off);
+    assert_eq!(text(&mut world, group, "@p1"), NONE);
+}
+
+#[test]
+fn new_groups_wake_a_device_but_one_adder_gets_only_a_few() {
+    let (mut world, _) = asleep();
+    let mut new_group = |adder: usize| {
+        let group =
+            world.phones[adder].device.create_group("", Policy::open(), world.now_ms).unwrap();
+        world.grant(adder, group, Wish::Add(vec![world.id(1)]));
+        say(&mut world, adder, group, Payload::text("hello"));
+        pushes(&mut world, 1000, Accepted)
+    };
+    assert_eq!((0..12).flat_map(|_| new_group(0)).count(), 8);
+    assert_eq!(new_group(2), MESSAGE);
+}
+
+#[test]
+fn devices_that_have_been_woken_add_nothing_to_the_cost_of_a_message() {
+    let costs = [0, 15].map(|subscribers| {
+        let (mut world, group) = World::with_group(16);
+        (1..=subscribers).for_each(|phone| subscribe(&mut world, phone, "any"));
+        (1..16).for_each(|phone| world.go_offline(phone));
+        assert_eq!(text(&mut world, group, "one").len(), subscribers);
+        let before = steps();
+        text(&mut world, group, "two");
+        steps() - before
+    });
+    assert_eq!(costs[0], costs[1]);
+}

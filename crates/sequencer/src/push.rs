@@ -1,0 +1,422 @@
+//! Deciding which devices to wake by Web Push.
+//!
+//! The leader of a device's shard does that for it. Whether a push is due is a function of replicated
+//! state (`state/push.rs`), and stays so until the log says that it was sent. All that is here only
+//! tells the leader when to look, and a new leader rebuilds it. So a failover can repeat a push, but
+//! cannot lose one.
+//!
+//! A device is *armed* in a group if the next alert there would be pushed to it. A message disarms
+//! them all in one step, and they are checked later, in slices.
+
+mod agenda;
+mod delivery;
+mod presence;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use hawser_protocol::push::GROUPS;
+use hawser_protocol::wire::{PushCursor, PushLevel, PushReport, Reason};
+use hawser_protocol::{Denial, DeviceId, GroupId};
+
+use self::agenda::{Agenda, Task};
+pub use self::delivery::{Push, PushOutcome};
+use self::presence::Presence;
+use crate::desk::Buckets;
+use crate::entry::PushAction;
+use crate::layout::{Layout, ShardId};
+use crate::origin::{Now, Origin};
+use crate::owner::Owner;
+use crate::state::{State, Subscriber, find_cursor};
+
+/// About how many groups are checked before the node's thread is given back.
+const SLICE: usize = 256;
+/// The least time between pushes for mentions of one device in one group.
+const MENTION_MS: u64 = 60_000;
+/// What a report takes from its person's token bucket, what each of its groups adds, and the bucket's size.
+const REPORT: Duration = Duration::from_millis(100);
+const REPORTED_GROUP: Duration = Duration::from_millis(1);
+const REPORT_BURST: Duration = Duration::from_secs(20);
+/// A report keeps this many groups that the device is not in, as this node may just be behind.
+const UNSEATED_GROUPS: usize = 16;
+/// Anyone can add a device to groups. In those that it has not listed, one adder gets it woken this
+/// often, and about eight times at once.
+const UNLISTED: Duration = Duration::from_hours(1);
+const UNLISTED_BURST: Duration = Duration::from_hours(7);
+
+/// One node's soft state for the devices whose shards it leads.
+pub(crate) struct Dispatcher {
+    layout: Layout,
+    leaders: Vec<Option<Leader>>,
+    armed: HashMap<GroupId, BTreeSet<DeviceId>>,
+    disarmed: VecDeque<(GroupId, BTreeSet<DeviceId>)>,
+    agenda: Agenda,
+    reports: Buckets,
+    unlisted: Buckets<(DeviceId, Owner)>,
+    pub(crate) proposals: VecDeque<(DeviceId, PushAction)>,
+    pub(crate) pushes: VecDeque<Push>,
+}
+
+/// What lasts for one term of a shard's leadership.
+#[derive(Default)]
+struct Leader {
+    awake: HashMap<DeviceId, Presence>,
+    /// Each device's reports that are proposed but not applied, with whom to answer for each.
+    unapplied: HashMap<DeviceId, VecDeque<Option<(Origin, u64)>>>,
+    attempts: HashMap<(DeviceId, GroupId), Attempt>,
+    /// The first subscriber that has yet to be checked in this term.
+    unreviewed: Option<DeviceId>,
+}
+
+struct Attempt {
+    serial: u64,
+    failures: u32,
+    /// `None` from when the push leaves until its failure is known or its end is applied.
+    retry_at: Option<Instant>,
+}
+
+impl Dispatcher {
+    pub(crate) fn new(layout: Layout) -> Self {
+        let leaders = (0..layout.shards()).map(|_| None).collect();
+        let (armed, disarmed, agenda, reports, unlisted, proposals, pushes) = Default::default();
+        Self { layout, leaders, armed, disarmed, agenda, reports, unlisted, proposals, pushes }
+    }
+
+    pub(crate) fn lead(&mut self, shard: ShardId, state: &State) {
+        let unreviewed = state.push(shard).subscribers_from(DeviceId::default()).next();
+        self.leaders[usize::from(shard)] = Some(Leader { unreviewed, ..Leader::default() });
+    }
+
+    /// Returns what is to be freed, if that is anything.
+    pub(crate) fn resign(&mut self, shard: ShardId) -> Option<impl Send + 'static + use<>> {
+        self.leaders[usize::from(shard)].take()
+    }
+
+    /// A snapshot has skipped entries, which may have been alerts.
+    pub(crate) fn restart_reviews(&mut self) {
+        self.leaders.iter_mut().flatten().for_each(|it| it.unreviewed = Some(DeviceId::default()));
+    }
+
+    /// Returns whether the report can be answered now. If not, [`Self::note_reported`] will say when.
+    pub(crate) fn handle_report(
+        &mut self,
+        origin: Origin,
+        report: PushReport,
+        state: &State,
+        now: Instant,
+    ) -> Result<bool, Denial> {
+        let (PushReport { id, subscription, awake, cursors }, device) = (report, origin.device);
+        if cursors.len() > GROUPS {
+            return Err(Reason::TooLarge.because(format!("a report may list {GROUPS} groups")));
+        }
+        subscription.iter().try_for_each(|it| it.check())?;
+        let owner = Owner::from(state.vouched(device)?.account);
+        if self.reports.wait(owner, REPORT_BURST, now).is_some() {
+            return Err(Reason::Overloaded.because("this person's devices report too often"));
+        }
+        let cost = REPORT + REPORTED_GROUP * cursors.len() as u32;
+        self.reports.charge(owner, cost, REPORT_BURST + cost, now);
+
+        let Some(leader) = self.leader(device) else { return Ok(false) };
+        leader.awake.remove(&device);
+        let (logged, is_current) =
+            (state.subscriber(device), !leader.unapplied.contains_key(&device));
+        let Some(subscription) = subscription.map(Arc::from) else {
+            if is_current && logged.is_none() {
+                return Ok(true);
+            }
+            self.log_report(device, PushAction::Unsubscribe, Some((origin, id)));
+            return Ok(false);
+        };
+        let logged = logged.filter(|it| it.subscription == subscription);
+        if logged.is_some_and(|it| it.is_dropped) {
+            let why =
+                "the push service no longer has this subscription, or the relay may not use it";
+            return Err(Reason::Expired.because(why));
+        }
+        let cursors = tidy(cursors, device, state);
+        let levels = |it: &PushCursor| (it.group, it.level);
+        let is_logged = |it: &Subscriber| match awake {
+            true => it.is_awake && it.cursors.iter().map(levels).eq(cursors.iter().map(levels)),
+            false => !it.is_awake && it.cursors == cursors,
+        };
+        let is_logged = is_current && logged.is_some_and(is_logged);
+        if awake {
+            let presence = Presence::new(Some(origin), cursors.clone(), now);
+            let until = presence.until;
+            leader.awake.insert(device, presence);
+            self.agenda.add(until, Task::Presence(device));
+        }
+        if is_logged {
+            self.agenda.add(now, Task::Device(device));
+        } else {
+            let action = PushAction::Report { subscription, is_awake: awake, cursors };
+            self.log_report(device, action, Some((origin, id)));
+        }
+        Ok(is_logged)
+    }
+
+    pub(crate) fn handle_sleep(&mut self, origin: Origin, state: &State, now: Instant) {
+        if self.presence(origin.device, state, now).is_some_and(|it| it.rests_on(origin)) {
+            self.end_presence(origin.device, state, now);
+        }
+    }
+
+    pub(crate) fn handle_outcome(&mut self, push: &Push, outcome: PushOutcome, now: Instant) {
+        let Push { device, group, record, is_mention, serial, .. } = *push;
+        let Some(leader) = self.leader(device) else { return };
+        let attempt = leader.attempts.get_mut(&(device, group));
+        let Some(attempt) = attempt.filter(|it| it.serial == serial) else { return };
+        if let PushOutcome::Failed(retry_after) = outcome {
+            attempt.failures += 1;
+            attempt.retry_at = push.backoff(attempt.failures, retry_after).map(|wait| now + wait);
+            if let Some(at) = attempt.retry_at {
+                return self.agenda.add(at, Task::Group(device, group));
+            }
+        }
+        if matches!(outcome, PushOutcome::Gone | PushOutcome::Unusable) {
+            self.proposals.push_back((device, PushAction::Drop { serial }));
+        }
+        self.proposals.push_back((device, PushAction::Sent { serial, group, record, is_mention }));
+    }
+
+    /// An alerting message has been applied. Unless it has mentions, this takes constant time.
+    pub(crate) fn note_alert(&mut self, group: GroupId, mentions: &[DeviceId], now: Instant) {
+        self.disarmed.extend(self.armed.remove_entry(&group));
+        for device in mentions {
+            self.check_soon(*device, group, now);
+        }
+    }
+
+    pub(crate) fn check_soon(&mut self, device: DeviceId, group: GroupId, now: Instant) {
+        if self.leader(device).is_some() {
+            self.agenda.add(now, Task::Group(device, group));
+        }
+    }
+
+    /// A report has been applied. Returns whom to answer, and the report's id.
+    pub(crate) fn note_reported(
+        &mut self,
+        device: DeviceId,
+        now: Instant,
+    ) -> Option<(Origin, u64)> {
+        let unapplied = &mut self.leader(device)?.unapplied;
+        let asker = unapplied.get_mut(&device).and_then(VecDeque::pop_front);
+        if unapplied.get(&device).is_some_and(VecDeque::is_empty) {
+            unapplied.remove(&device);
+        }
+        self.agenda.add(now, Task::Presence(device));
+        self.agenda.add(now, Task::Device(device));
+        asker?
+    }
+
+    /// The end of a push has been applied.
+    pub(crate) fn note_sent(
+        &mut self,
+        device: DeviceId,
+        group: GroupId,
+        serial: u64,
+        now: Instant,
+    ) {
+        if let Some(Leader { attempts, .. }) = self.leader(device)
+            && attempts.get(&(device, group)).is_some_and(|it| it.serial == serial)
+        {
+            attempts.remove(&(device, group));
+        }
+        self.check_soon(device, group, now);
+    }
+
+    pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
+        let is_reviewing = self.leaders.iter().flatten().any(|it| it.unreviewed.is_some());
+        if is_reviewing || !self.disarmed.is_empty() { Some(now) } else { self.agenda.deadline() }
+    }
+
+    /// Does a slice of what is due. The three kinds of work take turns, and so do groups.
+    pub(crate) fn advance(&mut self, state: &State, now: Now) {
+        let mut work = 0;
+        while work < SLICE {
+            let before = work;
+            if let Some((group, mut devices)) = self.disarmed.pop_front() {
+                if let Some(device) = devices.pop_first() {
+                    self.check_group(device, group, state, now);
+                    self.disarmed.push_back((group, devices));
+                }
+                work += 1;
+            }
+            let review = self.next_unreviewed(state).map(Task::Device);
+            for task in self.agenda.pop_due(now.instant).into_iter().chain(review) {
+                match task {
+                    Task::Presence(device) => self.check_awake(device, state, now.instant),
+                    Task::Device(device) => work += self.check_device(device, state, now),
+                    Task::Group(device, group) => self.check_group(device, group, state, now),
+                }
+                work += 1;
+            }
+            if work == before {
+                return;
+            }
+        }
+    }
+
+    fn leader(&mut self, device: DeviceId) -> Option<&mut Leader> {
+        self.leaders[usize::from(self.layout.device_shard(device))].as_mut()
+    }
+
+    fn next_unreviewed(&mut self, state: &State) -> Option<DeviceId> {
+        (0..).zip(&mut self.leaders).find_map(|(shard, leader)| {
+            let unreviewed = &mut leader.as_mut()?.unreviewed;
+            let mut devices = state.push(shard).subscribers_from((*unreviewed)?);
+            let device = devices.next();
+            *unreviewed = devices.next();
+            device
+        })
+    }
+
+    fn log_report(&mut self, device: DeviceId, action: PushAction, asker: Option<(Origin, u64)>) {
+        if let Some(leader) = self.leader(device) {
+            leader.unapplied.entry(device).or_default().push_back(asker);
+            self.proposals.push_back((device, action));
+        }
+    }
+
+    /// A device's presence, if it is awake. One that an earlier leader logged as awake gets a new lease.
+    fn presence(&mut self, device: DeviceId, state: &State, now: Instant) -> Option<&mut Presence> {
+        let leader = self.leaders[usize::from(self.layout.device_shard(device))].as_mut()?;
+        if !leader.awake.contains_key(&device) && !leader.unapplied.contains_key(&device) {
+            let logged = state.subscriber(device).filter(|it| it.is_awake && !it.is_dropped)?;
+            let presence = Presence::new(None, logged.cursors.clone(), now);
+            self.agenda.add(presence.until, Task::Presence(device));
+            leader.awake.insert(device, presence);
+        }
+        leader.awake.get_mut(&device)
+    }
+
+    fn check_awake(&mut self, device: DeviceId, state: &State, now: Instant) {
+        match self.presence(device, state, now).map(|it| it.until) {
+            Some(until) if now < until => self.agenda.add(until, Task::Presence(device)),
+            Some(_) => self.end_presence(device, state, now),
+            None => {}
+        }
+    }
+
+    fn end_presence(&mut self, device: DeviceId, state: &State, now: Instant) {
+        let Some(leader) = self.leader(device) else { return };
+        if leader.unapplied.contains_key(&device) {
+            // That report may change the subscription. This is called again when it is applied.
+            leader.awake.entry(device).and_modify(|it| it.until = now);
+        } else if let Some(Presence { cursors, .. }) = leader.awake.remove(&device)
+            && let Some(Subscriber { subscription, .. }) = state.subscriber(device)
+        {
+            let subscription = subscription.clone();
+            let action = PushAction::Report { subscription, is_awake: false, cursors };
+            self.log_report(device, action, None);
+        }
+    }
+
+    /// Checks the groups that a device lists, and others that it is in. Returns how many.
+    fn check_device(&mut self, device: DeviceId, state: &State, now: Now) -> usize {
+        let Some(subscriber) = state.subscriber(device) else { return 0 };
+        let current = state.spans(device).take(GROUPS).filter(|it| it.last_record.is_none());
+        let unlisted =
+            current.map(|it| it.group).filter(|it| find_cursor(&subscriber.cursors, *it).is_none());
+        let mut checked = 0;
+        for group in subscriber.cursors.iter().map(|it| it.group).chain(unlisted) {
+            self.check_group(device, group, state, now);
+            checked += 1;
+        }
+        checked
+    }
+
+    /// Sends a push if one is due. Otherwise it arranges to be called again when one may be.
+    fn check_group(&mut self, device: DeviceId, group: GroupId, state: &State, now: Now) {
+        crate::steps::count(1);
+        let (key, serial) = ((device, group), state.subscriber(device).map(|it| it.serial));
+        let Some(leader) = self.leader(device) else { return };
+        let failures = match leader.attempts.get(&key).filter(|it| Some(it.serial) == serial) {
+            Some(Attempt { retry_at: None, .. }) => return,
+            Some(&Attempt { retry_at: Some(at), .. }) if now.instant < at => {
+                return self.agenda.add(at, Task::Group(device, group));
+            }
+            attempt => attempt.map_or(0, |it| it.failures),
+        };
+        leader.attempts.remove(&key);
+        if !leader.unapplied.contains_key(&device)
+            && let Some(push) = self.due_push(key, failures > 0, state, now)
+            && let Some(leader) = self.leader(device)
+        {
+            leader.attempts.insert(key, Attempt { serial: push.serial, failures, retry_at: None });
+            self.pushes.push_back(push);
+        }
+    }
+
+    fn due_push(
+        &mut self,
+        (device, group): (DeviceId, GroupId),
+        is_retry: bool,
+        state: &State,
+        now: Now,
+    ) -> Option<Push> {
+        let subscriber = state.subscriber(device).filter(|it| !it.is_dropped)?;
+        let account = state.active(device).ok()?.account;
+        let seat = state.group(group).filter(|it| !it.is_departing(device))?.find_seat(device)?;
+        let presence = self.presence(device, state, now.instant);
+        let listed = find_cursor(presence.map_or(&subscriber.cursors, |it| &it.cursors), group);
+        let cursor =
+            Some(listed.unwrap_or_default()).filter(|it| it.level() != PushLevel::Nothing)?;
+        let unread = cursor.next.max(seat.record + 1);
+
+        let alerts = state.push(self.layout.group_shard(group));
+        let pushed = subscriber.pushed.get(&group).copied().unwrap_or_default();
+        let again = Task::Group(device, group);
+        let mut mention = Some(alerts.latest_mention(group, device))
+            .filter(|record| *record >= unread && *record > pushed.mention);
+        let wait_ms = (pushed.mention_ms + MENTION_MS).saturating_sub(now.wall_ms);
+        if pushed.mention >= unread && wait_ms > 0 && mention.take().is_some() {
+            self.agenda.add(now.instant + Duration::from_millis(wait_ms), again);
+        }
+        let wants_any = cursor.level() == PushLevel::All && pushed.record < unread;
+        let alert =
+            Some(alerts.latest_alert(group, account)).filter(|it| wants_any && *it >= unread);
+        let Some(record) = mention.or(alert) else {
+            if wants_any {
+                self.armed.entry(group).or_default().insert(device);
+            }
+            return None;
+        };
+
+        if let Some(presence) = self.presence(device, state, now.instant) {
+            presence.expect_report(now.instant);
+            let until = presence.until;
+            self.agenda.add(until, Task::Presence(device));
+            return None;
+        }
+        if listed.is_none() && !is_retry {
+            let key = (device, Owner::of(state, seat.adder));
+            if let Some(wait) = self.unlisted.wait(key, UNLISTED_BURST, now.instant) {
+                self.agenda.add(now.instant + wait, again);
+                return None;
+            }
+            self.unlisted.charge(key, UNLISTED, UNLISTED_BURST + UNLISTED, now.instant);
+        }
+        let (subscription, serial) = (subscriber.subscription.clone(), subscriber.serial);
+        let is_mention = mention.is_some();
+        Some(Push { device, account, subscription, group, record, is_mention, serial })
+    }
+}
+
+/// Sorts a report's cursors, and bounds them by the device's memberships.
+fn tidy(mut cursors: Vec<PushCursor>, device: DeviceId, state: &State) -> Vec<PushCursor> {
+    crate::steps::count(cursors.len());
+    cursors.sort_by_key(|it| it.group);
+    cursors.dedup_by_key(|it| it.group);
+    let mut unseated = 0;
+    cursors.retain(|it| {
+        let is_seated = state.group(it.group).is_some_and(|it| it.find_seat(device).is_some());
+        unseated += usize::from(!is_seated);
+        is_seated || unseated <= UNSEATED_GROUPS
+    });
+    cursors.shrink_to_fit();
+    cursors
+}

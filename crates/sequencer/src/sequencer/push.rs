@@ -1,0 +1,56 @@
+//! Connects the push [`Dispatcher`](crate::push::Dispatcher) to requests, the logs and the node.
+
+use hawser_protocol::wire::{PushReport, PushSaved};
+use hawser_protocol::{Denial, DeviceId, GroupId};
+
+use super::Sequencer;
+use crate::entry::{Action, Alert};
+use crate::origin::{Now, Origin};
+use crate::push::{Push, PushOutcome};
+
+impl Sequencer {
+    /// The next push to send. Each must be answered with [`Self::handle_push_outcome`].
+    pub fn poll_push(&mut self) -> Option<Push> {
+        self.push.pushes.pop_front()
+    }
+
+    /// Takes the end of a try at a push.
+    pub fn handle_push_outcome(&mut self, now: Now, push: &Push, outcome: PushOutcome) {
+        self.now = now;
+        self.push.handle_outcome(push, outcome, now.instant);
+        self.propose_for_push();
+    }
+
+    pub(super) fn take_push_report(
+        &mut self,
+        from: Origin,
+        report: PushReport,
+    ) -> Result<(), Denial> {
+        let id = report.id;
+        if self.push.handle_report(from, report, &self.state, self.now.instant)? {
+            self.notify(from, PushSaved { id });
+        }
+        self.propose_for_push();
+        Ok(())
+    }
+
+    /// What to log with an alerting message. Only other people's members can be mentioned.
+    pub(super) fn alert(
+        &mut self,
+        group: GroupId,
+        sender: DeviceId,
+        mut mentions: Vec<DeviceId>,
+    ) -> Result<Alert, Denial> {
+        let (desk, state) = self.desk_and_state(group)?;
+        let sender = state.person(sender).unwrap_or_default();
+        mentions
+            .retain(|it| desk.tip.find_seat(*it).is_some() && state.person(*it) != Some(sender));
+        Ok(Alert { sender, mentions })
+    }
+
+    pub(super) fn propose_for_push(&mut self) {
+        while let Some((device, action)) = self.push.proposals.pop_front() {
+            self.propose(self.state.layout.device_shard(device), Action::Push(device, action));
+        }
+    }
+}
