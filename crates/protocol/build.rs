@@ -32,6 +32,8 @@ const STORED: &[&str] = &[
     "Grant",
     "GroupId",
     "GroupName",
+    "LabelText",
+    "LabelTexts",
     "ListHead",
     "Policy",
     "Relay",

@@ -400,7 +400,9 @@ fn end_of_rights(proposals: &[Proposal], public: &PublicGroup) -> Option<Proposa
     removed.sort_unstable();
     let due =
         wire::Policy::of(public.extensions()).ok()?.after_removing(public, &removed, &added)?;
-    Some(Proposal::GroupContextExtensions(due.to_extensions()))
+    Some(Proposal::GroupContextExtensions(
+        wire::LabelDigests::of(public.extensions()).to_extensions(&due),
+    ))
 }
 
 fn removes(devices: &[DeviceId], public: &PublicGroup) -> Vec<Proposal> {

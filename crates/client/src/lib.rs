@@ -64,7 +64,8 @@ pub use event::{
     Change, Doubt, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent, Lie,
     Listing, LookupId, MessageId, Peer, Received, Task, Transfer, Trouble, Upload, Via,
 };
-pub use group::{GroupView, NAME_BYTES, Status};
+pub use group::{GroupView, Status};
+pub use hawser_protocol::limits::NAME_BYTES;
 pub use label::Label;
 pub use shared::Shared;
 pub use store::{Batch, LoadError};

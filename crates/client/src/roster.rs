@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use hawser_mls::{GroupInfo, Member, PublicGroup, ValidatedCommit};
 use hawser_protocol::rules::{self, Judged};
-use hawser_protocol::wire::{Certificate, CommitBody, Entry, Grant, Policy, Reason};
+use hawser_protocol::wire::{Certificate, CommitBody, Entry, Grant, LabelDigests, Policy, Reason};
 use hawser_protocol::{AccountId, Denial, DeviceId, Trust};
 
 use crate::event::{Change, Peer};
@@ -129,6 +129,10 @@ impl Roster {
 
     pub(crate) fn policy(&self) -> &Policy {
         &self.policy
+    }
+
+    pub(crate) fn label_digests(&self) -> LabelDigests {
+        LabelDigests::of(self.public.extensions())
     }
 
     /// The policy once these departures have been committed, if they will change it.

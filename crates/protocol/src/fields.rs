@@ -26,8 +26,16 @@ const DEVICE_LIST: Lists = Lists(&[(3, ITEM)]);
 const FOUND: Lists = Lists(&[(2, DEVICE_LIST)]);
 const READY: Lists = Lists(&[(40, DEVICE_LIST)]);
 const RELAYS: Lists = Lists(&[(1, ITEM)]);
-const NOTICE: Lists =
-    Lists(&[(1, RECORD), (10, TURN), (3, READY), (13, FOUND), (17, RELAYS), (40, DEVICE_LIST)]);
+const SEAT_LIST: Lists = Lists(&[(6, ITEM)]);
+const NOTICE: Lists = Lists(&[
+    (1, RECORD),
+    (10, TURN),
+    (3, READY),
+    (13, FOUND),
+    (17, RELAYS),
+    (40, DEVICE_LIST),
+    (45, SEAT_LIST),
+]);
 
 impl Lists {
     fn check(&self, message: &[u8]) -> Result<(), Denial> {

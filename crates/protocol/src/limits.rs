@@ -112,6 +112,9 @@ pub const MESSAGE_GENERATIONS: u32 = 4;
 /// The most admins in a policy.
 pub const ADMINS: usize = 256;
 
+/// The longest name or topic of a group.
+pub const NAME_BYTES: usize = 256;
+
 /// The longest handle.
 pub const HANDLE_BYTES: usize = 64;
 

@@ -33,7 +33,7 @@ impl Policy {
         policy.filter(known).ok_or_else(|| Reason::Invalid.because("the group needs a policy"))
     }
 
-    /// The extensions of a group with this policy.
+    /// The extensions of a group with this policy, and [no name](crate::wire::LabelDigests::to_extensions).
     pub fn to_extensions(&self) -> Extensions {
         Extensions::default().with(POLICY_EXTENSION, self.encode_to_vec())
     }

@@ -6,14 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::wire::{LeafNode, LeafSource};
-use hawser_mls::{Member, Proposer, PublicGroup, UnixTime, ValidatedCommit, ValidatedProposal};
+use hawser_mls::{
+    Digest, Member, Proposer, PublicGroup, UnixTime, ValidatedCommit, ValidatedProposal,
+};
 
 use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
 use crate::statement::Statement;
 use crate::trust::Trust;
 use crate::wire::{
-    AccountId, Addition, Certificate, DeviceId, GroupId, Policy, Reason, Removal, Warrants, Who,
+    AccountId, Addition, Certificate, DeviceId, GroupId, LabelDigests, Policy, Reason, Removal,
+    Warrants, Who,
 };
 
 /// What a commit does, in the product's terms. Each list is sorted.
@@ -47,7 +50,7 @@ pub struct Change {
     pub expired: Vec<DeviceId>,
     /// The new policy, if it sets one.
     pub policy: Option<Policy>,
-    /// Whether that is an admin's choice, and not just [what its removals require](Policy::after_removing).
+    /// Whether it sets a name, a topic or a policy by choice, and not just [what its removals require](Policy::after_removing).
     pub chooses_policy: bool,
     /// The removed devices whose owners remain admins only because it adds other devices of theirs.
     pub swapped: Vec<DeviceId>,
@@ -187,7 +190,9 @@ fn judge_change(
         check_proposers_stay(commit, &removed)?;
         grounds = check_removals(trust, group, &policy, commit, time_ms)?;
     }
+    let only_renames = only_renames(group, &policy, commit);
     let chooses_policy = check_policy(group, &policy, &next_policy, commit, &removed)?;
+    let sets_policy = commit.extension_change().is_some() && !only_renames;
     let swapped = swapped_admins(group, &next_policy, &added, &removed);
 
     let updaters = commit.updated().iter().map(|update| &update.after);
@@ -212,14 +217,23 @@ fn judge_change(
             proposers(commit).filter(|it| DeviceId::from(it.id()) != committer),
         ),
         expired: grounds.expired,
-        policy: commit.extension_change().map(|_| next_policy),
+        policy: sets_policy.then_some(next_policy),
         chooses_policy,
         swapped,
-        closes_window: !commit.removed().is_empty() || commit.extension_change().is_some(),
+        closes_window: !commit.removed().is_empty() || sets_policy,
         valid_until_ms: entering
             .map(|member| valid_until_ms(member.node()))
             .min()
             .unwrap_or(u64::MAX),
+    })
+}
+
+/// Whether a commit sets the name or the topic, and leaves the rest of the group context as it is.
+fn only_renames(group: &PublicGroup, policy: &Policy, commit: &ValidatedCommit) -> bool {
+    commit.extension_change().is_some_and(|change| {
+        let next = LabelDigests::of(&change.extensions);
+        next != LabelDigests::of(group.extensions())
+            && change.extensions == next.to_extensions(policy)
     })
 }
 
@@ -242,10 +256,21 @@ fn check_policy(
             None => Ok(false),
         };
     };
-    if due.is_some_and(|due| change.extensions == due.to_extensions()) {
+    let digests = LabelDigests::of(group.extensions());
+    if due.as_ref().is_some_and(|due| change.extensions == digests.to_extensions(due)) {
         return Ok(false);
     }
-    if !policy.is_admin(proposer(&change.proposer)?.account()) {
+    // A longer one could leave no room in the group context for an admin's successor.
+    if LabelDigests::of(&change.extensions).halves().iter().any(|it| it.len() > size_of::<Digest>())
+    {
+        return Err(Reason::Invalid.because("that is not the digest of a name"));
+    }
+    let is_admin = policy.is_admin(proposer(&change.proposer)?.account());
+    if due.is_none() && only_renames(group, policy, commit) {
+        let may_rename = is_admin || policy.admins.is_empty();
+        return if may_rename { Ok(true) } else { forbidden("only admins may rename the group") };
+    }
+    if !is_admin {
         return forbidden("only admins may change the policy");
     }
     let present = next.admins_present(commit.next(), &[]);

@@ -319,7 +319,7 @@ impl Session {
 pub(super) fn queued(device: &Device) -> Vec<Ticket> {
     let groups = device.groups().filter(|group| !group.is_departing(device.id()));
     let tickets = groups.flat_map(|view| {
-        let messages = view.unsent().map(|(id, _)| id).chain(view.renames()).map(Errand::Message);
+        let messages = view.unsent().map(|(id, _)| id).map(Errand::Message);
         let errands = messages.chain(view.wishes().map(Errand::Wish));
         errands.map(move |errand| Ticket { group: view.id(), errand })
     });

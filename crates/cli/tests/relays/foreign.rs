@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_protocol::wire::{
-    Ask, Certificate, Commit, DeviceId, Enter, Follow, GroupId, GroupName, Hello, Invitation,
+    Ask, Certificate, Commit, DeviceId, Enter, Follow, GroupId, Hello, Invitation, LabelTexts,
     Message, Need, Payload, Post, Stock, Text, Turn, notice::Kind, payload, record::Body,
 };
 use mls_rs::client_builder::MlsConfig;
@@ -28,7 +28,7 @@ use crate::member::Member;
 
 const SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
 const POLICY: u16 = 0xF0A1;
-const NAME: u16 = 0xF0A2;
+const NAME: u16 = 0xF0A6;
 const SENIORITY: u16 = 0xF0A5;
 
 #[test]
@@ -167,7 +167,7 @@ impl<C: MlsConfig> Foreigner<C> {
         let members = keys.roster().members_iter().map(|it| device_id(&it.signing_identity));
         let since = members.zip(epochs).collect();
         let member = Self { line, group, keys, key, device, sent: 0, saved: 0, turn: None, since };
-        (member, GroupName::decode(&name[..]).unwrap().text)
+        (member, LabelTexts::decode(&name[..]).unwrap().name.unwrap().text)
     }
 
     fn say(&mut self, body: &str) {

@@ -139,6 +139,9 @@ fn assert_queued_work_is_done(fleet: &Fleet) {
         member.sees(&quay, "name", "North quay");
         member.sees(&quay, "topic", "Berths and cranes");
     }
+    let dara = Member::at(fleet, "dara");
+    dara.sees(&quay, "name", "North quay");
+    dara.sees(&quay, "topic", "Berths and cranes");
     assert_saves(fleet, &bram, "queued");
     cleo.sees(&quay, "status", "removed");
 }

@@ -4,9 +4,11 @@
 //! and ends in an event that bears the id.
 
 use bytes::Bytes;
-use hawser_protocol::limits::MESSAGE_BYTES;
+use hawser_protocol::limits::{MESSAGE_BYTES, NAME_BYTES};
 use hawser_protocol::rules::judge_group;
-use hawser_protocol::wire::{Federation, Invitation, Policy, Reason, Relay};
+use hawser_protocol::wire::{
+    Federation, Invitation, LabelDigests, LabelTexts, Policy, Reason, Relay,
+};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
 use super::Device;
@@ -15,7 +17,8 @@ use crate::consent::Consent;
 use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{LookupId, MessageId, Peer};
-use crate::group::{Content, Group, GroupView, NAME_BYTES, sign_label};
+use crate::group::{Content, Group, GroupView, salt_label};
+use crate::label::Label;
 use crate::roster::Roster;
 use crate::wish::{Wish, WishId};
 
@@ -41,21 +44,24 @@ impl Device {
         }
         let id =
             GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.chance.rng());
-        let (extensions, me) = (policy.to_extensions(), cx.identity.mls());
+        let Label { name, topic } = Label::parse(name);
+        let texts = salt_label(Some(name), Some(topic), cx);
+        let extensions = LabelDigests::default().with(&texts).to_extensions(&policy);
+        let me = cx.identity.mls();
         let keys =
             hawser_mls::Group::create(&id.to_bytes(), extensions, &me, &cx.trust, cx.chance.rng());
-        self.take_group(name, keys.map_err(Denial::from)?, true, now_ms)
+        self.take_group(&texts, keys.map_err(Denial::from)?, true, now_ms)
     }
 
     /// Puts on the relay a group whose keys were made elsewhere, with whatever members it has.
     /// Each of the others must [adopt](Self::adopt) it.
     pub fn found(&mut self, keys: hawser_mls::Group, now_ms: u64) -> Result<GroupId, CommandError> {
-        self.take_group("", keys, true, now_ms)
+        self.take_group(&LabelTexts::default(), keys, true, now_ms)
     }
 
     /// Takes a seat in a group that another member [founds](Self::found), in the same epoch.
     pub fn adopt(&mut self, keys: hawser_mls::Group, now_ms: u64) -> Result<GroupId, CommandError> {
-        self.take_group("", keys, false, now_ms)
+        self.take_group(&LabelTexts::default(), keys, false, now_ms)
     }
 
     /// Queues a message. It ends in [`Saved`](crate::GroupEvent::Saved) or
@@ -71,20 +77,16 @@ impl Device {
     }
 
     /// Queues a new name for the group, a new topic, or both, as [`Label::edit`](crate::Label::edit)
-    /// writes them. Each is a message, and this returns the last. Only an admin may, if the group has any.
+    /// writes them. It is a wish, and ends in [`Ended`](crate::GroupEvent::Ended).
+    /// Only an admin may, if the group has any.
     pub fn rename(
         &mut self,
         group: GroupId,
         name: &str,
         now_ms: u64,
-    ) -> Result<MessageId, CommandError> {
+    ) -> Result<WishId, CommandError> {
         check_length(name.len(), NAME_BYTES)?;
-        self.write_in(group, now_ms, |group, cx| {
-            if !group.may_rename(cx.device.id) {
-                return Err(Reason::Forbidden.because("only admins may rename the group").into());
-            }
-            sign_label(name, cx).into_iter().try_fold(0, |_, it| group.send(Content::Name(it), cx))
-        })
+        self.write_in(group, now_ms, |group, cx| group.rename(name, cx))
     }
 
     /// Asks for a change. It ends in [`Ended`](crate::GroupEvent::Ended).
@@ -295,7 +297,7 @@ impl Device {
 
     fn take_group(
         &mut self,
-        name: &str,
+        texts: &LabelTexts,
         keys: hawser_mls::Group,
         creating: bool,
         now_ms: u64,
@@ -313,7 +315,7 @@ impl Device {
         }
         let roster = Roster::new(keys.public().clone())?;
         self.cx.config.shared.iter().for_each(|shared| shared.offer(id, &roster));
-        let group = Group::found(name, keys, roster, creating, &mut self.cx.scope(id));
+        let group = Group::found(texts, keys, roster, creating, &mut self.cx.scope(id));
         self.groups.insert(id, Box::new(group));
         self.stirred.push(id);
         self.hurry();

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_mls::KeyPackage;
 use hawser_protocol::DeviceId;
 use hawser_protocol::limits::DEVICE_PROPOSALS;
-use hawser_protocol::wire::{Need, Policy};
+use hawser_protocol::wire::{LabelTexts, Need, Policy};
 
 use super::claims::Claims;
+use super::edit::Edit;
 use super::wishes::{Aim, Pending, Wishes};
 use crate::wish::WishId;
 
@@ -22,6 +23,7 @@ pub(super) struct Agenda<'a> {
     /// Those of them whose owners are being removed.
     pub(super) remove_owners: BTreeSet<DeviceId>,
     pub(super) policy: Option<&'a Policy>,
+    pub(super) rename: Option<&'a LabelTexts>,
     /// The wishes behind all this, and those behind the removals alone.
     pub(super) wishes: Vec<WishId>,
     pub(super) removals: Vec<WishId>,
@@ -78,6 +80,7 @@ impl<'a> Agenda<'a> {
             }
             Aim::Leave => self.remove.extend([me]),
             Aim::Rotate => self.rotate = true,
+            Aim::Policy(Edit::Label(texts)) => self.rename = Some(texts),
             Aim::Policy(_) => self.policy = wish.draft.as_ref(),
         }
         if matches!(wish.aim, Aim::Remove(_) | Aim::Leave) {
@@ -89,7 +92,7 @@ impl<'a> Agenda<'a> {
 
     /// What to ask for, removals apart.
     pub(super) fn need(&self) -> Need {
-        let by_commit = self.policy.is_some() || self.retract;
+        let by_commit = self.policy.is_some() || self.rename.is_some() || self.retract;
         if !by_commit && self.add.is_empty() && !self.rotate {
             Need::Nothing
         } else if by_commit || self.add.len() >= DEVICE_PROPOSALS || self.alone {

@@ -18,6 +18,7 @@ use hawser_protocol::{Denial, DeviceId};
 
 use super::agenda::Agenda;
 use super::escrow::Escrow;
+use super::name::Name;
 use super::offers::{Offer, Offers};
 use super::{Member, parting};
 use crate::context::Scope;
@@ -77,7 +78,7 @@ impl Member {
     /// Answers a Turn. The `gifts` are for the devices that it adds, and for those that it removes.
     pub(super) fn commit(
         &self,
-        gifts: (&Extensions, &Escrow),
+        gifts: (&Extensions, &Name, &Escrow),
         agenda: &Agenda,
         turn: &Turn,
         offers: &mut Offers,
@@ -120,7 +121,7 @@ impl Member {
 
     fn build(
         &self,
-        (welcome, escrow): (&Extensions, &Escrow),
+        (welcome, name, escrow): (&Extensions, &Name, &Escrow),
         agenda: &Agenda,
         turn: &Turn,
         cited: &[Bytes],
@@ -134,7 +135,14 @@ impl Member {
         let removals = going.iter().filter_map(|device| self.roster.member(*device));
         let (policy, cited, newcomers) =
             self.settle_admins(agenda, turn, &going, cited, newcomers, cx);
-        let policy = policy.map(|new| Proposal::GroupContextExtensions(new.to_extensions()));
+        // Those who go could read the new name, so it waits for the next commit.
+        let (digests, rename) =
+            (self.roster.label_digests(), agenda.rename.filter(|_| going.is_empty()));
+        let extensions = match rename {
+            Some(texts) => Some(digests.with(texts).to_extensions(self.roster.policy())),
+            None => policy.map(|new| digests.to_extensions(&new)),
+        };
+        let policy = extensions.map(Proposal::GroupContextExtensions);
         // A device that only an old request names would look as if removed on the relay's word.
         let mut warrants = turn.warrants.clone();
         let named = warrants.removals.iter().flat_map(|removal| &removal.targets);
@@ -147,7 +155,8 @@ impl Member {
         revoked.extend(self.revoked.devices().chain(cx.device.revoking.iter().copied()));
         revoked.extend(self.unlisted.impostors().map(|it| it.device));
         let parting = parting::give(going.difference(&revoked).copied(), escrow, &self.roster, cx);
-        let data = [warrants.encode_to_vec(), parting].concat();
+        let label = name.commit_data(rename.map(|texts| (texts, &self.keys)));
+        let data = [warrants.encode_to_vec(), label, parting].concat();
         let mut proposals: Vec<Proposal> =
             additions.chain(removals.map(|m| Proposal::Remove(m.leaf()))).chain(policy).collect();
         let needed = proposals.len();
@@ -157,7 +166,7 @@ impl Member {
             cited: cited.iter().map(|proposal| &proposal[..]).collect(),
             authenticated_data: &data,
             skip_invalid_proposals: true,
-            welcome_extensions: welcome.clone(),
+            welcome_extensions: name.add_to_welcome(welcome.clone(), rename, &self.roster, cx),
             ..CommitRequest::default()
         };
         #[cfg(feature = "dealer")]
@@ -276,6 +285,7 @@ impl Draft {
 /// Answers the Turn of a device that is rejoining.
 pub(super) fn external_commit(
     roster: &Roster,
+    name: &Name,
     turn: &Turn,
     offers: &mut Offers,
     cx: &mut Scope,
@@ -285,8 +295,8 @@ pub(super) fn external_commit(
         let info = GroupInfo::from_bytes(&turn.group_info)?;
         let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
         let (me, trust, rng) = (device.identity.mls(), &device.trust, device.chance.rng());
-        let built =
-            hawser_mls::Group::external_commit(roster.public(), &info, &me, &[], now, trust, rng)?;
+        let (public, data) = (roster.public(), name.commit_data(None));
+        let built = hawser_mls::Group::external_commit(public, &info, &me, &data, now, trust, rng)?;
         Draft::check(built, Vec::new(), false, roster, cx)?.offer(
             basis,
             Vec::new(),

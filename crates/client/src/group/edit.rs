@@ -1,8 +1,8 @@
-//! A change of policy, held against the group as it is when the commit is built.
+//! A change of policy, name or topic, held against the group as it is when the commit is built.
 
 use std::collections::BTreeSet;
 
-use hawser_protocol::wire::{Policy, Reason};
+use hawser_protocol::wire::{LabelTexts, Policy, Reason};
 use hawser_protocol::{Denial, DeviceId};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub(super) enum Edit {
         promote: BTreeSet<String>,
         demote: BTreeSet<String>,
     },
+    /// A new name, a new topic, or both.
+    Label(Box<LabelTexts>),
 }
 
 impl From<PolicyEdit> for Edit {
@@ -36,6 +38,7 @@ impl Edit {
     pub(super) fn holds_in(&self, roster: &Roster) -> bool {
         match self {
             Self::Whole(policy) => policy == roster.policy(),
+            Self::Label(texts) => roster.label_digests().with(texts) == roster.label_digests(),
             Self::Parts { rules: wished, promote, demote } => {
                 let admins = admins(roster);
                 let mut rules = wished.iter().zip(rules(roster));
@@ -55,6 +58,7 @@ impl Edit {
     ) -> Result<Policy, Denial> {
         let (wished, promote, demote) = match self {
             Self::Whole(policy) => return Ok(policy.clone()),
+            Self::Label(_) => return Ok(roster.policy().clone()),
             Self::Parts { rules, promote, demote } => (rules, promote, demote),
         };
         let mut policy = roster.policy().clone();
@@ -84,10 +88,23 @@ impl Edit {
         Policy::of(&policy.to_extensions())
     }
 
-    /// Whether making this edit would undo what took the policy from `before` to `after`.
+    /// Whether the part of the group context that it is about differs between these.
+    pub(super) fn is_touched(&self, before: &Roster, after: &Roster) -> bool {
+        match self {
+            Self::Label(_) => before.label_digests() != after.label_digests(),
+            _ => before.policy() != after.policy(),
+        }
+    }
+
+    /// Whether making this edit would undo what took that part from `before` to `after`.
     pub(super) fn would_undo(&self, before: &Roster, after: &Roster) -> bool {
         match self {
-            _ if before.policy() == after.policy() => false,
+            Self::Label(texts) => {
+                let (old, new) = (before.label_digests(), after.label_digests());
+                let mut halves = texts.halves().into_iter().zip(old.halves()).zip(new.halves());
+                halves
+                    .any(|((text, old), new)| old != new && text.is_some_and(|it| !it.matches(new)))
+            }
             Self::Whole(policy) => policy != after.policy(),
             Self::Parts { rules: wished, promote, demote } => {
                 let mut rules = wished.iter().zip(rules(before).into_iter().zip(rules(after)));

@@ -39,7 +39,6 @@ impl Group {
             }
             cx.alarm(from, Lie::EarlyGap);
         }
-        self.outbox.withdraw_waiting_names(cx);
         if self.skipped.is_none() {
             cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });
         }

@@ -1,198 +1,279 @@
-//! A group's name and topic, and whether the device has reason to believe them.
+//! A group's name and topic.
 //!
-//! Each is set by itself, so that changing one never undoes a change to the other.
+//! The group context holds a salted digest of each, so a rename is a commit, and any member may
+//! supply a text that matches. The text travels encrypted in that commit, and in every Welcome. A
+//! member that still lacks it says so in its own commits, and another then repeats it in a message.
 //!
-//! Only admins may name a group, but any member may be the one that adds a newcomer. So each
-//! travels with the signature of the member that set it, and the newcomer checks that. A Welcome
-//! may have been built before a change, which the newcomer cannot read either. The member that
-//! made the change and the one that built the Welcome then both repeat it. The first also does so
-//! whenever another device rejoins.
+//! A group that release 0.1.0 made has no digest until it is renamed. Its name was set by a message,
+//! and is passed on with an admin's signature.
 
 use hawser_mls::Extensions;
-use hawser_protocol::wire::{GroupName, Message};
+use hawser_protocol::wire::{GroupName, LabelNote, LabelText, LabelTexts, Message, Who};
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::content::{Content, decode_name};
 use super::held::Heading;
 use super::outbox::Outbox;
-use super::wishes::overtaken;
-use crate::context::Scope;
-use crate::event::{Change, GroupEvent};
+use crate::context::{Context, Scope};
+use crate::event::GroupEvent;
 use crate::label::Label;
-use crate::roster::Roster;
+use crate::roster::{Roster, Verdict};
 use crate::store::Part;
 
-/// The extensions that hold the name and the topic, in the GroupInfo inside a Welcome and in no other.
-const EXTENSIONS: [u16; 2] = [0xF0A2, 0xF0A4];
+/// The extension that holds LabelTexts, in the GroupInfo inside a Welcome and in no other.
+const EXTENSION: u16 = 0xF0A6;
+/// Where a Welcome of release 0.1.0 has the name and the topic.
+const RELEASED_EXTENSIONS: [u16; 2] = [0xF0A2, 0xF0A4];
+/// A repeat waits at random for up to this long for each member that could make it, so that few do.
+const WAIT_PER_MEMBER_MS: u64 = 100;
+/// A program that is about to exit stays for a repeat that is due within this time.
+const SOON_MS: u64 = 2000;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Name {
     /// The name, and then the topic.
     halves: [Half; 2],
-    /// The last epoch into which a commit of this device's welcomed anyone.
-    welcomed_epoch: u64,
+    /// The last epoch whose committer lacked a text, if nobody has repeated that since.
+    wanted_in: Option<u64>,
+    #[serde(skip)]
+    repeat_ms: Option<u64>,
+    #[serde(skip)]
+    is_soon: bool,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct Half {
-    signed: GroupName,
-    /// Whether a member that may name the group is known to have chosen it.
-    verified: bool,
-    /// The member whose Welcome it came in, and who may therefore correct it.
-    welcomer: Option<DeviceId>,
-    repeat: Repeat,
+enum Half {
+    #[default]
+    Unknown,
+    /// It matches the group's digest.
+    Hashed(LabelText),
+    /// It has been replaced by a text that the device has yet to learn.
+    Outdated(String),
+    /// There is no digest. It is `verified` if a member that may name the group is known to have chosen it.
+    Signed { name: GroupName, verified: bool },
 }
 
-/// Whether this device is to send a half again, for newcomers that may have missed it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-enum Repeat {
-    #[default]
-    No,
-    IfNextCommitAdds,
-    Due,
+impl Half {
+    /// The text, and whether it is to be believed.
+    fn text(&self) -> (&str, bool) {
+        match self {
+            Self::Unknown => ("", false),
+            Self::Hashed(it) => (&it.text, true),
+            Self::Outdated(text) => (text, false),
+            Self::Signed { name, verified } => {
+                (name.text.strip_prefix('\n').unwrap_or(&name.text), *verified)
+            }
+        }
+    }
+
+    fn is_verified(&self) -> bool {
+        self.text().1
+    }
 }
 
 impl Name {
-    /// The label that this device chose for a new group.
-    pub(super) fn founded(label: &str, cx: &Scope) -> Self {
-        let mut name = Self::default();
-        for signed in sign(label, cx) {
-            let place = place(&signed);
-            name.halves[place] = Half { signed, verified: true, ..Half::default() };
-        }
-        name
-    }
-
-    /// What a Welcome's extensions hold, judged by the roster that the Welcome leads to.
-    pub(super) fn from_welcome(
-        extensions: &Extensions,
-        welcomer: Option<DeviceId>,
-        group: GroupId,
-        roster: &Roster,
-    ) -> Self {
-        let half = |at: usize| {
-            let signed = extensions.get(EXTENSIONS[at]).and_then(decode_name);
-            let signed = signed.filter(|it| place(it) == at).unwrap_or_default();
-            let verified = is_authorised(&signed, group, roster);
-            Half { signed, verified, welcomer, repeat: Repeat::No }
-        };
-        Self { halves: [0, 1].map(half), welcomed_epoch: 0 }
-    }
-
-    /// The extensions for a Welcome. A device that may name the group signs afresh, as the member
-    /// that first did may have left.
-    pub(super) fn for_welcome(&self, roster: &Roster, cx: &Scope) -> Extensions {
-        let mut extensions = Extensions::default();
-        for (half, extension) in self.halves.iter().zip(EXTENSIONS) {
-            let mut signed = half.signed.clone();
-            if half.verified && roster.may_rename(cx.device.id) {
-                let own = GroupName::new(cx.group, &signed.text, &cx.device.identity);
-                signed = GroupName { record: signed.record, ..own };
-            }
-            if !signed.text.is_empty() {
-                extensions = extensions.with(extension, signed.encode_to_vec());
-            }
-        }
-        extensions
-    }
-
     /// Those halves that are verified.
     pub(super) fn label(&self) -> Label<'_> {
         let [name, topic] =
-            self.halves.each_ref().map(|it| if it.verified { &*it.signed.text } else { "" });
-        Label { name: Label::parse(name).name, topic: Label::parse(topic).topic }
+            self.halves.each_ref().map(|it| if it.is_verified() { it.text().0 } else { "" });
+        Label { name: Label::parse(name).name, topic }
     }
 
-    /// The name if it is only the word of the member that added this device.
+    /// The name, if the device has one that it has no reason to believe.
     pub(super) fn unverified(&self) -> Option<&str> {
-        let Half { signed, verified, .. } = &self.halves[0];
-        (!verified && !signed.text.is_empty()).then(|| Label::parse(&signed.text).name)
+        let (text, verified) = self.halves[0].text();
+        (!verified && !text.is_empty()).then(|| Label::parse(text).name)
     }
 
-    /// Notes the commit that began `epoch`.
-    pub(super) fn note(&mut self, change: &Change, epoch: u64, cx: &Scope) {
-        let adds = !change.added.is_empty();
-        if adds && change.committer == cx.device.id {
-            self.welcomed_epoch = epoch;
-        }
-        for half in self.halves.iter_mut().filter(|it| it.repeat == Repeat::IfNextCommitAdds) {
-            half.repeat = if adds { Repeat::Due } else { Repeat::No };
-        }
-    }
-
-    /// Notes that another device has rejoined. It may have missed what this one last set.
-    pub(super) fn note_rejoin(&mut self, cx: &Scope) {
-        // The founder's first label has no record, so its repeat would pass for a change.
-        let is_own = |it: &Half| it.signed.signer == cx.device.id && it.signed.record > 0;
-        self.halves.iter_mut().filter(|it| is_own(it)).for_each(|it| it.repeat = Repeat::Due);
-    }
-
-    pub(super) fn is_repeat_due(&self) -> bool {
-        self.halves.iter().any(|it| it.repeat == Repeat::Due)
-    }
-
-    /// Queues the repeats that are due, as soon as there is room for them.
-    pub(super) fn repeat(&mut self, may_post: bool, outbox: &mut Outbox, cx: &mut Scope) {
-        for half in self.halves.iter_mut().filter(|it| it.repeat == Repeat::Due) {
-            if !may_post || outbox.push_ahead(Content::Name(half.signed.clone()), cx) {
-                half.repeat = Repeat::No;
-                cx.touch(Part::Header);
+    /// Takes those of these texts that the roster bears out, and doubts those held that it does not.
+    pub(super) fn learn(&mut self, texts: &LabelTexts, group: GroupId, roster: &Roster) {
+        let digests = roster.label_digests();
+        for (at, half) in self.halves.iter_mut().enumerate() {
+            let digest = digests.halves()[at];
+            if digest.is_empty() {
+                let signed = texts.signed_halves()[at].filter(|it| it.fits() && place(it) == at);
+                if let Some(name) = signed.filter(|_| !half.is_verified()).cloned() {
+                    *half = Half::Signed { verified: is_authorised(&name, group, roster), name };
+                }
+            } else if let Some(text) = texts.halves()[at].filter(|it| it.matches(digest)) {
+                *half = Half::Hashed(text.clone());
+            } else if !matches!(half, Half::Hashed(held) if held.matches(digest)) {
+                *half = Half::Outdated(half.text().0.into());
             }
         }
     }
 
-    /// Takes a name or a topic from a record. `is_committing` says that a commit of this device's
-    /// may end the epoch. If the message was delayed, `could_rename` is its sender's right then.
-    /// A queued one that would undo it is withdrawn.
-    pub(super) fn hear(
+    /// The same for the texts in a Welcome's extensions.
+    pub(super) fn learn_from_welcome(
         &mut self,
-        mut signed: GroupName,
-        (at, could_rename): (&Heading, Option<bool>),
-        is_committing: bool,
+        welcome: &Extensions,
+        group: GroupId,
         roster: &Roster,
-        outbox: &mut Outbox,
+    ) {
+        let texts = welcome.get(EXTENSION).and_then(|it| LabelTexts::decode(it).ok());
+        let texts = texts.unwrap_or_else(|| {
+            let [signed_name, signed_topic] =
+                RELEASED_EXTENSIONS.map(|it| welcome.get(it).and_then(decode_name));
+            LabelTexts { signed_name, signed_topic, ..LabelTexts::default() }
+        });
+        self.learn(&texts, group, roster);
+    }
+
+    /// Adds the texts to a Welcome's extensions, as its commit's `rename` will leave them.
+    pub(super) fn add_to_welcome(
+        &self,
+        welcome: Extensions,
+        rename: Option<&LabelTexts>,
+        roster: &Roster,
+        cx: &Scope,
+    ) -> Extensions {
+        let mut texts = self.texts(roster, cx);
+        if let Some(new) = rename.and_then(|it| it.name.clone()) {
+            (texts.name, texts.signed_name) = (Some(new), None);
+        }
+        if let Some(new) = rename.and_then(|it| it.topic.clone()) {
+            (texts.topic, texts.signed_topic) = (Some(new), None);
+        }
+        welcome.with(EXTENSION, texts.encode_to_vec())
+    }
+
+    /// What the device can pass on. If it may name the group it signs afresh, as the member that
+    /// first did may have left.
+    fn texts(&self, roster: &Roster, cx: &Scope) -> LabelTexts {
+        let [name, topic] = self.halves.each_ref().map(|half| match half {
+            Half::Hashed(text) => Some(text.clone()),
+            _ => None,
+        });
+        let [signed_name, signed_topic] = self.halves.each_ref().map(|half| match half {
+            Half::Signed { name, verified: true } if roster.may_rename(cx.device.id) => {
+                let own = GroupName::new(cx.group, &name.text, &cx.device.identity);
+                Some(GroupName { record: name.record, ..own })
+            }
+            Half::Signed { name, .. } => Some(name.clone()),
+            _ => None,
+        });
+        LabelTexts { name, topic, signed_name, signed_topic }
+    }
+
+    /// What to append to the authenticated data of a commit, which may make a `rename` under these keys.
+    pub(super) fn commit_data(&self, rename: Option<(&LabelTexts, &hawser_mls::Group)>) -> Vec<u8> {
+        let [name, topic] = &self.halves;
+        let is_lacking =
+            matches!(name, Half::Unknown | Half::Outdated(_)) || matches!(topic, Half::Outdated(_));
+        let sealed = rename.map(|(texts, keys)| texts.seal(keys)).unwrap_or_default();
+        LabelNote { is_lacking, sealed }.encode_to_vec()
+    }
+
+    /// Takes a commit, with the `keys` of the epoch that it ends if the device has them.
+    pub(super) fn note_commit(
+        &mut self,
+        verdict: &Verdict,
+        keys: Option<&hawser_mls::Group>,
         cx: &mut Scope,
     ) {
-        let (half, sender) = (&mut self.halves[place(&signed)], at.author.device);
-        let is_own = sender == cx.device.id;
-        let is_admin = could_rename.unwrap_or_else(|| roster.may_rename(sender));
-        if could_rename.is_some() && half.verified && at.record < half.signed.record {
+        let (roster, by) = (&verdict.next, verdict.change.committer);
+        let note = LabelNote::decode(verdict.commit.authenticated_data()).unwrap_or_default();
+        if note.is_lacking && by != cx.device.id {
+            self.wanted_in = Some(roster.epoch());
+        }
+        if verdict.commit.extension_change().is_some() {
+            let (before, digests) = (self.label().to_string(), roster.label_digests());
+            let texts = keys.and_then(|keys| LabelTexts::open(&note.sealed, &digests, keys));
+            self.learn(&texts.clone().unwrap_or_default(), cx.group, roster);
+            if texts.is_some() && self.label().to_string() != before {
+                self.announce(by, cx);
+            }
+        }
+    }
+
+    /// Takes a repeat that was sent in this epoch.
+    pub(super) fn hear(&mut self, texts: &LabelTexts, epoch: u64, roster: &Roster, cx: &Scope) {
+        self.learn(texts, cx.group, roster);
+        let mut heard = Self::default();
+        heard.learn(texts, cx.group, roster);
+        if heard.label() == self.label() {
+            self.wanted_in.take_if(|wanted_in| *wanted_in <= epoch);
+        }
+    }
+
+    /// When the device is to repeat the texts.
+    pub(super) fn deadline(&self) -> Option<u64> {
+        self.wanted_in.and(self.repeat_ms)
+    }
+
+    pub(super) fn is_repeat_soon(&self) -> bool {
+        self.deadline().is_some() && self.is_soon
+    }
+
+    /// Queues a repeat that is due, as soon as there is room for it.
+    pub(super) fn repeat(&mut self, roster: &Roster, outbox: &mut Outbox, cx: &mut Scope) {
+        let policy = roster.policy();
+        let can = || policy.may_post(cx.device.identity.account());
+        self.wanted_in.take_if(|_| !(self.halves.iter().any(Half::is_verified) && can()));
+        if self.wanted_in.is_none() {
+            self.repeat_ms = None;
             return;
         }
-        let by = if is_admin { sender } else { signed.signer };
-        if signed.record == 0 && is_admin {
-            let unaware_epoch = if is_own { roster.epoch() } else { self.welcomed_epoch };
-            let repeat = match at.epoch < unaware_epoch {
-                true => Repeat::Due,
-                false if is_own || is_committing => Repeat::IfNextCommitAdds,
-                false => Repeat::No,
+        let repeat_ms = *self.repeat_ms.get_or_insert_with(|| {
+            let rivals = match policy.post() {
+                Who::Anyone => roster.public().member_count(),
+                Who::Admins => policy.admins.len(),
             };
-            signed.record = at.record;
-            *half = Half { signed, verified: true, welcomer: None, repeat };
-        } else if signed.record > half.signed.record
-            && (is_admin
-                || half.welcomer == Some(sender) && is_authorised(&signed, cx.group, roster))
+            let wait_ms = cx.device.chance.below(WAIT_PER_MEMBER_MS * rivals as u64);
+            self.is_soon = wait_ms <= SOON_MS;
+            cx.device.now_ms + wait_ms
+        });
+        if repeat_ms <= cx.device.now_ms
+            && outbox.has_room_ahead()
+            && outbox.push_ahead(Content::Label(self.texts(roster, cx).into()), cx)
         {
-            (half.signed, half.verified) = (signed, true);
-        } else {
-            return;
+            (self.wanted_in, self.repeat_ms) = (None, None);
+            cx.touch(Part::Header);
         }
-        if !is_own {
-            let heard = &half.signed;
-            let undoes = |it: &GroupName| place(it) == place(heard) && it.text != heard.text;
-            outbox.withdraw_names(undoes, at.time_ms, &overtaken(), cx);
+    }
+
+    /// Takes a name or a topic that release 0.1.0 sent, or repeated, as a member that may name the
+    /// group. Returns which half it has set.
+    pub(super) fn hear_signed(
+        &mut self,
+        mut name: GroupName,
+        at: &Heading,
+        roster: &Roster,
+        cx: &mut Scope,
+    ) -> Option<usize> {
+        let place = place(&name);
+        if name.record == 0 {
+            name.record = at.record;
         }
+        let is_old = matches!(&self.halves[place], Half::Signed { name: held, verified: true }
+            if name.record <= held.record);
+        if is_old || !roster.label_digests().halves()[place].is_empty() {
+            return None;
+        }
+        self.halves[place] = Half::Signed { name, verified: true };
+        self.announce(at.author.device, cx);
+        Some(place)
+    }
+
+    fn announce(&self, by: DeviceId, cx: &mut Scope) {
         cx.event(GroupEvent::Renamed { by, name: self.label().to_string() });
     }
 }
 
-/// The halves that a text sets: a name unless it begins with a line feed, and a topic if it has one.
-pub(crate) fn sign(label: &str, cx: &Scope) -> Vec<GroupName> {
-    let (name, topic) = label.split_at(label.find('\n').unwrap_or(label.len()));
-    let name = (!name.is_empty() || topic.is_empty()).then_some(name);
-    let texts = name.into_iter().chain((!topic.is_empty()).then_some(topic));
-    texts.map(|text| GroupName::new(cx.group, text, &cx.device.identity)).collect()
+/// The halves that are given, each with a new salt.
+pub(crate) fn salt(name: Option<&str>, topic: Option<&str>, cx: &mut Context) -> LabelTexts {
+    let [name, topic] = [name, topic].map(|it| it.map(|it| LabelText::new(it, cx.chance.rng())));
+    LabelTexts { name, topic, ..LabelTexts::default() }
+}
+
+/// The halves that an [edit](Label::edit) sets: a name unless it begins with a line feed, and a topic
+/// if it has one.
+pub(super) fn salt_edit(edit: &str, cx: &mut Context) -> LabelTexts {
+    match edit.split_once('\n') {
+        Some((name, topic)) => salt(Some(name).filter(|it| !it.is_empty()), Some(topic), cx),
+        None => salt(Some(edit), None, cx),
+    }
 }
 
 /// Which half this is.

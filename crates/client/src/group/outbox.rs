@@ -8,11 +8,10 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{DatedPost, GroupName, MessageBody, Post, Reason, Record, Refusal};
+use hawser_protocol::wire::{DatedPost, MessageBody, Post, Reason, Record, Refusal};
 use hawser_protocol::{Denial, Purpose, Window, tag_in, tagged_data};
 use serde::{Deserialize, Serialize};
 
-use super::asked::Asked;
 use super::content::Content;
 use crate::context::Scope;
 use crate::event::{Failure, GroupEvent, MessageId};
@@ -51,9 +50,6 @@ pub(super) struct Letter {
     /// A blank in its place bears the complement.
     tag: u64,
     queued_ms: u64,
-    /// When it was queued, unless that was in an earlier run.
-    #[serde(skip)]
-    asked: Option<Asked>,
     /// Its newest ciphertext, with that one's epoch.
     sealed: Option<(u64, Bytes)>,
     /// The ciphertexts that this copy of the device made of it.
@@ -106,7 +102,7 @@ impl Outbox {
 
     /// The first letter that an addition or a leave must follow. A repeat of the name need not.
     pub(super) fn first_in_order(&self) -> Option<MessageId> {
-        let is_repeat = |it: &Letter| it.id == AHEAD && matches!(it.content, Content::Name(_));
+        let is_repeat = |it: &Letter| it.id == AHEAD && matches!(it.content, Content::Label(_));
         self.letters.iter().find(|letter| !is_repeat(letter)).map(|letter| letter.id)
     }
 
@@ -282,9 +278,7 @@ impl Outbox {
                 letter.sealed.is_some()
                     || log_ms.saturating_sub(letter.queued_ms) > retention.kept_ms(log_ms) / 2
             };
-            if self.is_copied() && self.letters.front().is_some_and(may_be_sent)
-                || self.letters.front().is_some_and(Letter::is_recalled_name)
-            {
+            if self.is_copied() && self.letters.front().is_some_and(may_be_sent) {
                 self.lose_track(cx);
                 self.counters.taken += 1;
                 continue;
@@ -378,32 +372,6 @@ impl Outbox {
         }
     }
 
-    /// Withdraws the new names and topics that pass this test, unless they are surely later than
-    /// a change of this time.
-    pub(super) fn withdraw_names(
-        &mut self,
-        test: impl Fn(&GroupName) -> bool,
-        time_ms: u64,
-        denial: &Denial,
-        cx: &mut Scope,
-    ) {
-        let is_stale = |letter: &&Letter| {
-            matches!(&letter.content, Content::Name(name) if name.record == 0 && test(name))
-                && !letter
-                    .asked
-                    .is_some_and(|it| it.is_live(cx.device) && time_ms < letter.queued_ms)
-        };
-        for id in Vec::from_iter(self.letters.iter().filter(is_stale).map(|it| it.id)) {
-            self.withdraw(id, denial.clone(), cx);
-        }
-    }
-
-    /// The device has missed records, so a name or a topic that has been waiting might undo a later one.
-    pub(super) fn withdraw_waiting_names(&mut self, cx: &mut Scope) {
-        let denial = Reason::Expired.because("it might undo a change that this device cannot read");
-        self.withdraw_names(|_| true, 0, &denial, cx);
-    }
-
     /// Fails every letter. No ciphertext of theirs may be able to enter the log any more.
     pub(super) fn fail_all(&mut self, sent: &Failure, unsent: &Failure, cx: &mut Scope) {
         for Letter { id, fingerprints, .. } in std::mem::take(&mut self.letters) {
@@ -449,13 +417,7 @@ impl Letter {
     fn new(id: MessageId, content: Content, after: WishId, cx: &mut Scope) -> Self {
         let (sealed, fingerprints, refused) = Default::default();
         let (tag, queued_ms) = (cx.device.chance.number(), cx.device.log_ms());
-        let asked = Some(Asked::until_outage(0, cx.device));
-        Self { id, content, after, tag, queued_ms, asked, sealed, fingerprints, refused }
-    }
-
-    /// Whether it is a name or a topic that was withdrawn too late to be sure that it stays out.
-    fn is_recalled_name(&self) -> bool {
-        self.content.is_new_name() && self.refused.is_some() && !self.fingerprints.is_empty()
+        Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused }
     }
 
     fn epoch(&self) -> Option<u64> {

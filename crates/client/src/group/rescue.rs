@@ -15,6 +15,7 @@ use super::delayed::Opened;
 use super::held::{Heading, Held, State, Unread};
 use super::outbox::AHEAD;
 use super::want::{AWAITED, Answer};
+use super::wishes::overtaken;
 use super::{Group, Standing, parting};
 use crate::context::Scope;
 use crate::event::{GroupEvent, Lie, Received};
@@ -191,16 +192,10 @@ impl Group {
         let (Some(roster), sender) = (self.roster().cloned(), at.author.device) else { return };
         match content {
             Content::Revocation(revocation) => self.hear_of(&[*revocation], cx),
-            Content::Name(name) => {
-                let is_committing = !self.offers.is_empty();
-                self.name.hear(
-                    name,
-                    (at, could_rename),
-                    is_committing,
-                    &roster,
-                    &mut self.outbox,
-                    cx,
-                );
+            Content::Label(texts) => self.name.hear(&texts, at.epoch, &roster, cx),
+            Content::Name(name) if could_rename.unwrap_or_else(|| roster.may_rename(sender)) => {
+                let set = self.name.hear_signed(name, at, &roster, cx);
+                self.wishes.refuse_renames(|_, half| Some(half) == set, &overtaken(), cx);
             }
             Content::Want(want) if self.is_seated(at) => {
                 self.escrow.hear_want(want, sender, (at.record, at.time_ms), &roster, cx);

@@ -74,7 +74,7 @@ impl Member {
             let request = CommitRequest {
                 proposals: pairs.iter().flat_map(proposals).collect(),
                 skip_invalid_proposals: true,
-                welcome_extensions: name.for_welcome(&self.roster, cx),
+                welcome_extensions: name.add_to_welcome(<_>::default(), None, &self.roster, cx),
                 ..CommitRequest::default()
             };
             let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
@@ -164,9 +164,7 @@ impl Group {
             );
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
-        if self.name.label().name.is_empty() {
-            self.name = Name::from_welcome(&extensions, None, cx.group, &roster);
-        }
+        self.name.learn_from_welcome(&extensions, cx.group, &roster);
         if self.must_rejoin() {
             self.stand(
                 Standing::Watching { roster, blind: self.is_blind(), unreadable: false },

@@ -178,8 +178,9 @@ impl Group {
                     Err(if is_early { Pass::Idle } else { Pass::Unwarranted })
                 }
                 true => {
-                    let welcome = self.mark_request(self.name.for_welcome(&member.roster, cx));
-                    member.commit((&welcome, &self.escrow), own, &turn, &mut self.offers, cx)
+                    let welcome = self.mark_request(<_>::default());
+                    let gifts = (&welcome, &self.name, &self.escrow);
+                    member.commit(gifts, own, &turn, &mut self.offers, cx)
                 }
                 false if self.evidence.and_then(|it| it.epoch(cx)).is_none() => Err(Pass::Idle),
                 false => member.reseat(&self.name, &turn, &mut self.offers, cx),
@@ -265,7 +266,7 @@ impl Group {
         }
         let Standing::Watching { roster, blind, .. } = &mut self.standing else { return };
         if let (_, Some(turn)) = self.turns.invitations(roster.epoch()) {
-            match external_commit(roster, &turn, &mut self.offers, cx) {
+            match external_commit(roster, &self.name, &turn, &mut self.offers, cx) {
                 Ok(()) if std::mem::take(blind) => {
                     self.outbox.taken_unseen(
                         turn.sequence.saturating_sub(1),

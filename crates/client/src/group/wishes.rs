@@ -9,8 +9,10 @@
 //! an honest one. Removals and leaves are sent [ahead of a backlog](early), as another copy of the
 //! device may have sent them too. They then begin at the record that shows that.
 
+mod aim;
 mod early;
 mod records;
+mod renames;
 
 use std::collections::BTreeSet;
 
@@ -19,13 +21,13 @@ use hawser_protocol::{Denial, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use super::asked::Asked;
-use super::edit::Edit;
-use super::targets::{Entrants, Leavers};
+use super::targets::Entrants;
 use crate::context::Scope;
 use crate::event::{GroupEvent, MessageId, Peer};
 use crate::roster::Roster;
 use crate::store::Part;
-use crate::wish::{Hold, Outcome, Wish, WishId};
+use crate::wish::{Hold, Outcome, WishId};
+pub(super) use aim::Aim;
 use early::{Early, SeatQueries};
 pub(super) use records::losses;
 
@@ -34,15 +36,6 @@ const WISHES: usize = 4096;
 /// A wish is refused once this many commits that carried it were. An addition must first take back
 /// what it has signed, and goes on trying to for as long as that takes.
 const STRIKES: u8 = 3;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Aim {
-    Add(Entrants),
-    Remove(Leavers),
-    Leave,
-    Rotate,
-    Policy(Edit),
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Pending {
@@ -99,6 +92,8 @@ pub(super) struct Grounds<'a> {
     pub(super) first_letter: Option<MessageId>,
     /// The last epoch for which this device has already made a key.
     pub(super) keyed_epoch: u64,
+    /// Whether nothing may be encrypted for the present members, as one is being revoked.
+    pub(super) is_held: bool,
 }
 
 impl Wishes {
@@ -108,21 +103,11 @@ impl Wishes {
 
     pub(super) fn push(
         &mut self,
-        wish: Wish,
+        aim: Aim,
         asked: Asked,
         after: MessageId,
         cx: &mut Scope,
     ) -> WishId {
-        let aim = match wish {
-            Wish::Add(devices) => Aim::Add(Entrants::new(devices, Vec::new())),
-            Wish::AddPeople(people) => Aim::Add(Entrants::new(Vec::new(), people)),
-            Wish::Remove(devices) => Aim::Remove(Leavers::new(devices, Vec::new())),
-            Wish::RemovePeople(people) => Aim::Remove(Leavers::new(Vec::new(), people)),
-            Wish::Leave => Aim::Leave,
-            Wish::Rotate => Aim::Rotate,
-            Wish::SetPolicy(policy) => Aim::Policy(Edit::Whole(policy)),
-            Wish::EditPolicy(edit) => Aim::Policy(edit.into()),
-        };
         if let Aim::Remove(leavers) = &aim {
             for earlier in &mut self.pending {
                 if let Aim::Add(entrants) = &mut earlier.aim
@@ -250,8 +235,10 @@ impl Wishes {
             let (earlier, rest) = self.pending.split_at_mut(index);
             let Some((wish, later)) = rest.split_first_mut() else { break };
             wish.asked.fix();
+            let is_held = grounds.is_held && wish.aim.is_rename();
             if wish.begun.is_none()
                 && !wish.must_wait(earlier, later, grounds.first_letter)
+                && !is_held
                 && !wish.awaits_departure(grounds.roster, grounds.departing, succeeds)
             {
                 wish.begin(grounds.roster, grounds.keyed_epoch, cx);
@@ -410,6 +397,7 @@ impl Wishes {
         if let (Aim::Remove(_), Some(reason)) = (aim, reason) {
             let first = self.failed_removal.take().map_or(id, |(first, _)| first.min(id));
             let denial = reason.because("the removal that it was waiting for has failed");
+            self.refuse_renames(|later, _| later > id, &denial, cx);
             self.failed_removal = Some((first, denial));
             self.is_failure_untold |= !is_awaited;
             cx.touch(Part::Header);
@@ -446,6 +434,8 @@ impl Pending {
         let in_the_way = |other: &Self| match (&other.aim, &self.aim) {
             // A relay may put off anything but a removal, for as long as its disks are full.
             (_, Aim::Remove(_)) | (Aim::Rotate, Aim::Leave) => false,
+            // Only a name that release 0.1.0 queued, before the leave, can come after one.
+            (Aim::Leave, aim) if aim.is_rename() => false,
             (Aim::Leave | Aim::Policy(_), _) | (_, Aim::Leave | Aim::Policy(_)) => true,
             (Aim::Remove(leavers), Aim::Add(entrants)) => leavers.may_meet(entrants),
             // Giving up a device does so for every addition that has begun.
@@ -457,7 +447,10 @@ impl Pending {
             // Otherwise its devices would read what was written before they were asked for.
             Aim::Add(_) => unsent,
             // A device that is going removes nobody.
-            Aim::Leave => unsent || later.iter().any(|it| matches!(it.aim, Aim::Remove(_))),
+            Aim::Leave => {
+                unsent
+                    || later.iter().any(|it| matches!(it.aim, Aim::Remove(_)) || it.aim.is_rename())
+            }
             _ => false,
         };
         waits || earlier.iter().any(in_the_way)
@@ -554,7 +547,12 @@ impl Pending {
                 refused("only admins may remove other people")
             }
             Aim::Add(_) | Aim::Remove(_) => None,
-            Aim::Policy(_) if !policy.is_admin(me) => refused("only admins may change the policy"),
+            aim if aim.is_rename() && !roster.may_rename(cx.device.id) => {
+                refused("only admins may rename the group")
+            }
+            aim if !aim.is_rename() && !policy.is_admin(me) => {
+                refused("only admins may change the policy")
+            }
             Aim::Policy(edit) => match edit.apply(roster, departing) {
                 Ok(draft) => {
                     self.draft = Some(draft);

@@ -164,7 +164,7 @@ impl Client {
             let now_ms = tenure.now_ms();
             Ok(tenure.errands.rename(&mut tenure.device, group, &name, now_ms)?)
         });
-        Ok(Ticket { group, errand: Errand::Message(renaming.await?) })
+        Ok(Ticket { group, errand: Errand::Wish(renaming.await?) })
     }
 
     /// Asks to add, remove, leave, rotate or change the policy.

@@ -6,7 +6,7 @@ use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Errand, Kind};
-use crate::{CommandError, Device, Label, MessageId, PolicyEdit, Wish, WishId};
+use crate::{CommandError, Device, PolicyEdit, Wish, WishId};
 
 /// A longer list of people is cut short.
 const NAMES: usize = 4;
@@ -43,14 +43,14 @@ impl Errands {
         group: GroupId,
         edit: &str,
         now_ms: u64,
-    ) -> Result<MessageId, CommandError> {
+    ) -> Result<WishId, CommandError> {
         let id = device.rename(group, edit, now_ms)?;
-        // Each half is a message of its own, and the topic's is the later.
-        let topic = edit.contains('\n').then_some("change the topic");
-        let name = (!Label::parse(edit).name.is_empty()).then_some("change the name");
-        for (id, purpose) in (0..=id).rev().zip(topic.into_iter().chain(name)) {
-            self.note(group, Errand::Message(id), purpose);
-        }
+        let purpose = match edit.find('\n') {
+            None => "change the name",
+            Some(0) => "change the topic",
+            Some(_) => "change the name and the topic",
+        };
+        self.note(group, Errand::Wish(id), purpose);
         Ok(id)
     }
 

@@ -2,9 +2,9 @@
 
 use std::sync::mpsc::channel;
 
-use hawser_client::{GroupEvent, Label, Wish};
+use hawser_client::{GroupEvent, Label, Outcome, Via, Wish};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Policy, Subject};
+use hawser_protocol::wire::{GroupName, Policy, Subject, notice, record::Body};
 
 use crate::world::{World, account};
 
@@ -51,6 +51,9 @@ fn a_welcomes_committer_corrects_its_name_if_the_renamer_has_gone_offline() {
         world.wish(1, group, Wish::Add(vec![world.id(eve)]));
         world.run(lead_ms);
         edit(&mut world, 0, group, Some("dock 9"), None);
+        while label(&world, 0, group).0 != "dock 9" {
+            world.run(1);
+        }
         world.go_offline(0);
         world.settle();
         (1..=eve).for_each(|it| assert_eq!(label(&world, it, group).0, "dock 9", "lead {lead_ms}"));
@@ -89,6 +92,7 @@ fn label_after_restoring(phone: usize) -> [String; 2] {
     world.settle();
     world.restore(phone, backup);
     world.settle();
+    world.run(1000);
     world.send(2, group, "welcome back");
     world.settle();
     assert_eq!(world.view(phone, group).epoch(), world.view(2, group).epoch());
@@ -100,9 +104,7 @@ fn a_device_that_rejoins_is_told_the_name_and_topic_that_it_missed() {
     assert_eq!(label_after_restoring(1), ["dock 9", "Muster at gate 4"]);
 }
 
-/// Bug N152. No other member can show that this name is later than the one in the backup.
 #[test]
-#[should_panic(expected = "it has the backup's name")]
 fn a_restored_device_learns_the_name_and_topic_that_its_original_set() {
     assert_eq!(
         label_after_restoring(0),
@@ -111,15 +113,22 @@ fn a_restored_device_learns_the_name_and_topic_that_its_original_set() {
     );
 }
 
-/// How many of a phone's messages have failed.
+/// How many of a phone's messages and wishes have failed.
 fn failures(world: &World, phone: usize, group: GroupId) -> usize {
-    world.phones[phone].events(group).filter(|it| matches!(it, GroupEvent::Failed { .. })).count()
+    let has_failed = |event: &&GroupEvent| match event {
+        GroupEvent::Ended { outcome, .. } => {
+            !matches!(outcome, Outcome::Done { .. } | Outcome::Moot)
+        }
+        event => matches!(event, GroupEvent::Failed { .. }),
+    };
+    world.phones[phone].events(group).filter(has_failed).count()
 }
 
 /// Takes phone 1 offline with a new name and a message queued. If `is_sent`, they were posted and lost.
 fn queue_a_name(is_sent: bool) -> (World, GroupId) {
     let (mut world, group) = World::with_group(3);
-    world.intercept = Box::new(|it| (it.about().subject == Subject::Post).then(Vec::new));
+    let lost = [Subject::Post, Subject::Commit];
+    world.intercept = Box::new(move |it| lost.contains(&it.about().subject).then(Vec::new));
     if !is_sent {
         world.go_offline(1);
     }
@@ -208,10 +217,15 @@ fn a_name_that_was_saved_in_a_gap_has_nothing_behind_it_sent_twice() {
     edit(&mut world, 1, group, Some("dock 9"), None);
     world.send(1, group, "behind the name");
     let count = world.relay.records(group).len();
+    world.tamper = Box::new(|phone, notice| match notice.kind {
+        Some(notice::Kind::Record(_)) if phone == 1 => vec![],
+        _ => vec![notice],
+    });
     while world.relay.records(group).len() < count + 2 {
         world.run(1);
     }
     world.go_offline(1);
+    world.tamper = Box::new(|_, notice| vec![notice]);
     world.settle();
     assert_eq!(world.view(1, group).unsent().count(), 1);
     world.skip_days(40);
@@ -235,14 +249,12 @@ fn a_name_that_connects_at_once_follows_one_that_had_not_been_read() {
     assert_eq!(failures(&world, 1, group), 0);
 }
 
-/// Bug N176. A relay cannot tell a name from any other message, so it takes the one that comes first.
 #[test]
-#[should_panic(expected = "the later name was undone")]
 fn a_name_that_was_held_up_on_its_way_does_not_undo_a_later_one() {
     let (mut world, group) = World::with_group(3);
     let (hold, held) = channel();
     world.intercept = Box::new(move |it| {
-        (it.about().subject == Subject::Post).then(|| hold.send(it.clone()).unwrap())?;
+        (it.about().subject == Subject::Commit).then(|| hold.send(it.clone()).unwrap())?;
         Some(Vec::new())
     });
     edit(&mut world, 1, group, Some("earlier"), None);
@@ -252,13 +264,119 @@ fn a_name_that_was_held_up_on_its_way_does_not_undo_a_later_one() {
     world.intercept = Box::new(|_| None);
     edit(&mut world, 0, group, Some("later"), None);
     world.run(5000);
-    // It arrives just ahead of the blank that is to take its number.
+    // It arrives in place of the next message.
     let mut late = Some(held.try_recv().unwrap());
     world.intercept = Box::new(move |it| {
         *it = late.take_if(|_| it.about().subject == Subject::Post)?;
         None
     });
     world.go_online(1);
+    world.send(1, group, "back again");
     world.settle();
+    assert_eq!(failures(&world, 1, group), 1);
     assert_eq!(label(&world, 2, group).0, "later", "the later name was undone");
+}
+
+#[test]
+fn the_name_outlasts_the_admin_who_chose_it() {
+    let mut world = World::new(1);
+    let group = world.form_group(4, Policy::default());
+    let (late, backup) = (world.enrol("late"), world.phones[3].disk.clone());
+    world.grant(3, group, Wish::Rotate);
+    edit(&mut world, 0, group, Some("dock 9"), Some("cranes"));
+    world.grant(0, group, Wish::Leave);
+    let ordinary = (1..3).find(|it| world.view(1, group).admins() != [format!("p{it}")]).unwrap();
+    world.go_offline(3 - ordinary);
+    world.restore(3, backup);
+    world.grant(ordinary, group, Wish::Add(vec![world.id(late)]));
+    world.run(5000);
+    for phone in [ordinary, 3, late] {
+        assert_eq!(label(&world, phone, group), ("dock 9", "cranes"), "phone {phone}");
+    }
+}
+
+#[test]
+fn few_of_many_members_repeat_a_name_and_only_for_one_that_lacks_it() {
+    let (mut world, group) = World::with_group(40);
+    let repeats = |world: &mut World, new: Option<&str>| {
+        let (backup, from) = (world.phones[1].disk.clone(), world.relay.records(group).len());
+        world.grant(1, group, Wish::Rotate);
+        new.into_iter().for_each(|_| edit(world, 0, group, new, None));
+        world.settle();
+        world.restore(1, backup);
+        world.run(30_000);
+        let records = world.relay.records(group).split_off(from);
+        records.iter().filter(|it| matches!(it.body, Some(Body::Message(_)))).count()
+    };
+    assert_eq!(repeats(&mut world, None), 0);
+    let count = repeats(&mut world, Some("dock 9"));
+    assert!((1..=5).contains(&count), "{count} repeats");
+    assert_eq!(label(&world, 1, group).0, "dock 9");
+}
+
+#[test]
+fn no_commit_gives_a_new_topic_to_a_member_that_it_removes() {
+    for lead_ms in (0..200).step_by(20) {
+        let (mut world, group) = World::with_group(3);
+        world.go_offline(1);
+        world.wish(2, group, Wish::Leave);
+        world.run(lead_ms);
+        edit(&mut world, 0, group, None, Some("the gate code is 7291"));
+        world.settle();
+        assert_eq!([0, 2].map(|it| label(&world, it, group).1), ["the gate code is 7291", ""]);
+    }
+}
+
+#[test]
+fn a_topic_that_waited_for_a_refused_removal_fails() {
+    let (mut world, group) = World::with_group(3);
+    world.go_offline(1);
+    world.wish(1, group, Wish::Remove(vec![world.id(2)]));
+    edit(&mut world, 1, group, None, Some("not for p2"));
+    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    world.grant(0, group, Wish::Add(vec![world.id(2)]));
+    world.go_online(1);
+    world.settle();
+    assert_eq!((label(&world, 2, group).1, failures(&world, 1, group)), ("", 2));
+}
+
+#[test]
+fn a_rename_shuts_out_no_message_and_is_no_change_of_policy() {
+    let (mut world, group) = World::with_group(3);
+    world.tamper = Box::new(|phone, notice| if phone == 1 { vec![] } else { vec![notice] });
+    edit(&mut world, 0, group, Some("dock 9"), None);
+    world.run(500);
+    world.send(1, group, "unaware");
+    world.run(200);
+    let Some(Body::Message(last)) = world.relay.records(group).pop().unwrap().body else {
+        panic!()
+    };
+    assert_eq!((last.epoch, world.view(2, group).epoch()), (1, Some(2)));
+    assert_eq!(world.phones[2].heard(group), ["unaware"]);
+    let sets_policy = |it: &Via| matches!(it, Via::Commit(change) if change.policy.is_some());
+    let mut events = world.phones[2].events(group);
+    assert!(!events.any(|it| matches!(it, GroupEvent::Entered(it) if sets_policy(&it.via))));
+}
+
+#[test]
+fn a_name_that_the_last_release_queued_as_a_message_is_set_even_before_a_leave() {
+    let (mut world, group) = World::with_group(3);
+    world.go_offline(1);
+    world.send(1, group, "stand-in");
+    world.send(1, group, "behind the name");
+    world.wish(1, group, Wish::Leave);
+    let name = GroupName { text: "dock 9".into(), signer: world.id(1), ..GroupName::default() };
+    let (old, new) = (b"\x01\x08stand-in", postcard::to_stdvec(&(2u8, name)).unwrap());
+    for value in world.phones[1].disk.values_mut() {
+        if let Some(at) = value.windows(old.len()).position(|it| it == old) {
+            value.splice(at..at + old.len(), new.clone());
+        }
+    }
+    world.crash(1);
+    world.crash(1);
+    assert_eq!(world.view(1, group).renames().count(), 1);
+    world.go_online(1);
+    world.settle();
+    assert_eq!((label(&world, 2, group).0, failures(&world, 1, group)), ("dock 9", 0));
+    assert_eq!(world.phones[2].heard(group), ["behind the name"]);
 }

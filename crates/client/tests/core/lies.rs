@@ -243,8 +243,12 @@ fn a_name_in_a_welcome_is_believed_only_if_an_admin_signed_it() {
     world.grant(deceived, group, Wish::Add(vec![world.id(next)]));
     for phone in [deceived, next] {
         let view = world.view(phone, group);
-        assert_eq!((view.name(), view.unverified_name()), ("", Some("payday")));
+        assert_eq!((view.name(), view.unverified_name()), ("", None));
     }
+
+    world.grant(next, group, Wish::Rotate);
+    world.run(2000);
+    assert_eq!(world.view(deceived, group).name(), "dock 7");
 
     world.phones[0].device.rename(group, "dock 8", world.now_ms).unwrap();
     world.settle();

@@ -297,7 +297,7 @@ fn a_name_that_the_group_would_ignore_is_reported_as_failed() {
     let id = world.phones[1].device.rename(group, "hoist", world.now_ms).unwrap();
     world.go_online(1);
     world.settle();
-    assert!(matches!(failure(&world, 1, group, id), Some(Failure::Refused(_))));
+    assert_eq!(reason(world.phones[1].outcome(group, id).unwrap()), Some(Reason::Forbidden));
     assert_eq!(world.view(0, group).name(), "dock 7");
 }
 

@@ -92,7 +92,7 @@ impl Pacing {
             self.charge_group(change.closes_window, now);
         }
         let closes = change.rejoin
-            || change.chooses_policy
+            || (change.chooses_policy && change.policy.is_some())
             || (!for_removals && are_owned_by(owner, &change.removed, state));
         let is_chore = for_removals || grant.repair || grant.optional;
         if closes || !is_chore || change.added.len() > grant.foreign_adds.len() {

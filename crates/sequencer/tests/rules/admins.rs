@@ -1,8 +1,10 @@
 //! An admin's rights end with her membership, whatever the committer would like.
 
-use hawser_mls::{CommitRequest, Proposal};
-use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Ask, Need, Policy, Reason, Turn, Who};
+use hawser_mls::{CommitRequest, NO_PROPOSALS, Proposal};
+use hawser_protocol::rules::{judge_commit, unix_time};
+use hawser_protocol::wire::{
+    Ask, LabelDigests, Message, Need, Policy, Reason, Turn, Warrants, Who,
+};
 
 use crate::dock::Dock;
 use crate::phone::{GROUP, Phone, upload};
@@ -143,5 +145,35 @@ fn an_admin_can_neither_promote_an_outsider_nor_leave_nobody_who_may_remove() {
         dock.enrol();
         let commit = dock.build(0, vec![setting(&policy(&dock, admins))]);
         assert_eq!(dock.refusal(0, commit), Some(Reason::Forbidden), "{admins:?}");
+    }
+}
+
+#[test]
+fn only_an_admin_renames_and_a_successor_keeps_the_name() {
+    let mut dock = Dock::new(3, Who::Admins);
+    let public = dock.phones[1].mls().public().clone();
+    let policy = Policy::of(public.extensions()).unwrap();
+    let named = |byte: u8, policy: &Policy| {
+        let digests = LabelDigests { name: vec![byte; 32].into(), ..LabelDigests::default() };
+        Proposal::GroupContextExtensions(digests.to_extensions(policy))
+    };
+    let commit = dock.build(1, vec![named(1, &policy)]);
+    assert_eq!(dock.refusal(1, commit), Some(Reason::Forbidden));
+    dock.commit(0, vec![named(2, &policy)]);
+
+    let due = policy.after_removing(&public, &[dock.id(0)], &[]).unwrap();
+    let warrants = Warrants { removals: dock.removal(0, 0).removals, ..Warrants::default() };
+    let time_ms = dock.node.host.now.wall_ms;
+    for (byte, is_valid) in [(1, false), (2, true)] {
+        let admin = dock.id(0);
+        let phone = &mut dock.phones[1];
+        let (proposals, data) =
+            (vec![phone.remove(admin), named(byte, &due)], warrants.encode_to_vec());
+        let request = CommitRequest { proposals, authenticated_data: &data, ..<_>::default() };
+        let keys = phone.group.as_ref().unwrap();
+        let built = keys.commit(request, unix_time(time_ms), &phone.trust, &mut phone.rng).unwrap();
+        let judged =
+            judge_commit(&phone.trust, keys.public(), &built.commit, NO_PROPOSALS, time_ms);
+        assert_eq!(judged.is_ok(), is_valid);
     }
 }

@@ -183,7 +183,7 @@ impl Wishes {
                     acted = begun.is_some();
                     wish.outlasts_seat = !acted;
                 }
-                (Aim::Policy(edit), begun) if before.policy() != after.policy() => {
+                (Aim::Policy(edit), begun) if edit.is_touched(before, after) => {
                     acted = begun.is_some() && edit.holds_in(after);
                     // A whole policy is a copy of the one that the device knew, however old.
                     is_overtaken = (precedes || matches!(edit, Edit::Whole(_)))
@@ -329,21 +329,6 @@ impl Wishes {
         };
         self.end_if(judge, cx);
         self.failed_removal = None;
-    }
-}
-
-impl Aim {
-    pub(super) fn takes_access(&self) -> bool {
-        matches!(self, Self::Remove(_) | Self::Leave)
-    }
-
-    /// How many devices are still to be struck out.
-    pub(super) fn targets(&self) -> usize {
-        match self {
-            Self::Add(entrants) => entrants.devices.len(),
-            Self::Remove(leavers) => leavers.devices.len(),
-            Self::Leave | Self::Rotate | Self::Policy(_) => 0,
-        }
     }
 }
 

@@ -1,0 +1,62 @@
+//! Wishes for a new name or topic. They are edits of the group context, as changes of policy are.
+
+use hawser_protocol::Denial;
+
+use super::{Aim, Wishes};
+use crate::context::Scope;
+use crate::event::MessageId;
+use crate::group::asked::Asked;
+use crate::group::content::Content;
+use crate::group::edit::Edit;
+use crate::group::name::salt_edit;
+use crate::group::outbox::Outbox;
+use crate::store::Part;
+use crate::wish::WishId;
+
+impl Wishes {
+    /// Asks for an [edit](crate::Label::edit).
+    pub(in crate::group) fn push_rename(
+        &mut self,
+        edit: &str,
+        asked: Asked,
+        after: MessageId,
+        cx: &mut Scope,
+    ) -> WishId {
+        let texts = salt_edit(edit, cx.device);
+        self.push(Aim::Policy(Edit::Label(texts.into())), asked, after, cx)
+    }
+
+    /// Makes wishes of the names that release 0.1.0 left queued as messages. Blanks keep their numbers.
+    pub(in crate::group) fn adopt_queued_names(&mut self, outbox: &mut Outbox, cx: &mut Scope) {
+        for letter in outbox.letters.iter_mut().filter(|it| it.refused.is_none()) {
+            if let Content::Name(name) = &letter.content
+                && name.record == 0
+            {
+                self.push_rename(&name.text, Asked::at(0), letter.id, cx);
+                letter.content = Content::Blank;
+                cx.touch(Part::Letter(letter.id));
+            }
+        }
+    }
+
+    pub(in crate::group) fn renames(&self) -> impl Iterator<Item = WishId> {
+        self.pending.iter().filter(|it| it.aim.is_rename()).map(|it| it.id)
+    }
+
+    /// Refuses the renames that pass this test, given the id and each half that is to be set.
+    pub(in crate::group) fn refuse_renames(
+        &mut self,
+        test: impl Fn(WishId, usize) -> bool,
+        denial: &Denial,
+        cx: &mut Scope,
+    ) {
+        for wish in self.pending.iter_mut().filter(|it| it.begun.is_none()) {
+            if let Aim::Policy(Edit::Label(texts)) = &wish.aim
+                && (0..2).any(|half| texts.halves()[half].is_some() && test(wish.id, half))
+            {
+                wish.snag.get_or_insert_with(|| denial.clone());
+                cx.touch(Part::Wish(wish.id));
+            }
+        }
+    }
+}
