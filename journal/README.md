@@ -26,6 +26,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A revocation is countersigned, and members pass it on](revocations-are-countersigned.md)
 - [A removal of a person covers devices that its signer never saw](removals-cover-siblings.md)
 - [A wish has a position in the log, and a removal goes ahead of the backlog](wishes-have-positions.md)
+- [A group's name is part of its state](names-are-group-state.md)
 - [Every client speaks protobuf over WebSocket over TLS](one-protocol-for-every-client.md)
 - [Public trees live in history, not in the replicated state](trees-in-history.md)
 - [A tree that history has lost comes back from a member](members-resupply-lost-trees.md)

@@ -4,7 +4,7 @@ Bug: N152
 
 Found by: an independent tester of the command line.
 
-Open: A device that missed a group's name or topic, as after being put back from a backup, keeps the old one or none and gives that to those whom it adds, if it set the new one itself, the device that did has left, is offline or is no longer an admin's, or the group still has its first name; an admin mends that by setting it again.
+Since fixed: [a name is part of the group's state](names-are-group-state.md).
 
 **How it showed.** On real relays, an admin backed up her device, renamed a group, set its topic and was restored. She kept the old name and no topic for good, and so did a member whom she then added. The others had the new ones.
 That breaks promise D77. In a group that she had made after the backup, she had no name at all.

@@ -4,7 +4,7 @@ Bug: N176
 
 Found by: an independent tester of the command line.
 
-Open: If a group's new name or topic is held up on its way to the log, or waits for a rejoin while its command is still running, it can still replace one that somebody else sets meanwhile; an admin mends that by setting it again.
+Since fixed: [a name is part of the group's state](names-are-group-state.md).
 
 **How it showed.** On real relays, an admin renamed a group while offline. Another renamed it over five seconds later. When the first connected, the group took the earlier name, and nobody was warned. That breaks promise D73.
 

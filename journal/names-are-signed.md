@@ -21,3 +21,5 @@ could show a newcomer "Harborline payroll" on any group, and the newcomer would 
 When the signer has left, an honest name cannot be told from a false one. The library then gives it only as `unverified_name`, and the apps
 mark it so. An admin that adds someone signs afresh, and one rename mends it for everybody. We thought of having admins repeat the name unasked,
 but that could overwrite a rename made at the same moment. An adder can still pass on an older name that an admin really did sign.
+
+The first option [has since replaced this](names-are-group-state.md).

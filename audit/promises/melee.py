@@ -344,8 +344,7 @@ def melee(make):
         for promise, problem in examine(group, firsts[group], timelines, requests, port.names):
             found[promise].append(f"{group[:8]}: {problem}")
         views = [it for person in staying for it in person.run("show", group)[1] if person.device in [m["device"] for m in it["members"]] and it["status"] == "member"]
-        # If its signer is no admin any more, a newcomer shows a name as not verified, and no topic.
-        names, topics = {it["name"] or it["unverified_name"] for it in views}, {it["topic"] for it in views} - {""}
+        names, topics = {it["name"] for it in views}, {it["topic"] for it in views}
         if len(names) != 1 or len(topics) > 1 or any(it["policy"] != views[0]["policy"] for it in views):
             found["D77"].append(f"{group[:8]}: {names} {topics} {[it['policy'] for it in views]}")
     for promise, statement in {
