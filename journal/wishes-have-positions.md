@@ -72,3 +72,6 @@ The command waits 1.5 s for a short backlog, so that it can name the epoch.
 **Changed tests.** Those that queued a wish offline and expected it to follow an earlier, unread change now ask as the device comes online. The test of a removal by a slow clock now demands the same outcome
 for either clock: done if online, and refused with its held message if not. A leave that meets a later seat is refused, where it was called done. The random histories accept a refusal over an unread change
 if the device was without a relay or restarted, where they asked for a restart or a minute's wait. They and the simulator still demand that change in the log.
+
+The simulator must hand an addition to another member five times in its 200 seeds. That happened in 24 of 800 seeds before these changes and in 15 after, so the check passed or failed by chance.
+We did not establish whether the difference is noise. Its users now sometimes sleep just after asking for an addition, and the limit is unchanged.

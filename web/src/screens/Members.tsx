@@ -1,5 +1,5 @@
 import { UserPlus } from "lucide-react";
-import { useState } from "react";
+import { useEffect, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { isAdmin, may } from "../app/rights";
 import { count, some } from "../app/words";
@@ -18,11 +18,21 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
   const [limit, setLimit] = useState(PAGE);
   const [chosen, setChosen] = useState<string[]>([]);
   const list = useQuery("members", { group: group.id, filter, limit }, group.epoch);
+  // Whoever has gone is unticked. A name that was never a member's stays, so that it is refused.
+  const presence = useQuery("presence", { group: group.id, people: chosen }, group.epoch);
+  const [known] = useState(new Set<string>());
+  useEffect(() => list?.people.forEach(({ person }) => known.add(person)), [list]);
+  useEffect(() => {
+    presence?.present.forEach((person) => known.add(person));
+    const gone = new Set(presence?.absent.filter((person) => known.has(person)));
+    if (gone.size > 0) setChosen((chosen) => chosen.filter((person) => !gone.has(person)));
+  }, [presence]);
   const choosing = may(me, group, "remove");
   const picking = { chosen, onChange: setChosen };
   const targets = { group: group.id, people: chosen };
   const act = async (command: Promise<void>) => (await attempt(command)) && setChosen([]);
   const admin = !chosen.every((person) => group.policy?.admins.includes(person));
+  const isSpared = !isAdmin(me, group) && chosen.some((it) => group.policy?.admins.includes(it));
   const footer = chosen.length > 0 && (
     <>
       {isAdmin(me, group) && (
@@ -35,7 +45,7 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
         title={`Remove ${some(chosen)}?`}
         text="All their devices are removed. They keep what they have, and can read nothing that is sent afterwards."
         verb="Remove"
-        disabled={chosen.includes(me.person)}
+        disabled={chosen.includes(me.person) || isSpared}
         onConfirm={() => act(call("remove", targets))}
       >
         Remove {chosen.length}
@@ -54,6 +64,11 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
         onChange={(to) => (setFilter(to), setLimit(PAGE))}
       />
       {choosing && <Chosen {...picking} />}
+      {isSpared && (
+        <p className="banner" role="status">
+          Only admins can remove an admin.
+        </p>
+      )}
       <FailedRemoval group={group} />
       <Underway group={group} />
       <div className="card">

@@ -38,6 +38,9 @@ impl Device {
         now_ms: u64,
     ) -> Result<GroupId, CommandError> {
         check_length(name.len(), NAME_BYTES)?;
+        if !name.is_empty() {
+            Label::check_edit(name)?;
+        }
         let cx = &mut self.cx;
         if policy.lacks_admin() {
             policy.admins.push(cx.identity.account());
@@ -86,6 +89,7 @@ impl Device {
         now_ms: u64,
     ) -> Result<WishId, CommandError> {
         check_length(name.len(), NAME_BYTES)?;
+        Label::check_edit(name)?;
         self.write_in(group, now_ms, |group, cx| group.rename(name, cx))
     }
 
@@ -105,6 +109,7 @@ impl Device {
             }
             _ => {}
         }
+        self.check_valid()?;
         if self.group(group).and_then(|it| it.request()).is_some_and(|it| it.paused) {
             return Err(CommandError::Unaccepted);
         }
@@ -303,6 +308,7 @@ impl Device {
         now_ms: u64,
     ) -> Result<GroupId, CommandError> {
         self.set_time(now_ms);
+        self.check_valid()?;
         let (id, policy) = judge_group(keys.public())?;
         if creating && policy.lacks_admin() {
             return Err(Reason::Invalid.because("this policy needs an admin").into());
@@ -342,6 +348,7 @@ impl Device {
         now_ms: u64,
         run: impl FnOnce(&mut Group, &mut Scope) -> Result<T, CommandError>,
     ) -> Result<T, CommandError> {
+        self.check_valid()?;
         self.command(id, now_ms, run).inspect(|_| self.give_consent(id))
     }
 

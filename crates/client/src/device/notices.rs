@@ -206,6 +206,9 @@ impl Device {
     }
 
     fn handle_ready(&mut self, ready: Ready) {
+        if self.rejection.take().is_some() {
+            self.cx.outlet.touch(Key::Rejection);
+        }
         self.connection.accepted(&mut self.cx.chance, self.cx.now_ms);
         self.cx.connected = true;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
@@ -241,7 +244,9 @@ impl Device {
             self.online = false;
             self.connection.stop();
             self.notice_disconnection();
-            self.cx.outlet.event(Event::Rejected(reason.because(&refusal.detail)));
+            self.cx.outlet.touch(Key::Rejection);
+            let denial = self.rejection.insert(reason.because(&refusal.detail));
+            self.cx.outlet.event(Event::Rejected(denial.clone()));
         } else {
             // One node's being cut off is no reason to keep away from the others.
             let wait_ms = if reason == Reason::Overloaded { refusal.retry_after_ms } else { 0 };
