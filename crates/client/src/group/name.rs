@@ -217,8 +217,8 @@ impl Name {
         }
         let repeat_ms = *self.repeat_ms.get_or_insert_with(|| {
             let rivals = match policy.post() {
-                Who::Anyone => roster.public().member_count(),
                 Who::Admins => policy.admins.len(),
+                _ => roster.public().member_count(),
             };
             let wait_ms = cx.device.chance.below(WAIT_PER_MEMBER_MS * rivals as u64);
             self.is_soon = wait_ms <= SOON_MS;
