@@ -45,3 +45,4 @@ A name that was queued as a message becomes a wish when the device is loaded, an
 
 `labels::` has both bugs' tests, which now pass. Those that lost or held up a name's Post now do that to its Commit, and count refused wishes as failures. The one in which the renamer goes offline
 lets the rename finish first, as it no longer leaves in one request. A newcomer that is given a false name now shows none, where it showed that as not verified.
+A name and a topic that are set together are one wish, so the browser test expects one failure that names both.

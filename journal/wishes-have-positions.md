@@ -48,6 +48,8 @@ The old version was a release build, and the new one a debug build.
 | After, another member online: leave | 0.02 s | 6.5 s (see below) | No |
 | After, nobody online: either, or a known target | When the sender came | 1.6 to 1.8 s | No |
 
+In one run of the web app, 60,000 messages behind and with nobody else online, the target did not read a message that was sent 2 s after the tap.
+
 The command waits 1.5 s for a short backlog, so that it can name the epoch.
 
 ## Wrong guesses

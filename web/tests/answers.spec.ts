@@ -180,8 +180,7 @@ test("each request that fails is named, although the app was reloaded", async ({
   await ada.page.context().setOffline(false);
   await ada.page.goto(address);
   await ada.sees(/^Not done: .*\. You had asked to change who can post$/);
-  await ada.sees(/^Not done: .*\. You had asked to change the name$/);
-  await ada.sees(/^Not done: .*\. You had asked to change the topic$/);
+  await ada.sees(/^Not done: .*\. You had asked to change the name and the topic$/);
 });
 
 test("a queued name that is refused is reported, although the app was reloaded", async ({

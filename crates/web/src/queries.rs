@@ -76,7 +76,7 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
     about["code"] = group.agreement().as_ref().map(agreement_code).into();
     about["policy"] = group.policy().map(|it| rows::policy(it, &group.admins())).into();
     about["rejected"] = phone.device.rejection().is_some().into();
-    about["changing"] = group.wishes().next().is_some().into();
+    about["changing"] = (group.wishes().count() > group.renames().count()).into();
     about["renaming"] = group.is_renaming().into();
     about["removalFailed"] = group.has_failed_removal().into();
     about["leaving"] = group.is_leaving(phone.device.id()).into();
