@@ -17,8 +17,17 @@ pub struct Config {
     /// Whether the device has a store. If not, it yields no [`Batch`](crate::Batch), encodes
     /// nothing, and holds nothing back.
     pub persistent: bool,
+    /// Whether the driver answers [`Device::poll_read`](crate::Device::poll_read). If not, the
+    /// commits that the device has fetched ahead of a backlog stay in memory as well as in the store.
+    // This keeps one page of about 1 MiB in memory for a group, in place of up to 1 GiB. It is off
+    // because a device would wait for ever for a driver that does not answer. Turn it on in one that
+    // does; the native driver and the web app do. See journal/commits-are-fetched-first.md.
+    pub reads_pages: bool,
     /// How many bytes the relay may send ahead of what has been processed and saved.
     pub credit_bytes: u64,
+    /// A device with a store saves the commits of a larger backlog than this before it reads on, in
+    /// case they expire first. A smaller one is all on its way by the time that it could ask.
+    pub prefetch_after_bytes: u64,
     /// How long a connection may be silent, with nothing awaited, before it is pinged. It is
     /// pinged sooner just after a message.
     pub idle_ping_ms: u64,
@@ -85,7 +94,9 @@ impl Default for Config {
         Self {
             region: 0,
             persistent: true,
+            reads_pages: false,
             credit_bytes: 1 << 20,
+            prefetch_after_bytes: 256 << 10,
             idle_ping_ms: 20_000,
             key_packages: Some(16),
             rotate_every_ms: Some(7 * DAY_MS),

@@ -70,5 +70,5 @@ pub use handle_set::HandleSet;
 pub use hawser_protocol::limits::NAME_BYTES;
 pub use label::Label;
 pub use shared::Shared;
-pub use store::{Batch, LoadError};
+pub use store::{Batch, LoadError, page_key_prefix};
 pub use wish::{Hold, Outcome, PolicyEdit, Wish, WishId};
