@@ -47,6 +47,7 @@ The old version was a release build, and the new one a debug build.
 | After, another member online: that removal | 1.3 s | 7.4 s (see below) | No |
 | After, another member online: leave | 0.02 s | 6.5 s (see below) | No |
 | After, nobody online: either, or a known target | When the sender came | 1.6 to 1.8 s | No |
+| Again on later code, another member online: those three | 0.04 to 0.33 s | 1.7 s | No |
 
 In one run of the web app, 60,000 messages behind and with nobody else online, the target did not read a message that was sent 2 s after the tap.
 
@@ -54,7 +55,7 @@ The command waits 1.5 s for a short backlog, so that it can name the epoch.
 
 ## Wrong guesses
 
-- The confirmation alone did not end the command. On exit it searched the timeline for failures, and chased the backlog as that was written. The last row is with that search bounded.
+- The confirmation alone did not end the command. On exit it searched the timeline for failures, and chased the backlog as that was written. The last two rows are with that search bounded.
 - N39's entry said that nothing could tell its two worlds apart. The seniority in the tree always could.
 - We first took a signed Removal as proof that the targets had been there, and so called a removal done that somebody else had made inside a gap. Only the relay's listing counts now.
 - A Head from the last connection passed for a fresh one, so every addition that was asked for while dialling was refused.
