@@ -1,0 +1,76 @@
+// A browser that is closed before it has caught up, and whose backlog then expires.
+
+import { expect } from "@playwright/test";
+import { opened } from "./burglar";
+import { test } from "./phone";
+
+const GROUP = "Night shift";
+
+/**
+ * Runs in the worker, and withholds the backlog's records. Without `earlierHead` it notes the Head.
+ * With one, it is 20 days later, and all that came before that Head has expired.
+ */
+function withholdBacklog(earlierHead?: number[]) {
+  // The keys of these kinds in a Notice. A Gap has the same fields as a Head.
+  const [RECORD, HEAD, GAP] = [0x0a, 0x2a, 0x32];
+  const { set } = Object.getOwnPropertyDescriptor(WebSocket.prototype, "onmessage")!;
+  const now = Date.now;
+  if (earlierHead) Date.now = () => now() + 20 * 86_400_000;
+  let heads = 0;
+  const filter = (frame: number[]) => {
+    const kept: number[][] = [];
+    for (let at = 0; at < frame.length;) {
+      let [body, length] = [at + 1, 0];
+      do length += (frame[body] & 127) << (7 * (body - at - 1));
+      while (frame[body++] & 128);
+      const [notice, kind] = [frame.slice(at, body + length), frame[body]];
+      if (kind === HEAD) Object.assign(self, { head: notice });
+      if (kind === HEAD && earlierHead && ++heads === 1) kept.push(earlierHead.with(2, GAP));
+      else if (kind !== RECORD || heads > 1) kept.push(notice);
+      at = body + length;
+    }
+    return kept.flat();
+  };
+  Object.defineProperty(WebSocket.prototype, "onmessage", {
+    set(handle) {
+      const pieces: number[][] = [];
+      set!.call(this, ({ data }: MessageEvent) => {
+        const piece = [...new Uint8Array(data)];
+        pieces.push(piece.slice(0, -1));
+        if (piece.at(-1) === 0) return;
+        handle({ data: Uint8Array.from([...filter(pieces.splice(0).flat()), 1]).buffer });
+      });
+    },
+  });
+}
+
+test("a saved key change opens the messages after it once the relays' copy has expired", async ({
+  harbor,
+  phone,
+}) => {
+  const eve = await harbor.member("eve");
+  const ada = await (await phone({ serviceWorkers: "block" })).join(await harbor.invite("ada"));
+  await eve(["create", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  await ada.tap("Accept");
+  await expect(ada.page.getByRole("region", { name: "Request" })).toHaveCount(0);
+  const chat = ada.page.url();
+  await ada.page.goto("about:blank");
+  await eve(["send", GROUP], "Old\n".repeat(600));
+  await eve(["rotate", GROUP]);
+  await eve(["send", GROUP, "Expires"]);
+
+  await ada.prefaceWorker(`(${withholdBacklog})()`);
+  await ada.page.goto(chat);
+  const hasPage = async () =>
+    (await opened(ada.page)).some((it) => it.name.startsWith("on-demand/"));
+  await expect.poll(hasPage).toBe(true);
+  const head = await ada.page.workers().at(-1)!.evaluate("head");
+  await ada.page.goto("about:blank");
+  await eve(["send", GROUP, "Young"]);
+
+  await ada.prefaceWorker(`(${withholdBacklog})(${JSON.stringify(head)})`);
+  await ada.page.goto(chat);
+  await ada.reads(["Young"]);
+  await expect(ada.page.locator(".remark.alarm")).toHaveCount(1);
+});
