@@ -11,6 +11,7 @@ use crate::config::Config;
 use crate::event::{Event, GroupEvent, Lie};
 use crate::outlet::Outlet;
 use crate::repeat::Repeat;
+use crate::retention::KnownRetention;
 use crate::revocations::Revocations;
 use crate::roster::{Roster, Verdict};
 use crate::store::{Key, Part};
@@ -26,8 +27,7 @@ pub(crate) struct Context {
     pub(crate) revoked: Revocations,
     /// The devices whose revocation has been asked for, and not answered.
     pub(crate) revoking: BTreeSet<DeviceId>,
-    /// The latest that the authority is known to have signed.
-    pub(crate) retention: Retention,
+    pub(crate) retention: KnownRetention,
     pub(crate) now_ms: u64,
     /// How far the relays' clock is ahead of the device's.
     pub(crate) skew_ms: i64,
@@ -73,19 +73,19 @@ impl Context {
 
     /// Whether a record of this time may have expired, by the relays' clock.
     pub(crate) fn may_have_expired(&self, time_ms: u64) -> bool {
-        time_ms < self.retention.horizon_ms(self.log_ms())
+        time_ms < self.retention.presented.horizon_ms(self.log_ms())
     }
 
-    /// Takes a change of retention, if it is the authority's and later than the one that is known.
-    pub(crate) fn learn_retention(&mut self, retention: Retention) {
-        // A rollback has serials used again. A floor never falls, so a higher one is later too.
-        if (retention.serial > self.retention.serial
-            || retention.floor_ms > self.retention.floor_ms)
-            && self.trust.verify_retention(&retention).is_ok()
-        {
-            self.retention = retention;
-            self.outlet.touch(Key::Retention);
+    /// Takes the period that the relay presents, unless it is forged. With none, that is the default.
+    pub(crate) fn learn_retention(&mut self, retention: Option<Retention>) {
+        if retention.iter().all(|it| self.trust.verify_retention(it).is_ok()) {
+            self.retention.present(retention.unwrap_or_default(), self.now_ms, &mut self.outlet);
         }
+    }
+
+    /// The period by which keys are erased.
+    pub(crate) fn longest_retention(&self) -> &Retention {
+        self.retention.longest(self.now_ms)
     }
 
     /// Makes a request, and starts the timer for repeating it.

@@ -26,6 +26,7 @@ use crate::group::Group;
 use crate::inbox::Inbox;
 use crate::isolation::Isolation;
 use crate::outlet::Outlet;
+use crate::retention::KnownRetention;
 use crate::revocations::Revocations;
 use crate::shelf::Shelf;
 use crate::store::Key;
@@ -149,7 +150,7 @@ impl Device {
                 chance,
                 revoked: Revocations::default(),
                 revoking: BTreeSet::new(),
-                retention: Retention::default(),
+                retention: KnownRetention::default(),
                 now_ms: 0,
                 skew_ms: 0,
                 hello_ms: 0,
@@ -182,9 +183,9 @@ impl Device {
         }
     }
 
-    /// How long the relays keep records, as far as the device has heard.
+    /// How long the relays keep records, as the latest of them has said.
     pub fn retention(&self) -> &Retention {
-        &self.cx.retention
+        &self.cx.retention.presented
     }
 
     /// Mixes in a new seed. Whoever has read the device's memory can foresee its keys until then,
@@ -368,6 +369,7 @@ impl Device {
                 self.advance_group(id);
             }
             self.repeat_by(self.isolation.deadline());
+            self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.outlet);
             self.ask_for_offers();
             self.check_for_welcomes();
             self.shelf.advance(&mut self.cx);

@@ -346,6 +346,12 @@ pub enum GapCause {
     /// The secret parts of a commit or Welcome were unsound.
     #[error("a member's key change could not be read")]
     Unreadable,
+    /// Like [`Self::Expired`], but a longer period that relays presented earlier would have kept the records.
+    #[error(
+        "the messages have expired sooner than the relays once promised; ask the operator whether \
+         retention was shortened"
+    )]
+    ExpiredEarly,
 }
 
 impl From<Certificate> for Peer {

@@ -44,6 +44,7 @@ mod outlet;
 mod peer;
 pub mod people_list;
 mod repeat;
+mod retention;
 mod revocations;
 mod roster;
 mod shared;

@@ -254,7 +254,7 @@ impl Shelf {
     }
 
     fn make_stock(&mut self, one_time: u32, renew: bool, cx: &mut Context) -> Stock {
-        let (now_ms, log_ms, retention) = (cx.now_ms, cx.log_ms(), cx.retention.clone());
+        let (now_ms, log_ms, retention) = (cx.now_ms, cx.log_ms(), cx.longest_retention().clone());
         let horizon_ms = |it: &Package| retention.horizon_ms(log_ms.min(it.own_ms(now_ms)));
         let is_old = |package: &Package| package.usable_until_ms < horizon_ms(package);
         let ends = self.packages.values().filter(|it| is_old(it)).map(|it| it.usable_until_ms + 1);
@@ -284,7 +284,7 @@ impl Shelf {
             cx.outlet.touch(Key::Package(number));
             cx.outlet.touch(Key::Leaf(number));
         }
-        let horizon_ms = cx.retention.horizon_ms(cx.log_ms().min(cx.now_ms));
+        let horizon_ms = cx.longest_retention().horizon_ms(cx.log_ms().min(cx.now_ms));
         let mut surplus = self.leaves.len().saturating_sub(KEPT_LEAVES);
         let is_over = |_: &u64, leaf: &mut Leaf| {
             let is_surplus = surplus > 0;

@@ -122,7 +122,7 @@ impl Device {
             Kind::Revoked(revoked) => {
                 self.account.handle_revoked(revoked.device, Ok(()), &mut self.cx);
             }
-            Kind::Retention(retention) => self.cx.learn_retention(retention),
+            Kind::Retention(retention) => self.cx.learn_retention(Some(retention)),
             Kind::Receipt(receipt) => self.handle_receipt(&receipt),
             Kind::Slice(slice) => self.handle_slice(&slice),
             Kind::Retry(_) => self.retry(),
@@ -218,9 +218,7 @@ impl Device {
         if let Some(relay) = self.connection.relay() {
             self.cx.outlet.event(Event::Connected { relay });
         }
-        if let Some(retention) = ready.retention {
-            self.cx.learn_retention(retention);
-        }
+        self.cx.learn_retention(ready.retention);
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.account.handle_ready(&ready.list, &mut self.cx);
         self.stirred.extend(self.groups.keys());

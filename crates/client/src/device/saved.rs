@@ -54,7 +54,8 @@ impl Device {
                 Key::Package(number) => device.shelf.load_package(number, value)?,
                 Key::Revocation(id) => device.cx.revoked.load(id, value)?,
                 Key::SeenList(id) => device.cx.revoked.lists.load(id, value)?,
-                Key::Retention => device.cx.retention = decode(value)?,
+                Key::Retention => device.cx.retention.presented = decode(value)?,
+                Key::RetentionHistory => device.cx.retention.history = decode(value)?,
                 Key::Rejection => {
                     let (has_expired, detail): (bool, &str) = decode(value)?;
                     let reason = if has_expired { Reason::Expired } else { Reason::Revoked };
@@ -155,7 +156,8 @@ impl Device {
             Key::Package(number) => self.shelf.save_package(*number),
             Key::Revocation(id) => self.cx.revoked.save(*id),
             Key::SeenList(id) => self.cx.revoked.lists.save(*id),
-            Key::Retention => Some(encode(&self.cx.retention)),
+            Key::Retention => Some(encode(&self.cx.retention.presented)),
+            Key::RetentionHistory => Some(encode(&self.cx.retention.history)),
             Key::Rejection => {
                 self.ending().map(|it| encode(&(it.reason == Reason::Expired, &it.detail)))
             }

@@ -347,7 +347,7 @@ impl Delayed {
 
     fn left_ms(&self, cx: &Scope) -> Option<u64> {
         let (first, log_ms) = (self.held.values().next()?, cx.device.log_ms());
-        let wait_ms = 2 * cx.device.retention.kept_ms(log_ms);
+        let wait_ms = 2 * cx.device.longest_retention().kept_ms(log_ms);
         Some(first.at.time_ms.saturating_add(wait_ms).saturating_sub(log_ms))
     }
 

@@ -328,7 +328,7 @@ impl Escrow {
     /// one, and is given another to be answered. Returns when there is next something to do.
     pub(super) fn expire(&mut self, cx: &mut Scope) -> Option<u64> {
         let (now_ms, log_ms) = (cx.device.now_ms, cx.device.log_ms());
-        let span_ms = 2 * cx.device.retention.kept_ms(log_ms);
+        let span_ms = 2 * cx.device.longest_retention().kept_ms(log_ms);
         let left_ms = |kept: &Kept| kept.time_ms.saturating_add(span_ms).saturating_sub(log_ms);
         if self.epochs.values().next().is_some_and(|first| left_ms(first) == 0) {
             // Taking a little more makes this rare.

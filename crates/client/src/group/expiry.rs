@@ -9,7 +9,7 @@
 //! store, so it skips only the records between them.
 
 use hawser_protocol::limits::CURRENT_EPOCH;
-use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record};
+use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Retention};
 
 use super::{Group, Standing};
 use crate::consent::Consent;
@@ -47,7 +47,7 @@ impl Group {
 
     /// Whether, by its own clock, it had read everything too lately for a record to have expired unread.
     pub(super) fn was_current(&self, cx: &Scope) -> bool {
-        is_recent(cx.device.now_ms, self.current_ms, cx)
+        is_recent(cx.device.now_ms, self.current_ms, &cx.device.retention.presented)
     }
 
     /// The records before this one have expired unread.
@@ -58,7 +58,7 @@ impl Group {
         let from = self.feed.cursor;
         if self.was_current(cx) {
             // The device's clock may be wrong, but not if the relay's own agrees with it.
-            if is_recent(cx.device.log_ms(), self.read_ms, cx) {
+            if is_recent(cx.device.log_ms(), self.read_ms, &cx.device.retention.presented) {
                 return self.reject(from, Lie::EarlyGap, cx);
             }
             cx.alarm(from, Lie::EarlyGap);
@@ -125,8 +125,9 @@ impl Group {
     fn report_gap(&mut self, cx: &mut Scope) {
         self.outbox.withdraw_waiting_names(cx);
         if self.skipped.is_none() {
-            let from = self.feed.cursor;
-            cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });
+            let is_early = cx.device.retention.is_cut_short(self.current_ms, cx.device.now_ms);
+            let cause = if is_early { GapCause::ExpiredEarly } else { GapCause::Expired };
+            cx.event(GroupEvent::Gap { from: self.feed.cursor, cause, authors: Vec::new() });
         }
     }
 
@@ -216,6 +217,6 @@ impl Group {
     }
 }
 
-fn is_recent(now_ms: u64, time_ms: u64, cx: &Scope) -> bool {
-    now_ms.saturating_sub(time_ms) < cx.device.retention.kept_ms(now_ms) / 2
+fn is_recent(now_ms: u64, time_ms: u64, retention: &Retention) -> bool {
+    now_ms.saturating_sub(time_ms) < retention.kept_ms(now_ms) / 2
 }

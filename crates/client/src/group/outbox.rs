@@ -280,7 +280,7 @@ impl Outbox {
         while self.counters.taken < taken {
             // Another copy may have given a letter's number to a blank, or to a later letter. One that
             // was not encrypted here can be among records that have expired only if it is old enough.
-            let (log_ms, retention) = (cx.device.log_ms(), &cx.device.retention);
+            let (log_ms, retention) = (cx.device.log_ms(), &cx.device.retention.presented);
             let may_be_sent = |letter: &Letter| {
                 letter.sealed.is_some()
                     || log_ms.saturating_sub(letter.queued_ms) > retention.kept_ms(log_ms) / 2

@@ -17,7 +17,9 @@ impl OpenGaps {
     /// Whether this event only continues a gap that has been shown. It must see every event.
     pub(super) fn is_continued_by(&mut self, group: GroupId, event: &GroupEvent) -> bool {
         match event {
-            GroupEvent::Gap { cause: GapCause::Expired, .. } => return !self.0.insert(group),
+            GroupEvent::Gap { cause: GapCause::Expired | GapCause::ExpiredEarly, .. } => {
+                return !self.0.insert(group);
+            }
             GroupEvent::Entered(Entered { via: Via::Commit(_), .. }) => {}
             GroupEvent::Entered(_)
             | GroupEvent::Received(_)

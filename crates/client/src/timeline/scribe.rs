@@ -171,7 +171,9 @@ impl Scribe {
                 };
                 match cause {
                     GapCause::Unreadable => Kind::Delayed { from: *from, reason },
-                    GapCause::Expired | GapCause::Restored => Kind::Gap { from: *from, reason },
+                    GapCause::Expired | GapCause::ExpiredEarly | GapCause::Restored => {
+                        Kind::Gap { from: *from, reason }
+                    }
                 }
             }
             GroupEvent::Alarm { record, lie } => {

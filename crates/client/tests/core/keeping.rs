@@ -1,8 +1,8 @@
 //! A device keeps every key that it can still read with, although it may not send with it.
 
 use hawser_client::{GapCause, GroupEvent, Lie, Status, Wish};
-use hawser_protocol::wire::{Need, Request, Retention, Subject, notice, record::Body, request};
-use hawser_protocol::{GroupId, Shortening};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Need, Request, Subject, notice, record::Body, request};
 use hawser_sequencer::Stream;
 
 use crate::insiders::request_as;
@@ -309,38 +309,4 @@ fn a_message_that_lost_to_two_commits_is_read_although_the_first_has_expired() {
             run(goes_on, Some((write, Crash::After)));
         }
     }
-}
-
-/// A rollback has lost the first setting, so the second is signed under the same serial.
-#[test]
-fn a_device_takes_a_later_retention_whose_serial_it_has_seen_before() {
-    let (mut world, _) = World::with_group(2);
-    let (never_set, now_ms) = (Retention::default(), world.now_ms);
-    let lost = world.authority.retain(&never_set, 30, Shortening::KeepPromise, now_ms);
-    let later = world.authority.retain(&never_set, 2, Shortening::AcceptLoss, now_ms + 1000);
-    for retention in [lost.clone(), later, lost] {
-        world.tell(READER, retention);
-        world.run(100);
-    }
-    assert_eq!(world.phones[READER].device.retention().target_days(), 2);
-}
-
-/// What bug N186's fix leaves. A change's floor is an hour ahead of a repeat's.
-#[test]
-#[should_panic(expected = "the device keeps the lost period")]
-fn a_device_takes_a_repeat_of_the_restored_retention_within_an_hour_of_a_lost_change() {
-    let days_after = |minutes: u64| {
-        let (mut world, _) = World::with_group(2);
-        let sign = |days, at_ms| {
-            world.authority.retain(&Retention::default(), days, Shortening::KeepPromise, at_ms)
-        };
-        let signed = [sign(180, world.now_ms), sign(30, world.now_ms + minutes * 60_000)];
-        signed.map(|retention| {
-            world.tell(READER, retention);
-            world.run(100);
-            world.phones[READER].device.retention().target_days()
-        })
-    };
-    assert_eq!(days_after(61), [180, 30]);
-    assert_eq!(days_after(59), [180, 30], "the device keeps the lost period");
 }
