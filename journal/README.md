@@ -106,6 +106,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Processes pass the device between them, and all read one timeline](processes-pass-the-device.md)
 - [Each group is caught up by itself, and the store says when](catching-up-is-per-group.md)
 - [A device that is far behind saves commits before it reads messages](commits-are-fetched-first.md)
+- [A device holds a relay to the retention that it presents](retention-is-what-a-relay-presents.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](conversations-are-folds.md)
 - [A message waits for the additions that were asked for before it](messages-wait-for-additions.md)
 - [A file keeps its place among its sender's messages](a-file-keeps-its-place.md)

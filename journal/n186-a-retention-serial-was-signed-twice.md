@@ -4,7 +4,7 @@ Bug: N186
 
 Found by: an independent tester of the fix of N157.
 
-Open: If a restore of every relay loses a change of retention, and the restored period is set again within an hour of that change, a device that had learnt the lost period keeps it, and after a long absence can accuse honest relays and stop reading and sending; the same can follow a lost shortening with `--accept-loss`.
+Fixed by [judging a relay by the period that it presents](retention-is-what-a-relay-presents.md), which replaced the fix below and its two tests.
 
 **How it showed.** On real relays, a device learnt a retention that a restore of every relay then lost. The operator shortened the period, under the same serial. Six days later the device raised the alarm that recent messages had expired,
 read nothing, and could not send. That breaks promises P9 and D14. It is older than [N157's fix](n157-a-repeated-period-cancelled-no-shortening.md), which made it likelier by giving every repeat a serial.
@@ -16,11 +16,8 @@ read nothing, and could not send. That breaks promises P9 and D14. It is older t
 **Cost.** After a rollback, a lying relay can choose between the authority's lost and present settings. If the lost settings included a shortening with `--accept-loss`, their floor can be the higher for up to the days that it took off.
 Giving the new period until its serial has passed the lost one's then mends it.
 
-**Test.** `a_device_takes_a_later_retention_whose_serial_it_has_seen_before` fails without the fix.
-
 **What the fix leaves.** An independent tester of the fix set 180 days, restored every relay, and set the restored 30 days again within the hour. A device that had learnt the 180 kept them, and after 36 days away raised the same alarm, read nothing new and could not send.
 A change takes its floor from an hour ahead and a repeat from the present, so for that hour the lost change has the higher floor under the same serial. Giving the period once more should mend it, though that was not run.
 No fix was tried, for lack of time. Giving a repeat the same hour would probably close this case, but would move the horizon on each repeat.
-`a_device_takes_a_repeat_of_the_restored_retention_within_an_hour_of_a_lost_change` is expected to fail. No test covers the case of `--accept-loss`.
 
 **Attacked independently** on real relays. That found the case that is still open.

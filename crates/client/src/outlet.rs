@@ -69,6 +69,11 @@ impl Outlet {
         }
     }
 
+    /// Whether there is going to be another batch.
+    pub(crate) fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
     pub(crate) fn is_saved(&self) -> bool {
         self.changed.is_empty() && self.saving.is_none()
     }

@@ -47,10 +47,12 @@ impl KnownRetention {
         outlet.touch(Key::RetentionHistory);
     }
 
-    /// The device is connected, so its relay still presents the same period.
+    /// The device is connected, so its relay still presents the same period. This is noted only along
+    /// with other changes, so that it never costs a sync of its own.
     pub(crate) fn confirm(&mut self, now_ms: u64, outlet: &mut Outlet) {
         let day_end_ms = (now_ms / DAY_MS + 1).saturating_mul(DAY_MS);
-        if self.history.presented_ms.replace(day_end_ms) != Some(day_end_ms) {
+        if outlet.has_changes() && self.history.presented_ms.replace(day_end_ms) != Some(day_end_ms)
+        {
             self.history.earlier.retain(|(_, until_ms)| now_ms < *until_ms);
             outlet.touch(Key::RetentionHistory);
         }
