@@ -49,28 +49,29 @@ test("a saved key change opens the messages after it once the relays' copy has e
   phone,
 }) => {
   const eve = await harbor.member("eve");
-  const ada = await (await phone({ serviceWorkers: "block" })).join(await harbor.invite("ada"));
+  const ada = await (await phone()).join(await harbor.invite("ada"));
   await eve(["create", GROUP, "ada"]);
   await ada.visit(GROUP);
   await ada.tap("Accept");
   await expect(ada.page.getByRole("region", { name: "Request" })).toHaveCount(0);
-  const chat = ada.page.url();
-  await ada.page.goto("about:blank");
-  await eve(["send", GROUP], "Old\n".repeat(600));
-  await eve(["rotate", GROUP]);
-  await eve(["send", GROUP, "Expires"]);
-
-  await ada.prefaceWorker(`(${withholdBacklog})()`);
-  await ada.page.goto(chat);
+  const worker = () => ada.page.workers().at(-1)!;
+  await ada.offline(async () => {
+    await eve(["send", GROUP], "Old\n".repeat(600));
+    await eve(["rotate", GROUP]);
+    await eve(["send", GROUP, "Expires"]);
+    await worker().evaluate(withholdBacklog, undefined);
+  });
   const hasPage = async () =>
     (await opened(ada.page)).some((it) => it.name.startsWith("on-demand/"));
   await expect.poll(hasPage).toBe(true);
-  const head = await ada.page.workers().at(-1)!.evaluate("head");
-  await ada.page.goto("about:blank");
-  await eve(["send", GROUP, "Young"]);
+  const head = await worker().evaluate<number[]>("head");
 
-  await ada.prefaceWorker(`(${withholdBacklog})(${JSON.stringify(head)})`);
-  await ada.page.goto(chat);
+  await ada.offline(async () => {
+    await eve(["send", GROUP, "Young"]);
+    await ada.page.reload();
+    await ada.sees(/You were added/);
+    await worker().evaluate(withholdBacklog, head);
+  });
   await ada.reads(["Young"]);
   await expect(ada.page.locator(".remark.alarm")).toHaveCount(1);
 });
