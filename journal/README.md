@@ -108,6 +108,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A device that is far behind saves commits before it reads messages](commits-are-fetched-first.md)
 - [A device holds a relay to the retention that it presents](retention-is-what-a-relay-presents.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](conversations-are-folds.md)
+- [A disappearing message's lifetime starts when it is shown](lifetimes-start-when-shown.md)
 - [A message waits for the additions that were asked for before it](messages-wait-for-additions.md)
 - [A file keeps its place among its sender's messages](a-file-keeps-its-place.md)
 - [One tab holds the keys, and the database fences out the rest](one-tab-holds-the-keys.md)

@@ -4,7 +4,7 @@ Bug: N118
 
 Found by: not recorded.
 
-Open: A lying relay can have a disappearing message last up to a day longer. Putting right a clock that was over a day slow makes such messages go early; an unread one is then shown as a gap.
+Fixed by [counting from when a message is shown](lifetimes-start-when-shown.md). What follows was written before that.
 
 **How it showed.** A relay dated a record ten years ahead. The message in it was to last 30 seconds, and stayed on its sender's and its reader's devices for those ten years.
 A relay that dated a record a day back had the message in it erased on arrival, with nothing to show that it had existed.
@@ -21,7 +21,7 @@ The native client and the browser share both rules. Neither changes when any wor
 A relay can still shorten the time of a message that is then marked as read, with no gap if it leaves ten seconds or half of the lifetime. A device whose clock is more than a day slow shows earlier dates than the log's. No format changed.
 
 **Tests.** `a_relay_that_dates_a_message_in_the_future_cannot_keep_it_from_disappearing`, `a_relay_cannot_have_a_disappearing_message_go_unseen_without_a_trace`,
-`a_relay_cannot_cut_a_disappearing_message_to_a_moment_without_a_trace`, `an_unread_message_does_not_go_without_a_trace_when_a_slow_clock_is_put_right` and
+a test of the gap for a message with moments left (since replaced), `an_unread_message_does_not_go_without_a_trace_when_a_slow_clock_is_put_right` and
 `only_anothers_message_that_disappears_unread_leaves_a_gap_and_that_has_none_of_its_words`. On a real relay: `a_message_that_disappears_unread_is_shown_as_a_gap` and `a_message_that_was_read_is_not_said_to_have_disappeared_unread`.
 In a browser: "only a message that disappears unread leaves a gap", in `web/tests/traces.spec.ts`.
 
