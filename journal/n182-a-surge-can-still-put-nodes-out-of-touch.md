@@ -4,13 +4,28 @@ Bug: N182
 
 Found by: the author of the fix of N161, when an unrelated change made a test fail.
 
-Open: A surge of several times what thin links between relays can carry may leave some relays out of touch for up to half a minute after it ends, even with no fault; nothing is lost.
+Open: A sudden surge far beyond what thin links between relays can carry may leave some relays out of touch after it ends, even with no fault. That is rare at four times their capacity, and usual at sixteen; nothing is lost.
 
 **How it showed.** Raising the sequencer's format number by one made [N106](n106-a-surge-put-every-relay-out-of-touch.md)'s test fail, with some node out of touch for 0.3 s after the surge. With the number as it was, 11 of the seeds from 1 to 20 failed too,
 and in the worst some node was out of touch for about 30 s. Every message was saved in all of them. So that test passes by its seed, and N106's fix is only partial.
 
-**Cause.** It was not traced. N106's limit begins only once heartbeats are late, and by then the links may hold many seconds of the log.
+**Cause.** Our first guess was that N106's limit begins too late, when the link already holds many seconds of the log. That is the lesser part. A trace of seed 1 showed the first leader's limit holding from 1.5 s, with 480 KB
+uncommitted. But its late heartbeats then cost it the lead. Its successor had an idle link, so no limit, and let in every device's backlog: 1 MB in a second. It lost the lead in turn. Six terms passed so.
 
-**Why it is not fixed.** It was found too late for an attempt of its own. Smaller frames and socket buffers, which bear on the same queues, [were tried and not kept](n131-catching-up-stopped-the-others-writes.md).
+**What was tried,** after later changes of format had made seed 1 fail too. A seed fails if any node is out of touch after the surge.
 
-**Tests.** `a_surge_on_thin_links_leaves_the_nodes_in_touch_whatever_the_seed` is expected to fail. N106's test keeps its seed and its limit, so any change to the log's bytes may make it fail.
+| Change | Seeds that fail |
+|---|---|
+| None | 13 of 20, for up to 29 s |
+| A follower times its leader's heartbeats, and starts under the limit if it takes over | 0 of 30; then 3 of 200, for 0.1, 0.2 and 2.2 s |
+| Appends of 16 KiB to a follower whose heartbeats queue for 100 ms | 7 of 30, for up to 18 s |
+| Both | 1 of 30 |
+| Either of those with the follower's timing, and the limit held for 15 s and not 5 | 0 of 30 |
+
+We kept only the follower's timing. It adds no loop, and a failover from a leader whose heartbeats were prompt has no limit, as before. One from a leader whose heartbeats were late can now have senders wait for up to 5 s.
+It was measured only in the simulator.
+
+**What is left.** Nothing limits what the first leader lets in before its heartbeats are late.
+
+**Tests.** N106's test keeps its seed and its limit. `a_surge_on_thin_links_seldom_leaves_a_node_out_of_touch_whatever_the_seed` allows two failures in 19 seeds.
+The expected failure is now `a_far_greater_surge_on_thin_links_leaves_the_nodes_in_touch`, as at four times the capacity it would fail only by chance.

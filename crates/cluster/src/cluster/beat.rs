@@ -98,6 +98,12 @@ impl Cluster {
         self.round_trip
     }
 
+    /// The latest round trip of a beacon to one peer, unless that peer has fallen silent.
+    pub fn round_trip_to(&self, node: NodeId) -> Option<Duration> {
+        let since = self.context.now.checked_sub(FORSAKEN);
+        self.context.peers.get(&node).filter(|peer| peer.was_heard_after(since))?.round_trip()
+    }
+
     /// How much longer this region's commits usually take than the round trip to a majority. It is
     /// a sync and little more, until processors, disks or links have queues.
     pub fn commit_delay(&self) -> Duration {

@@ -4,6 +4,9 @@
 //! limits let in can take a thin link many seconds to carry, and every node then falls out of touch.
 //! So once heartbeats come back late, a shard may have only as much uncommitted as it has lately
 //! committed in [`SPAN`]. Commits that are slow for any other reason, such as a disk, bring no limit.
+//!
+//! Followers time the leader's heartbeats too, so one that succeeds it starts under the limit. Its
+//! own link is idle then, and it would otherwise let in every device's backlog at once.
 
 use std::time::{Duration, Instant};
 
@@ -34,6 +37,16 @@ impl Congestion {
         self.committed += bytes as f64;
     }
 
+    /// Takes a round trip of the leader's heartbeats, whether or not this node is the leader.
+    pub(super) fn observe(&mut self, now: Instant, round_trip: Duration) {
+        if round_trip >= LATE / 2 {
+            self.queued = Some(now);
+        }
+        if round_trip >= LATE {
+            self.limited_until = Some(now + HOLD);
+        }
+    }
+
     /// Lets in a message of `bytes`, or says how many times longer than usual its sender should wait.
     /// That grows as more is refused than committed, since repeats use the link too.
     pub(super) fn admit(
@@ -43,12 +56,7 @@ impl Congestion {
         uncommitted: usize,
         bytes: usize,
     ) -> Result<(), f64> {
-        if round_trip >= LATE / 2 {
-            self.queued = Some(now);
-        }
-        if round_trip >= LATE {
-            self.limited_until = Some(now + HOLD);
-        }
+        self.observe(now, round_trip);
         if self.limited_until.is_none_or(|until| until <= now) {
             return Ok(());
         }

@@ -487,6 +487,9 @@ impl Node {
         for shard in 0..self.settings.layout.shards() {
             let state = &mut self.shards[usize::from(shard)];
             state.traffic.forget_old(self.now.instant);
+            if let Some(round_trip) = state.leader.and_then(|it| self.cluster.round_trip_to(it)) {
+                state.traffic.congestion.observe(self.now.instant, round_trip);
+            }
             let applied = self.cluster.uncommitted_bytes(ShardId(shard)) == 0;
             if state.interrupted && applied && self.may_lead() {
                 self.lead(shard);
