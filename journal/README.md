@@ -18,6 +18,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [The relay validates commits, and so sees the roster](public-handshakes.md)
 - [The gate runs before the append, on the leader's own tip](gate-before-append.md)
 - [The gate takes messages from the last few epochs](a-short-window.md)
+- [A device may have 256 messages in flight](a-flight-covers-a-round-trip.md)
 - [A removal is a signed request, not an MLS proposal](removals-are-warrants.md)
 - [An addition outlasts its asker's connection](additions-outlast-their-askers.md)
 - [The authority stays offline: an invitation is a one-time key](offline-authority.md)

@@ -53,6 +53,24 @@ On real relays, with syncs of a second. Before is a release build, and now is a 
 | 4, 1, 1 | 38 s | 7.1 s | 7.1 s |
 | 9, 3, 3 | 41 s | 7.2 s | 7.3 s |
 
+## Under load, admission took the disk for a queue
+
+With elections mended, three relays at 3,000 sends a second, one slow and one lost, still stalled for 44 s, against 58 s before. Commits took 1 to 2 s, and a gateway
+[lets in what was logged in half a second](the-backlog-waits-on-the-phones.md). So its window shrank to its least, though the disk would have taken any amount in the same sync.
+
+Beacons now give each voter's sync time, if that is over an election timeout. Every node works out the time that the fastest majority needs, which is zero unless each majority has a slow disk.
+Its gateways add four of those to their half second.
+
+| | Stall | Refusals |
+|---|---|---|
+| Elections only | 43.8 s | 151,000 |
+| The window's time stretches | 16.0 s | 14,000 |
+| **And so does its least size** | 7.8 s | 5,000 |
+
+One run each, of debug builds. In the second, nothing was logged during the election, so the window fell to its least just as the lost relay's devices arrived, and they were told to wait for seconds.
+
+**Cost.** A disk that is slow only because it is given too much is now given more, up to `cluster.uncommitted_kib` for each shard. That was not measured.
+
 ## What I got wrong
 
 - The first version waited only while the replicas that were *not syncing* made no quorum. It mended the real runs. But with eight slow disks of nine, several replicas
@@ -68,4 +86,5 @@ Beacons say whether a write was overdue in the last ten seconds. Status names th
 without a majority, and the waits of devices that another member has yet to add. 10 s would fail cold starts that merely miss their goal on a busy machine.
 
 **Tests.** `an_election_ends_when_syncs_take_about_a_timeout`, `an_election_ends_when_syncs_take_many_timeouts`, `an_election_ends_when_syncs_take_as_long_as_they_may`,
-`a_slow_disk_that_no_quorum_needs_does_not_delay_an_election`, `status_names_the_slow_disk_and_no_cold_start` and `a_long_stall_fails_a_run_only_if_a_majority_was_up`.
+`a_slow_disk_that_no_quorum_needs_does_not_delay_an_election`, `status_names_the_slow_disk_and_no_cold_start`, `the_application_hears_of_a_slow_disk_only_while_every_majority_needs_it`,
+`a_slow_disk_that_takes_any_amount_at_once_does_not_close_the_window` and `a_long_stall_fails_a_run_only_if_a_majority_was_up`.

@@ -15,6 +15,7 @@ use crate::placement::Placement;
 use crate::request::{Action, Request};
 use crate::roster::{Change, ChangeError, Node, Roster, Standing};
 use crate::storage::{DiskError, Job};
+use crate::sync_times::SyncTimes;
 use crate::wire::Beacon;
 
 pub(crate) struct Context {
@@ -48,8 +49,7 @@ pub(crate) struct Context {
     pub(crate) is_forsaken: bool,
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
-    /// Until when, on the waking clock, operators are told that the disk is slow.
-    pub(crate) slow_disk_until: Duration,
+    pub(crate) sync_times: SyncTimes,
     /// The application's own work on the disk is overdue.
     pub(crate) storage_is_slow: bool,
     /// The write in flight is waiting for room.
@@ -84,7 +84,7 @@ impl Context {
             is_forsaken: false,
             leaving: false,
             disk_is_slow: false,
-            slow_disk_until: Duration::ZERO,
+            sync_times: SyncTimes::default(),
             storage_is_slow: false,
             disk_is_full: false,
             failure: None,
@@ -167,7 +167,7 @@ impl Context {
     pub(crate) fn has_slow_disk(&self, node: NodeId) -> bool {
         match self.peers.get(&node) {
             Some(peer) => peer.live && peer.beacon().is_some_and(|it| it.slow_disk),
-            None => node == self.config.id && self.awake < self.slow_disk_until,
+            None => node == self.config.id && self.sync_times.was_slow_lately(self.awake),
         }
     }
 

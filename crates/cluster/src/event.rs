@@ -1,5 +1,7 @@
 //! What the cluster tells the application.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use crate::ids::{NodeId, ShardId};
@@ -58,4 +60,6 @@ pub enum Event {
     },
     /// The list of nodes has changed.
     NodesChanged,
+    /// Every majority now has a disk that takes this long to sync. Zero if one has no slow disk.
+    SyncTimeChanged(Duration),
 }

@@ -65,6 +65,7 @@ pub mod sim;
 mod status;
 mod storage;
 mod strain;
+mod sync_times;
 mod wire;
 mod witness;
 

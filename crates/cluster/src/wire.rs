@@ -65,6 +65,8 @@ pub(crate) struct Beacon {
     pub(crate) fit: bool,
     /// Whether the sender's disk has lately been slow. This is only for operators.
     pub(crate) slow_disk: bool,
+    /// How long its log takes to sync, or zero if that is not slow. None unless it votes in every shard.
+    pub(crate) sync_time: Option<Duration>,
     pub(crate) roster_version: u64,
     /// The sender's [`Config::nodes_per_leader`](crate::Config::nodes_per_leader).
     pub(crate) nodes_per_leader: u8,
@@ -152,6 +154,7 @@ impl Item {
                 out.byte(beacon.current.into());
                 out.byte(beacon.fit.into());
                 out.byte(beacon.slow_disk.into());
+                out.varint(beacon.sync_time.map_or(0, |it| it.as_millis() as u64 + 1));
                 out.varint(beacon.roster_version);
                 out.byte(beacon.nodes_per_leader);
             }
@@ -194,6 +197,7 @@ impl Item {
                 current: input.flag()?,
                 fit: input.flag()?,
                 slow_disk: input.flag()?,
+                sync_time: input.short()?.checked_sub(1).map(|ms| Duration::from_millis(ms.into())),
                 roster_version: input.varint()?,
                 nodes_per_leader: input.byte()?,
             }),

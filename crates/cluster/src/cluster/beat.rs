@@ -1,6 +1,7 @@
 //! What a node does on each heartbeat: judges its peers, its disk and itself, lets each shard act,
 //! and sends every peer a beacon. An idle node sends nothing else.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::Cluster;
@@ -18,8 +19,6 @@ use crate::wire::{Beacon, Item};
 
 /// A write that takes this long has failed.
 const DISK_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long a disk is called slow after an overdue write, so that it does not seem well between two.
-const SLOW_DISK_MEMORY: Duration = Duration::from_secs(10);
 /// How many election timeouts a serving node's shard may go without news, as in a slow election.
 const GRACE_TIMEOUTS: u32 = 5;
 
@@ -42,8 +41,10 @@ impl Cluster {
         let is_overdue = context.storage_is_slow || writing_for > timing.election_timeout;
         context.disk_is_slow = context.disk_is_full || is_overdue;
         if is_overdue && !context.disk_is_full {
-            context.slow_disk_until = context.awake + SLOW_DISK_MEMORY;
+            context.sync_times.note_overdue(context.awake);
         }
+        context.sync_times.review(writing_for, timing.election_timeout);
+        self.review_quorum_sync_time();
 
         self.forward_requests();
         for shard in &mut self.shards {
@@ -55,6 +56,29 @@ impl Cluster {
         self.judge_self();
         self.review_clocks(self.context.now);
         self.send_beacons();
+    }
+
+    fn review_quorum_sync_time(&mut self) {
+        let own = self.sync_time();
+        let context = &mut self.context;
+        let time = |node: NodeId| match context.peers.get(&node) {
+            Some(peer) => peer.beacon().filter(|_| peer.live).and_then(|it| it.sync_time),
+            None => own.filter(|_| node == context.config.id),
+        };
+        let suffices = |most: &Duration| {
+            self.shards[0].has_quorum_on(|node| time(node).is_some_and(|it| it <= *most))
+        };
+        let times = context.peers.keys().chain([&context.config.id]).filter_map(|node| time(*node));
+        let least = BTreeSet::from_iter(times).into_iter().find(suffices).unwrap_or_default();
+        if context.sync_times.set_quorum(least) {
+            context.events.push_back(Event::SyncTimeChanged(least));
+        }
+    }
+
+    /// How long this node's log takes to sync, unless it is no use to some shard's quorum.
+    fn sync_time(&self) -> Option<Duration> {
+        let votes = !self.context.disk_is_full && self.shards.iter().all(Shard::is_voter);
+        votes.then(|| self.context.sync_times.own())
     }
 
     pub(super) fn review_clocks(&mut self, now: Instant) {
@@ -208,7 +232,7 @@ impl Cluster {
     }
 
     fn send_beacons(&mut self) {
-        let is_active = self.is_active();
+        let (is_active, sync_time) = (self.is_active(), self.sync_time());
         let context = &mut self.context;
         let mut beacon = Beacon {
             stamp: context.stamp(),
@@ -217,6 +241,7 @@ impl Cluster {
             clock: self.clock.tell(context.now),
             current: self.current && !context.leaving,
             fit: context.serving && is_active && !context.disk_is_slow,
+            sync_time,
             slow_disk: context.has_slow_disk(context.config.id),
             roster_version: context.roster.version,
             nodes_per_leader: context.config.nodes_per_leader.get(),

@@ -86,7 +86,8 @@ impl Cluster {
         match done {
             _ if context.failure.is_some() => {}
             Done::Written => {
-                self.writing_since = None;
+                let since = self.writing_since.take().unwrap_or(context.awake);
+                context.sync_times.note_write(context.awake - since);
                 if std::mem::take(&mut context.disk_is_full) {
                     tracing::info!("the log has room again");
                 }

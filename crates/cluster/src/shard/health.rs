@@ -54,6 +54,10 @@ impl Shard {
             && !self.membership.has_quorum(|id| self.end_of(id, context).is_some())
     }
 
+    pub(crate) fn is_voter(&self) -> bool {
+        self.membership.contains(self.id())
+    }
+
     pub(crate) fn is_founded(&self) -> bool {
         self.applied > 0
     }
@@ -86,7 +90,7 @@ impl Shard {
             shard: self.shard,
             leader: self.leader,
             term: self.node.raft.term,
-            voter: self.membership.contains(self.id()),
+            voter: self.is_voter(),
             first_index: self.log().base() + 1,
             last_index: self.logged(),
             applied: self.delivered,

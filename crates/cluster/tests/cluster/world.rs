@@ -35,6 +35,8 @@ pub(crate) struct Process {
     /// The last datagram from each run of each peer.
     received: BTreeMap<u64, u64>,
     run: u64,
+    /// What it was last told that a majority takes to sync.
+    pub(crate) sync_time: Duration,
 }
 
 pub(crate) struct World {
@@ -128,7 +130,8 @@ impl World {
         }
         let replicas = self.histories.iter().map(|_| Replica::default()).collect();
         let (received, run) = (BTreeMap::new(), self.rng.u64(..));
-        self.processes.insert(id, Process { cluster, replicas, received, run });
+        self.processes
+            .insert(id, Process { cluster, replicas, received, run, sync_time: Duration::ZERO });
         // Machines that start together do not beat together.
         self.hardware.freeze(id, ms(self.rng.u64(0..100)));
     }
@@ -299,6 +302,7 @@ impl World {
                 let last = process.received.insert(run, number);
                 assert!(last < Some(number), "a datagram came twice, or out of order");
             }
+            Event::SyncTimeChanged(time) => process.sync_time = time,
             Event::Applied { shard, .. }
             | Event::Restore { shard, .. }
             | Event::Leading(shard)

@@ -5,6 +5,9 @@
 //! that, and shrinks while they take longer, whether for want of processors, links or disks. The
 //! backlog then waits on the phones, and whatever is let in, or never kept out, meets short queues.
 //!
+//! A slow disk that every majority needs is no queue, and fewer messages would return no sooner. So
+//! the window stretches with that disk's syncs.
+//!
 //! A full window refuses only devices that have a backlog. Others are refused when twice as many
 //! devices are waiting for records as the window has room for.
 //!
@@ -29,6 +32,8 @@ const LOST: Duration = Duration::from_secs(2);
 const GRACE: Duration = Duration::from_millis(300);
 /// The time over which the rate of returning messages is averaged.
 const MEMORY: Duration = Duration::from_millis(500);
+/// A message waits for up to two syncs. As many again let the window grow, and a backlog clear.
+const FLIGHT_SYNCS: u32 = 4;
 /// A refused device waits this long for each that is waiting already, within these bounds.
 const WAIT_EACH: Duration = Duration::from_millis(4);
 const WAIT: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(5)];
@@ -57,6 +62,7 @@ struct Refused {
 pub(super) struct Admission {
     least_window: usize,
     flight_time: Duration,
+    sync_time: Duration,
     /// Each device's owner, and what it has in flight since when. None is empty.
     flights: HashMap<DeviceId, (AccountId, Vec<(Letter, Instant)>)>,
     in_flight: usize,
@@ -78,6 +84,7 @@ impl Admission {
         Self {
             least_window: limits.flight_messages,
             flight_time: Duration::from_millis(limits.flight_ms.into()),
+            sync_time: Duration::ZERO,
             flights: HashMap::default(),
             in_flight: 0,
             apart: HashSet::default(),
@@ -89,6 +96,10 @@ impl Admission {
             reviewed: now,
             overfull_since: None,
         }
+    }
+
+    pub(super) fn set_sync_time(&mut self, time: Duration) {
+        self.sync_time = time;
     }
 
     pub(super) fn in_flight(&self) -> usize {
@@ -157,13 +168,14 @@ impl Admission {
     /// Brings the window up to date. Call it several times in each [`GRACE`].
     pub(super) fn review(&mut self, now: Instant) {
         let passed = now - std::mem::replace(&mut self.reviewed, now);
-        let kept = 1.0 - (passed.as_secs_f64() / MEMORY.as_secs_f64()).min(1.0);
+        let (memory, lost_after) = (MEMORY + self.sync_time, LOST + FLIGHT_SYNCS * self.sync_time);
+        let kept = 1.0 - (passed.as_secs_f64() / memory.as_secs_f64()).min(1.0);
         let returned = std::mem::take(&mut self.returned) as f64;
-        self.rate = self.rate * kept + returned / passed.max(MEMORY).as_secs_f64();
+        self.rate = self.rate * kept + returned / passed.max(memory).as_secs_f64();
 
         let mut people = HashMap::<AccountId, usize>::default();
         self.flights.retain(|_, (person, flight)| {
-            let lost = flight.extract_if(.., |(_, since)| *since + LOST <= now).count();
+            let lost = flight.extract_if(.., |(_, since)| *since + lost_after <= now).count();
             if lost > 0 {
                 note_waste(&mut self.waste, *person, lost, now);
             }
@@ -185,7 +197,9 @@ impl Admission {
     }
 
     fn window(&self) -> usize {
-        self.least_window.max((self.rate * self.flight_time.as_secs_f64()) as usize)
+        let usual = self.least_window.max((self.rate * self.flight_time.as_secs_f64()) as usize);
+        let stretch = (FLIGHT_SYNCS * self.sync_time).div_duration_f64(self.flight_time);
+        usual + (usual as f64 * stretch) as usize
     }
 
     /// Returns the sender's owner, if any of its messages was over.
@@ -302,6 +316,22 @@ mod tests {
         bench.run(2, Bench::flood);
         bench.run(1, Bench::flood);
         assert_eq!(bench.waits.len(), 15_000);
+    }
+
+    /// Once a second, the cluster logs all that has come.
+    #[test]
+    fn a_slow_disk_that_takes_any_amount_at_once_does_not_close_the_window() {
+        let mut bench = Bench::new(0);
+        let offer = |bench: &mut Bench, step| {
+            bench.flood(step);
+            bench.capacity = if step % 100 == 99 { usize::MAX } else { 0 };
+        };
+        bench.run(10, offer);
+        assert!(bench.waits.len() < 5 * 15_000, "a gateway that is not told lets in under half");
+        bench.admission.set_sync_time(Duration::from_secs(1));
+        bench.run(10, offer);
+        bench.run(5, offer);
+        assert_eq!(bench.waits.len(), 5 * 15_000);
     }
 
     #[test]

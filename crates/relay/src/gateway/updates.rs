@@ -68,6 +68,7 @@ impl Gateway {
             Update::Refer { relay, count, .. } => self.refer(now, relay, count),
             Update::Parting => self.service = Service::Closed,
             Update::Stalled(notice) => self.stall(now, notice),
+            Update::SyncTime(time) => self.admission.set_sync_time(time),
             Update::Resumed => self.resume(now),
             Update::Serving(true) => self.service = Service::Open,
             Update::Serving(false) => self.shed(now),

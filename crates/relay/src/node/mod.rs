@@ -411,6 +411,7 @@ impl Node {
                     }
                 }
             }
+            Event::SyncTimeChanged(time) => self.updates.push_back(Update::SyncTime(time)),
             Event::NodesChanged => self.list_nodes(),
         }
         Ok(())

@@ -100,3 +100,20 @@ fn status_names_the_slow_disk_and_no_cold_start() {
     world.run(secs(14));
     assert!(running.iter().all(|id| named(&world.cluster(*id).status()).is_empty()));
 }
+
+#[test]
+fn the_application_hears_of_a_slow_disk_only_while_every_majority_needs_it() {
+    let mut world = World::serving(1, 3, 1);
+    let all_hear =
+        |time| move |it: &World| it.processes.values().all(|it| it.sync_time.as_secs() == time);
+    world.hardware.disk(NodeId(2)).sync_time = secs(2);
+    world.run(secs(5));
+    assert!(all_hear(0)(&world));
+    world.cut_power(NodeId(1));
+    world.run_until("all hear of it", secs(3), all_hear(2));
+    // A restarted node is no help until it has its votes back.
+    world.start(NodeId(1));
+    world.run(secs(1));
+    assert!(all_hear(2)(&world));
+    world.run_until("it is no longer needed", secs(30), all_hear(0));
+}
