@@ -1,5 +1,6 @@
 //! The device as its driver sees it.
 
+mod account;
 mod commands;
 mod files;
 mod notices;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Credit, Federation, Invitation, Retention};
-use hawser_protocol::{BadCredential, GroupId, Identity, Trust};
+use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
 use crate::account::OwnAccount;
 use crate::chance::Chance;
@@ -43,6 +44,7 @@ const SILENCES: u8 = 4;
 /// 1. If [`poll_batch`](Self::poll_batch) yields a batch, save it in one transaction and call
 ///    [`handle_saved`](Self::handle_saved). Other calls may be made meanwhile, and their changes
 ///    go into the next batch. If saving fails, drop the device and [load](Self::load) it again.
+///    With [`Config::reads_pages`], then answer [`poll_read`](Self::poll_read), and begin again.
 /// 2. Carry out every [`poll_action`](Self::poll_action), and take every
 ///    [`poll_event`](Self::poll_event). Neither yields what depends on unsaved changes.
 /// 3. Arrange to call [`handle_timeout`](Self::handle_timeout) at
@@ -85,6 +87,7 @@ pub struct Device {
     /// A Hello spends the invitation, so nothing is dialled until the key is safe.
     identity_saved: bool,
     online: bool,
+    rejection: Option<Denial>,
     /// No later than the earliest deadline.
     wake_ms: Option<u64>,
 }
@@ -174,6 +177,7 @@ impl Device {
             debt_bytes: 0,
             identity_saved: true,
             online: false,
+            rejection: None,
             wake_ms: None,
         }
     }

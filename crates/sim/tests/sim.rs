@@ -131,6 +131,16 @@ fn every_promise_holds_when_phones_are_put_back_from_backups() {
 }
 
 #[test]
+fn every_promise_holds_when_phones_save_commits_that_then_expire() {
+    let mut soak = Command::new(env!("CARGO_BIN_EXE_hawser-sim"));
+    soak.args(["soak", "--from=0", "--seeds=40"]).env("HAWSER_HARSH", "behind");
+    let output = soak.output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(report.contains("40 run, 0 failed"), "{report}");
+    assert!(report.contains("recovery: saved commits are read after a gap"), "{report}");
+}
+
+#[test]
 fn an_acknowledgement_before_the_sync_is_caught() {
     assert_caught(Plant::AckBeforeSync, Promise::OneLog);
 }

@@ -1,7 +1,8 @@
 //! Why a request had no effect.
 
-use hawser_client::CommandError;
 use hawser_client::history::Missing;
+use hawser_client::people_list::BadList;
+use hawser_client::{CommandError, NotMembers};
 use hawser_protocol::BadId;
 
 #[derive(Debug, thiserror::Error)]
@@ -14,8 +15,12 @@ pub(crate) enum Error {
     Missing(#[from] Missing),
     #[error("with no admin the rules could never change again; make someone else an admin first")]
     LastAdmin,
+    #[error("that message has been sent again already, or has gone")]
+    NotFailed,
     #[error("that message has no file")]
     NoFile,
-    #[error("nothing was done: the group has no {0}")]
-    Stranger(String),
+    #[error(transparent)]
+    NotMembers(#[from] NotMembers),
+    #[error(transparent)]
+    List(#[from] BadList),
 }

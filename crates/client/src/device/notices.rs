@@ -89,9 +89,12 @@ impl Device {
                     group.handle_record(&record, shelf, cx);
                 });
             }
+            Kind::Gap(gap) => {
+                self.tell_with_shelf(gap.group, |it, shelf, cx| it.handle_gap(&gap, shelf, cx));
+            }
+            Kind::Range(range) => self.tell(range.group, |group, cx| group.handle_range(range, cx)),
             Kind::Head(head) => self.tell(head.group, |group, cx| group.handle_head(&head, cx)),
             Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
-            Kind::Gap(gap) => self.tell(gap.group, |group, cx| group.handle_gap(&gap, cx)),
             Kind::Seat(seat) => self.handle_seat(seat),
             Kind::Offered(offered) => self.handle_offered(offered),
             Kind::Entry(entry) => self.handle_entry(&entry),
@@ -206,6 +209,9 @@ impl Device {
     }
 
     fn handle_ready(&mut self, ready: Ready) {
+        if self.rejection.take().is_some() {
+            self.cx.outlet.touch(Key::Rejection);
+        }
         self.connection.accepted(&mut self.cx.chance, self.cx.now_ms);
         self.cx.connected = true;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
@@ -241,7 +247,9 @@ impl Device {
             self.online = false;
             self.connection.stop();
             self.notice_disconnection();
-            self.cx.outlet.event(Event::Rejected(reason.because(&refusal.detail)));
+            self.cx.outlet.touch(Key::Rejection);
+            let denial = self.rejection.insert(reason.because(&refusal.detail));
+            self.cx.outlet.event(Event::Rejected(denial.clone()));
         } else {
             // One node's being cut off is no reason to keep away from the others.
             let wait_ms = if reason == Reason::Overloaded { refusal.retry_after_ms } else { 0 };
@@ -284,6 +292,7 @@ fn followed_group(notice: &Kind) -> Option<GroupId> {
         Kind::Record(it) => Some(it.group),
         Kind::Head(it) => Some(it.group),
         Kind::Gap(it) => Some(it.group),
+        Kind::Range(it) => Some(it.group),
         Kind::Entry(it) => Some(it.group),
         Kind::Collect(it) => Some(it.group),
         Kind::TreeWanted(it) => Some(it.group),

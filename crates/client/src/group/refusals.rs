@@ -111,15 +111,16 @@ impl Group {
         } else if is_false {
             cx.alarm(self.feed.cursor, Lie::FalseDeviceList);
         }
-        let peers = listing.devices;
-        let unknown = || Reason::UnknownDevice.because(format!("{person} has no device"));
-        let result = if peers.is_empty() { Err(unknown()) } else { Ok(peers) };
+        let result = listing.absence.map_or(Ok(listing.devices), |it| Err(it.denial(&person)));
         if let Standing::Member(member) = &self.standing {
             self.wishes.resolve(&person, &result, &member.roster, cx);
         }
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
+        if refusal.subject() == Subject::ReadRange {
+            return self.prefetch.handle_refusal(refusal, &self.feed, cx);
+        }
         let denial = refusal.reason().because(&refusal.detail);
         let epoch = self.roster().map(Roster::epoch);
         if (refusal.subject(), denial.reason) == (Subject::Ask, Reason::NotAMember)

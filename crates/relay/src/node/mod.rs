@@ -17,6 +17,7 @@ mod members;
 mod offers;
 mod operator;
 mod pulse;
+mod range_limit;
 mod reads;
 mod referrals;
 mod restores;
@@ -51,6 +52,7 @@ use self::links::Links;
 use self::lookups::Lookups;
 use self::offers::OfferQueue;
 use self::pulse::{Batch, Pulse};
+use self::range_limit::RangeLimit;
 use self::reads::Reader;
 pub use self::service::PARTING;
 use self::service::Service;
@@ -107,6 +109,7 @@ pub struct Node {
     /// The serial of the retention that the gateways were last told of.
     retention_serial: u64,
     readers: BTreeMap<hawser_archive::Ticket, Reader>,
+    range_limit: RangeLimit,
     files: Files,
     links: Links,
     lookups: Lookups,
@@ -150,6 +153,7 @@ impl Node {
             relays: Vec::new(),
             retention_serial: 0,
             readers: BTreeMap::new(),
+            range_limit: RangeLimit::default(),
             files: Files::default(),
             links: Links::default(),
             lookups: Lookups::new(seed),
@@ -198,9 +202,9 @@ impl Node {
         &self.archive
     }
 
-    /// Whether the gateways are taking devices.
+    /// Whether the gateways are taking devices, and not only to send them on to an active node.
     pub fn is_serving(&self) -> bool {
-        self.service == Service::Open
+        self.service == Service::Open && self.cluster.serving()
     }
 
     /// For a checker: the records applied since the last call that no gateway was given, because
@@ -428,6 +432,7 @@ impl Node {
         (state.leading, state.interrupted) = (true, false);
         state.appended_at.clear();
         self.sequencer.lead(self.now, shard);
+        self.sequencer.note_cold_start(shard, self.cluster.last_cold_start(ShardId(shard)));
         self.drain_sequencer();
         // A restarted node serves only once the archive has logged its arrival. With the leader's
         // first entry ahead of that, the node can by then judge any cursor from before its restart.
@@ -491,6 +496,7 @@ impl Node {
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
         self.forget_idle_transfers();
+        self.range_limit.forget_idle(self.now.instant);
         self.links.forget_idle(&self.cluster);
         self.complete_changes();
         self.abort_blocking_changes();
