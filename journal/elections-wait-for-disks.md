@@ -67,7 +67,8 @@ Its gateways add four of those to their half second.
 | The window's time stretches | 16.0 s | 14,000 |
 | **And so does its least size** | 7.8 s | 5,000 |
 
-One run each, of debug builds. In the second, nothing was logged during the election, so the window fell to its least just as the lost relay's devices arrived, and they were told to wait for seconds.
+One run each, of debug builds. A repeat of the last stalled for **11.8 s**, over the goal of 10. It shared the machine with three other runs and more, and its
+generator was 64 ms late at p99. In the second row, nothing was logged during the election, so the window fell to its least just as the lost relay's devices arrived, and they were told to wait for seconds.
 
 **Cost.** A disk that is slow only because it is given too much is now given more, up to `cluster.uncommitted_kib` for each shard. That was not measured.
 
