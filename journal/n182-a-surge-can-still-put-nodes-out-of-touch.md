@@ -4,7 +4,7 @@ Bug: N182
 
 Found by: the author of the fix of N161, when an unrelated change made a test fail.
 
-Open: A sudden surge far beyond what thin links between relays can carry may leave some relays out of touch after it ends, even with no fault. That is rare at four times their capacity, and usual at sixteen; nothing is lost.
+Open: A sudden surge far beyond what thin links between relays can carry may leave some relays out of touch after it ends, even with no fault. That is rare at four times their capacity, and common at sixteen; nothing is lost.
 
 **How it showed.** Raising the sequencer's format number by one made [N106](n106-a-surge-put-every-relay-out-of-touch.md)'s test fail, with some node out of touch for 0.3 s after the surge. With the number as it was, 11 of the seeds from 1 to 20 failed too,
 and in the worst some node was out of touch for about 30 s. Every message was saved in all of them. So that test passes by its seed, and N106's fix is only partial.
@@ -25,7 +25,7 @@ uncommitted. But its late heartbeats then cost it the lead. Its successor had an
 We kept only the follower's timing. It adds no loop, and a failover from a leader whose heartbeats were prompt has no limit, as before. One from a leader whose heartbeats were late can now have senders wait for up to 5 s.
 It was measured only in the simulator.
 
-**What is left.** Nothing limits what the first leader lets in before its heartbeats are late.
+**What is left.** Nothing limits what the first leader lets in before its heartbeats are late. At sixteen times the capacity, four of eight seeds fail, and in one some node was out of touch for all of the 80 s that followed.
 
 **Tests.** N106's test keeps its seed and its limit. `a_surge_on_thin_links_seldom_leaves_a_node_out_of_touch_whatever_the_seed` allows two failures in 19 seeds.
 The expected failure is now `a_far_greater_surge_on_thin_links_leaves_the_nodes_in_touch`, as at four times the capacity it would fail only by chance.
