@@ -18,6 +18,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [The relay validates commits, and so sees the roster](public-handshakes.md)
 - [The gate runs before the append, on the leader's own tip](gate-before-append.md)
 - [The gate takes messages from the last few epochs](a-short-window.md)
+- [A device may have 256 messages in flight](a-flight-covers-a-round-trip.md)
 - [A removal is a signed request, not an MLS proposal](removals-are-warrants.md)
 - [An addition outlasts its asker's connection](additions-outlast-their-askers.md)
 - [The authority stays offline: an invitation is a one-time key](offline-authority.md)
@@ -107,7 +108,9 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Processes pass the device between them, and all read one timeline](processes-pass-the-device.md)
 - [Each group is caught up by itself, and the store says when](catching-up-is-per-group.md)
 - [A device that is far behind saves commits before it reads messages](commits-are-fetched-first.md)
+- [A device holds a relay to the retention that it presents](retention-is-what-a-relay-presents.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](conversations-are-folds.md)
+- [A disappearing message's lifetime starts when it is shown](lifetimes-start-when-shown.md)
 - [A message waits for the additions that were asked for before it](messages-wait-for-additions.md)
 - [A file keeps its place among its sender's messages](a-file-keeps-its-place.md)
 - [One tab holds the keys, and the database fences out the rest](one-tab-holds-the-keys.md)

@@ -26,6 +26,7 @@ use crate::group::Group;
 use crate::inbox::Inbox;
 use crate::isolation::Isolation;
 use crate::outlet::Outlet;
+use crate::retention::KnownRetention;
 use crate::revocations::Revocations;
 use crate::shelf::Shelf;
 use crate::store::Key;
@@ -149,9 +150,10 @@ impl Device {
                 chance,
                 revoked: Revocations::default(),
                 revoking: BTreeSet::new(),
-                retention: Retention::default(),
+                retention: KnownRetention::default(),
                 now_ms: 0,
                 skew_ms: 0,
+                clock_trusted_ms: u64::MAX,
                 hello_ms: 0,
                 reach: Default::default(),
                 connected: false,
@@ -182,9 +184,9 @@ impl Device {
         }
     }
 
-    /// How long the relays keep records, as far as the device has heard.
+    /// How long the relays keep records, as the latest of them has said.
     pub fn retention(&self) -> &Retention {
-        &self.cx.retention
+        &self.cx.retention.presented
     }
 
     /// Mixes in a new seed. Whoever has read the device's memory can foresee its keys until then,
@@ -289,7 +291,10 @@ impl Device {
     }
 
     fn set_time(&mut self, now_ms: u64) {
+        /// How long a relay has to correct the clock of a device that has just been loaded.
+        const GREETING_MS: u64 = 4000;
         self.cx.now_ms = self.cx.now_ms.max(now_ms);
+        self.cx.clock_trusted_ms = self.cx.clock_trusted_ms.min(now_ms.saturating_add(GREETING_MS));
     }
 
     /// Forgets the requests that have waited too long, so that they are sent again.
@@ -368,6 +373,7 @@ impl Device {
                 self.advance_group(id);
             }
             self.repeat_by(self.isolation.deadline());
+            self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.outlet);
             self.ask_for_offers();
             self.check_for_welcomes();
             self.shelf.advance(&mut self.cx);

@@ -66,6 +66,7 @@ pub mod sim;
 mod status;
 mod storage;
 mod strain;
+mod sync_times;
 mod wire;
 mod witness;
 
