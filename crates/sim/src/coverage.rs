@@ -26,7 +26,8 @@ impl Coverage {
         }
     }
 
-    pub(crate) fn merge(&mut self, other: Self) {
+    /// Adds the counts of other runs.
+    pub fn merge(&mut self, other: Self) {
         for (name, Count { hits, runs }) in other.0 {
             let total = self.0.entry(name).or_default();
             (total.hits, total.runs) = (total.hits + hits, total.runs + runs);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::process::Command;
 
-use hawser_sim::{Plant, Promise, Totals, Variant, sweep};
+use hawser_sim::{Coverage, Plant, Promise, Totals, Variant, sweep};
 
 fn run_all(seeds: Range<u64>, variant: Variant) -> Totals {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
@@ -22,9 +22,7 @@ fn assert_caught(plant: Plant, promise: Promise) {
 
 #[test]
 fn every_promise_holds_under_every_fault() {
-    let Totals { failures, coverage, .. } = run_all(0..200, Variant::default());
-    assert!(failures.is_empty(), "`hawser-sim replay SEED` tells the story: {failures:#?}");
-    for path in [
+    let paths = [
         "archive: fetches from a keeper",
         "archive: fetches that had to be decoded",
         "device: files fetched",
@@ -49,7 +47,18 @@ fn every_promise_holds_under_every_fault() {
         "recovery: the dead are declared, to release a cold start",
         "relay: a reader falls behind",
         "run: records found expired at the end",
-    ] {
+    ];
+    // The rarest path is taken in one seed of forty, so 200 seeds may not be enough to cover it.
+    let mut coverage = Coverage::default();
+    for seeds in [0..200, 200..300, 300..400, 400..500] {
+        let Totals { failures, coverage: more, .. } = run_all(seeds, Variant::default());
+        assert!(failures.is_empty(), "`hawser-sim replay SEED` tells the story: {failures:#?}");
+        coverage.merge(more);
+        if paths.iter().all(|path| coverage.hits(path) >= 5) {
+            break;
+        }
+    }
+    for path in paths {
         assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
     }
     // Users confirm whatever they are asked to, which would hide a device that always asks.
