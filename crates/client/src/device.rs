@@ -28,6 +28,7 @@ use crate::inbox::Inbox;
 use crate::isolation::Isolation;
 use crate::outlet::Outlet;
 use crate::push::PushReporter;
+use crate::retention::KnownRetention;
 use crate::revocations::Revocations;
 use crate::shelf::Shelf;
 use crate::store::Key;
@@ -152,7 +153,7 @@ impl Device {
                 chance,
                 revoked: Revocations::default(),
                 revoking: BTreeSet::new(),
-                retention: Retention::default(),
+                retention: KnownRetention::default(),
                 now_ms: 0,
                 skew_ms: 0,
                 clock_trusted_ms: u64::MAX,
@@ -187,9 +188,9 @@ impl Device {
         }
     }
 
-    /// How long the relays keep records, as far as the device has heard.
+    /// How long the relays keep records, as the latest of them has said.
     pub fn retention(&self) -> &Retention {
-        &self.cx.retention
+        &self.cx.retention.presented
     }
 
     /// Mixes in a new seed. Whoever has read the device's memory can foresee its keys until then,
@@ -380,6 +381,7 @@ impl Device {
                 self.advance_group(id);
             }
             self.repeat_by(self.isolation.deadline());
+            self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.outlet);
             self.ask_for_offers();
             self.check_for_welcomes();
             self.shelf.advance(&mut self.cx);

@@ -45,6 +45,7 @@ mod peer;
 pub mod people_list;
 mod push;
 mod repeat;
+mod retention;
 mod revocations;
 mod roster;
 mod shared;
@@ -66,8 +67,9 @@ pub use event::{
     Change, Doubt, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent, Lie,
     Listing, LookupId, MessageId, Peer, Received, Task, Transfer, Trouble, Upload, Via,
 };
-pub use group::{GroupView, NAME_BYTES, Status};
+pub use group::{GroupView, Status};
 pub use handle_set::HandleSet;
+pub use hawser_protocol::limits::NAME_BYTES;
 pub use label::Label;
 pub use push::PushStatus;
 pub use shared::Shared;
