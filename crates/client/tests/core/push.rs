@@ -175,6 +175,7 @@ fn devices_that_have_been_woken_add_nothing_to_the_cost_of_a_message() {
         (1..=subscribers).for_each(|phone| subscribe(&mut world, phone, "any"));
         (1..16).for_each(|phone| world.go_offline(phone));
         assert_eq!(text(&mut world, group, "one").len(), subscribers);
+        world.run(1000);
         let before = steps();
         text(&mut world, group, "two");
         steps() - before

@@ -209,6 +209,7 @@ impl Gateway {
         // It is added here, or a change could fall between the node's answer and the session's opening.
         if let Some(Kind::Ready(ready)) = &mut ready.kind {
             ready.retention.clone_from(&self.retention);
+            ready.push_key.clone_from(&self.push_key);
         }
         self.tell(now, caller.session, ready);
         if ![0, self.relays.1].contains(&hello.relays) && !self.relays.0.relays.is_empty() {

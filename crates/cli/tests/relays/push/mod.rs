@@ -3,13 +3,18 @@
 mod service;
 
 use std::fs;
+use std::net::TcpListener;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hawser_client::native::{Client, Habit, Secret};
 use hawser_client::{Device, PushStatus};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::PushSubscription;
+use rustls::ServerConfig;
 use serde_json::json;
+use tokio_rustls::TlsAcceptor;
+use tungstenite::http::Response;
 
 use self::service::Service;
 use crate::fleet::{Fleet, PATIENCE, eventually};
@@ -28,8 +33,12 @@ fn with_client<T>(fleet: &Fleet, member: &Member, act: impl AsyncFnOnce(&Client)
         client.close().await;
         result
     };
+    block_on(session)
+}
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async { tokio::time::timeout(PATIENCE, session).await.unwrap() })
+    runtime.block_on(async { tokio::time::timeout(PATIENCE, future).await.unwrap() })
 }
 
 /// The device then closes its socket without a word, as a killed app would.
@@ -205,4 +214,38 @@ fn a_redirect_is_not_followed() {
     service.next("bram").answer(&format!("307 Temporary Redirect\r\nlocation: {}", other.origin()));
     await_metric(&fleet, "pushes_rejected_total", 1);
     assert!(other.is_quiet());
+}
+
+#[test]
+fn a_service_is_reached_by_name_over_tls_and_http_2() {
+    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let (mut fleet, listener) =
+        (Fleet::init(1, LOOPBACK), TcpListener::bind("127.0.0.1:0").unwrap());
+    let roots = fleet.dir.path().join("roots.pem");
+    fs::write(&roots, identity.cert.pem()).unwrap();
+    fleet.environment.push(("SSL_CERT_FILE", roots));
+    let fleet = fleet.launched();
+    let [ada, bram] = dock(&fleet, ["ada", "bram"]);
+    let endpoint = format!("https://localhost:{}/bram", listener.local_addr().unwrap().port());
+    let keys = Service::new().subscription("");
+    subscribe(&fleet, &bram, PushSubscription { endpoint: endpoint.clone(), ..keys });
+    ada.ok(&["send", "Dock", "one"]);
+
+    let (chain, key) = (vec![identity.cert.der().clone()], identity.signing_key.into());
+    let mut tls =
+        ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key).unwrap();
+    tls.alpn_protocols = vec![b"h2".into()];
+    listener.set_nonblocking(true).unwrap();
+    block_on(async {
+        let (socket, _) =
+            tokio::net::TcpListener::from_std(listener).unwrap().accept().await.unwrap();
+        let socket = TlsAcceptor::from(Arc::new(tls)).accept(socket).await.unwrap();
+        let mut connection = h2::server::handshake(socket).await.unwrap();
+        let (request, mut reply) = connection.accept().await.unwrap().unwrap();
+        assert_eq!(request.uri().to_string(), endpoint);
+        reply.send_response(Response::builder().status(201).body(()).unwrap(), true).unwrap();
+        connection.graceful_shutdown();
+        connection.accept().await;
+    });
+    await_metric(&fleet, "pushes_accepted_total", 1);
 }
