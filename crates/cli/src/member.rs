@@ -11,6 +11,7 @@ mod groups;
 mod habits;
 mod json;
 mod messages;
+mod offline;
 mod options;
 mod policy;
 mod read;
@@ -118,7 +119,11 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                 // In a chat, the user goes on typing while a removal is under way.
                 let session = Session::open(options, !matches!(command, Enrolled::Chat(_))).await?;
                 let changes = !command.only_looks();
-                let outcome = dispatch(command, &session).await;
+                let warn = |text| eprintln!("hawser: {text}");
+                let outcome = tokio::select! {
+                    outcome = dispatch(command, &session) => outcome,
+                    never = offline::watch(&session.client, warn), if session.options.only_prints => match never {},
+                };
                 let given = outcome.as_ref().err().and_then(|error| error.downcast_ref());
                 drop(session.report_failures(given).await);
                 let outcome =

@@ -34,6 +34,7 @@
 mod alerts;
 mod catch_up;
 mod client;
+mod dial_failures;
 mod driver;
 mod error;
 mod files;

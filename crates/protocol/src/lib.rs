@@ -64,3 +64,7 @@ pub const VERSION: u32 = 5;
 
 /// The path of the WebSocket endpoint.
 pub const PATH: &str = "/v1";
+
+/// A device offers this in TLS's ALPN extension to be shown the node's certificate from the
+/// federation's root, whichever server name it sends.
+pub const ALPN: &[u8] = b"hawser";

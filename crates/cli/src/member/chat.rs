@@ -66,6 +66,9 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (mut editor, screen) = Readline::new("> ".into())?;
     editor.should_print_line_on(false, false);
     let (mut chat, mut state) = (Chat { session, group, screen, pending }, client.state());
+    let mut aside = chat.screen.clone();
+    let warn = move |text| drop(writeln!(aside, "{ALERT}! {text}{ALERT:#}"));
+    let mut outages = std::pin::pin!(super::offline::watch(client, warn));
     loop {
         editor.update_prompt(&prompt(&state.borrow_and_update(), group, chat.pending.len()))?;
         tokio::select! {
@@ -100,6 +103,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                     habits::ring();
                 }
             }
+            never = &mut outages => match never {},
             Ok(()) = state.changed() => {
                 if state.borrow().announcements > 0 {
                     devices::announce(client, |text| chat.show(format!("{ALERT}! {text}{ALERT:#}"))).await?;

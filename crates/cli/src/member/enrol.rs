@@ -59,10 +59,12 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     spinner.set_message("Enrolling");
     spinner.enable_steady_tick(std::time::Duration::from_millis(100));
-    let enrolling = Client::enrol(&home, secret, &invitation, region.try_into()?);
+    let (_, mut state) = tokio::sync::watch::channel(Default::default());
+    let enrolling =
+        Client::enrol_watched(&home, secret, &invitation, region.try_into()?, |it| state = it);
     let client = tokio::time::timeout(options.timeout.unwrap_or(PATIENCE), enrolling).await;
     drop(spinner);
-    let client = client.map_err(|_| Stop::Offline);
+    let client = client.map_err(|_| super::offline::explained(Stop::Offline, &state.borrow()));
     let client = client.context("not enrolled yet; the same code will still do")??;
     let device = client.inspect(|it| it.id().to_string()).await?;
     client.close().await;

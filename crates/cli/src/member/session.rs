@@ -71,7 +71,7 @@ impl Session {
 
     /// Waits for an answer from the relays.
     pub(super) async fn ask<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T> {
-        let answer = self.wait(PATIENCE, work).await.ok_or(Stop::Offline)?;
+        let answer = self.wait(PATIENCE, work).await.ok_or_else(|| self.give_up(Stop::Offline))?;
         self.waited.take();
         Ok(answer?)
     }
@@ -83,7 +83,7 @@ impl Session {
     ) -> Result<T> {
         let queued =
             || if self.client.state().borrow().relays_full { Stop::Full } else { Stop::Queued };
-        let ended = self.wait(PATIENCE, work).await.ok_or_else(queued)?;
+        let ended = self.wait(PATIENCE, work).await.ok_or_else(|| self.give_up(queued()))?;
         self.waited.take();
         match ended {
             Err(error @ Error::Rejected(_)) => Err(Stop::Unheard(error).into()),
@@ -164,7 +164,9 @@ impl Session {
         if error.downcast_ref().is_some_and(|it| !matches!(it, Error::Rejected(_))) {
             return Err(error).context("cannot catch up");
         }
-        eprintln!("hawser: {}, so this may be out of date", super::text::line(&error.to_string()));
+        let cause = error.source().map(|cause| format!(": {cause}")).unwrap_or_default();
+        let warning = format!("{error}, so this may be out of date{cause}");
+        eprintln!("hawser: {}", super::text::line(&warning));
         Ok(false)
     }
 
@@ -173,9 +175,13 @@ impl Session {
             Some(result) => Ok(result?),
             None => {
                 let behind = self.client.inspect(move |device| behind(device, on)).await?;
-                Err(behind.unwrap_or(Stop::Offline).into())
+                Err(self.give_up(behind.unwrap_or(Stop::Offline)))
             }
         }
+    }
+
+    fn give_up(&self, stop: Stop) -> anyhow::Error {
+        super::offline::explained(stop, &self.client.state().borrow())
     }
 
     fn scope(&self) -> CatchUp {

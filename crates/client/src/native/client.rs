@@ -47,9 +47,21 @@ impl Client {
         invitation: &Invitation,
         region: u32,
     ) -> Result<Self, Error> {
+        Self::enrol_watched(dir, secret, invitation, region, drop).await
+    }
+
+    /// The same, and gives `watch` the [state](Self::state) before it waits for the relays.
+    pub async fn enrol_watched(
+        dir: impl AsRef<Path>,
+        secret: Secret,
+        invitation: &Invitation,
+        region: u32,
+        watch: impl FnOnce(watch::Receiver<State>),
+    ) -> Result<Self, Error> {
         let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
         let opening = Opening { dir: dir.into(), secret, enrol, awaits_wishes: true };
         let client = Self { handle: Handle::start(opening).await? };
+        watch(client.state());
         let invitation = invitation.clone();
         let look =
             move |it: &Device| (it.identity().is_from(&invitation), it.groups().next().is_none());

@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
+use hawser_net::{Route, explain};
 use hawser_protocol::PATH;
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::{Federation, Relay};
@@ -21,6 +22,7 @@ use tokio_rustls::TlsConnector;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
 
+use super::dial_failures::{Dial, DialFailures};
 use super::tls;
 use crate::{Action, LinkId};
 
@@ -48,6 +50,7 @@ pub(super) struct Links {
     reports: mpsc::UnboundedSender<(LinkId, News)>,
     news: mpsc::UnboundedReceiver<(LinkId, News)>,
     bell: Bell,
+    pub(super) failures: DialFailures,
 }
 
 struct Link {
@@ -66,7 +69,15 @@ impl Links {
     pub(super) fn new(federation: &Federation, runtime: Handle, bell: Bell) -> Self {
         let config = tls::config(federation);
         let (tls, (reports, news)) = (Arc::new(config).into(), mpsc::unbounded_channel());
-        Self { runtime, tls, open: BTreeMap::new(), reports, news, bell }
+        Self {
+            runtime,
+            tls,
+            open: BTreeMap::new(),
+            reports,
+            news,
+            bell,
+            failures: DialFailures::default(),
+        }
     }
 
     pub(super) fn act(&mut self, action: Action) {
@@ -99,14 +110,16 @@ impl Links {
 
     fn dial(&mut self, link: LinkId, relay: Relay) {
         let ((frames, outgoing), moved) = (mpsc::unbounded_channel(), Arc::default());
-        let (tls, flag) = (self.tls.clone(), Arc::clone(&moved));
+        let (tls, flag, failures) = (self.tls.clone(), Arc::clone(&moved), self.failures.clone());
         let (reports, bell) = (self.reports.clone(), Arc::clone(&self.bell));
         let report = move |news| {
             drop(reports.send((link, news)));
             bell();
         };
         let task = self.runtime.spawn(async move {
-            if let Err(error) = carry(&relay, tls, flag, outgoing, &report).await {
+            let mut dial = failures.begin(&relay.address);
+            if let Err(error) = carry(&relay, tls, flag, outgoing, &mut dial, &report).await {
+                dial.failed(explain(&*error));
                 tracing::debug!(relay = relay.name, %error, "a link broke");
                 if let Some(tungstenite::Error::Capacity(_)) = error.downcast_ref() {
                     report(News::Oversized);
@@ -123,12 +136,16 @@ async fn carry(
     tls: TlsConnector,
     moved: Arc<AtomicBool>,
     mut outgoing: mpsc::UnboundedReceiver<Bytes>,
+    dial: &mut Dial,
     report: &impl Fn(News),
 ) -> Result<(), Broken> {
-    let tcp = TcpStream::connect(&relay.address).await?;
-    tcp.set_nodelay(true)?;
-    let watched = Watched { tcp, moved, blocked: false };
-    let stream = tls.connect(relay.name.clone().try_into()?, watched).await?;
+    let route = Route::to(&relay.address)?;
+    if let Some(proxy) = route.proxy() {
+        dial.goes_through(&proxy);
+    }
+    let watched = Watched { tcp: route.connect().await?, moved, blocked: false };
+    // A balancer routes by the host's name, as it does for browsers. An IP address is not sent.
+    let stream = tls.connect(route.host().to_owned().try_into()?, watched).await?;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let (certificate, mut challenged) = (chain.first().ok_or("no certificate")?.clone(), false);
     let limit = Some(FRAME_BYTES);
@@ -150,6 +167,7 @@ async fn carry(
             if let Message::Binary(frame) = message? {
                 // The device answers only the first Challenge.
                 challenged = challenged || tls::check_challenges(&frame, &certificate)?;
+                dial.succeeded();
                 let cost = u32::try_from(frame.len() + FRAME_OVERHEAD)?;
                 report(News::Frame(frame, Arc::clone(&room).acquire_many_owned(cost).await?));
             }

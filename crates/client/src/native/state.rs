@@ -17,6 +17,8 @@ pub struct State {
     pub running: bool,
     /// The name of the relay that serves this process. One that is stalled does not.
     pub relay: Option<String>,
+    /// Why each address could not be reached, since a relay last answered a dial.
+    pub dial_failures: BTreeMap<String, String>,
     /// Whether something is waiting for room on the relays' disks.
     pub relays_full: bool,
     /// For each group that is catching up: the records done, and how many there were.
@@ -34,9 +36,24 @@ pub struct State {
 }
 
 impl State {
+    /// Why no relay serves this process, in one line, if more is known than that none has answered.
+    /// Each reason is given once, with one of its addresses.
+    pub fn why_offline(&self) -> Option<String> {
+        let mut addresses = BTreeMap::<_, Vec<_>>::new();
+        for (address, reason) in &self.dial_failures {
+            addresses.entry(reason).or_default().push(address);
+        }
+        let lines = addresses.iter().map(|(reason, addresses)| match addresses.len() - 1 {
+            0 => format!("{}: {reason}", addresses[0]),
+            more => format!("{} and {more} more: {reason}", addresses[0]),
+        });
+        Some(Vec::from_iter(lines).join("; ")).filter(|it| self.relay.is_none() && !it.is_empty())
+    }
+
     pub(super) fn differs_from(&self, other: &Self) -> bool {
         (self.newest, self.running, &self.relay, &self.backlogs, self.failure.is_some())
             != (other.newest, other.running, &other.relay, &other.backlogs, other.failure.is_some())
+            || self.dial_failures != other.dial_failures
             || (&self.transfers, self.relays_full) != (&other.transfers, other.relays_full)
             || (&self.troubled, self.partial_backlogs) != (&other.troubled, other.partial_backlogs)
     }

@@ -186,6 +186,7 @@ impl Tenure {
         state.announcements = self.device.announcements().len();
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
+        state.dial_failures.clone_from(&self.links.failures.reasons());
         state.transfers = self.device.transfers().collect();
         Ok(())
     }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_protocol::ALPN;
 use hawser_protocol::fields::notices;
 use hawser_protocol::wire::{Federation, notice::Kind};
 use tokio_rustls::rustls::client::danger::{
@@ -33,8 +34,8 @@ pub(super) fn config(federation: &Federation) -> ClientConfig {
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier))
         .with_no_client_auth();
-    // A relay that is asked for another name than its own shows its certificate for browsers.
-    config.enable_sni = false;
+    // Without the first, a relay that is asked for a host's name shows its certificate for browsers.
+    config.alpn_protocols = vec![ALPN.into(), b"http/1.1".into()];
     config
 }
 

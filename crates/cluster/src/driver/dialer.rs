@@ -1,13 +1,17 @@
 //! When and where to dial each peer. Names are looked up on threads of their own, since a slow
 //! resolver must not hold up the log. While one is slow or failing, its last answer is dialled.
+//! If that has several addresses, another thread races them.
 //!
 //! A peer's address comes from the cluster's list. That list may be older than this node's
 //! configuration, as when the peer moved while this node was down, so the two are tried in turn.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
 
 use crate::config::Config;
 use crate::ids::NodeId;
@@ -33,11 +37,14 @@ struct Attempts {
     next: Option<Instant>,
     /// One for the listed address, and one for the configured one.
     resolvers: [Resolver; 2],
+    race: Option<JoinHandle<io::Result<TcpStream>>>,
+    /// The last reason that was logged, since the link was last up.
+    failure: Option<String>,
 }
 
 #[derive(Default)]
 struct Resolver {
-    lookup: Option<(Instant, JoinHandle<Vec<SocketAddr>>)>,
+    lookup: Option<(Instant, JoinHandle<io::Result<Vec<SocketAddr>>>)>,
     /// The name, and the last addresses that it had.
     known: (String, Vec<SocketAddr>),
 }
@@ -48,9 +55,19 @@ impl Dialer {
         Self { overrides, configured, attempts: BTreeMap::new() }
     }
 
-    /// The address to dial now, if it is time to and the address is known.
-    pub(super) fn poll(&mut self, node: &Node, lane: Lane, now: Instant) -> Option<SocketAddr> {
+    /// A socket that is connected or connecting, if it is time for one and the address is known.
+    /// A race gives each address `timeout`. The caller times any other attempt.
+    pub(super) fn poll(
+        &mut self,
+        node: &Node,
+        lane: Lane,
+        timeout: Duration,
+        now: Instant,
+    ) -> Option<io::Result<TcpStream>> {
         let attempts = self.attempts.entry((node.id, lane)).or_default();
+        if attempts.race.is_some() {
+            return attempts.race.take_if(|race| race.is_finished()).map(outcome);
+        }
         if attempts.next > Some(now) {
             return None;
         }
@@ -62,40 +79,82 @@ impl Dialer {
         let (round, turn) =
             (attempts.count as usize / names.len(), attempts.count as usize % names.len());
         let addresses = match names[turn].parse() {
-            Ok(address) => vec![address],
+            Ok(address) => Ok(vec![address]),
             Err(_) => attempts.resolvers[turn].resolve(names[turn], now)?,
         };
         attempts.count += 1;
         attempts.next = Some(now + (FIRST_RETRY * attempts.count).min(LONGEST_RETRY));
-        addresses.into_iter().cycle().nth(round % 64)
+        addresses.and_then(|addresses| attempts.connect(addresses, round, timeout)).transpose()
     }
 
     pub(super) fn succeeded(&mut self, node: NodeId, lane: Lane) {
-        self.attempts.entry((node, lane)).or_default().count = 0;
+        let attempts = self.attempts.entry((node, lane)).or_default();
+        (attempts.count, attempts.failure) = (0, None);
+    }
+
+    /// Logs why a peer cannot be reached, unless the last attempt failed in the same way.
+    pub(super) fn failed(&mut self, node: NodeId, lane: Lane, error: &io::Error) {
+        let (attempts, why) =
+            (self.attempts.entry((node, lane)).or_default(), hawser_net::explain(error));
+        if lane == Lane::Log && attempts.failure.as_ref() != Some(&why) {
+            tracing::info!(peer = node.0, why, "cannot connect to a peer");
+            attempts.failure = Some(why);
+        }
+    }
+}
+
+impl Attempts {
+    /// `None` if a race has begun.
+    fn connect(
+        &mut self,
+        mut addresses: Vec<SocketAddr>,
+        round: usize,
+        timeout: Duration,
+    ) -> io::Result<Option<TcpStream>> {
+        if let [only] = addresses[..] {
+            return TcpStream::connect(only).map(Some);
+        }
+        // They take turns to go first, as the winner may turn out not to be the peer.
+        let first = round.checked_rem(addresses.len()).ok_or(io::ErrorKind::AddrNotAvailable)?;
+        addresses.rotate_left(first);
+        self.race = Some(thread::Builder::new().spawn(move || {
+            let socket = hawser_net::race(addresses, timeout)?;
+            socket.set_nonblocking(true)?;
+            Ok(TcpStream::from_std(socket))
+        })?);
+        Ok(None)
     }
 }
 
 impl Resolver {
-    /// `None` while the answer is worth waiting for.
-    fn resolve(&mut self, name: &str, now: Instant) -> Option<Vec<SocketAddr>> {
+    /// `None` while the answer is worth waiting for. It fails only if there has never been one.
+    fn resolve(&mut self, name: &str, now: Instant) -> Option<io::Result<Vec<SocketAddr>>> {
         if self.known.0 != name {
             (self.known, self.lookup) = ((name.to_owned(), Vec::new()), None);
         }
-        if let Some((_, lookup)) = self.lookup.take_if(|(_, lookup)| lookup.is_finished()) {
-            match lookup.join().unwrap_or_default() {
-                none if none.is_empty() => tracing::debug!(name, "a peer's name has no address"),
-                addresses => self.known.1 = addresses,
-            }
+        let answer = if let Some((_, lookup)) = self.lookup.take_if(|(_, it)| it.is_finished()) {
+            outcome(lookup)
         } else if let Some((began, _)) = self.lookup {
-            (now >= began + LOOKUP).then_some(())?;
+            (now >= began + LOOKUP).then(|| Err(io::ErrorKind::TimedOut.into()))?
         } else {
             let name = name.to_owned();
-            let lookup = move || name.to_socket_addrs().into_iter().flatten().collect();
+            let lookup = move || name.to_socket_addrs().map(Vec::from_iter);
             self.lookup = thread::Builder::new().spawn(lookup).ok().map(|thread| (now, thread));
             return None;
+        };
+        match answer {
+            Ok(addresses) => self.known.1 = addresses,
+            Err(error) if self.known.1.is_empty() => {
+                return Some(Err(io::Error::other(format!("cannot resolve {name}: {error}"))));
+            }
+            Err(error) => tracing::debug!(name, %error, "a peer's last addresses are used"),
         }
-        Some(self.known.1.clone())
+        Some(Ok(self.known.1.clone()))
     }
+}
+
+fn outcome<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
+    thread.join().unwrap_or_else(|_| Err(io::Error::other("its thread panicked")))
 }
 
 #[cfg(test)]
@@ -109,12 +168,25 @@ mod tests {
         let lookup = Some((now, thread::spawn(move || hang.recv().unwrap())));
         let known = (name.into(), addresses.clone());
         let mut resolver = Resolver { lookup, known };
-        assert_eq!(resolver.resolve(name, now), None);
-        assert_eq!(resolver.resolve(name, now + LOOKUP).as_ref(), Some(&addresses));
+        assert!(resolver.resolve(name, now).is_none());
+        assert_eq!(resolver.resolve(name, now + LOOKUP).unwrap().unwrap(), addresses);
 
-        release.send(Vec::new()).unwrap();
+        release.send(Err(io::ErrorKind::NotFound.into())).unwrap();
         while resolver.lookup.is_some() {
-            assert_eq!(resolver.resolve(name, now + LOOKUP).as_ref(), Some(&addresses));
+            assert_eq!(resolver.resolve(name, now + LOOKUP).unwrap().unwrap(), addresses);
         }
+    }
+
+    #[test]
+    fn one_attempt_reaches_a_peer_whose_first_address_is_silent() {
+        let [silent, live] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = [&silent, &live].map(|it| it.local_addr().unwrap());
+        // A listener whose backlog is full drops each SYN.
+        socket2::SockRef::from(&silent).listen(0).unwrap();
+        let _queued = std::net::TcpStream::connect(addresses[0]).unwrap();
+
+        let mut attempts = Attempts::default();
+        attempts.connect(addresses.into(), 0, Duration::from_secs(60)).unwrap();
+        assert_eq!(outcome(attempts.race.unwrap()).unwrap().peer_addr().unwrap(), addresses[1]);
     }
 }

@@ -107,8 +107,10 @@ impl Driver {
         let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), network::WAKER)?));
         let tls = tls::Authenticator::new(site.tls)?;
         let seed = tls.random_seed()?;
-        let listener = mio::net::TcpListener::bind(site.listen)
+        let listener = hawser_net::listen(site.listen)
             .map_err(|error| DriverError::Listen(site.listen, error))?;
+        listener.set_nonblocking(true)?;
+        let listener = mio::net::TcpListener::from_std(listener);
         let network = Network::new(poll, listener, tls, &config, site.dial, site.formats)?;
         let (store, cluster) =
             disk::recover(&site.data_dir, site.run_dir.as_deref(), &generation, &config, seed)?;

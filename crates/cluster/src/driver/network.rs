@@ -9,7 +9,6 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -278,6 +277,9 @@ impl Network {
         }
         let Some((node, lane)) = link.route else { return };
         self.routes.remove(&(node, lane));
+        if !link.up {
+            self.dialer.failed(node, lane, why);
+        }
         cluster.handle_link(now, node, lane, LinkState::Down);
         // The bulk lane is probably dead too, and would take longer to show it.
         if let Some(&bulk) = self.routes.get(&(node, Lane::Bulk)).filter(|_| link.up) {
@@ -324,10 +326,10 @@ impl Network {
         for node in cluster.links().iter().filter(|node| node.id > own) {
             for lane in Lane::ALL {
                 if !self.routes.contains_key(&(node.id, lane))
-                    && let Some(address) = self.dialer.poll(node, lane, now)
-                    && let Err(error) = self.connect(node, lane, address, now)
+                    && let Some(socket) = self.dialer.poll(node, lane, cluster.link_timeout(), now)
+                    && let Err(error) = socket.and_then(|it| self.connect(node, lane, it, now))
                 {
-                    tracing::debug!(peer = node.id.0, %error, "cannot dial");
+                    self.dialer.failed(node.id, lane, &error);
                 }
             }
         }
@@ -336,9 +338,10 @@ impl Network {
     /// Offers our list to the nodes that may not know this one. A machine that starts must be
     /// reached within its wait, so a dial that nothing answers is soon made afresh.
     fn introduce(&mut self, cluster: &Cluster, now: Instant) {
+        let timeout = cluster.link_timeout() / 4;
         self.introductions.retain(|_, token| {
             let Some(link) = self.links.get(token) else { return false };
-            let late = now > link.heard + cluster.link_timeout() / 4;
+            let late = now > link.heard + timeout;
             let unanswered = late && !link.connection.is_connected();
             if unanswered {
                 self.links.remove(token);
@@ -351,18 +354,18 @@ impl Network {
             if !link.is_some_and(|link| link.up)
                 && !cluster.members().any(has_its_address)
                 && !self.introductions.contains_key(&node.id)
-                && let Some(address) = self.introducer.poll(node, Lane::Log, now)
+                && let Some(Ok(socket)) = self.introducer.poll(node, Lane::Log, timeout, now)
             {
                 let hello =
                     Hello { to: node.id, ..self.hello.clone() }.encode(Some(cluster.roster()));
-                if let Ok(token) = self.call(node, address, &hello, None, now) {
+                if let Ok(token) = self.call(node, socket, &hello, None, now) {
                     self.introductions.insert(node.id, token);
                 }
             }
         }
     }
 
-    fn connect(&mut self, node: &Node, lane: Lane, to: SocketAddr, now: Instant) -> io::Result<()> {
+    fn connect(&mut self, node: &Node, lane: Lane, to: TcpStream, now: Instant) -> io::Result<()> {
         let hello = Hello { to: node.id, lane, ..self.hello.clone() }.encode(None);
         let token = self.call(node, to, &hello, Some((node.id, lane)), now)?;
         self.routes.insert((node.id, lane), token);
@@ -372,13 +375,13 @@ impl Network {
     fn call(
         &mut self,
         node: &Node,
-        to: SocketAddr,
+        to: TcpStream,
         hello: &[u8],
         route: Option<(NodeId, Lane)>,
         now: Instant,
     ) -> io::Result<Token> {
         let tls = self.tls.dial(&node.name).map_err(io::Error::other)?;
-        let (token, mut connection) = self.register(TcpStream::connect(to)?, tls)?;
+        let (token, mut connection) = self.register(to, tls)?;
         connection.send(hello)?;
         self.links.insert(token, Link { connection, route, up: false, heard: now });
         Ok(token)

@@ -1,10 +1,11 @@
 //! The operator's end of the administrative port.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hawser_net::{Route, explain};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::sign::SingleCertAndKey;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -33,7 +34,7 @@ pub struct Operator {
 #[derive(Debug, thiserror::Error)]
 pub enum OrderError {
     /// The node is down, stuck, out of reach or not who it should be. It may have taken the order.
-    #[error("no answer: {0}")]
+    #[error("no answer: {}", explain(.0))]
     Unanswered(#[from] io::Error),
     /// The node will not do it, for this reason.
     #[error("{0}")]
@@ -96,13 +97,8 @@ impl Operator {
         // A process's first key is slow to make, and the node's patience runs from the connection.
         let name = node.name.clone().try_into().map_err(io::Error::other)?;
         let mut tls = ClientConnection::new(self.tls.clone(), name).map_err(io::Error::other)?;
-        let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
-        for address in node.admin_address.to_socket_addrs()? {
-            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE[0]));
-        }
-        let mut socket = socket?;
+        let mut socket = Route::to(&node.admin_address)?.connect_blocking(PATIENCE[0])?;
         socket.write_all(&self.pass)?;
-        socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(PATIENCE[1]))?;
         tls.complete_io(&mut socket)?;
         Ok(StreamOwned::new(tls, socket))

@@ -13,7 +13,6 @@ mod found;
 mod node_plan;
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
 use std::path::Path;
 
 use hawser_mls::SigningKey;
@@ -150,9 +149,9 @@ impl Federation {
     /// Whether only this machine can reach its nodes, as when trying things out.
     pub(crate) fn is_on_loopback(&self) -> bool {
         let addresses = self.nodes.iter().flat_map(|node| [&node.address, &node.peer_address]);
-        addresses.filter_map(|address| split_address(address)).all(|(host, _)| {
-            host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-        })
+        addresses
+            .filter_map(|address| split_address(address))
+            .all(|(host, _)| hawser_net::is_loopback(host))
     }
 
     /// Which shard holds each group and device.

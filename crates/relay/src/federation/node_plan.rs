@@ -1,7 +1,7 @@
 //! A node that is yet to be made, and its config file.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use super::Member;
@@ -42,8 +42,9 @@ impl NodePlan {
             if host == "localhost" { Ok(local) } else { host.trim_matches(['[', ']']).parse() };
         let interface = match ip {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => std::net::Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+            // This takes both families, and a name may have addresses of either.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         Self {
             name: name.into(),
@@ -84,5 +85,25 @@ impl NodePlan {
             .replace("$admin", &quoted(&self.listen_admin.to_string()))
             .replace("$dial\n", &dial.collect::<String>())
             .replace("$data", &quoted(&self.data_dir.to_string_lossy()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn a_node_with_a_host_name_listens_on_each_family_that_the_machine_has() {
+        let plan = NodePlan::new("quay-1", "quay", "quay.example", [0; 3]);
+        for address in [plan.listen_devices, plan.listen_peers, plan.listen_admin] {
+            let listener = hawser_net::listen(address).unwrap();
+            let port = listener.local_addr().unwrap().port();
+            for host in ["127.0.0.1", "::1"] {
+                let exists = TcpListener::bind((host, 0)).is_ok();
+                assert_eq!(TcpStream::connect((host, port)).is_ok(), exists, "{host}");
+            }
+        }
     }
 }

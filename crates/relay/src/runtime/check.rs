@@ -1,7 +1,7 @@
 //! Finding out whether a relay could start, without disturbing one that is running.
 
 use std::io::{self, Read, Write};
-use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream};
 use std::path::Path;
 use std::time::Duration;
 
@@ -71,9 +71,9 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
             return Err(failure(io::ErrorKind::AddrInUse.into()));
         }
         // Any free port will show whether the address is one of this machine's.
-        TcpListener::bind((listen.ip(), 0)).map_err(failure)?;
+        hawser_net::listen((listen.ip(), 0).into()).map_err(failure)?;
         // Other errors are not counted, as the relay may have the right to a low port, and we not.
-        if let Err(error) = TcpListener::bind(listen)
+        if let Err(error) = hawser_net::listen(listen)
             && error.kind() == io::ErrorKind::AddrInUse
             && !is_held_only_by(&ours, listen)
         {
@@ -113,7 +113,11 @@ fn noted_ports(data_dir: &Path) -> Vec<SocketAddr> {
 }
 
 /// The status of the relay that is listening there, if there is one and it will say.
-fn running_status(admin: SocketAddr) -> Option<Status> {
+fn running_status(mut admin: SocketAddr) -> Option<Status> {
+    if admin.ip().is_unspecified() {
+        // Either wildcard takes IPv4, and the machine may have no IPv6.
+        admin.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
     let (mut socket, mut answer) =
         (TcpStream::connect_timeout(&admin, PATIENCE).ok()?, String::new());
     socket.set_read_timeout(Some(PATIENCE)).ok()?;

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-use socket2::{Domain, Socket, Type};
+use socket2::Socket;
 
 use super::error::RelayError;
 
@@ -20,11 +20,8 @@ impl Listener {
     /// Listens where the config's `listen.{key}` says.
     pub(super) fn bind(key: &'static str, address: SocketAddr) -> Result<Self, RelayError> {
         let bind = || -> io::Result<Socket> {
-            let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-            socket.set_reuse_address(true)?;
+            let socket = Socket::from(hawser_net::listen(address)?);
             socket.set_read_timeout(Some(PATIENCE))?;
-            socket.bind(&address.into())?;
-            socket.listen(8192)?;
             Ok(socket)
         };
         let socket = bind().map_err(|error| RelayError::Listen(key, address, error))?;

@@ -2,11 +2,12 @@
 //! the node runs: connections that are open carry on, and new ones see the new one.
 //!
 //! Browsers do not know the federation's root, so a node may have a second certificate for them.
-//! They ask for a host's name, and everyone else for the node's.
+//! It is shown to whoever asks for another name than the node's, and does not offer [`ALPN`].
 
 use std::fmt;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
+use hawser_protocol::ALPN;
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::server::danger::ClientCertVerifier;
@@ -89,7 +90,9 @@ impl Certificate {
 impl ResolvesServerCert for Certificate {
     fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
         let name = &self.config.file.name;
-        let browser = hello.server_name().is_some_and(|host| !host.eq_ignore_ascii_case(name));
+        let knows_root = hello.alpn().is_some_and(|mut offered| offered.any(|it| it == ALPN));
+        let browser =
+            !knows_root && hello.server_name().is_some_and(|host| !host.eq_ignore_ascii_case(name));
         let public = self.public.read().unwrap_or_else(PoisonError::into_inner);
         Some(public.clone().filter(|_| browser).unwrap_or_else(|| self.current().certified.clone()))
     }

@@ -1,0 +1,14 @@
+//! Making and accepting TCP connections, for devices, nodes and operators alike.
+//!
+//! A host's addresses are raced as in Happy Eyeballs (RFC 8305), so a silent one hides no other.
+//! A [`Route`] also honours the proxy that the environment names. TLS is left to the caller.
+
+mod failure;
+mod listener;
+mod racing;
+mod route;
+
+pub use failure::explain;
+pub use listener::listen;
+pub use racing::race;
+pub use route::{Route, is_loopback};

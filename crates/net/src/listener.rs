@@ -1,0 +1,28 @@
+//! Listening on both families, whatever the system's defaults.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+
+use rustix::io::Errno;
+use socket2::{Domain, Socket, Type};
+
+const BACKLOG: i32 = 8192;
+
+/// Listens at an address. `[::]` means every address that the machine has: it takes IPv4 too, and
+/// only IPv4 if the kernel has no IPv6.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let is_dual = address.ip() == Ipv6Addr::UNSPECIFIED;
+    let socket = match Socket::new(Domain::for_address(address), Type::STREAM, None) {
+        Err(error) if is_dual && Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) => {
+            return listen((Ipv4Addr::UNSPECIFIED, address.port()).into());
+        }
+        socket => socket?,
+    };
+    if is_dual {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
