@@ -70,7 +70,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     editor.should_print_line_on(false, false);
     let (mut chat, mut state) = (Chat { session, group, screen, pending }, client.state());
     let mut aside = chat.screen.clone();
-    let warn = move |text| drop(writeln!(aside, "{ALERT}! {text}{ALERT:#}"));
+    let warn = move |text| drop(writeln!(aside, "! {text}"));
     let mut outages = std::pin::pin!(super::offline::watch(client, warn));
     loop {
         editor.update_prompt(&prompt(&state.borrow_and_update(), group, chat.pending.len()))?;

@@ -164,12 +164,13 @@ fn devices_and_the_operator_go_through_the_proxy_that_the_environment_names() {
 
 #[test]
 fn loopback_exempt_hosts_and_peers_are_dialled_directly() {
-    let (mut fleet, local) = (named(2), Fleet::start(1, ""));
+    let (mut fleet, mut local) = (named(2), Fleet::start(1, ""));
     let (proxy, asked) = front(&fleet, 0, |_| Ok(7400));
     fleet.environment.push(("HTTPS_PROXY", proxy.to_string().into()));
     let mut fleet = fleet.launched();
     fleet.environment.push(("NO_PROXY", "10.0.0.0/8, .hawser.test".into()));
     enrol(&fleet).ok(&["people"]);
+    local.environment.push(("HAWSER_FEDERATION", local.dir.path().into()));
     let bram = Member::enrol(&local, "bram", 0);
     for args in [&["people"][..], &["admin", "status"]] {
         assert_eq!(run(&bram, args, &[("HTTPS_PROXY", &proxy.to_string())]).0, 0);
