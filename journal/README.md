@@ -97,6 +97,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 
 ## Devices
 
+- [One crate dials and listens: raced addresses, proxies, server names and reasons](dialling-and-listening.md)
 - [Typed text is folded: loosely to find, strictly to select](typed-text-is-folded.md)
 - [A list of people is read as CSV, and no column is guessed](lists-of-people.md)
 - [A device saves before it speaks, and retries by forgetting](device-saves-then-speaks.md)

@@ -20,7 +20,7 @@ for browsers. A browser cannot learn a relay's name, and so checks only the host
 could list another's name at its own address.
 
 **Cost.** In an outage up to one dial in five goes to a retired relay, until each has been tried. A proxy in front of the relays cannot route native
-devices by server name. A list still holds at most 256 relays, so after several false lists a device may have forgotten relays that it learned of later, though never those in its invitation.
+devices by server name ([since lifted](dialling-and-listening.md)). A list still holds at most 256 relays, so after several false lists a device may have forgotten relays that it learned of later, though never those in its invitation.
 
 **Tests.** `a_device_that_was_given_a_false_list_of_relays_still_dials_the_true_ones`, which now also demands a true relay by the fifth dial,
 `a_device_finds_the_cluster_through_a_new_relay_at_an_address_that_it_knew` and `a_proof_is_given_only_to_the_relay_that_it_is_good_at`.
