@@ -6,6 +6,8 @@ RUN cargo build --release --locked -p hawser-cli
 
 FROM debian:bookworm-slim
 RUN useradd --system --uid 7400 hawser && install -d -o hawser /hawser
+# Push services are verified against these.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/target/release/hawser /usr/local/bin/
 USER hawser
 WORKDIR /hawser

@@ -583,3 +583,25 @@ tests:
       - expr: *firing
         eval_time: 70m
         exp_samples: []
+
+  - name: one node's pushes fail for half an hour, and a few of another's always do
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x100 }
+      - { series: 'hawser_pushes_accepted_total{job="hawser", instance="a"}', values: 0x30 0+100x60 }
+      - { series: 'hawser_pushes_failed_total{job="hawser", instance="a"}', values: 0+100x30 3000x60 }
+      - { series: 'hawser_pushes_rejected_total{job="hawser", instance="a"}', values: 0x90 }
+      - { series: 'hawser_pushes_accepted_total{job="hawser", instance="b"}', values: 0+100x90 }
+      - { series: 'hawser_pushes_failed_total{job="hawser", instance="b"}', values: 0+10x90 }
+      - { series: 'hawser_pushes_rejected_total{job="hawser", instance="b"}', values: 0+1x90 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserPushesFailing", severity="ticket", instance="a"}' }
+      - expr: *firing
+        eval_time: 55m
+        exp_samples: []

@@ -171,6 +171,15 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Members are waiting to send in a group that is halted"
+      - alert: HawserPushesFailing
+        # A few devices with dead endpoints are usual, so this goes by the share of tries.
+        expr: |
+          rate(hawser_pushes_failed_total[20m]) + rate(hawser_pushes_rejected_total[20m])
+            > rate(hawser_pushes_accepted_total[20m]) / 4 + 0.01
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Over a fifth of this node's tries at pushes fail"
       - alert: HawserRuleBroken
         expr: increase(hawser_skipped_entries_total[1h]) > 0
         labels: { severity: ticket }
