@@ -52,6 +52,8 @@ Encryption is a few calls to `aws-lc-rs`, which was already linked, and reproduc
 
 ## Wrong guesses
 
+- We first armed a device again only once its cursor had passed the pushed record. Its first report comes before its backlog, so an app that was opened and killed within 10 s got no more pushes from that group.
+  Any logged report now arms it for later records.
 - We first gave a push a life of one day. As no second push follows for a group, a phone that was off for a weekend would have heard nothing more from it. It is 28 days.
 - We first had one pool of connections for all services. Its limit on idle connections is for each host, and devices choose the hosts. Each service now has a pool, and only the last 16 idle ones are kept.
 

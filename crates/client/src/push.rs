@@ -16,6 +16,9 @@ use crate::event::Event;
 use crate::repeat::Repeat;
 use crate::store::Key;
 
+/// A connection's first report comes before its backlog, so the second may follow this soon.
+const SECOND_REPORT_MS: u64 = 1000;
+
 /// How a device's push subscription stands.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub enum PushStatus {
@@ -46,8 +49,8 @@ pub(crate) struct PushReporter {
     /// The VAPID public key in the last Ready.
     pub(crate) key: Bytes,
     is_asleep: bool,
-    /// When the last report was sent, and when the next is due.
-    sent_ms: u64,
+    /// The earliest time to report a message, once this connection has had a report.
+    earliest_ms: Option<u64>,
     due_ms: Option<u64>,
     unanswered: Option<u64>,
     pub(crate) repeat: Repeat,
@@ -99,6 +102,7 @@ impl PushReporter {
 
     pub(crate) fn handle_ready(&mut self, key: &[u8]) {
         self.key = Bytes::copy_from_slice(key);
+        self.earliest_ms = None;
         self.repeat.reset();
         self.report_now();
     }
@@ -106,7 +110,7 @@ impl PushReporter {
     /// A message has come, for which the relays will push unless they hear that it did.
     pub(crate) fn note_message(&mut self) {
         if !self.is_asleep {
-            self.due_ms = Some(self.due_ms.unwrap_or(u64::MAX).min(self.sent_ms + REPORT_MS));
+            self.due_ms = self.due_ms.into_iter().chain(self.earliest_ms).min();
         }
     }
 
@@ -134,7 +138,8 @@ impl PushReporter {
         cursors.sort_by_key(|it| it.level() != PushLevel::Mentions);
         cursors.truncate(if subscription.is_some() { GROUPS } else { 0 });
         let (id, awake) = (cx.chance.number(), !self.is_asleep);
-        (self.sent_ms, self.unanswered) = (cx.now_ms, Some(id));
+        let gap_ms = if self.earliest_ms.is_some() { REPORT_MS } else { SECOND_REPORT_MS };
+        (self.earliest_ms, self.unanswered) = (Some(cx.now_ms + gap_ms), Some(id));
         self.due_ms = awake.then_some(cx.now_ms + REFRESH_MS);
         cx.arm(&mut self.repeat);
         PushReport { id, subscription, awake, cursors }

@@ -376,9 +376,10 @@ impl Dispatcher {
         if pushed.mention >= unread && wait_ms > 0 && mention.take().is_some() {
             self.agenda.add(now.instant + Duration::from_millis(wait_ms), again);
         }
-        let wants_any = cursor.level() == PushLevel::All && pushed.record < unread;
-        let alert =
-            Some(alerts.latest_alert(group, account)).filter(|it| wants_any && *it >= unread);
+        let wants_any =
+            cursor.level() == PushLevel::All && (pushed.has_returned || pushed.record < unread);
+        let alert = Some(alerts.latest_alert(group, account))
+            .filter(|it| wants_any && *it >= unread && *it > pushed.record);
         let Some(record) = mention.or(alert) else {
             if wants_any {
                 self.armed.entry(group).or_default().insert(device);

@@ -72,6 +72,23 @@ fn a_group_is_pushed_once_until_the_device_returns() {
 }
 
 #[test]
+fn a_device_that_returns_and_is_killed_before_it_reports_its_reading_is_woken_again() {
+    let (mut world, group) = asleep();
+    assert_eq!(text(&mut world, group, "one"), MESSAGE);
+    let mut reports = 0;
+    world.intercept = Box::new(move |it| {
+        let is_report = matches!(it.kind, Some(Kind::PushReport(_)));
+        reports += usize::from(is_report);
+        (is_report && reports > 1).then(Vec::new)
+    });
+    world.go_online(1);
+    world.run(900);
+    world.go_offline(1);
+    assert_eq!(pushes(&mut world, 60_000, Accepted), NONE);
+    assert_eq!(text(&mut world, group, "two"), MESSAGE);
+}
+
+#[test]
 fn reactions_edits_commits_and_ones_own_messages_wake_nobody() {
     let (mut world, group) = asleep();
     let sibling = world.enrol_sibling(1);

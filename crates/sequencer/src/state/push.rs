@@ -53,6 +53,8 @@ pub(crate) struct Pushed {
     pub(crate) time_ms: u64,
     pub(crate) mention: u64,
     pub(crate) mention_ms: u64,
+    /// A report has been logged since. The device may have read more than that says.
+    pub(crate) has_returned: bool,
 }
 
 /// A group's cursor, among cursors that are in order of group.
@@ -127,6 +129,7 @@ impl PushState {
                 let Some(subscriber) = self.subscriber_mut(device, serial) else { return };
                 let pushed = subscriber.pushed.entry(group).or_default();
                 (pushed.record, pushed.time_ms) = (pushed.record.max(record), time_ms);
+                pushed.has_returned = false;
                 if is_mention {
                     (pushed.mention, pushed.mention_ms) = (record, time_ms);
                 }
@@ -160,6 +163,8 @@ impl Subscriber {
             room -= usize::from(!is_listed && is_recent);
             is_listed || is_recent
         };
-        self.pushed = old.pushed.iter().map(|(group, it)| (*group, *it)).filter(is_kept).collect();
+        let all =
+            old.pushed.iter().map(|(group, it)| (*group, Pushed { has_returned: true, ..*it }));
+        self.pushed = all.filter(is_kept).collect();
     }
 }

@@ -12,6 +12,7 @@ use hawser_client::{Device, PushStatus};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::PushSubscription;
 use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::default_provider;
 use serde_json::json;
 use tokio_rustls::TlsAcceptor;
 use tungstenite::http::Response;
@@ -232,8 +233,12 @@ fn a_service_is_reached_by_name_over_tls_and_http_2() {
     ada.ok(&["send", "Dock", "one"]);
 
     let (chain, key) = (vec![identity.cert.der().clone()], identity.signing_key.into());
-    let mut tls =
-        ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key).unwrap();
+    let mut tls = ServerConfig::builder_with_provider(default_provider().into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .unwrap();
     tls.alpn_protocols = vec![b"h2".into()];
     listener.set_nonblocking(true).unwrap();
     block_on(async {
