@@ -77,9 +77,11 @@ fn a_device_that_returns_and_is_killed_before_it_reports_its_reading_is_woken_ag
     assert_eq!(text(&mut world, group, "one"), MESSAGE);
     let mut reports = 0;
     world.intercept = Box::new(move |it| {
-        let is_report = matches!(it.kind, Some(Kind::PushReport(_)));
-        reports += usize::from(is_report);
-        (is_report && reports > 1).then(Vec::new)
+        let Some(Kind::PushReport(report)) = &mut it.kind else { return None };
+        // As if the backlog came in a later frame than the Ready.
+        report.cursors[0].next = 0;
+        reports += 1;
+        (reports > 1).then(Vec::new)
     });
     world.go_online(1);
     world.run(900);
