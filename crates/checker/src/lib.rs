@@ -46,6 +46,7 @@ mod overtime;
 mod pairs;
 mod record;
 mod relay_metrics;
+mod replication;
 mod report;
 mod search;
 mod summary;

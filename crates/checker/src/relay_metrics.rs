@@ -4,10 +4,16 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// How much each of the relays' counters grew during a run, over all nodes. A key is a metric's name
-/// with its labels, as on the page.
+use crate::replication::{NodeTraffic, Replication};
+
+/// How much each of the relays' counters grew during a run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct RelayMetrics(BTreeMap<String, f64>);
+pub struct RelayMetrics {
+    /// Over all nodes. A key is a metric's name with its labels, as on the page.
+    sums: BTreeMap<String, f64>,
+    /// For each node, unless it has restarted or did not answer.
+    traffic: Vec<Option<NodeTraffic>>,
+}
 
 /// One stage of a message's way. A percentile is the upper bound of the bucket that holds it.
 #[derive(Debug, PartialEq, Serialize)]
@@ -20,16 +26,24 @@ pub(crate) struct StageWait {
 const STAGES: [&str; 7] = ["request", "forward", "batch", "quorum", "apply", "gateway", "socket"];
 
 impl RelayMetrics {
-    /// Adds the difference between two readings of one node's `/metrics`.
+    /// Adds the difference between two readings of the next node's `/metrics`, if it gave both.
     /// If a counter fell, the node has restarted, and only what it counted since is known.
-    pub fn add(&mut self, before: &str, after: &str) {
+    pub fn add(&mut self, before: Option<&str>, after: Option<&str>) {
+        let Some((before, after)) = before.zip(after) else { return self.traffic.push(None) };
         let (before, after) = (counters(before), counters(after));
         let has_restarted =
             after.iter().any(|(key, it)| before.get(key).is_some_and(|old| old > it));
-        for (key, value) in after {
+        let growth = |key: &str| Some((after.get(key)? - before.get(key)?) as u64);
+        self.traffic.push(NodeTraffic::read(growth).filter(|_| !has_restarted));
+        // Nodes on one machine would each count all of its segments.
+        for (key, value) in after.into_iter().filter(|(key, _)| !key.starts_with("tcp_")) {
             let earlier = before.get(key).filter(|_| !has_restarted).unwrap_or(&0.0);
-            *self.0.entry(key.into()).or_default() += value - earlier;
+            *self.sums.entry(key.into()).or_default() += value - earlier;
         }
+    }
+
+    pub(crate) fn replication(&self) -> Replication {
+        Replication::of(&self.traffic)
     }
 
     /// The stages that have samples, with their waits in milliseconds.
@@ -39,14 +53,15 @@ impl RelayMetrics {
 
     /// The counters that grew, histograms apart.
     pub(crate) fn totals(&self) -> impl Iterator<Item = (&str, u64)> {
-        let grown = self.0.iter().filter(|(key, value)| key.contains("_total") && **value > 0.0);
+        let grown = self.sums.iter().filter(|(key, value)| key.contains("_total") && **value > 0.0);
         grown.map(|(key, value)| (key.as_str(), *value as u64))
     }
 
     fn stage(&self, stage: &str) -> Option<StageWait> {
         let prefix = format!("stage_seconds_bucket{{stage=\"{stage}\",le=\"");
         let bound = |key: &str| key.strip_prefix(&prefix)?.strip_suffix("\"}")?.parse::<f64>().ok();
-        let buckets = Vec::from_iter(self.0.iter().filter_map(|(key, n)| Some((bound(key)?, *n))));
+        let buckets =
+            Vec::from_iter(self.sums.iter().filter_map(|(key, n)| Some((bound(key)?, *n))));
         let n = buckets.iter().map(|(_, n)| *n).reduce(f64::max).filter(|n| *n > 0.0)?;
         let [p50, p99] = [0.5, 0.99].map(|share| {
             let enough = buckets.iter().filter(|(_, below)| *below >= share * n);
@@ -58,10 +73,7 @@ impl RelayMetrics {
 
 fn counters(page: &str) -> BTreeMap<&str, f64> {
     let samples = page.lines().filter_map(|line| line.strip_prefix("hawser_")?.rsplit_once(' '));
-    // Nodes on one machine would each count all of its segments.
-    let is_counter = |key: &str| {
-        (key.contains("_total") || key.contains("_bucket{")) && !key.starts_with("tcp_")
-    };
+    let is_counter = |key: &str| key.contains("_total") || key.contains("_bucket{");
     samples
         .filter(|(key, _)| is_counter(key))
         .filter_map(|(key, it)| Some((key, it.parse().ok()?)))
@@ -82,8 +94,8 @@ mod tests {
     #[test]
     fn nodes_are_summed_from_the_first_reading_or_from_a_restart() {
         let mut metrics = RelayMetrics::default();
-        metrics.add(&page(10, [500, 500, 500]), &page(15, [560, 590, 590]));
-        metrics.add(&page(99, [0, 0, 0]), &page(2, [0, 10, 10]));
+        metrics.add(Some(&page(10, [500, 500, 500])), Some(&page(15, [560, 590, 590])));
+        metrics.add(Some(&page(99, [0, 0, 0])), Some(&page(2, [0, 10, 10])));
         assert_eq!(Vec::from_iter(metrics.totals()), [("pings_total", 7)]);
         assert_eq!(metrics.stages(), [("quorum", StageWait { n: 100, p50: 10.0, p99: 500.0 })]);
     }

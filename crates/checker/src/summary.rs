@@ -14,6 +14,7 @@ use crate::measures::Measures;
 use crate::observations::Observations;
 use crate::overtime::Overtime;
 use crate::pairs::Pairs;
+use crate::relay_metrics::RelayMetrics;
 use crate::violation::Violations;
 
 /// What [`crate::check`] found in one part of a run, or in several merged.
@@ -102,6 +103,11 @@ impl Summary {
             .filter(|(body, checksum)| xxh3_64(body).to_le_bytes() == **checksum)
             .and_then(|(body, _)| postcard::from_bytes(body).ok())
             .ok_or_else(|| Error::Damaged(path.into()))
+    }
+
+    /// Adds what the relays counted, which parts cannot see.
+    pub fn set_relay_metrics(&mut self, metrics: RelayMetrics) {
+        self.observations.relay_metrics = metrics;
     }
 
     /// Merges the summaries of all the parts of a run.

@@ -67,6 +67,7 @@ mod status;
 mod storage;
 mod strain;
 mod sync_times;
+mod traffic;
 mod wire;
 mod witness;
 
@@ -83,3 +84,4 @@ pub use roster::{Change, ChangeError, Node, Standing};
 pub use shard::{MAX_ENTRY_BYTES, ProposeError};
 pub use status::{ColdStart, NodeStatus, ShardStatus, Status};
 pub use storage::{DiskError, Done, Job, LogReader, Recovered, Write};
+pub use traffic::{PeerTraffic, Sent};

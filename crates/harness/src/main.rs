@@ -67,6 +67,9 @@ enum Command {
         // journal/overtime-and-lost-parts.md.
         #[arg(long)]
         partial: bool,
+        /// Add the relays' counters, from each one's /metrics in DIR/NAME/before and DIR/NAME/after
+        #[arg(long, value_name = "DIR")]
+        relay_metrics: Option<PathBuf>,
         /// Where the report goes
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -98,8 +101,8 @@ fn perform(command: Command) -> anyhow::Result<ExitCode> {
             return peer::run(&options).map(pronounce);
         }
         Command::Run(options) => return run::run(&options).map(pronounce),
-        Command::Merge { summaries, partial, out } => {
-            return part::merge(&summaries, partial, &out).map(pronounce);
+        Command::Merge { summaries, partial, relay_metrics, out } => {
+            return part::merge(&summaries, partial, relay_metrics.as_deref(), &out).map(pronounce);
         }
         Command::Play(options) => part::play(&options)?,
         Command::History { dir } => hawser_checker::history(&dir, BufWriter::new(stdout().lock()))?,

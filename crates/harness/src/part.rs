@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use hawser_checker::{Observations, Report, Struck, Summary};
+use hawser_checker::{Observations, RelayMetrics, Report, Struck, Summary};
 use hawser_workload::{Fault, Part, Plan, Time};
 
 use crate::assault::Assault;
@@ -177,12 +177,44 @@ fn as_planned(fault: &Fault) -> Struck {
     Struck { at: fault.at, until, kind: fault.kind, nodes: Vec::new() }
 }
 
-pub(crate) fn merge(summaries: &[PathBuf], partial: bool, out: &Path) -> anyhow::Result<Report> {
+pub(crate) fn merge(
+    summaries: &[PathBuf],
+    partial: bool,
+    relay_metrics: Option<&Path>,
+    out: &Path,
+) -> anyhow::Result<Report> {
     let load = |path: &PathBuf| Summary::load(path).with_context(|| path.display().to_string());
     let summaries = summaries.iter().map(load).collect::<anyhow::Result<Vec<_>>>()?;
     let merge = if partial { Summary::merge_some } else { Summary::merge };
-    let report = Report::new(&merge(summaries)?);
+    let mut summary = merge(summaries)?;
+    if let Some(dir) = relay_metrics {
+        summary.set_relay_metrics(read_metrics(dir).with_context(|| dir.display().to_string())?);
+    }
+    let report = Report::new(&summary);
     fs::create_dir_all(out)?;
     report.write(out)?;
     Ok(report)
+}
+
+/// Takes the nodes in order of name. One with a page missing or empty did not answer.
+fn read_metrics(dir: &Path) -> anyhow::Result<RelayMetrics> {
+    let mut nodes = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        nodes.extend(Some(entry?.path()).filter(|path| path.is_dir()));
+    }
+    ensure!(!nodes.is_empty(), "it needs a folder for each relay");
+    nodes.sort();
+    let mut metrics = RelayMetrics::default();
+    for node in nodes {
+        let [before, after] = ["before", "after"].map(|name| {
+            let path = node.join(name);
+            let page = fs::read_to_string(&path).ok().filter(|page| page.starts_with('#'));
+            if page.is_none() {
+                eprintln!("There are no metrics in {}.", path.display());
+            }
+            page
+        });
+        metrics.add(before.as_deref(), after.as_deref());
+    }
+    Ok(metrics)
 }

@@ -129,9 +129,9 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
             }
             let used = (stage.cpu() - relays, conductor.usage().cpu.saturating_sub(clients));
             let mut metrics = RelayMetrics::default();
-            let pages =
-                before.into_iter().zip(stage.metrics()).filter_map(|(one, two)| one.zip(two));
-            pages.for_each(|(before, after)| metrics.add(&before, &after));
+            for (before, after) in before.iter().zip(stage.metrics()) {
+                metrics.add(before.as_deref(), after.as_deref());
+            }
             let ended = performance::drain(&mut conductor, &plan, zero, || stage.notice_exits())?;
             Ok((used.0, used.1, days, ended, metrics))
         })?;

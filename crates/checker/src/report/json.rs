@@ -4,6 +4,16 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::figures::Figures;
+use crate::observations::RelayUse;
+use crate::replication::Replication;
+
+#[derive(Serialize)]
+struct Relay {
+    #[serde(flatten)]
+    used: RelayUse,
+    #[serde(flatten)]
+    replication: Replication,
+}
 
 pub(super) fn render(figures: &Figures) -> Value {
     let Figures { run, counts, observed, deliveries, .. } = figures;
@@ -68,7 +78,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "faults": faults.collect::<Value>(),
         "over_time": moments.collect::<Value>(),
         "attacker": observed.besieged,
-        "relay": observed.relay,
+        "relay": Relay { used: observed.relay, replication: observed.relay_metrics.replication() },
         "stage_wait_ms": object(observed.relay_metrics.stages()),
         "relay_counters": object(observed.relay_metrics.totals()),
         "days": figures.days,

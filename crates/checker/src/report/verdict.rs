@@ -39,6 +39,13 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "relay       {:.1} CPU-s, {rate} deliveries a CPU-s, ", relay.cpu_s)?;
         writeln!(f, "{:.0} MB at most, {disk} on disk", relay.peak_rss_mb)?;
     }
+    let replication = observed.relay_metrics.replication();
+    if let (Some(log), Some(crossings), Some(busiest)) =
+        (replication.log_bytes, replication.wide_area_crossings, replication.busiest_over_mean)
+    {
+        write!(f, "log         {}; {crossings:.1} times that crossed the wide area; ", bytes(log))?;
+        writeln!(f, "the busiest node sent {busiest:.2} times the mean")?;
+    }
     if observed.relay.unplanned_exits > 0 {
         writeln!(f, "            {} UNPLANNED EXITS", observed.relay.unplanned_exits)?;
     }

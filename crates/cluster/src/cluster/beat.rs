@@ -165,6 +165,7 @@ impl Cluster {
         let unlisted = config.nodes.iter().filter(|node| roster.standing(node.id).is_none());
         let wanted = listed.map(|(node, _)| node).chain(unlisted).filter(|it| it.id != config.id);
         self.links = wanted.cloned().collect();
+        self.traffic.set_nodes(config.id, config.nodes.iter().chain(&self.links));
 
         context.peers.retain(|&node, peer| {
             let kept = self.links.iter().any(|link| link.id == node);

@@ -205,6 +205,7 @@ impl Cluster {
                 if lane == Lane::Bulk {
                     self.egress.sent_bulk(bytes.len(), now);
                 }
+                self.traffic.count_frame(to, bytes.len());
                 return Some(Frame { to, lane, bytes });
             }
         }

@@ -28,6 +28,7 @@ use crate::shard::{ProposeError, Shard};
 use crate::status::{NodeStatus, Status};
 use crate::storage::{DiskError, Recovered};
 use crate::strain::Strain;
+use crate::traffic::{PeerTraffic, TrafficMeter};
 use crate::wire::Item;
 
 /// One node's replicas of every shard, and its links to its peers.
@@ -51,6 +52,7 @@ pub struct Cluster {
     others_stalled_at: Instant,
     strain: Strain,
     egress: Egress,
+    traffic: TrafficMeter,
     round_trip: Duration,
     next_beat: Instant,
     next_write: Instant,
@@ -106,6 +108,7 @@ impl Cluster {
             shards: shards.collect::<Result<_, _>>()?,
             strain: Strain::new(context.config.timing.election_timeout),
             egress: Egress::default(),
+            traffic: TrafficMeter::default(),
             round_trip: Duration::ZERO,
             context,
             current: false,
@@ -216,6 +219,11 @@ impl Cluster {
     /// [`CROWDED`](crate::CROWDED) up the bulk lanes are paced, and the application should send less.
     pub fn egress_delay(&self) -> Duration {
         self.egress.delay()
+    }
+
+    /// What this node has sent to its peers since it started.
+    pub fn peer_traffic(&self) -> PeerTraffic {
+        self.traffic.totals
     }
 
     /// Tells the cluster this machine's time since the Unix epoch. Call it on every wake-up.

@@ -235,9 +235,7 @@ impl Stage {
         thread::scope(|scope| {
             let ask = |node: &Node| {
                 let admin = node.admin;
-                scope.spawn(move || {
-                    status::get(admin, "/metrics").filter(|page| page.starts_with('#'))
-                })
+                scope.spawn(move || status::metrics(admin))
             };
             let asked = Vec::from_iter(self.nodes.iter().map(ask));
             asked.into_iter().map(|it| it.join().ok().flatten()).collect()

@@ -7,6 +7,8 @@ use std::time::Duration;
 use serde::Deserialize;
 
 const PATIENCE: Duration = Duration::from_millis(300);
+/// An overloaded node is slow to answer, and totals over the cluster need every node's figures.
+const METRICS_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize)]
 pub(super) struct Status {
@@ -29,9 +31,17 @@ impl Status {
     }
 }
 
+pub(super) fn metrics(admin: SocketAddr) -> Option<String> {
+    get_within(METRICS_PATIENCE, admin, "/metrics").filter(|page| page.starts_with('#'))
+}
+
 pub(super) fn get(admin: SocketAddr, path: &str) -> Option<String> {
-    let mut stream = TcpStream::connect_timeout(&admin, PATIENCE).ok()?;
-    stream.set_read_timeout(Some(PATIENCE)).ok()?;
+    get_within(PATIENCE, admin, path)
+}
+
+fn get_within(timeout: Duration, admin: SocketAddr, path: &str) -> Option<String> {
+    let mut stream = TcpStream::connect_timeout(&admin, timeout).ok()?;
+    stream.set_read_timeout(Some(timeout)).ok()?;
     let request = format!("GET {path} HTTP/1.1\r\nHost: {admin}\r\nConnection: close\r\n\r\n");
     stream.write_all(request.as_bytes()).ok()?;
     let mut response = String::new();

@@ -22,6 +22,21 @@ fn smoke_keeps_every_promise() {
 }
 
 #[test]
+fn the_report_says_how_far_the_logs_bytes_travelled() {
+    let mut command = load();
+    command.arg("run").arg(workload("workloads/replication.toml")).args(["--scale", "40"]);
+    let small = ["duration_s=3", "warmup_s=0", "cluster.nodes=[2,1,1]", "fault=[]"];
+    let run = Outcome::of(command.args(small.into_iter().flat_map(|it| ["--set", it])));
+    let run = run.exited_with(0);
+    let by_node = |key| (0..4).map(|n| run.figure(&format!("/relay/{key}/{n}"))).sum::<f64>();
+    let [log, wide_area] = ["log", "wide_area"].map(|it| run.figure(&format!("/relay/{it}_bytes")));
+    // A message has 2,300 bytes on average, and a majority needs a second region.
+    assert!(0.0 < log && log < 5000.0 * run.figure("/sends/planned"), "{log}");
+    assert!(log < wide_area && wide_area < by_node("peer_bytes_by_node"), "{wide_area}");
+    assert!(run.figure("/relay/wide_area_frames") < by_node("peer_frames_by_node"));
+}
+
+#[test]
 fn an_unknown_key_is_named_and_nothing_runs() {
     let mut command = load();
     command.arg("run").arg(workload("workloads/smoke.toml")).args(["--set", "traffic.speed=3"]);

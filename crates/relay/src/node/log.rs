@@ -40,6 +40,7 @@ impl Node {
     }
 
     pub(super) fn apply(&mut self, shard: u16, index: u64, entry: Bytes) -> Result<(), NodeError> {
+        self.stats.log_bytes += entry.len() as u64;
         match entry.first() {
             Some(&SEQUENCER) => self.apply_batch(shard, index, entry.slice(1..))?,
             Some(&ARCHIVE) => {

@@ -11,6 +11,8 @@ pub struct Stats {
     pub delivery_lag_ms: u64,
     /// Counter: log entries applied.
     pub entries: u64,
+    /// Counter: their size.
+    pub log_bytes: u64,
     /// Counter: committed entries that broke their group's rules. Any is a bug.
     pub skipped_entries: u64,
     /// Counter: groups' records applied.

@@ -89,3 +89,12 @@ fn the_floor_is_travel_plus_the_nearest_other_region() {
     assert_eq!(floor(0, 0, 0), Duration::from_millis(40 + 70));
     assert_eq!(floor(1, 2, 0), Duration::from_millis(40 + 75 + 80 + 40));
 }
+
+#[test]
+fn the_workloads_of_the_peak_parse() {
+    for (name, nodes) in
+        [("peak-short", 40), ("peak-loss", 40), ("peak-slice", 3), ("replication", 40)]
+    {
+        assert_eq!(load(name, &[]).unwrap().cluster.nodes.iter().sum::<u32>(), nodes, "{name}");
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, Inventory, Share, SpaceLevel, Spreads};
-use hawser_cluster::{ColdStart, Driver, NodeId};
+use hawser_cluster::{ColdStart, Driver, NodeId, PeerTraffic};
 use hawser_protocol::wire::Retention;
 use rustls::pki_types::UnixTime;
 
@@ -29,6 +29,7 @@ pub(super) struct Report {
     pub(super) has_damaged_log: bool,
     pub(super) machine: Machine,
     pub(super) egress_delay: Duration,
+    pub(super) peer_traffic: PeerTraffic,
     pub(super) write_limit: Option<f64>,
 }
 
@@ -57,6 +58,7 @@ struct Inside {
     log_blocked: bool,
     time_ms: u64,
     egress_delay: Duration,
+    peer_traffic: PeerTraffic,
     cluster: hawser_cluster::Status,
     history: Vec<Option<(Health, Duration)>>,
     /// In the order of the cluster's nodes.
@@ -120,7 +122,7 @@ impl Report {
             nodes: inside.nodes(),
             shards: inside.shards(config),
         };
-        let Inside { node, archive, egress_delay, log_blocked, .. } = inside;
+        let Inside { node, archive, egress_delay, peer_traffic, log_blocked, .. } = inside;
         let (machine, write_limit) = (Machine::measure(), shared.write_limit());
         let has_damaged_log = Driver::has_damaged_log(&config.log_dir());
         let shut_out = shared.shut_out.load(Relaxed);
@@ -134,6 +136,7 @@ impl Report {
             has_damaged_log,
             machine,
             egress_delay,
+            peer_traffic,
             write_limit,
         })
     }
@@ -168,6 +171,7 @@ impl Inside {
             log_blocked: node.cluster().is_disk_full(),
             time_ms: node.time_ms(),
             egress_delay: node.cluster().egress_delay(),
+            peer_traffic: node.cluster().peer_traffic(),
             history: history.collect(),
             rollbacks: cluster.shards.iter().map(|it| node.rollback(it.shard.0)).collect(),
             disks: cluster.nodes.iter().map(|it| node.disk_space(it.node.id)).collect(),
