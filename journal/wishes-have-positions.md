@@ -47,12 +47,15 @@ The old version was a release build, and the new one a debug build.
 | After, another member online: that removal | 1.3 s | 7.4 s (see below) | No |
 | After, another member online: leave | 0.02 s | 6.5 s (see below) | No |
 | After, nobody online: either, or a known target | When the sender came | 1.6 to 1.8 s | No |
+| Again on later code, another member online: those three | 0.04 to 0.33 s | 1.7 s | No |
+
+In one run of the web app, 60,000 messages behind and with nobody else online, the target did not read a message that was sent 2 s after the tap.
 
 The command waits 1.5 s for a short backlog, so that it can name the epoch.
 
 ## Wrong guesses
 
-- The confirmation alone did not end the command. On exit it searched the timeline for failures, and chased the backlog as that was written. The last row is with that search bounded.
+- The confirmation alone did not end the command. On exit it searched the timeline for failures, and chased the backlog as that was written. The last two rows are with that search bounded.
 - N39's entry said that nothing could tell its two worlds apart. The seniority in the tree always could.
 - We first took a signed Removal as proof that the targets had been there, and so called a removal done that somebody else had made inside a gap. Only the relay's listing counts now.
 - A Head from the last connection passed for a fresh one, so every addition that was asked for while dialling was refused.
@@ -72,3 +75,6 @@ The command waits 1.5 s for a short backlog, so that it can name the epoch.
 **Changed tests.** Those that queued a wish offline and expected it to follow an earlier, unread change now ask as the device comes online. The test of a removal by a slow clock now demands the same outcome
 for either clock: done if online, and refused with its held message if not. A leave that meets a later seat is refused, where it was called done. The random histories accept a refusal over an unread change
 if the device was without a relay or restarted, where they asked for a restart or a minute's wait. They and the simulator still demand that change in the log.
+
+The simulator must hand an addition to another member five times in its 200 seeds. That happened in 24 of 800 seeds before these changes and in 15 after, so the check passed or failed by chance.
+We did not establish whether the difference is noise. Its users now sometimes sleep just after asking for an addition, and the limit is unchanged.

@@ -27,6 +27,7 @@ const FOUND: Lists = Lists(&[(2, DEVICE_LIST)]);
 const READY: Lists = Lists(&[(40, DEVICE_LIST)]);
 const RELAYS: Lists = Lists(&[(1, ITEM)]);
 const RANGE: Lists = Lists(&[(4, RECORD)]);
+const SEAT_LIST: Lists = Lists(&[(6, ITEM)]);
 const NOTICE: Lists = Lists(&[
     (1, RECORD),
     (10, TURN),
@@ -35,6 +36,7 @@ const NOTICE: Lists = Lists(&[
     (17, RELAYS),
     (29, RANGE),
     (40, DEVICE_LIST),
+    (45, SEAT_LIST),
 ]);
 
 impl Lists {
