@@ -31,6 +31,12 @@ impl Wait {
     }
 }
 
+impl From<std::time::Duration> for Wait {
+    fn from(duration: std::time::Duration) -> Self {
+        Self(duration.as_micros() as i64)
+    }
+}
+
 /// Some waits, in milliseconds. One that never ended is `1e99`; with no waits, all are 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Spread {

@@ -30,6 +30,9 @@ pub(crate) struct Measures {
     pub(crate) lateness: Histogram,
     /// For how long errands were held for devices that had no seat, and that nobody was adding.
     pub(crate) held: Histogram,
+    /// What was left out of waits because all who could have acted were offline.
+    pub(crate) offline_in_catch_up: Histogram,
+    pub(crate) offline_in_change: Histogram,
     /// Equal slices of the measured time: its days, if it is accelerated.
     pub(crate) slices: Vec<Slice>,
     /// For each fault.
@@ -154,6 +157,8 @@ impl Measures {
         self.returning.merge(&other.returning);
         self.lateness.merge(&other.lateness);
         self.held.merge(&other.held);
+        self.offline_in_catch_up.merge(&other.offline_in_catch_up);
+        self.offline_in_change.merge(&other.offline_in_change);
         for (ours, theirs) in self.slices.iter_mut().zip(&other.slices) {
             ours.waits.merge(&theirs.waits);
             ours.slow += theirs.slow;
@@ -170,7 +175,12 @@ impl Measures {
     pub(crate) fn coarsen(&mut self) {
         let deliveries = self.deliveries.iter_mut().flat_map(|d| [&mut d.wait, &mut d.excess]);
         let rest = [&mut self.catch_up, &mut self.returning, &mut self.lateness, &mut self.held];
-        deliveries.chain(&mut self.changes).chain(rest).for_each(|waits| waits.coarsen(7));
+        let offline = [&mut self.offline_in_catch_up, &mut self.offline_in_change];
+        deliveries
+            .chain(&mut self.changes)
+            .chain(rest)
+            .chain(offline)
+            .for_each(|waits| waits.coarsen(7));
         self.slices.iter_mut().for_each(|slice| slice.waits.coarsen(3));
     }
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 use hawser_workload::{Arrival, DeviceId, Plan, Time};
 
+use super::offline;
 use crate::histogram::Wait;
 use crate::measures::Measures;
 
@@ -44,12 +45,19 @@ impl<'a> CatchUp<'a> {
         for (device, finished) in self.own.clone().zip(&self.finished) {
             for (session, finished) in self.plan.sessions(DeviceId(device)).iter().zip(finished) {
                 let measured = (Time::ZERO..=self.plan.end()).contains(&session.from);
-                let wait = Wait::between(session.from, Time(finished.load(Ordering::Relaxed)));
-                if measured && session.arrival != Arrival::Resume {
-                    measures.catch_up.record(wait);
+                if !measured || session.arrival == Arrival::Resume {
+                    continue;
                 }
-                if measured && session.arrival == Arrival::Return {
+                let finished = Time(finished.load(Ordering::Relaxed));
+                let offline =
+                    offline::in_catch_up(self.plan, DeviceId(device), session.from..finished);
+                let wait = Wait::between(session.from + offline, finished);
+                measures.catch_up.record(wait);
+                if session.arrival == Arrival::Return {
                     measures.returning.record(wait);
+                }
+                if !offline.is_zero() {
+                    measures.offline_in_catch_up.record(offline.into());
                 }
             }
         }

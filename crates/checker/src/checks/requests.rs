@@ -5,6 +5,8 @@ use std::ops::RangeInclusive;
 use hawser_workload::{Change, DeviceId, Plan, Request, RequestId, Time};
 use rustc_hash::FxHashMap;
 
+use super::chain::Chain;
+use super::offline;
 use super::rosters::Rosters;
 use super::scope::Scope;
 use super::seat::Seat;
@@ -24,6 +26,7 @@ struct Story<'a> {
 
 pub(super) fn check(
     scope: &mut Scope<'_>,
+    chain: &Chain<'_>,
     seats: &[Seat<'_>],
     rosters: Option<&Rosters>,
     unseated: &Unseated<'_>,
@@ -67,7 +70,13 @@ pub(super) fn check(
             let due = unseated.due(asker, at);
             measures.hold(at, due);
             if let Some(done) = done.filter(|_| scope.plan.online(asker, at, at + Plan::STEADY)) {
-                measures.changes[change.kind() as usize].record(Wait::between(due, done));
+                let link = story.ending.and_then(|(_, epoch)| chain.links.get(&epoch?));
+                let committed = link.map_or(done, |link| link.first_seen);
+                let offline = offline::in_change(scope.plan, request, due..done, committed);
+                measures.changes[change.kind() as usize].record(Wait::between(due + offline, done));
+                if !offline.is_zero() {
+                    measures.offline_in_change.record(offline.into());
+                }
             }
         }
     }

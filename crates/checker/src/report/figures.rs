@@ -30,6 +30,7 @@ pub(super) struct Figures {
     pub(super) catch_up: [(&'static str, Spread); 2],
     pub(super) lateness_p99_ms: f64,
     pub(super) held: Spread,
+    pub(super) offline: [(&'static str, Spread); 2],
     /// Each fault's stall, in milliseconds.
     stalls: Vec<f64>,
     pub(super) moments: Vec<Moment>,
@@ -113,6 +114,10 @@ impl Figures {
             ],
             lateness_p99_ms: measures.lateness.spread().p99,
             held: measures.held.spread(),
+            offline: [
+                ("catch_up", measures.offline_in_catch_up.spread()),
+                ("change", measures.offline_in_change.spread()),
+            ],
             stalls: measures.stalls.iter().map(|stall| stall.ms()).collect(),
             moments: moments.collect(),
             growing: days::growing(&days),

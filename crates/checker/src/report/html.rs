@@ -156,11 +156,13 @@ fn waits(figures: &Figures) -> String {
     let uploads = figures.uploads_per_rotation();
     let changes = format!("From asking until committed. A rotation took {uploads:.2} uploads.");
     let catch_up = "From connecting until all that was owed is decrypted.";
+    let offline = "Time for which all who could have acted were offline.";
     card("Waits by group", note, &table("", &head, rows))
         + &pair(
             &(card("Key changes", &changes, &spreads("Kind", &figures.changes))
                 + &card("Catching up", catch_up, &spreads("Devices", &figures.catch_up))),
         )
+        + &card("Left out of those waits", offline, &spreads("Wait", &figures.offline))
 }
 
 fn commits(figures: &Figures) -> String {

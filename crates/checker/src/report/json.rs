@@ -73,6 +73,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "excess_ms": object(deliveries.iter().map(|row| (&row.key, row.excess))),
         "change_wait_ms": object(figures.changes),
         "catch_up_wait_ms": object(figures.catch_up),
+        "offline_ms": object(figures.offline),
         "uploads_per_rotation": figures.uploads_per_rotation(),
         "commits": object(commits),
         "faults": faults.collect::<Value>(),

@@ -27,6 +27,7 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     figures.changes.iter().try_for_each(|&(kind, spread)| row(kind, "wait", spread))?;
     figures.catch_up.iter().try_for_each(|&(who, spread)| row("catch-up,", who, spread))?;
     row("held", "with no seat", figures.held)?;
+    figures.offline.iter().try_for_each(|&(wait, spread)| row("offline in", wait, spread))?;
 
     let [planned, acknowledged, moot, live, catch_up] =
         [counts.planned, counts.acknowledged, counts.moot, counts.live, counts.catch_up]

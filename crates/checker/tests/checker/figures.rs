@@ -98,6 +98,67 @@ fn change_and_catch_up_waits_are_those_of_the_format() {
     assert_eq!(report["commits"]["hall"].as_array().unwrap().len(), commits.count());
 }
 
+/// How many milliseconds from `from` to `to` satisfy `test`.
+fn ms_when(from: Time, to: Time, test: impl Fn(Time) -> bool) -> f64 {
+    let instants = (0..).map(|ms| from + Duration::from_millis(ms));
+    instants.take_while(|t| *t < to).filter(|t| test(*t)).count() as f64
+}
+
+#[track_caller]
+fn is_about(figure: &Value, expected_ms: f64) {
+    assert!((figure.as_f64().unwrap() - expected_ms).abs() < 20.0, "{figure}, not {expected_ms}");
+}
+
+#[test]
+fn a_catch_up_is_charged_for_all_its_time_online_and_for_none_offline() {
+    let mut run = Run::sound(&["churn.online_s=2", "population.online=0.5", "duration_s=20"]);
+    let plan = &run.plan;
+    // A device that returns with a backlog is sent nothing until the drain is nearly over.
+    let returned = |device| {
+        let session = plan.sessions(device).iter().find(|it| it.arrival == Arrival::Return);
+        Some((device, session?.from))
+    };
+    let (device, from) = (0..200).map(DeviceId).find_map(returned).unwrap();
+    let late = plan.limit() - Duration::from_secs(1);
+    for line in run.lines.iter_mut().filter(|line| line.device == device && line.t > from) {
+        if matches!(line.event, Event::Decrypted { .. }) {
+            line.t = late;
+        }
+    }
+    run.lines.sort_by_key(|line| line.t);
+    let online_ms = ms_when(from, late, |t| plan.online(device, t, t));
+    assert!(online_ms + 1000.0 < ms(from, late));
+    for report in [run.whole().json(), run.in_parts().json()] {
+        is_about(&report["catch_up_wait_ms"]["returning"]["max"], online_ms);
+    }
+}
+
+#[test]
+fn a_leave_is_charged_only_from_when_another_member_could_have_committed_it() {
+    let sparse = "population.online=0.2 population.groups=100 population.size_median=4 \
+        churn.leave=2000 churn.online_s=0 duration_s=12";
+    let mut run = Run::sound(&Vec::from_iter(sparse.split_whitespace()));
+    let (plan, late) = (&run.plan, run.plan.limit() - Duration::from_secs(1));
+    let leaves = run.lines.iter_mut().filter_map(|line| {
+        let Event::Done { request, .. } = line.event else { return None };
+        let leave = Some(plan.request(request)).filter(|it| it.change == Change::Leave)?;
+        let is_alone = |t| {
+            let mut others = plan.seats(leave.group).iter().filter(|it| it.device != leave.asker);
+            !others.any(|it| (it.from..it.until).contains(&t) && plan.online(it.device, t, t))
+        };
+        let stays = leave.at >= Time::ZERO && plan.online(leave.asker, leave.at, late);
+        (stays && is_alone(leave.at)).then(|| (ms_when(leave.at, late, is_alone), leave.at, line))
+    });
+    let (alone_ms, at, line) = leaves.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap();
+    line.t = late;
+    run.lines.sort_by_key(|line| line.t);
+    assert!(alone_ms > 2000.0, "{alone_ms}");
+    for report in [run.whole().json(), run.in_parts().json()] {
+        is_about(&report["offline_ms"]["change"]["max"], alone_ms);
+        is_about(&report["change_wait_ms"]["leave"]["max"], ms(at, late) - alone_ms);
+    }
+}
+
 #[derive(PartialEq)]
 enum Ending {
     AtOnce,
