@@ -131,11 +131,8 @@ def called_off(make):
         said = command.communicate(timeout=120)[1]
         world.order("wait")
         time.sleep(5)
-        kept = {old: all(listed(it, old)["entry"] == home for it in world.nodes), other: standings(world.nodes, other) == {"active"}}
-        holds = (command.returncode == 0) == all(kept.values()) and all(same != (it.name in said) for it, same in kept.items())
-        expect("D103", f"a `move` and a `drain` that were ordered while 3 of 5 were {how} are withdrawn, or named as made", holds, said)
-        world.order("move", f"{old.name},{home['address']}")
-        world.order("add", other.name)
+        holds = command.returncode == 0 and within(30, lambda: all(listed(it, old)["entry"] == home for it in world.nodes) and standings(world.nodes, other) == {"active"})
+        expect("D103", f"a `move` and a `drain` that were ordered while 3 of 5 were {how} are withdrawn", holds, said)
     ana.say(group, "after")
     expect("P9", "every message arrives", ben.texts(group) == ["before", "after"])
 

@@ -3,8 +3,8 @@
 use std::io::ErrorKind;
 use std::process::ExitCode;
 
-use hawser_client::CommandError;
 use hawser_client::native::Error;
+use hawser_client::{CommandError, LoadError};
 use hawser_protocol::wire::Reason;
 
 pub(crate) const CODES: &str = "\
@@ -69,6 +69,17 @@ pub(crate) fn if_unsaved(error: anyhow::Error, stop: fn(Error) -> Stop) -> anyho
     match error.downcast_ref() {
         Some(cause @ (Error::Database(_) | Error::Busy)) => stop(cause.clone()).into(),
         _ => error,
+    }
+}
+
+/// For a failure that met queued work. A relay of another version only delays that work.
+pub(crate) fn after_queuing(error: Error) -> anyhow::Error {
+    match &error {
+        Error::Rejected(denial) if denial.reason == Reason::UnsupportedVersion => {
+            Stop::Stranded(error).into()
+        }
+        Error::Rejected(_) => Stop::Unheard(error).into(),
+        _ => error.into(),
     }
 }
 
@@ -137,6 +148,9 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
         (Some(Stop::Unsure(Error::Busy)), _) => {
             (8, "Resume or end the other `hawser`, and see `hawser read` before repeating it.")
         }
+        (Some(Stop::Stranded(Error::Rejected(_))), _) => {
+            (4, "It goes out once hawser and the relays have the same version. Do not repeat it.")
+        }
         (Some(Stop::Stranded(_)), _) => (
             4,
             "Check that this device's disk has room. It goes out with the next command that \
@@ -167,15 +181,24 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
         Error::Busy => {
             (6, "Resume or end the other `hawser`, which may have been suspended with Ctrl-Z.")
         }
+        Error::Load(LoadError::Format(_)) => {
+            (6, "Update hawser. The device has been left as it is.")
+        }
         Error::Load(_) | Error::Database(_) => {
             (6, "Check that the disk has room, and that --home is right.")
         }
         Error::NoFile => (2, "It has been deleted, or has disappeared."),
         Error::Fetch(_) => (3, "Ask its sender to send it again."),
         Error::File(..) => (6, "Check --home and --key-file."),
-        Error::Rejected(denial) if denial.reason == Reason::UnsupportedVersion => {
-            (3, "Update hawser.")
-        }
+        Error::Rejected(denial) if denial.reason == Reason::UnsupportedVersion => (
+            3,
+            "Update hawser, or wait for the relays to be updated if theirs is the older version.",
+        ),
+        Error::Rejected(denial) if denial.reason == Reason::RolledBack => (
+            3,
+            "Run `hawser devices link` again on your other device, or ask whoever runs the \
+             federation for a new invitation.",
+        ),
         Error::BadInvitation(_) | Error::Rejected(_) => {
             (3, "Ask whoever runs the federation for a new invitation.")
         }

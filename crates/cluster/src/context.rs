@@ -36,6 +36,8 @@ pub(crate) struct Context {
     pub(crate) placement: Placement,
     /// What the operator asked this node for, until `roster` records it or makes it void.
     pub(crate) requests: Vec<Request>,
+    /// The changes that were called off under this version of the list. A leader may have logged one.
+    withdrawn: Vec<Change>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
@@ -78,6 +80,7 @@ impl Context {
             roster,
             config,
             requests: Vec::new(),
+            withdrawn: Vec::new(),
             peers: BTreeMap::new(),
             leavers: BTreeSet::new(),
             has_listened: false,
@@ -253,6 +256,7 @@ impl Context {
                     && matches!(request.apply(roster), Ok(Some(_)))
             };
             self.requests = self.requests.iter().filter(stands).cloned().collect();
+            self.withdrawn.clear();
             self.roster = roster.clone();
             self.placement =
                 Placement::new(roster, &self.config.homes, self.placement.nodes_per_leader());
@@ -294,14 +298,18 @@ impl Context {
         self.requests.retain(|it| it.changes().iter().all(|change| change.subject() != node));
     }
 
-    /// Asks for a call-off in place of the requests that it would make void, and counts their changes.
-    pub(crate) fn call_off(&mut self, since: u64) -> usize {
+    /// Asks for a call-off in place of the requests that it would make void, and returns their changes.
+    pub(crate) fn call_off(&mut self, since: u64) -> Vec<Change> {
         let void = self.requests.extract_if(.., |it| it.since <= since && !it.is_death());
-        let count = void.map(|request| request.changes().len()).sum();
+        for change in void.flat_map(|request| request.changes().to_vec()) {
+            if !self.withdrawn.contains(&change) {
+                self.withdrawn.push(change);
+            }
+        }
         if self.roster.version <= since {
             self.requests.push(Request { since, action: Action::CallOff });
         }
-        count
+        self.withdrawn.clone()
     }
 
     /// The nodes that this one has been told are dead, though the list does not show it yet.

@@ -1,10 +1,15 @@
 //! `hawser admin call-off` and `acknowledge-call-off`.
+//!
+//! A call-off voids every order that is not in the log yet. But a leader may have logged one as it
+//! lost its majority, and that is committed first. So the command reverts what it withdrew and
+//! then finds recorded, with an ordinary compare-and-set.
 
 use std::collections::BTreeMap;
 use std::thread::sleep;
 
 use anyhow::{Result, ensure};
-use hawser_relay::admin::{NodeStatus, Order, Standing, Status};
+use hawser_relay::admin::{NodeStatus, Order, Standing, Status, Withdrawn};
+use hawser_relay::federation::Member;
 use serde_json::json;
 
 use super::console::Console;
@@ -13,8 +18,9 @@ use super::nodes::{PAUSE, give};
 pub(super) fn run(mut console: Console) -> Result<()> {
     // Each node as it was first seen, or as it was last seen joining or leaving.
     let mut before = BTreeMap::new();
-    let (mut withdrawn, mut since, mut attempts) = (0, None, 0);
-    let after = loop {
+    let (mut withdrawn, mut since, mut attempts) = (Vec::new(), None, 0);
+    let saved = console.directory.federation.nodes.clone();
+    let mut after = loop {
         let survey = console.checked_survey(&[])?;
         console.skip_silent(&survey);
         let (_, view) = survey.best()?;
@@ -30,7 +36,12 @@ pub(super) fn run(mut console: Console) -> Result<()> {
             // Every node is told, so that no order that waits on one can be recorded first.
             let order = Order::CallOff(view.list_version);
             for (node, _) in survey.0.iter().filter(|(_, status)| status.is_ok()) {
-                withdrawn += console.order::<usize>(node, &order).unwrap_or(0);
+                for change in console.order::<Vec<Withdrawn>>(node, &order).unwrap_or_default() {
+                    if withdrawn.iter().all(|(known, _)| *known != change) {
+                        let was = view.nodes.iter().find(|it| it.id == change.node).cloned();
+                        withdrawn.push((change, was));
+                    }
+                }
             }
         } else if survey.statuses().filter(|it| it.ready).all(shows) {
             break view.clone();
@@ -41,7 +52,50 @@ pub(super) fn run(mut console: Console) -> Result<()> {
         }
         sleep(PAUSE);
     };
-    report(&mut console, before.into_values(), &after, withdrawn)
+    let reverts =
+        withdrawn.iter().filter_map(|(it, was)| revert(it, was.as_ref()?, &after, &saved));
+    let reverts = Vec::from_iter(reverts);
+    if !reverts.is_empty() {
+        after = record(&mut console, after.called_off_in, &reverts)?;
+        let moved_back = reverts.iter().filter_map(|order| match order {
+            Order::Move(node) => after.node(&node.name).map(|it| it.entry.clone()),
+            _ => None,
+        });
+        console.directory.update(&Vec::from_iter(moved_back))?;
+        console.directory.save()?;
+    }
+    report(&mut console, before.into_values(), &after, withdrawn.len())
+}
+
+/// The order that reverts a withdrawn change, if it was recorded ahead of the call-off.
+fn revert(change: &Withdrawn, was: &NodeStatus, after: &Status, saved: &[Member]) -> Option<Order> {
+    let node = after.node(&was.name)?;
+    let is_at = |other: &Member| has_same_addresses(&node.entry, other);
+    match (&change.moved, was.standing, node.standing) {
+        // A move that the folder had saved was confirmed by other nodes than these.
+        (Some(moved), ..) if is_at(moved) && !is_at(&was.entry) && !saved.iter().any(is_at) => {
+            Some(Order::Move(was.entry.clone()))
+        }
+        (None, Standing::Active, Standing::Draining) => Some(Order::Add(node.entry.clone())),
+        (None, Standing::Draining, Standing::Active) => Some(Order::Drain(node.entry.uid)),
+        _ => None,
+    }
+}
+
+fn has_same_addresses(one: &Member, other: &Member) -> bool {
+    *one == Member { listed: one.listed, ..other.clone() }
+}
+
+/// Gives orders until they are on record, and returns a view that shows them.
+fn record(console: &mut Console, since: u64, orders: &[Order]) -> Result<Status> {
+    loop {
+        let survey = console.checked_survey(&[])?;
+        console.skip_silent(&survey);
+        if give(console, survey.best()?.0, since, orders.into())? {
+            return Ok(console.checked_survey(&[])?.best()?.1.clone());
+        }
+        sleep(PAUSE);
+    }
 }
 
 /// Says what was called off, and fails if the cluster made a change first.
@@ -60,7 +114,7 @@ fn report(
             (Joining, Removed) => "is removed, and may be switched off",
             (_, Dead) => continue,
             (old, new) => {
-                let has_changed = old != new || was.entry.address != node.entry.address;
+                let has_changed = old != new || !has_same_addresses(&was.entry, &node.entry);
                 missed.extend(has_changed.then_some(was.name));
                 continue;
             }
@@ -100,13 +154,9 @@ pub(super) fn check_none_aborted(view: &Status) -> Result<()> {
 }
 
 pub(super) fn acknowledge(mut console: Console) -> Result<()> {
-    let mut survey = console.checked_survey(&[])?;
-    let view = survey.best()?.1.clone();
+    let view = console.checked_survey(&[])?.best()?.1.clone();
     let orders = Vec::from_iter(aborted(&view).map(|node| Order::Acknowledge(node.entry.uid)));
-    while !give(&console, survey.best()?.0, view.list_version, orders.clone())? {
-        sleep(PAUSE);
-        survey = console.checked_survey(&[])?;
-    }
+    record(&mut console, view.list_version, &orders)?;
     let names = Vec::from_iter(aborted(&view).map(|node| node.name.as_str()));
     let text = match names.is_empty() {
         true => "The cluster has called off no change.".into(),

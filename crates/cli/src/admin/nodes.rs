@@ -202,6 +202,14 @@ pub(super) fn give(
     }
 }
 
+pub(super) fn describe_delay(seconds: u64) -> String {
+    format!(
+        "most nodes would be new, so the change takes up to {} h more, until images of the old \
+         ones have expired. If none will ever be started, order it again with --skip-wait",
+        seconds.div_ceil(3600)
+    )
+}
+
 /// What a change is waiting for.
 fn obstacle(view: &Status, is_recorded: bool) -> String {
     let absent = view.nodes.iter().find(|it| it.standing == Standing::Joining && !it.live);
@@ -212,11 +220,7 @@ fn obstacle(view: &Status, is_recorded: bool) -> String {
         _ if view.list_expired => "a cold start needs `hawser admin resume`".into(),
         _ if !is_recorded => "the cluster has yet to record the change".into(),
         (Some(node), _) => format!("{} is not in touch with {}", node.name, view.name),
-        _ if view.completion_delay_s > 0 => format!(
-            "most nodes would be new, so this takes up to {} h more, until images of the old \
-             ones have expired. If none will ever be started, repeat this with --skip-wait",
-            view.completion_delay_s.div_ceil(3600)
-        ),
+        _ if view.completion_delay_s > 0 => describe_delay(view.completion_delay_s),
         (_, Some(_)) => {
             let remedy = remedy_for_absence(view).map(|it| format!(", and nodes are down. {it}"));
             let (shards, remedy) = (view.shards.len(), remedy.unwrap_or_default());

@@ -9,6 +9,7 @@ use hawser_relay::admin::{NodeStatus, Order, Readability, Status};
 use serde_json::{Map, Value, json};
 
 use super::console::{Console, Survey, joiners};
+use super::nodes::describe_delay;
 use super::{call_off, rollback, warnings};
 use crate::exit::Stop;
 
@@ -130,6 +131,7 @@ fn lack(survey: &Survey, view: &Status) -> Option<String> {
     match view.history() {
         _ if survey.finds_history_unreadable() => Some("some history cannot be read".into()),
         _ if view.list_expired => view.waiting_for.clone(),
+        _ if view.completion_delay_s > 0 => Some(describe_delay(view.completion_delay_s)),
         _ if !absent.is_empty() => Some(format!("not caught up: {}", absent.join(", "))),
         Some(health) if health.settled => None,
         _ if view.archive.short_of_space => {

@@ -85,10 +85,7 @@ impl Session {
             || if self.client.state().borrow().relays_full { Stop::Full } else { Stop::Queued };
         let ended = self.wait(PATIENCE, work).await.ok_or_else(queued)?;
         self.waited.take();
-        match ended {
-            Err(error @ Error::Rejected(_)) => Err(Stop::Unheard(error).into()),
-            ended => Ok(ended?),
-        }
+        ended.map_err(crate::exit::after_queuing)
     }
 
     /// The same, if `work` also does the queuing, for which it may have had to wait.

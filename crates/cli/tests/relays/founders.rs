@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use hawser_relay::federation::Directory;
+
 use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, text};
 use crate::rollback::copy_folders;
@@ -67,6 +69,30 @@ fn await_expiry(fleet: &Fleet) {
     eventually("the list to expire", || (fleet.status(0)["list_expired"] == true).then_some(()));
 }
 
+/// Leaves the folder as an `add` does that is interrupted, and that the cluster completes.
+fn unlist_the_new_nodes(fleet: &Fleet) {
+    let mut directory = Directory::open(fleet.dir.path()).unwrap();
+    ["n1", "n2"].iter().for_each(|name| directory.set_listed(name, false).unwrap());
+}
+
+/// Bug N211. The folder lists only a node that has been removed.
+#[test]
+fn a_folder_that_missed_the_end_of_a_change_resumes_the_cluster() {
+    let mut fleet = Fleet::init(1, A_DAY).with_movable_clock().launched();
+    (0..2).for_each(|_| fleet.spare());
+    let path = fleet.dir.path().join("federation.toml");
+    let earlier = fs::read(&path).unwrap();
+    fleet.admin(&["add", "--skip-wait", "n1", "n2"]);
+    fleet.admin(&["remove", "n0"]);
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    fs::write(path, earlier).unwrap();
+    fleet.skip_to(2.0);
+    (1..3).for_each(|node| fleet.launch(node));
+    eventually("the list to expire", || (fleet.status(1)["list_expired"] == true).then_some(()));
+    fleet.admin_refuses(&["resume"], "hawser admin resume --not-members n0");
+    assert!(fleet.admin(&["resume", "--not-members", "n0"]).contains("has resumed"));
+}
+
 /// Bug R3.
 #[test]
 fn a_founder_that_is_put_back_out_of_reach_has_expired_and_is_not_resumed() {
@@ -84,6 +110,14 @@ fn a_founder_that_is_put_back_out_of_reach_has_expired_and_is_not_resumed() {
     fs::write(fleet.path(0, "relay.toml"), config.replace(":7401", ":7409")).unwrap();
     fleet.launch(0);
     await_expiry(&fleet);
+    fleet.admin_refuses(&["resume"], "has a later list");
+
+    // Bug N210.
+    unlist_the_new_nodes(&fleet);
+    fleet.admin_refuses(&["resume", "--not-members", "n1", "n2"], "has a later list");
+    (1..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    fleet.admin_refuses(&["resume"], "this folder lists n1, n2");
+    unlist_the_new_nodes(&fleet);
     fleet.admin_refuses(&["resume"], "this folder lists n1, n2");
     assert_eq!(fleet.status(0)["list_expired"], true);
 }
@@ -115,6 +149,8 @@ fn a_restore_that_nobody_proves_does_not_revive_a_link_whose_device_was_revoked(
     fleet.admin(&["revoke", text(&enrolled[0]["device"])]);
     copy_folders(&mut fleet, &[0], "backup", "data");
     stolen.fails(&["status"], 3, "from a backup");
+    let advice = stolen.plain(&["status"]).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&advice).contains("`hawser devices link` again"));
     assert_eq!(fleet.metric(0, "rolled_back_shards"), 0);
     Member::at(&fleet, "bram").ok(&["enrol", &kept]);
 }

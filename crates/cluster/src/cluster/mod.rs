@@ -353,8 +353,9 @@ impl Cluster {
     }
 
     /// Asks that no node join or leave after all, if the list is still at version `since`. That
-    /// also voids every earlier request but a death. Returns how many changes were waiting here.
-    pub fn call_off(&mut self, since: u64) -> usize {
+    /// also voids every earlier request but a death. Returns the changes that were waiting here, and
+    /// does so again until the list changes. One that a leader has logged is recorded all the same.
+    pub fn call_off(&mut self, since: u64) -> Vec<Change> {
         self.context.call_off(since)
     }
 

@@ -24,6 +24,15 @@ use crate::federation::{Member, Uid};
 /// Where orders are posted. It names their version.
 pub(crate) const PATH: &str = "/v1/order";
 
+/// A change that was waiting on a node when it was called off. A leader may have logged it already.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawn {
+    /// The id of the node that it is about.
+    pub node: u16,
+    /// That node with its new addresses, if it is a move.
+    pub moved: Option<Member>,
+}
+
 /// What an operator can ask. An order that changes the list of nodes is answered with whether it is
 /// on record, where only a later order can undo it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -50,7 +59,7 @@ pub enum Order {
     /// given by itself goes by the version that the node has.
     Since(u64, Vec<Order>),
     /// Calls off every joining and leaving, and voids the changes that are not recorded yet, if the
-    /// list is still at this version. Answered with how many of those were waiting on the node.
+    /// list is still at this version. Answered with a [`Withdrawn`] for each that waited on the node.
     CallOff(u64),
     /// Lets the node take part in a cold start though its list of nodes has expired.
     Resume,

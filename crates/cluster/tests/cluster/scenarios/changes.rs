@@ -176,7 +176,7 @@ fn nodes_that_disagree_on_how_many_lead_found_a_cluster_and_keep_its_leaders() {
 
 /// Calls off by the list that this node has, and counts the changes that were waiting on it.
 fn call_off(cluster: &mut Cluster) -> usize {
-    cluster.call_off(cluster.status().list_version)
+    cluster.call_off(cluster.status().list_version).len()
 }
 
 /// The leader has the removal, but its answers are lost. The operator calls off until that is recorded.

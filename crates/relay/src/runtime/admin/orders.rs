@@ -8,9 +8,9 @@ use hawser_protocol::wire::list_entry::Event;
 
 use super::http::Response;
 use super::report::Report;
-use crate::admin::Order;
+use crate::admin::{Order, Withdrawn};
 use crate::config::Config;
-use crate::federation::Uid;
+use crate::federation::{Member, Uid};
 use crate::runtime::shared::Shared;
 
 /// `None` if the node is stuck.
@@ -50,7 +50,8 @@ pub(super) fn obey(
         }
         Order::CallOff(since) => {
             tracing::info!(since, "an operator called off the changes of nodes");
-            Some(Response::json(&shared.visit(move |node| node.cluster_mut().call_off(since))?))
+            let changes = shared.visit(move |node| node.cluster_mut().call_off(since))?;
+            Some(Response::json(&Vec::from_iter(changes.iter().map(withdrawn))))
         }
         Order::AcknowledgeRollbacks(until_ms) => {
             tracing::info!(until_ms, "an operator acknowledged a rollback");
@@ -82,6 +83,14 @@ pub(super) fn obey(
             submit(Event::Amended(amendment.clone()), amendment.into())
         }
     }
+}
+
+fn withdrawn(change: &Change) -> Withdrawn {
+    let moved = match change {
+        Change::Move(node) => Some(Member::from_cluster(node, true)),
+        _ => None,
+    };
+    Withdrawn { node: change.subject().0, moved }
 }
 
 /// Says whether the order is on record, where only a later one can undo it.
