@@ -123,7 +123,6 @@ impl Group {
     }
 
     fn report_gap(&mut self, cx: &mut Scope) {
-        self.outbox.withdraw_waiting_names(cx);
         if self.skipped.is_none() {
             let is_early = cx.device.retention.is_cut_short(self.current_ms, cx.device.now_ms);
             let cause = if is_early { GapCause::ExpiredEarly } else { GapCause::Expired };
