@@ -5,6 +5,8 @@
 #   docker compose -f deploy/compose.yml run --rm tool admin status
 #   docker compose -f deploy/compose.yml run --rm tool invite ada
 #   docker compose -f deploy/compose.yml run --rm tool enrol CODE
+#
+# After a stop of over a day, the relays wait for `tool admin resume`.
 name: hawser
 
 x-hawser: &hawser

@@ -466,6 +466,11 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N198: A stranger's devices overtook a rejoin of the stranger's group](n198-a-strangers-devices-overtook-a-rejoin.md)
 - [N199: Work that waits in one group ends a command before its device has rejoined another](n199-a-busy-group-cuts-catching-up-short.md)
 - [N200: A drained node can take devices](n200-a-drained-node-can-take-devices.md)
+- [N210: `resume` made a second cluster after an interrupted `add`](n210-resume-made-a-second-cluster.md)
+- [N211: `resume` could not resume the true cluster from a folder that had missed a change](n211-resume-could-not-resume-the-true-cluster.md)
+- [N212: `call-off` left a move or a drain that a leader had logged](n212-call-off-left-a-logged-move.md)
+- [N213: A queued message was reported as unknown during an upgrade](n213-a-queued-message-was-called-unknown-in-an-upgrade.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
+- [Orders, expiry and upgrading were tried off loopback](operations-were-tried-off-loopback.md)

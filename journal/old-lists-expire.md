@@ -6,7 +6,7 @@ That entry proves it unavoidable, but the proof assumes that a power cut of *any
 **The rule** ([`expiry.rs`](../crates/cluster/src/expiry.rs)) has one period, the list's lifetime, which is a day.
 
 1. Shard 0's leader logs the agreed time in the list, a hundred times a lifetime. A cold start whose last committed time is a lifetime ago waits for `hawser admin resume`.
-   That command refuses if the operator's folder lists a member that the waiting nodes lack. Its word is kept only in memory, so no image holds it.
+   That command refuses if the operator's folder [has a node](n210-resume-made-a-second-cluster.md) that the waiting nodes lack. Its word is kept only in memory, so no image holds it.
 2. No change is completed while nodes that have been listed for less than a lifetime would be a majority.
 
 Suppose that the restored nodes are a minority of today's voters. The others were all listed after the images were made, and by the second rule one of them was listed a lifetime ago. So the images have expired.

@@ -29,7 +29,7 @@ N196's other symptom, a `federation.toml` without the new address, had its own c
 Shard 0's leader calls a change off when fewer than half of the next list have taken fragments for 30 s, *and* some shard's backlog is half full. The time alone would let a short outage cancel a rebuild of hours.
 The node that stays may be one that the operator distrusts, so `status` fails until the change is ordered again or acknowledged. Files still wait until the call-off, and that part of N166 stays open.
 
-**Cost.** A `move` or `drain` that a leader had logged just before an outage is committed when the majority returns, ahead of the call-off. It used to be undone. Now `call-off` fails and names the node, and promise D103 says so.
+**Cost.** A `move` or `drain` that a leader had logged just before an outage is committed when the majority returns, ahead of the call-off. So the command [then reverts it](n212-call-off-left-a-logged-move.md).
 Two commands about one node at one moment conflict, even if one moves it and the other drains it. The list's stored format is now 7. Format 6 is told apart by its first byte and converted as it is read, so nothing is rewritten.
 A waiting order was only ever in memory, so an upgrade, which restarts every node, drops it as any restart did.
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use hawser_protocol::VERSION;
-use hawser_protocol::wire::{Challenge, Message, RelayFrame};
+use hawser_protocol::wire::{Challenge, Message, Reason, Refusal, RelayFrame, Subject};
 use hawser_relay::federation::Directory;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -103,9 +103,18 @@ fn a_device_that_knows_only_drained_relays_finds_the_one_that_was_added() {
     sleeper.ok(&["people"]);
 }
 
+fn server_config([certificate, key]: [PathBuf; 2]) -> Arc<ServerConfig> {
+    let chain = vec![CertificateDer::from_pem_file(certificate).unwrap()];
+    let config =
+        ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config = config.with_single_cert(chain, PrivateKeyDer::from_pem_file(key).unwrap());
+    Arc::new(config.unwrap())
+}
+
 /// Whether a device that dials n0 gives its proof to whoever has these credentials, and says that
 /// it is `node`.
-fn is_given_a_proof(fleet: &Fleet, [certificate, key]: [PathBuf; 2], node: &str) -> bool {
+fn is_given_a_proof(fleet: &Fleet, credentials: [PathBuf; 2], node: &str) -> bool {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let person = format!("p{}", listener.local_addr().unwrap().port());
     let mut invitation = fleet.invite(&[&person]);
@@ -114,12 +123,7 @@ fn is_given_a_proof(fleet: &Fleet, [certificate, key]: [PathBuf; 2], node: &str)
     let _device =
         Member::at(fleet, &person).spawn(&["enrol", &invitation.to_code(), "--region=r0"]);
 
-    let chain = vec![CertificateDer::from_pem_file(certificate).unwrap()];
-    let config =
-        ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
-    let config = config.with_single_cert(chain, PrivateKeyDer::from_pem_file(key).unwrap());
-    let config = Arc::new(config.unwrap());
+    let config = server_config(credentials);
     let challenge = Challenge { version: VERSION, node: node.into(), nonce: vec![7; 32].into() };
     let frame = RelayFrame { notices: vec![challenge.into()] }.encode_to_vec();
     // A device's first connection may only time the relays.
@@ -142,4 +146,37 @@ fn a_proof_is_given_only_to_the_relay_that_it_is_good_at() {
     assert!(!is_given_a_proof(&fleet, pair(&fleet, 0), "n1"));
     assert!(!is_given_a_proof(&fleet, pair(&foreign, 0), "n0"));
     assert!(!is_given_a_proof(&fleet, operator, "operator.invalid"));
+}
+
+/// Bug N213. The fallback address answers as a relay of another release does.
+#[test]
+fn a_message_that_meets_a_relay_of_another_version_is_reported_as_queued() {
+    let mut fleet = Fleet::start(1, "");
+    let mut directory = Directory::open(fleet.dir.path()).unwrap();
+    directory.set_fallback_address(fleet.address(1)).unwrap();
+    let ada = Member::enrol(&fleet, "ada", 0);
+    ada.ok(&["create", "Quay"]);
+    fleet.end(0, "KILL");
+
+    let listener = TcpListener::bind(fleet.address(1)).unwrap();
+    let config = server_config(pair(&fleet, 0));
+    let challenge =
+        Challenge { version: VERSION + 1, node: "n0".into(), nonce: vec![7; 32].into() };
+    let mut refusal = Refusal::default();
+    refusal.set_reason(Reason::UnsupportedVersion);
+    refusal.set_subject(Subject::Hello);
+    let notices = [challenge.into(), refusal.into()];
+    let frames = notices.map(|notice| RelayFrame { notices: vec![notice] }.encode_to_vec());
+    std::thread::spawn(move || {
+        for tcp in listener.incoming() {
+            let tls =
+                StreamOwned::new(ServerConnection::new(config.clone()).unwrap(), tcp.unwrap());
+            let Ok(mut socket) = tungstenite::accept(tls) else { continue };
+            for frame in &frames {
+                _ = socket.send(frame.clone().into());
+                _ = socket.read();
+            }
+        }
+    });
+    ada.fails(&["send", "Quay", "meanwhile"], 4, "have the same version. Do not repeat it");
 }

@@ -279,3 +279,17 @@ fn a_node_that_cannot_write_fragments_is_not_counted_as_spare() {
     fleet.launch(1);
     await_metric(&fleet, 0, "spare_nodes", 1);
 }
+
+#[test]
+fn a_check_warns_of_a_disk_that_may_be_too_full_to_start_on() {
+    let fleet = Fleet::init(1, "");
+    let Some(volumes) = volumes(&fleet, 24) else { return };
+    let warns = || {
+        let output = fleet.hawser(&["relay", "--check", "--config=nodes/n0/relay.toml"]);
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).contains("is full")
+    };
+    assert!(!warns());
+    volumes[0].fill();
+    assert!(warns());
+}

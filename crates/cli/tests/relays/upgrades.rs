@@ -262,3 +262,17 @@ fn a_later_releases_data_is_refused_by_a_check_and_by_a_start() {
     }
     assert_eq!(fs::read_to_string(path).unwrap(), later);
 }
+
+#[test]
+fn a_device_that_a_later_release_saved_is_left_as_it_is_and_its_user_is_told_to_update() {
+    /// The low byte of `user_version`, in SQLite's header.
+    const VERSION_AT: usize = 63;
+    let fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    let path = ada.home.join("device.db");
+    let mut later = fs::read(&path).unwrap();
+    later[VERSION_AT] += 1;
+    fs::write(&path, &later).unwrap();
+    ada.fails(&["status"], 6, "Update hawser");
+    assert!(fs::read(path).unwrap() == later);
+}

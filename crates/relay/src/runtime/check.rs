@@ -13,6 +13,7 @@ use rustls::pki_types::UnixTime;
 
 use super::devices::Site;
 use super::error::RelayError;
+use super::space::is_too_full_to_start;
 use super::tls::Certificate;
 use crate::admin::Status;
 use crate::config::Config;
@@ -53,6 +54,10 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     check_contents(&archive, 1)?;
     check_contents(&config.log_dir(), LOG_DEPTH)?;
     Driver::check(&config.cluster(), &config.log_dir())?;
+    if is_too_full_to_start(&file.data_dir) {
+        warnings
+            .push("the disk that holds `data_dir` is full, so a start may wait for room".into());
+    }
 
     let running = running_status(file.listen.admin).filter(|it| it.uid == member.uid);
     let ours = match &running {
