@@ -470,6 +470,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N211: `resume` could not resume the true cluster from a folder that had missed a change](n211-resume-could-not-resume-the-true-cluster.md)
 - [N212: `call-off` left a move or a drain that a leader had logged](n212-call-off-left-a-logged-move.md)
 - [N213: A queued message was reported as unknown during an upgrade](n213-a-queued-message-was-called-unknown-in-an-upgrade.md)
+- [N214: An image made just after the founding never expired](n214-a-new-clusters-image-never-expired.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)

@@ -13,6 +13,7 @@ as an unprivileged user and with the guide's folders and modes. It was a debug b
 | An expired list with `declare-dead`: one of three before `resume`, and one of two during it | Held. |
 | `resume` after an interrupted `add`, with the founder restored | **A second cluster:** [N210](n210-resume-made-a-second-cluster.md). |
 | `resume` from a folder that had missed a removal | [N211](n211-resume-could-not-resume-the-true-cluster.md). |
+| The test of a restored founder, on a very busy machine | **A second cluster:** [N214](n214-a-new-clusters-image-never-expired.md). |
 | A partition with no majority, for longer than the lifetime | Held: it healed with no operator, as P12 demands. |
 | `call-off` from a minority, or with a majority frozen, while `move` or `replace` still runs | Held. The other command failed, and said why. |
 | `call-off` interrupted in an outage, and repeated | [N212](n212-call-off-left-a-logged-move.md). |

@@ -23,6 +23,8 @@ pub(crate) struct ListExpiry {
     /// The last agreed time and this machine's own, since the Unix epoch. Zero until known.
     agreed: Duration,
     own: Duration,
+    /// By the logs that this node started with. It stands in until a committed list has a date.
+    pub(crate) founded_at: Duration,
     /// Whether an operator has let the present list resume. An image must not hold this.
     pub(crate) is_waived: bool,
 }
@@ -59,10 +61,8 @@ impl ListExpiry {
     /// Whether a cold start on this committed list must wait for an operator. One that was never
     /// dated, as by release 0.1.0, does not.
     pub(crate) fn has_expired(&self, roster: &Roster) -> bool {
-        self.is_on()
-            && !self.is_waived
-            && !roster.renewed_at.is_zero()
-            && self.now() >= roster.renewed_at + self.lifetime
+        let date = if roster.renewed_at.is_zero() { self.founded_at } else { roster.renewed_at };
+        self.is_on() && !self.is_waived && !date.is_zero() && self.now() >= date + self.lifetime
     }
 
     /// How much longer this list's changes must wait, until new nodes would be no majority.

@@ -30,6 +30,8 @@ pub(crate) struct Membership {
     pub(crate) cold: bool,
     /// See [`Cluster::last_cold_start`](crate::Cluster::last_cold_start). Format 6 has none.
     pub(crate) last_cold_start: Option<Duration>,
+    /// When the shard was founded, by its founder's clock, as no time is agreed before. Format 6 has zero.
+    pub(crate) founded_at: Duration,
 }
 
 impl Membership {
@@ -108,6 +110,7 @@ impl Membership {
         out.varint(self.lineage);
         out.byte(self.cold.into());
         out.millis(self.last_cold_start.unwrap_or_default());
+        out.millis(self.founded_at);
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -124,7 +127,8 @@ impl Membership {
         let roster = if is_v6 { Roster::decode_v6(input)? } else { Roster::decode(input)? };
         let (lineage, cold) = (input.varint()?, input.flag()?);
         let last_cold_start = (!is_v6).then(|| input.millis()).transpose()?;
-        Ok(Self { voters, outgoing, roster, lineage, cold, last_cold_start })
+        let founded_at = if is_v6 { Duration::ZERO } else { input.millis()? };
+        Ok(Self { voters, outgoing, roster, lineage, cold, last_cold_start, founded_at })
     }
 }
 

@@ -107,6 +107,8 @@ impl Shard {
         }
         state.commit = state.commit.max(applied);
         context.learn(&log.membership_at(state.commit).roster);
+        let founded_at = log.memberships_from(state.commit).map(|it| it.founded_at);
+        context.expiry.founded_at = founded_at.fold(context.expiry.founded_at, Ord::max);
 
         // A learner has nothing to keep, and must show afresh that it is complete.
         let votes = |id: &ReplicaId| log.memberships_from(state.commit).any(|it| it.contains(*id));

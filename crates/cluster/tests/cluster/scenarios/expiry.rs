@@ -91,3 +91,26 @@ fn only_a_majority_of_new_nodes_waits_and_the_operator_can_skip_that() {
     world.cluster(NodeId(0)).change_nodes(Change::SkipWait(NodeId(6))).unwrap();
     world.drain(&ids(0..7), secs(5));
 }
+
+/// Bug N214. A node serves before its list's first renewal is durable.
+#[test]
+fn a_list_expires_however_soon_after_its_founding_the_cluster_stopped() {
+    for nodes in [ids(0..1), ids(0..3)] {
+        let mut world = World::new(41, nodes.len() as u16, 1);
+        world.config.timing.list_lifetime = LIFETIME;
+        for &id in &nodes {
+            world.hardware.disk(id).sync_time = secs(1) / 4;
+            world.start(id);
+        }
+        while !nodes.iter().any(|id| world.cluster(*id).serving()) {
+            world.run(secs(1) / 1000);
+        }
+        nodes.iter().for_each(|id| world.cut_power(*id));
+        world.run(LIFETIME);
+        nodes.iter().for_each(|id| world.start(*id));
+        world.run(secs(10));
+        assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Expired));
+        nodes.iter().for_each(|id| world.cluster(*id).resume());
+        world.drain(&nodes, secs(30));
+    }
+}
