@@ -159,6 +159,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A test plaintext carries its own stamp and mark](plaintexts-describe-themselves.md)
 - [The record is sharded by group as it is written](record-is-sharded-by-group.md)
 - [Parts check each other by double-entry bookkeeping](parts-keep-books.md)
+- [Waits leave out only time in which nobody could have acted](waits-leave-out-time-offline.md)
 - [Tell late from lost by playing on, and let no one machine spoil a run](overtime-and-lost-parts.md)
 - [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
 - [In the load generator, a great group's records wait for everything else](throngs-wait.md)
@@ -468,6 +469,12 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N198: A stranger's devices overtook a rejoin of the stranger's group](n198-a-strangers-devices-overtook-a-rejoin.md)
 - [N199: Work that waits in one group ends a command before its device has rejoined another](n199-a-busy-group-cuts-catching-up-short.md)
 - [N200: A drained node can take devices](n200-a-drained-node-can-take-devices.md)
+- [N210: `resume` made a second cluster after an interrupted `add`](n210-resume-made-a-second-cluster.md)
+- [N211: `resume` could not resume the true cluster from a folder that had missed a change](n211-resume-could-not-resume-the-true-cluster.md)
+- [N212: `call-off` left a move or a drain that a leader had logged](n212-call-off-left-a-logged-move.md)
+- [N213: A queued message was reported as unknown during an upgrade](n213-a-queued-message-was-called-unknown-in-an-upgrade.md)
+- [N214: An image made just after the founding never expired](n214-a-new-clusters-image-never-expired.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
+- [Orders, expiry and upgrading were tried off loopback](operations-were-tried-off-loopback.md)
