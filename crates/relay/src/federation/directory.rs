@@ -156,7 +156,7 @@ impl Directory {
     /// Returns those files.
     pub fn enable_push(&self) -> Result<Vec<PathBuf>, DirectoryError> {
         let _lock = lock(&self.path)?;
-        // A second key, made in a copy without the authority's folder, would void every subscription.
+        // A second key, made in a partial copy of the directory, would void every subscription.
         load_authority(&self.path, &self.federation)?;
         self.make_push_key()?;
         let nodes = self.federation.nodes.iter();
@@ -178,7 +178,7 @@ impl Directory {
     }
 
     fn push_key(&self) -> PathBuf {
-        self.path.join("authority").join(KEY_FILE)
+        self.path.join(KEY_FILE)
     }
 
     /// Writes this command's changes to the public file, and takes up those of other commands.

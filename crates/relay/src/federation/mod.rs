@@ -4,6 +4,7 @@
 //! federation.toml        public: who the relays are, and whom to trust
 //! authority/             secret, and needed only to invite devices and certify nodes
 //! operator/              secret, and needed to give the nodes orders
+//! push.key               secret, and copied to every node, which signs pushes with it
 //! nodes/NAME/            all that one node needs: relay.toml, its key and its certificate
 //! ```
 

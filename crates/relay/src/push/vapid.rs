@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::file::{self, FileError};
 
-/// The key's file, in the authority's folder and in each node's.
+/// The key's file, in the federation's folder and in each node's.
 pub(crate) const KEY_FILE: &str = "push.key";
 /// A token is used for half of its life. The RFC allows up to a day.
 const TOKEN_LIFE_S: u64 = 12 * 3600;

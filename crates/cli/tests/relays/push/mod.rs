@@ -69,7 +69,7 @@ fn await_metric(fleet: &Fleet, name: &str, least: u64) {
 fn a_federation_gets_its_key_by_one_command_and_its_pushes_are_signed_and_hold_no_words() {
     let (mut fleet, mut service) = (Fleet::init(1, LOOPBACK), Service::new());
     fs::remove_file(fleet.path(0, "push.key")).unwrap();
-    fs::remove_file(fleet.dir.path().join("authority/push.key")).unwrap();
+    fs::remove_file(fleet.dir.path().join("push.key")).unwrap();
     fleet = fleet.launched();
     let [ada, bram] = dock(&fleet, ["ada", "bram"]);
     let key = |fleet: &Fleet| with_client(fleet, &bram, async |it| it.push_key().await.unwrap());
