@@ -16,6 +16,7 @@ mod options;
 mod policy;
 mod read;
 mod requests;
+mod restored;
 mod send;
 mod session;
 mod targets;
@@ -124,6 +125,9 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                     outcome = dispatch(command, &session) => outcome,
                     never = offline::watch(&session.client, warn), if session.options.only_prints => match never {},
                 };
+                if outcome.is_ok() {
+                    drop(restored::catch_up(&session).await);
+                }
                 let given = outcome.as_ref().err().and_then(|error| error.downcast_ref());
                 drop(session.report_failures(given).await);
                 let outcome =

@@ -84,3 +84,20 @@ fn a_mention_needs_neither_the_case_nor_spaces() {
         assert!(!mentions(text, handle), "{text}");
     }
 }
+
+/// Bug N222. A fix will have to tell this function who else is in the group.
+#[test]
+#[should_panic(expected = "it mentions somebody else too")]
+fn a_mention_in_a_script_without_spaces_names_one_person() {
+    assert!(mentions("@李明华 请来", "李明华"));
+    assert!(!mentions("@李明华 请来", "李明"), "it mentions somebody else too");
+}
+
+/// Bug N223.
+#[test]
+#[should_panic(expected = "does not select")]
+fn a_turkish_handle_is_selected_in_any_case() {
+    for (typed, handle) in [("ipek", "İpek"), ("ışık", "Işık"), ("YILDIZ", "Yıldız")] {
+        assert!(handle::selects(typed, handle), "{typed} does not select {handle}");
+    }
+}

@@ -2,12 +2,19 @@
 
 import { find } from "linkifyjs";
 
-/**
- * Where a link ends although no space follows: at Chinese or Japanese punctuation, at a character
- * that turns the text's direction, and where a script that has no spaces follows ASCII.
- */
-const BREAK =
-  /(?=[、。〈-】！（），：；？\p{Bidi_Control}])|(?<=[a-z\d])(?=[\p{sc=Han}\p{sc=Hira}\p{sc=Kana}\p{sc=Hang}\p{sc=Thai}])|(?<=[^\0-~])(?=https:)/iu;
+/** Where a link ends although no space follows. */
+const BREAKS = [
+  // At Chinese or Japanese punctuation, or a character that turns the text's direction.
+  /(?=[、。〈-】！（），：；？\p{Bidi_Control}])/u,
+  // At a Japanese or Korean particle after ASCII.
+  /(?<=[a-z\d])(?=[\p{sc=Hira}\p{sc=Hang}])/u,
+  // Where another script that has no spaces follows ASCII, but not in the path of a link that begins
+  // the text or follows a space. Its writer would have put a space after it too.
+  /(?<=[a-z\d])(?=[\p{sc=Han}\p{sc=Kana}\p{sc=Thai}])(?<!(?:^|\s)https:\/\/[^\s/]+\/(?:(?!:\/\/)\S)*)/u,
+  // Before the next link.
+  /(?<=[^\0-~])(?=https:)/u,
+];
+const BREAK = new RegExp(BREAKS.map(({ source }) => source).join("|"), "iu");
 
 /** A text cut into parts, of which every second is a link. */
 export function splitAtLinks(text: string): string[] {

@@ -1,10 +1,13 @@
 //! `hawser read`.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use hawser_client::GroupView;
 use hawser_client::native::{Client, Error, Habit};
-use hawser_client::timeline::{Entry, Position};
+use hawser_client::timeline::{Entry, Kind, Position};
 use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, payload};
 
 use super::follow::Follower;
 use super::groups::Which;
@@ -49,7 +52,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let end = client.newest().await?;
     let conversation = client.conversation(group).await?;
     let read = client.habits(group).await?.read;
-    let mut position = match args {
+    let position = match args {
         Args { all: true, .. } => 0,
         Args { new: true, .. } => read,
         Args { after: Some(position), .. } => position,
@@ -58,54 +61,88 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let me = client.inspect(|device| device.person().to_owned()).await?;
     let [unread, to_print] =
         [read, read.max(position)].map(|it| conversation.unread(it, &me).count());
+    let left_out = conversation.items().iter().take_while(|item| item.position <= position);
+    let unshown = BTreeMap::from_iter(left_out.filter_map(|item| {
+        Some((item.said().filter(|said| said.is_unshown())?.record?, item.position))
+    }));
     drop(conversation);
     let skipped = unread - to_print;
     if skipped > 0 && args.after.is_none() {
         let skipped = text::count(skipped, "earlier unread message");
         eprintln!("hawser: this leaves out {skipped}, which --new shows");
     }
-    let mut printed =
-        Printed { group, after: position, moves_mark: skipped == 0 && position <= end };
-    let print = |position, entry: &Entry| {
-        session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())
-    };
+    let moves_mark = skipped == 0 && position <= end;
+    let mut printer =
+        Printer { session, group, marked: position, printed: position, moves_mark, unshown };
     if args.follow {
         let mut reader = Follower::new(session, group, position);
         loop {
             let (position, entry) = reader.next().await?;
-            print(position, &entry)?;
+            printer.print(position, &entry).await?;
             if !reader.has_more() {
-                printed.up_to(position, client).await?;
+                printer.mark().await?;
             }
         }
     }
     loop {
-        let mut page = client.entries_after(Some(group), position, PAGE).await?;
+        let mut page = client.entries_after(Some(group), printer.printed, PAGE).await?;
         page.retain(|(position, _)| *position <= end);
-        let Some((last, _)) = page.last() else { break };
-        page.iter().try_for_each(|(position, entry)| print(*position, entry))?;
-        position = *last;
-        printed.up_to(position, client).await?;
+        if page.is_empty() {
+            break;
+        }
+        for (position, entry) in &page {
+            printer.print(*position, entry).await?;
+        }
+        printer.mark().await?;
     }
     unsent(session, group).await?.iter().try_for_each(|line| session.options.say_aside(line))
 }
 
-/// Tells the device what has been printed, so that disappearing messages' lifetimes start.
-struct Printed {
+/// Prints entries and tells the device, so that disappearing messages' lifetimes start.
+struct Printer<'a> {
+    session: &'a Session,
     group: GroupId,
-    after: Position,
+    /// The last entry that the device has been told of, and the last that has been printed.
+    marked: Position,
+    printed: Position,
     /// The read mark must not pass an unread message that was left out.
     moves_mark: bool,
+    /// The unshown disappearing messages that were left out, by record. An edit shows one's words.
+    unshown: BTreeMap<u64, Position>,
 }
 
-impl Printed {
-    async fn up_to(&mut self, position: Position, client: &Client) -> Result<(), Error> {
-        let first = std::mem::replace(&mut self.after, position) + 1;
+impl Printer<'_> {
+    async fn print(&mut self, position: Position, entry: &Entry) -> Result<()> {
+        let text = text::entry(entry).unwrap_or_default();
+        if let Err(error) = self.session.say(json::entry(position, entry), text) {
+            // The pipe's reader has gone, as `head` does. It may have seen any earlier line, or none.
+            self.moves_mark = false;
+            self.mark().await?;
+            return Err(error);
+        }
+        self.printed = position;
+        if !self.unshown.is_empty()
+            && let Some(edited) = edited_record(entry).and_then(|it| self.unshown.remove(&it))
+        {
+            self.session.client.mark_shown(self.group, [edited..=edited]).await?;
+        }
+        Ok(())
+    }
+
+    async fn mark(&mut self) -> Result<(), Error> {
+        let (client, last) = (&self.session.client, self.printed);
+        let first = std::mem::replace(&mut self.marked, last) + 1;
         match self.moves_mark {
-            true => client.set_habit(self.group, Habit::Read(position)).await,
-            false => client.mark_shown(self.group, [first..=position]).await,
+            true => client.set_habit(self.group, Habit::Read(last)).await,
+            false => client.mark_shown(self.group, [first..=last]).await,
         }
     }
+}
+
+fn edited_record(entry: &Entry) -> Option<u64> {
+    let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else { return None };
+    let payload::Kind::Edit(edit) = Payload::parse(&message.payload)?.kind? else { return None };
+    Some(edit.record)
 }
 
 /// The position that has this many lines after it, up to `end`.

@@ -1,6 +1,7 @@
 //! What a command waits for, when one of its device's groups is far behind.
 
 use std::fs::{self, File};
+use std::process::Command;
 
 use crate::fleet::Fleet;
 use crate::member::{Member, said};
@@ -29,4 +30,23 @@ fn a_command_ends_without_another_groups_backlog_and_a_timeout_ends_the_wait_for
     let read = bram.plain(&["read", "Busy", "-n1", "--timeout=200ms"]).output().unwrap();
     assert!(!String::from_utf8_lossy(&read.stdout).contains("the end"), "one of them waited");
     assert!(String::from_utf8_lossy(&read.stderr).contains("may be out of date"));
+}
+
+#[test]
+fn a_restored_device_has_rejoined_every_group_when_its_first_command_ends() {
+    let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    for name in ["Busy", "Quiet"] {
+        bram.ok(&["create", name, "ada"]);
+    }
+    let backup = bram.home.with_extension("copy");
+    assert!(Command::new("cp").arg("-a").args([&bram.home, &backup]).status().unwrap().success());
+    fill(&ada, "Busy", 20_000, 100);
+    bram.ok(&["rotate", "Busy"]);
+    fs::remove_dir_all(&bram.home).unwrap();
+    fs::rename(backup, &bram.home).unwrap();
+
+    bram.ok(&["send", "Quiet", "I am back"]);
+    ada.ok(&["send", "Busy", "welcome"]);
+    assert_eq!(said(&bram.ok(&["read", "Busy", "-n1"])), ["ada: welcome"]);
 }

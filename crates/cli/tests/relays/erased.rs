@@ -143,3 +143,36 @@ fn only_a_message_that_is_printed_begins_to_disappear_or_counts_as_read() {
     fleet.skip_to(0.3);
     assert_eq!(said(&bram.timeline("Quay")), [""; 0]);
 }
+
+/// Bram has yet to see a message that is to last an hour. Also returns its number.
+fn unshown() -> (Fleet, Member, Member, String) {
+    let fleet = Fleet::init(1, "").with_movable_clock().launched();
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    bram.ok(&["create", "Quay", "ada"]);
+    let number = ada.ok(&["send", "Quay", "--disappear=1h", "a secret"])[0]["record"].to_string();
+    (fleet, ada, bram, number)
+}
+
+#[test]
+fn an_edit_that_is_printed_without_its_message_starts_the_lifetime() {
+    let (fleet, ada, bram, number) = unshown();
+    ada.ok(&["edit", "Quay", &number, "another secret"]);
+    assert!(bram.ok(&["read", "Quay", "-n1"])[0].to_string().contains("another secret"));
+    fleet.skip_to(0.1);
+    assert_eq!(bram.ok(&["search", "Quay", "secret"]).len(), 0);
+}
+
+#[test]
+fn a_message_that_is_printed_before_its_pipe_closes_begins_to_disappear() {
+    let (fleet, ada, bram, _) = unshown();
+    // This is more than a pipe holds, and less than a page of the timeline.
+    crate::backlogs::fill(&ada, "Quay", 100, 4000);
+    let mut read = bram.plain(&["read", "Quay", "--new"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(read.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("a secret")));
+    drop(lines);
+    assert!(read.wait().unwrap().success());
+    fleet.skip_to(0.1);
+    assert_eq!(bram.ok(&["search", "Quay", "secret"]).len(), 0);
+    assert_eq!(bram.ok(&["groups"])[0]["unread"], 100);
+}

@@ -8,7 +8,7 @@ use hawser_protocol::text::{mentions, search_key};
 use hawser_protocol::wire::Attachment;
 use serde::{Deserialize, Serialize};
 
-use super::Timer;
+use super::{DISAPPEARING, Timer};
 use crate::event::Peer;
 use crate::timeline::{Errand, Message, Position};
 
@@ -125,9 +125,11 @@ impl Said {
         })
     }
 
-    /// As much of it as fits in a notification or a quotation.
+    /// As much of it as fits in a notification or a quotation. Neither starts a lifetime, so this
+    /// has no words of an [unshown](Self::is_unshown) message.
     pub fn excerpt(&self) -> Option<String> {
         Some(match (self.text()?, &self.file) {
+            _ if self.is_unshown() => DISAPPEARING.into(),
             ("", Some(file)) => file.safe_name(),
             (text, _) => text.chars().take(EXCERPT_CHARS).collect(),
         })

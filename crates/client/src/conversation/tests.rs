@@ -202,3 +202,13 @@ fn a_mention_is_a_whole_name() {
     let others = ["ada", "@adam", "x@ada", "@ada.king", "@ada-2"];
     assert!(!others.iter().any(|text| mentions(text, "ada")));
 }
+
+#[test]
+fn a_quotation_has_no_words_of_a_message_whose_lifetime_has_not_started() {
+    let text = Text { body: "7291".into(), lifetime_s: 60, ..Text::default() };
+    let mut conversation = read_up_to(&mut timeline([("ada", text.into())]), 0, 2000);
+    let excerpt = |it: &Conversation| it.items()[0].said().unwrap().excerpt().unwrap();
+    assert_eq!(excerpt(&conversation), DISAPPEARING);
+    conversation.mark_shown(1, 2000);
+    assert_eq!(excerpt(&conversation), "7291");
+}

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use super::driver::Opening;
 use super::handle::Handle;
-use super::store::{End, Store};
+use super::store::{End, RESTORED, Store};
 use super::tenure::{Question, REFUSED_NAME, Tenure};
 use super::{Alerts, CatchUp, Error, Habit, Reader, Secret, State, habits, reader};
 use crate::conversation::{Clock, Conversation};
@@ -124,7 +124,17 @@ impl Client {
             let person = tenure.device.person().to_owned();
             Question::Seats(tenure.device.lookup(&person, false, tenure.now_ms()), on, reply)
         });
-        asking.await
+        asking.await?;
+        if on == CatchUp::All && self.may_be_restored().await? {
+            self.handle.read(|store| store.set_note(RESTORED, 0)).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the device's files may have been put back from a backup since it last
+    /// [caught up](Self::catch_up). It misses a group's new messages until it has rejoined that.
+    pub async fn may_be_restored(&self) -> Result<bool, Error> {
+        self.handle.read(|store| Ok(store.note(RESTORED)? == Some(1))).await
     }
 
     /// Makes a group of one, which can be used at once.

@@ -35,12 +35,21 @@ impl Freshness {
 
     /// The digest of the marks as they stand, if there are any.
     pub(super) fn read(&self) -> Option<u64> {
-        let changed = inode(&std::fs::metadata(&self.beside).ok()?).1?;
+        let changed = self.changed()?;
         let mut marks = self.setting.clone()?;
         marks.extend(changed.to_be_bytes());
         marks.extend(std::fs::read(&self.beside).ok()?);
         marks.extend(self.in_memory.iter().flat_map(std::fs::read).flatten());
         Some(digest(&marks))
+    }
+
+    /// The digest of the one mark that a reboot leaves alone, and that copying the home changes.
+    pub(super) fn read_lasting(&self) -> u64 {
+        digest(&self.changed().unwrap_or_default().to_be_bytes())
+    }
+
+    fn changed(&self) -> Option<i128> {
+        inode(&std::fs::metadata(&self.beside).ok()?).1
     }
 
     /// Makes every earlier save stale, and returns the digest for the next. Nothing is synced, as

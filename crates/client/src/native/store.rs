@@ -31,6 +31,10 @@ const VERSION: u32 = 3;
 const RELEASED_VERSION: u32 = 2;
 /// The note that holds the digest of the last save's marks.
 const FRESHNESS: &str = "freshness";
+/// The same, for the mark that outlasts a reboot.
+const LASTING_MARK: &str = "lasting mark";
+/// The note that is 1 from when that mark is found changed, until every group has caught up.
+pub(super) const RESTORED: &str = "restored";
 /// How long to wait for another process's transaction.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -147,6 +151,8 @@ impl Store {
         notes: &Notes,
         clock: Clock,
     ) -> Result<(), Error> {
+        let is_copy =
+            self.note(LASTING_MARK)? != Some(self.freshness.read_lasting()) && !self.is_empty()?;
         let tx = self.db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         for (key, value) in changes {
             match value.map(Zeroizing::new) {
@@ -163,7 +169,11 @@ impl Store {
             }
         }
         notes.iter().try_for_each(|(name, number)| set_note(&tx, name, *number))?;
+        if is_copy {
+            set_note(&tx, RESTORED, 1)?;
+        }
         set_note(&tx, FRESHNESS, self.freshness.renew()?)?;
+        set_note(&tx, LASTING_MARK, self.freshness.read_lasting())?;
         Ok(tx.commit()?)
     }
 
