@@ -472,6 +472,12 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N212: `call-off` left a move or a drain that a leader had logged](n212-call-off-left-a-logged-move.md)
 - [N213: A queued message was reported as unknown during an upgrade](n213-a-queued-message-was-called-unknown-in-an-upgrade.md)
 - [N214: An image made just after the founding never expired](n214-a-new-clusters-image-never-expired.md)
+- [N220: Disappearing words were shown without starting their lifetime](n220-printed-words-did-not-start-their-lifetime.md)
+- [N221: A restored device's command ended before it had rejoined its other groups](n221-a-restored-device-left-before-rejoining.md)
+- [N222: A mention also names the owner of a shorter handle](n222-a-mention-also-names-a-shorter-handle.md)
+- [N223: A Turkish handle is not matched in its other case](n223-turkish-case-is-not-folded.md)
+- [N224: A group that 0.1.0 opened to removals can still lose its last admin](n224-an-old-open-group-can-lose-its-last-admin.md)
+- [Reading, lists and upgrades were tried as a user would, and their altered tests reviewed](reading-and-lists-were-tried-as-a-user.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)

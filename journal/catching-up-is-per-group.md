@@ -28,7 +28,7 @@ Those are single runs on a busy machine, of a release build before and a test bu
 - *A cursor for each group in `notify`.* One long backlog would not delay other groups' alerts, but callers keep one bookmark, and rely on the timeline's order.
 - *Leaving on any refusal of a rejoin.* A rate limit, or a second's suspension on others' word, would then cost queued messages. An operator's suspension has a refusal of its own instead.
 
-**Cost.** `--timeout` now cuts a transfer that is making progress, which the next command resumes. A restored device that is only ever given commands about one group may take several to rejoin a group that is far behind; `status` waits for all.
+**Cost.** `--timeout` now cuts a transfer that is making progress, which the next command resumes. A restored device that is only ever given commands about one group could take several to rejoin a group that is far behind, until [N221](n221-a-restored-device-left-before-rejoining.md).
 `notify` reads a backlog twice, first for its changes, so that it need not hold it in memory.
 
 **Tests.** The three bugs' expected failures pass. N199's now gives `status` a short timeout, as it would otherwise wait a minute. New: `two_followers_on_one_device_print_nothing_that_a_backlog_deletes`,

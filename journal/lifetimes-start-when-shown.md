@@ -37,7 +37,7 @@ That deleted the day's cap on dates, the gap for a message with moments left, an
 
 **What is left.** An error that the device cannot know of still counts: a clock that is over 30 days fast while no relay answers, or that leaps so far between two greetings, erases unshown messages, with gaps.
 Setting a clock forward ends running lifetimes early, and setting it back prolongs them. A relay that lies about the time can keep an unshown message on the device, much as it could by delivering it late.
-A quotation in a reply, or an edit printed without its message, shows words and starts nothing.
+A quotation in a reply, or an edit printed without its message, showed words and started nothing, until [N220](n220-printed-words-did-not-start-their-lifetime.md).
 
 **Tests.** N118's two expected failures pass. The tests that waited a second for an unread message to go now wait 30 days, or show it first. `only_a_message_that_is_printed_begins_to_disappear_or_counts_as_read` covers the command line,
 and "a disappearing message's time starts when it is on the screen" the web app.

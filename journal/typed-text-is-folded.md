@@ -45,7 +45,7 @@ depended on whether the keyboard composed its accents. File names kept only lett
 
 The web app's pattern took only ASCII, and only up to a last letter, digit or slash. Both `linkify-it` and `linkifyjs` got accents, brackets, `=` and `-` right.
 The first found no link in a Chinese sentence, and the second ran on past its full stop. We use the second, on text that is first cut at such punctuation and at
-changes of direction. It is also cut where a script without spaces follows an ASCII letter or digit, so a path such as `JR東日本` must be percent-encoded.
+changes of direction. It is also cut where a script without spaces follows an ASCII letter or digit, which cut a path such as `JR東日本` until [a later trial](reading-and-lists-were-tried-as-a-user.md).
 The old pattern had kept out look-alike hosts as a side effect, so now a link shows its real host whenever that is not what was written.
 
 ## Size

@@ -240,3 +240,29 @@ fn a_group_that_is_made_without_everyone_is_not_called_refused() {
     ada.fails(&["create", "Quay", "nobody"], 10, "the group is made");
     ada.sees("Quay", "devices", 1);
 }
+
+#[test]
+fn a_message_that_was_queued_before_a_revocation_is_not_called_refused() {
+    let mut fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    ada.ok(&["create", "Quay"]);
+    let device = ada.ok(&["status"]).remove(0);
+    fleet.end(0, "TERM");
+    let mut send = ada.command(&["send", "Quay", "in flight", "--timeout=10m"]);
+    let send = send.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    eventually("the message to be queued", || {
+        let read = ada.plain(&["read", "Quay", "--timeout=200ms"]).output().unwrap();
+        String::from_utf8_lossy(&read.stdout).contains("in flight").then_some(())
+    });
+    let signal = |name| {
+        let line = format!("kill -{name} {}", send.id());
+        assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
+    };
+    signal("STOP");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    fleet.admin(&["revoke", text(&device["device"])]);
+    signal("CONT");
+    let sent = send.wait_with_output().unwrap();
+    assert_eq!(sent.status.code(), Some(8), "{sent:?}");
+}

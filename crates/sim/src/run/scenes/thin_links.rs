@@ -42,6 +42,7 @@ fn a_surge_on_thin_links_seldom_leaves_a_node_out_of_touch_whatever_the_seed() {
     let runs = Vec::from_iter((2..=20).map(|seed| surge(seed, 4)));
     assert!(runs.iter().all(|(_, saved)| *saved == 2400), "{runs:?}");
     assert!(runs.iter().filter(|(steps, _)| *steps > 0).count() <= 2, "{runs:?}");
+    assert!(runs.iter().all(|(steps, _)| *steps <= 100), "out of touch for over 5 s: {runs:?}");
 }
 
 /// Bug N182: what the first leader lets in before its heartbeats are late is not limited.
