@@ -80,7 +80,7 @@ fn a_mistake_in_a_config_is_reported_by_its_key() {
         (&configs[0], "# [log]", "[log]\nlevel = \"loud\"", "`log.level`"),
         (&configs[0], "name = \"a\"", "name = \"z\"", "`name`"),
         (&configs[0], "\"c\" =", "\"z\" =", "`dial.z`"),
-        (&configs[0], "0.0.0.0:1", "nowhere", "devices"),
+        (&configs[0], "[::]:1", "nowhere", "devices"),
         (&configs[0], "key = \"node.key\"", "", "`key`"),
         (&federation, "region = \"west\"", "region = \"north\"", "`region` of node c"),
         (&federation, "id = 1", "id = 0", "`id`"),
