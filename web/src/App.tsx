@@ -1,7 +1,9 @@
 import { MessagesSquare } from "lucide-react";
-import { Component, type ReactNode, useEffect } from "react";
+import { Component, type ReactNode, useEffect, useState } from "react";
 import { call, start, useQuery, useStanding } from "./app/device";
 import { go, invitation, useInvitation, useRoute } from "./app/route";
+import { useSignal } from "./app/signal";
+import { today } from "./app/today";
 import { sentence } from "./app/words";
 import { Chat } from "./chat/Chat";
 import { intents } from "./chat/intents";
@@ -16,6 +18,7 @@ import { Groups } from "./screens/Groups";
 import { Members } from "./screens/Members";
 import { AddPeople, NewGroup } from "./screens/NewGroup";
 import { Safety } from "./screens/Safety";
+import { GroupSearch } from "./screens/Search";
 import { Welcome } from "./screens/Welcome";
 
 export function App() {
@@ -175,9 +178,10 @@ function Erasing({ me }: { me: Overview }) {
 /** A phone shows the list or a screen, and anything wider shows both. */
 function Shell({ me }: { me: Overview }) {
   const [screen, id, part, at] = useRoute();
+  useSignal(today);
   return (
     <div className={screen ? "shell deep" : "shell"}>
-      <Groups me={me} current={id} alone={!screen} />
+      <Groups me={me} current={id} alone={!screen} searching={part === "search"} />
       <main>
         {screen === "group" ? (
           <InGroup key={id} {...{ me, id, part, at }} />
@@ -199,6 +203,8 @@ function Shell({ me }: { me: Overview }) {
 
 function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string; at?: string }) {
   const group = useQuery("group", { group: id });
+  // Kept here, so that Back from a match returns to the search.
+  const [words, setWords] = useState("");
   if (!me.groups.some((it) => it.id === id) && !group) {
     return (
       <Empty icon={MessagesSquare} title="No such group here" text="This device is not in it.">
@@ -214,5 +220,7 @@ function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string
   if (part === "add") return <AddPeople me={me} group={group} />;
   if (part === "check") return <Doubt group={group} />;
   if (part === "safety") return <Safety group={group} />;
+  if (part === "search")
+    return <GroupSearch me={me} group={group} words={words} onType={setWords} />;
   return <Chat key={at} me={me} group={group} at={Number(at) || null} />;
 }

@@ -25,10 +25,19 @@ export interface Overview {
   /** Why a new one was refused, until the user has dismissed that. */
   nameRefusal: string | null;
   /** The person's valid devices, each with the invitation that it used. */
-  devices: { device: string; invitation: string; revoking: boolean }[];
+  devices: OwnDevice[];
   /** Each is a device that has joined the account, or null if the relays rewrote its list. */
   announcements: { device: string | null }[];
   groups: Summary[];
+}
+
+export interface OwnDevice {
+  device: string;
+  invitation: string;
+  /** What the user calls it, on this device. */
+  name: string | null;
+  enrolledMs: number;
+  revoking: boolean;
 }
 
 export interface Summary {
@@ -46,12 +55,15 @@ export interface Summary {
   muted: boolean;
   unread: number;
   mentioned: boolean;
+  /** How many messages, edits, deletions and reactions are queued. */
+  unsent: number;
   backlog: [done: number, total: number] | null;
   last: Row | null;
 }
 
 export interface Group extends Summary {
   topic: string;
+  people: number;
   devices: number;
   epoch: number | null;
   code: string | null;
@@ -141,6 +153,8 @@ export interface Failure extends Placed {
   /** Whether this device still has that file. */
   hasCopy: boolean;
   again?: Again;
+  /** If it was an edit, the record of its message. */
+  edits?: number;
 }
 
 export type Notice = Placed &
@@ -176,6 +190,9 @@ export interface Stretch {
     progress: Progress;
     /** The kind of earlier change that it waits for. */
     hold: "addition" | "removal" | "revocation" | null;
+    /** The record that it answers, or 0. */
+    replyTo: number;
+    cancellable: boolean;
     withdrawn: boolean;
   }[];
 }
@@ -215,7 +232,7 @@ export interface Queries {
   overview(_: object): Overview;
   group(_: In): Group | null;
   timeline(_: In<{ around: number | null }>): Stretch;
-  members(_: In<{ filter: string; limit: number }>): {
+  members(_: In<{ filter: string; limit: number; also?: string[] }>): {
     people: Member[];
     found: number;
     total: number;
@@ -224,7 +241,13 @@ export interface Queries {
     _: In<{ limit: number }>,
   ): { number: number; strangers: { person: string; device: string }[]; total: number } | null;
   presence(_: In<{ people: string[] }>): { present: string[]; absent: string[] };
-  search(_: { words: string; limit: number }): {
+  mention(_: In<{ after: number }>): number | null;
+  /** The position of the message in a record. */
+  locate(_: In<{ record: number }>): number | null;
+  reactors(_: In<{ position: number }>): [emoji: string, people: People][];
+  /** Those that are known. The rest, and any that are older than this, are looked up meanwhile. */
+  names(_: { people: string[]; maxAgeMs: number }): [person: string, name: string][];
+  search(_: { words: string; limit: number; group?: string }): {
     hits: { group: string; row: Message }[];
     more: boolean;
     /** What `Overview.applied` was when it began. */
@@ -259,10 +282,12 @@ export interface Commands {
   discard(_: In<{ position: number }>): void;
   draft(_: { part: DraftPart; key: string; value: Bytes | null }): void;
   cancel(_: In<{ id: number }>): void;
+  /** Takes back a queued text, and says whether no earlier copy of the device can have sent it. */
+  retract(_: In<{ id: number }>): boolean;
   fetch(_: In<{ position: number }>): void;
   cancelFetch(_: { position: number }): void;
   react(_: In<{ record: number; emoji: string }>): void;
-  edit(_: In<{ record: number; text: string }>): void;
+  edit(_: In<{ record: number; text: string; replaces?: number }>): void;
   delete(_: In<{ record: number }>): void;
   label(_: In<{ name: string | null; topic: string | null }>): void;
   add(_: In<{ people: string[] }>): void;
@@ -285,6 +310,7 @@ export interface Commands {
   dismiss(_: { device: string | null }): void;
   dismissName(_: object): void;
   name(_: { name: string }): void;
+  nameDevice(_: { device: string; name: string }): void;
   share(_: { device: string }): void;
   erase(_: object): void;
   revoke(_: { device: string }): void;

@@ -11,7 +11,7 @@ const GROUP = "Night shift";
 const permissions = ["clipboard-read", "clipboard-write"];
 
 const box = ({ page }: Phone) => page.getByRole("textbox", { name: "Message" });
-const button = ({ page }: Phone, name: string) => page.getByRole("button", { name, exact: true });
+const button = ({ page }: Phone, name: string | RegExp) => page.getByRole("button", { name, exact: true });
 const kept = async ({ page }: Phone, start: string) =>
   (await opened(page)).filter(({ name }) => name.startsWith(start)).map(({ value }) => value);
 
@@ -174,8 +174,8 @@ test("unread counts, notifications, searches and ticks keep up", async ({ harbor
       );
       await expect(page).toHaveTitle(`(${length + 1}) Hawser`);
       await expect(ada.saved().filter({ hasText: `${length} to come` })).toBeInViewport();
-      await expect(button(ada, "Go to the latest").getByLabel("You are mentioned")).toBeVisible();
-      await ada.tap("Go to the latest");
+      await expect(button(ada, /^Go to the latest/).getByLabel("You are mentioned")).toBeVisible();
+      await ada.tap(/^Go to the latest/);
       await expect(page).toHaveTitle("Hawser");
     });
   }
@@ -286,7 +286,12 @@ test("an iPhone installs the app, is linked, revokes the old phone and is erased
 
   await test.step("a revocation says that it is queued", async () => {
     await app.offline(async () => {
+      await app.tap(/^Name /);
+      await app.page.getByLabel("Device name").fill("Old phone");
+      await app.tap("Save");
       await app.tap("Revoke");
+      await app.sees(/^Revoke Old phone \(\w{8}\)\?/);
+      await app.sees(/^It joined on .*\d{4}/);
       await app.tap("Revoke for good");
       await app.sees("Not revoked yet");
     });

@@ -51,7 +51,7 @@ test("50,000 messages are caught up on with progress, kept, searched and scrolle
     return { jumps, most, passed };
   });
   expect({ jumps, most }, `over ${passed} rows`).toEqual({ jumps: 0, most: 120 });
-  await ada.tap("Go to the latest");
+  await ada.tap(/^Go to the latest/);
   await expect(ada.saved().last()).toHaveText(/\/9999\./);
   await expect(page).toHaveTitle("Hawser");
 });

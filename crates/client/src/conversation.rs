@@ -114,6 +114,16 @@ impl Conversation {
         self.items.last()
     }
 
+    /// [`Self::push`], for an entry that changes an earlier message. Returns that message's position
+    /// if it is another's, and mentions `me` now but did not before.
+    pub(crate) fn push_change(&mut self, at: Position, entry: Entry, me: &str) -> Option<Position> {
+        let record = amended_record(&entry)?;
+        let mention = |it: &Self| Some(it.message(record).filter(|it| it.mentions(me))?.position);
+        let before = mention(self);
+        self.push(at, entry);
+        mention(self).filter(|_| before.is_none())
+    }
+
     /// Gives the message at a position its timer. Until then, it counts as having arrived at its
     /// entry's time.
     pub fn set_timer(&mut self, position: Position, timer: Timer) {
@@ -206,10 +216,14 @@ impl Conversation {
         &self.items[self.items.partition_point(|item| item.position <= position)..]
     }
 
+    /// The item at a position, unless that is gone.
+    pub fn item(&self, position: Position) -> Option<&Item> {
+        self.items.get(self.items.binary_search_by_key(&position, |item| item.position).ok()?)
+    }
+
     /// The file of the message at this position, unless that is gone.
     pub fn file(&self, position: Position) -> Option<&Attachment> {
-        let index = self.items.binary_search_by_key(&position, |item| item.position).ok()?;
-        self.items[index].said()?.file.as_deref()
+        self.item(position)?.said()?.file.as_deref()
     }
 
     /// The message in this record, unless the device never had it or it has disappeared.
@@ -396,6 +410,11 @@ impl Item {
             Body::Said(said) => Some(said),
             Body::Notice(_) => None,
         }
+    }
+
+    /// Whether it is another's message that mentions `me`.
+    pub fn mentions(&self, me: &str) -> bool {
+        self.said().is_some_and(|said| said.sender.person != me && said.mentions(me))
     }
 
     /// What the list of groups shows of it, which has no words of an unshown message.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::FOUND_ACCOUNTS;
-use hawser_protocol::text::search_key;
+use hawser_protocol::text::{name_keys, search_key};
 use hawser_protocol::wire::{Found, Lookup, Refusal};
 use hawser_protocol::{Account, Denial, DeviceId, handle};
 
@@ -111,7 +111,10 @@ pub(crate) fn listing(
         Vec::from_iter(lists.filter_map(|list| Account::verify(list, &cx.trust).ok()));
     let start = search_key(typed);
     accounts.retain(|it| match prefix {
-        true => search_key(it.handle()).starts_with(&start),
+        true => {
+            let mut keys = name_keys(it.display_name()).chain([search_key(it.handle())]);
+            keys.any(|key| key.starts_with(&start))
+        }
         false => handle::selects(typed, it.handle()),
     });
     let (mut impostors, mut is_false) = (BTreeSet::new(), false);

@@ -7,6 +7,7 @@
 //! An entry waits in a queue until the segment that it changes is in memory. That queue is saved
 //! with the rest, so no transaction has to hold all the segments that one batch of entries touches.
 
+mod reminders;
 mod search;
 mod stored;
 mod summary;
@@ -21,6 +22,8 @@ use crate::conversation::{self, Clock, Conversation, Item, Timer};
 use crate::habits::Unread;
 use crate::store::{LoadError, decode, encode};
 use crate::timeline::{Entry, Kind, Position};
+pub use reminders::FailedEdit;
+use reminders::Reminders;
 pub use search::Search;
 use summary::Summary;
 
@@ -57,6 +60,7 @@ pub struct History {
     queue: VecDeque<(Position, Entry)>,
     is_queue_dirty: bool,
     erased: Vec<Position>,
+    mentioned: BTreeSet<GroupId>,
     /// The time of the last [`Self::advance`].
     clock: Clock,
 }
@@ -72,6 +76,8 @@ pub struct Changes {
     pub segments: Vec<(SegmentId, Option<Vec<u8>>)>,
     /// Where words have been erased. Any copy of a file that is kept for one of these must go too.
     pub erased: Vec<Position>,
+    /// The groups in which an edit has added a mention of this person.
+    pub mentioned: BTreeSet<GroupId>,
 }
 
 /// Some neighbouring items of a conversation.
@@ -141,6 +147,11 @@ impl History {
         let kept = segment.items().iter().filter(|item| item.position != position);
         *segment = Conversation::from_items(group, kept.cloned().collect());
         self.erased.push(position);
+        for id in self.ids(group).to_vec() {
+            if self.reminders(id).failed_edits.remove(&position).is_some() {
+                self.revised.insert(id);
+            }
+        }
         self.settle(id);
         Ok(())
     }
@@ -205,6 +216,8 @@ impl History {
     /// What must be saved before any segment is next supplied, as this also evicts some.
     pub fn take_changes(&mut self) -> Changes {
         let mut changes = Changes { erased: std::mem::take(&mut self.erased), ..<_>::default() };
+        changes.mentioned = std::mem::take(&mut self.mentioned);
+        changes.mentioned.retain(|group| self.unread(*group).mentioned);
         self.clean.retain(|(id, _)| !self.dirty.contains(id));
         for id in std::mem::take(&mut self.dirty) {
             let bytes = self.resident.get(&id).map(stored::write_segment);
@@ -245,24 +258,59 @@ impl History {
         Ok(())
     }
 
-    /// Starts the lifetime of the disappearing message at a position. Marking it as read does not.
+    /// Starts the lifetime of the disappearing message at a position, and ends the wait of a mention
+    /// that an edit has added to it. Marking it as read does neither.
     pub fn mark_shown(&mut self, group: GroupId, position: Position) -> Result<(), Missing> {
         let now_ms = self.clock.now_ms;
-        if let Some(&id) = self.ids(group).get(self.place(group, position))
-            && self.segment_mut(id)?.mark_shown(position, now_ms)
-        {
+        let Some(&id) = self.ids(group).get(self.place(group, position)) else { return Ok(()) };
+        if self.segment_mut(id)?.mark_shown(position, now_ms) {
             self.settle(id);
+        }
+        if self.reminders(id).mentions.remove(&position) {
+            self.revised.insert(id);
         }
         Ok(())
     }
 
     /// What waits to be read in a group.
     pub fn unread(&self, group: GroupId) -> Unread {
-        let parts = || self.ids(group).iter().map(|id| self.summaries[id].unread);
+        let parts = || self.ids(group).iter().map(|id| &self.summaries[id]);
         Unread {
-            count: parts().map(|it| it.count).sum(),
-            mentioned: parts().any(|it| it.mentioned),
+            count: parts().map(|it| it.unread.count).sum(),
+            mentioned: parts().any(|it| it.unread.mentioned || !it.reminders.mentions.is_empty()),
         }
+    }
+
+    /// The next mention to show: one that an edit has added to a message that was read, or else the
+    /// first unread one after a position.
+    pub fn next_mention(
+        &self,
+        group: GroupId,
+        after: Position,
+    ) -> Result<Option<Position>, Missing> {
+        let parts = || self.ids(group).iter().map(|id| (*id, &self.summaries[id]));
+        if let Some(added) = parts().find_map(|(_, it)| it.reminders.mentions.first()) {
+            return Ok(Some(*added));
+        }
+        for (id, summary) in parts().filter(|(_, it)| it.unread.mentioned && it.last > after) {
+            let unread = self.segment(id)?.after(after.max(summary.read));
+            if let Some(item) = unread.iter().find(|it| it.mentions(&self.me)) {
+                return Ok(Some(item.position));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The edit whose failure is told of at this position, unless its message has gone.
+    pub fn failed_edit(&self, group: GroupId, notice: Position) -> Option<&FailedEdit> {
+        let summaries = self.ids(group).iter().map(|id| &self.summaries[id]);
+        let mut current = summaries.filter(|it| !it.is_due(self.clock));
+        current.find_map(|it| it.reminders.failed_edits.get(&notice))
+    }
+
+    /// Whether a group has nothing to show, and nothing on its way.
+    pub fn is_empty(&self, group: GroupId) -> bool {
+        self.ids(group).is_empty() && self.queue.iter().all(|(_, entry)| entry.group != group)
     }
 
     /// A group's latest item, with only the opening of its words.
@@ -334,22 +382,41 @@ impl History {
             }
             return Ok(());
         }
-        let id = match (conversation::amended_record(entry), self.ids(group).last()) {
-            (Some(record), _) => self.holder(group, record)?,
-            (None, Some(last)) => Some(*last),
-            (None, None) => Some(self.insert(group, 0, 0, Vec::new())),
-        };
-        if let Some(id) = id {
-            let item = self.segment_mut(id)?.push(position, entry.clone());
-            // A later entry in the queue may be looking for this one.
-            let record = item.and_then(|item| item.said()?.record);
-            self.summaries.entry(id).and_modify(|it| it.cover(record));
-            if let Some(timer) = Timer::on_arrival(entry, self.clock) {
-                self.segment_mut(id)?.set_timer(position, timer);
+        if let Some(record) = conversation::amended_record(entry) {
+            let Some(id) = self.holder(group, record)? else { return Ok(()) };
+            let segment = self.resident.get_mut(&id).expect("a holder is resident");
+            if let Some(mention) = segment.push_change(position, entry.clone(), &self.me) {
+                self.mentioned.insert(group);
+                if mention <= self.summaries[&id].read {
+                    self.reminders(id).mentions.insert(mention);
+                }
             }
             touched.insert(id);
+            return Ok(());
         }
+        if let Some(edit) = FailedEdit::of(&entry.kind)
+            && let Some(id) = self.holder(group, edit.record)?
+        {
+            self.require(self.ids(group).last().copied())?;
+            self.reminders(id).failed_edits.insert(position, edit);
+            touched.insert(id);
+        }
+        let last = self.ids(group).last().copied();
+        let id =
+            last.unwrap_or_else(|| self.insert(0, Summary { group, ..<_>::default() }, vec![]));
+        let item = self.segment_mut(id)?.push(position, entry.clone());
+        // A later entry in the queue may be looking for this one.
+        let record = item.and_then(|item| item.said()?.record);
+        self.summaries.entry(id).and_modify(|it| it.cover(record));
+        if let Some(timer) = Timer::on_arrival(entry, self.clock) {
+            self.segment_mut(id)?.set_timer(position, timer);
+        }
+        touched.insert(id);
         Ok(())
+    }
+
+    fn reminders(&mut self, id: SegmentId) -> &mut Reminders {
+        &mut self.summaries.get_mut(&id).expect("each segment has a summary").reminders
     }
 
     fn expire(&mut self, id: SegmentId, clock: Clock) {
@@ -376,17 +443,20 @@ impl History {
             return;
         };
         self.resident.insert(id, Conversation::from_items(group, first));
-        let rest = (place + 1..).zip(pieces).map(|(at, items)| self.insert(group, at, read, items));
+        let rest = (place + 1..).zip(pieces).map(|(at, items)| {
+            let reminders = self.reminders(id).clone();
+            self.insert(at, Summary { group, read, reminders, ..Summary::default() }, items)
+        });
         [id].into_iter().chain(Vec::from_iter(rest)).for_each(|id| self.summarise(id));
     }
 
     /// Makes a segment, at a place among its group's.
-    fn insert(&mut self, group: GroupId, at: usize, read: Position, items: Vec<Item>) -> SegmentId {
-        let id = self.next_id;
+    fn insert(&mut self, at: usize, summary: Summary, items: Vec<Item>) -> SegmentId {
+        let (id, group) = (self.next_id, summary.group);
         self.next_id += 1;
         self.is_queue_dirty = true;
         self.groups.entry(group).or_default().insert(at, id);
-        self.summaries.insert(id, Summary { group, read, ..Summary::default() });
+        self.summaries.insert(id, summary);
         self.resident.insert(id, Conversation::from_items(group, items));
         self.dirty.insert(id);
         id
@@ -398,7 +468,8 @@ impl History {
         let earlier = self.ids(group).iter().take_while(|it| **it != id);
         let before = earlier.filter_map(|it| self.summaries[it].highest()).max();
         let summary = Summary::of(group, &self.resident[&id], before, read, &self.me, is_last);
-        self.summaries.insert(id, summary);
+        let reminders = std::mem::take(self.reminders(id)).within(&self.resident[&id], &self.me);
+        self.summaries.insert(id, Summary { reminders, ..summary });
         self.revised.insert(id);
     }
 

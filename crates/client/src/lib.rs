@@ -25,6 +25,7 @@ mod context;
 pub mod conversation;
 mod device;
 mod directory;
+mod display_names;
 mod downloads;
 mod error;
 mod event;
@@ -60,6 +61,7 @@ pub use config::Config;
 pub use connection::{Action, LinkId};
 pub use consent::{GroupRequest, Limit, Quota};
 pub use device::{Device, PAYLOAD_BYTES};
+pub use display_names::DisplayNames;
 pub use error::CommandError;
 pub use event::{
     Change, Doubt, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent, Lie,

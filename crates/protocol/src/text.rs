@@ -54,6 +54,14 @@ pub fn search_key(text: &str) -> String {
     key
 }
 
+/// The [search keys](search_key) by whose beginnings a display name is found: that of the whole, and
+/// that of its last word.
+pub fn name_keys(name: &str) -> impl Iterator<Item = String> + use<> {
+    let whole = search_key(name);
+    let last = whole.rsplit_once(' ').map(|(_, last)| last.to_owned());
+    last.into_iter().chain([whole]).filter(|it| !it.is_empty())
+}
+
 /// A character's search key, if that is one character whatever stands beside it.
 ///
 /// A search takes the key of every message, so these are memoised, a block at a time.

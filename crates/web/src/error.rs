@@ -17,6 +17,8 @@ pub(crate) enum Error {
     LastAdmin,
     #[error("that message has been sent again already, or has gone")]
     NotFailed,
+    #[error("that message has already left this device")]
+    Posted,
     #[error("that message has no file")]
     NoFile,
     #[error(transparent)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use hawser_client::DisplayNames;
 use hawser_client::habits::Habits;
 use hawser_client::timeline::{Errands, Position};
 use hawser_protocol::GroupId;
@@ -25,6 +26,9 @@ pub(crate) struct Notes {
     pub(crate) erasing: bool,
     /// The failed messages whose files are kept to be sent again, each with its group.
     pub(crate) failed_files: BTreeMap<Position, String>,
+    pub(crate) display_names: DisplayNames,
+    /// What the user calls each of their devices.
+    pub(crate) device_names: BTreeMap<String, String>,
     pub(crate) errands: Errands,
     pub(crate) groups: BTreeMap<String, Habits>,
 }

@@ -46,6 +46,7 @@ pub(crate) struct Phone {
 pub(crate) struct Searching {
     pub(crate) search: Search,
     pub(crate) limit: usize,
+    pub(crate) group: Option<GroupId>,
     /// How far the history reached when it began. It may miss what came later.
     pub(crate) as_of: Position,
 }
@@ -158,6 +159,7 @@ impl Phone {
     pub(crate) fn poll_batch(&mut self) -> Option<Batch> {
         self.alert();
         let history = self.history.take_changes();
+        self.alerts.extend(history.mentioned.iter().map(|group| (*group, true)));
         self.erasures += history.erased.len();
         self.search.iter_mut().for_each(|it| it.search.forget(&history.erased));
         self.forget_files(&history.erased);
@@ -223,6 +225,9 @@ impl Phone {
             }
             Event::Fetched { id, result } => self.handle_fetched(id, result),
             Event::Found { id, result } => {
+                if self.notes.display_names.handle_found(id, result.as_ref().ok()) {
+                    return None;
+                }
                 let result = result.map(|listing| rows::listing(&listing));
                 return Some(answer(id.to_string(), result.map_err(|denial| denial.detail)));
             }

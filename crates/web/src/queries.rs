@@ -1,14 +1,15 @@
 //! What each screen shows. No answer grows with a group's history or its members.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
 use hawser_client::{Doubt, GroupView, HandleSet, Hold, Status, Task, agreement_code};
-use hawser_protocol::GroupId;
 use hawser_protocol::text::search_key;
 use hawser_protocol::wire::Payload;
+use hawser_protocol::wire::payload::Kind;
+use hawser_protocol::{DeviceId, GroupId};
 use serde_json::{Value, json};
 
 use crate::phone::{Phone, Searching};
@@ -17,6 +18,9 @@ use crate::rows;
 
 /// How many rows of a timeline the page has at once.
 const WINDOW: usize = 120;
+/// How many kinds of reaction to a message are listed, and how many people for each.
+const REACTIONS: usize = 12;
+const REACTORS: usize = 200;
 
 pub(crate) fn overview(phone: &Phone) -> Value {
     let device = &phone.device;
@@ -25,7 +29,11 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         let is_new = matches!(group.status(), Status::Creating | Status::Joining);
         Reverse(item.map_or(if is_new { u64::MAX } else { 0 }, |item| item.time_ms))
     };
-    let mut groups: Vec<_> = device.groups().collect();
+    // A group that has been left is listed for as long as it has anything to show.
+    let is_gone =
+        |it: &GroupView| it.status() == Status::Removed && phone.history.is_empty(it.id());
+    let name = |id: DeviceId| phone.notes.device_names.get(&id.to_string());
+    let mut groups: Vec<_> = device.groups().filter(|it| !is_gone(it)).collect();
     groups.sort_by_cached_key(latest);
     json!({
         "person": device.person(),
@@ -41,7 +49,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "erasures": phone.erasures,
         "displayName": device.device_list().display_name(),
         "nameRefusal": phone.notes.name_refusal,
-        "devices": device.device_list().valid_devices().map(|it| rows::device(it, device.is_revoking(it.id))).collect::<Value>(),
+        "devices": device.device_list().valid_devices().map(|it| rows::device(it, name(it.id), device.is_revoking(it.id))).collect::<Value>(),
         "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),
         "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Value>(),
     })
@@ -63,6 +71,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
         "muted": habits.muted,
         "unread": unread.count,
         "mentioned": unread.mentioned,
+        "unsent": group.unsent().filter(|(id, _)| group.means_to_send(*id)).count(),
         "backlog": phone.backlogs.get(&group.id()),
         "last": phone.history.latest(group.id()).map(|item| rows::row(item, None, &queued, me)),
     })
@@ -72,10 +81,13 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
     let Some(group) = phone.device.group(id) else { return Value::Null };
     let (mut about, habits) = (summary(phone, group), phone.notes.habits(id));
     about["topic"] = group.topic().into();
+    let people = people(group);
+    let admins = Vec::from_iter(people.iter().filter(|it| it.1.is_admin).map(|it| it.0.clone()));
+    about["people"] = people.len().into();
     about["devices"] = group.member_count().into();
     about["epoch"] = group.epoch().into();
     about["code"] = group.agreement().as_ref().map(agreement_code).into();
-    about["policy"] = group.policy().map(|it| rows::policy(it, &group.admins())).into();
+    about["policy"] = group.policy().map(|it| rows::policy(it, &admins)).into();
     about["rejected"] = phone.device.rejection().is_some().into();
     about["changing"] = group.wishes().next().is_some().into();
     about["renaming"] = group.is_renaming().into();
@@ -104,17 +116,26 @@ pub(crate) fn timeline(
         let mut row = rows::row(item, quoted, &queued, phone.device.person());
         row["progress"] = json!(phone.fetch_progress(item.position));
         row["hasCopy"] = phone.notes.failed_files.contains_key(&item.position).into();
+        if item.said().is_none()
+            && let Some(edit) = phone.history.failed_edit(group, item.position)
+        {
+            (row["text"], row["edits"]) = (edit.text.as_str().into(), edit.record.into());
+        }
         row
     });
     let unsent = phone.device.group(group).into_iter().flat_map(|view| {
         view.unsent().filter_map(move |(id, bytes)| {
-            let payload = Payload::parse(bytes)?;
+            let is_wanted = !phone.notes.errands.is_retracted(group, id);
+            let payload = Payload::parse(bytes).filter(|_| is_wanted)?;
+            let reply_to = if let Some(Kind::Text(it)) = &payload.kind { it.reply_to } else { 0 };
             Some(json!({
                 "id": id,
                 "text": payload.as_text(),
                 "file": payload.as_file().map(rows::file),
                 "progress": phone.progress(group, Task::Sending(id)),
                 "hold": view.hold(id).map(Hold::name),
+                "replyTo": reply_to,
+                "cancellable": view.can_cancel(id),
                 "withdrawn": !view.means_to_send(id),
             }))
         })
@@ -127,23 +148,58 @@ pub(crate) fn timeline(
     }))
 }
 
-/// People, not devices: the admins first, and then by name.
-pub(crate) fn members(phone: &Phone, group: GroupId, filter: &str, limit: usize) -> Value {
-    let group = phone.device.group(group);
-    let admins = group.map(|it| it.admins()).unwrap_or_default();
-    let is_admin = |person: &String| admins.contains(person);
-    let mut devices = BTreeMap::<String, usize>::new();
-    for peer in group.iter().flat_map(GroupView::members) {
-        *devices.entry(peer.person).or_default() += 1;
+#[derive(Default)]
+struct Person {
+    devices: usize,
+    is_admin: bool,
+}
+
+/// A group's people, by handle. It reads each member's certificate once.
+fn people(group: GroupView) -> BTreeMap<String, Person> {
+    let mut people = BTreeMap::<_, Person>::new();
+    for peer in group.members() {
+        let person = people.entry(peer.person).or_default();
+        person.devices += 1;
+        person.is_admin |= group.policy().is_some_and(|it| it.is_admin(peer.account));
     }
-    let filter = search_key(filter);
-    let mut found: Vec<_> =
-        devices.iter().filter(|(person, _)| search_key(person).contains(&filter)).collect();
-    found.sort_by_cached_key(|(person, _)| !is_admin(person));
-    let people = found.iter().take(limit).map(|(person, devices)| {
-        json!({ "person": person, "devices": devices, "admin": is_admin(person) })
+    people
+}
+
+/// The people whose handles or known names hold `filter`, and `also` these: the admins first, and
+/// then by handle.
+pub(crate) fn members(
+    phone: &Phone,
+    group: GroupId,
+    filter: &str,
+    also: &[String],
+    limit: usize,
+) -> Value {
+    let (all, filter) =
+        (phone.device.group(group).map(people).unwrap_or_default(), search_key(filter));
+    let also = BTreeSet::from_iter(also);
+    let matches = |handle: &String| {
+        let mut names = phone.notes.display_names.get(handle).into_iter().chain([handle.as_str()]);
+        also.contains(handle) || names.any(|it| search_key(it).contains(&filter))
+    };
+    let mut found = Vec::from_iter(all.iter().filter(|(handle, _)| matches(handle)));
+    found.sort_by_key(|(_, person)| !person.is_admin);
+    let people = found.iter().take(limit).map(
+        |(handle, it)| json!({ "person": handle, "devices": it.devices, "admin": it.is_admin }),
+    );
+    json!({ "people": people.collect::<Value>(), "found": found.len(), "total": all.len() })
+}
+
+/// Who has reacted to the message at a position, by emoji.
+pub(crate) fn reactors(phone: &Phone, group: GroupId, at: Position) -> Result<Value, Missing> {
+    let item = phone.history.item(group, at)?.map(|it| Queued::of(&phone.device, group).apply(it));
+    let mut people = BTreeMap::<_, Vec<_>>::new();
+    for (person, emoji) in item.iter().filter_map(|it| it.said()).flat_map(|it| &it.reactions) {
+        people.entry(emoji).or_default().push(person);
+    }
+    let lists = people.iter().take(REACTIONS).map(|(emoji, all)| {
+        json!([emoji, { "names": all[..all.len().min(REACTORS)], "count": all.len() }])
     });
-    json!({ "people": people.collect::<Value>(), "found": found.len(), "total": devices.len() })
+    Ok(lists.collect())
 }
 
 /// Which of these people are members, and which are not.
@@ -174,11 +230,17 @@ pub(crate) fn doubt(phone: &Phone, group: GroupId, limit: usize) -> Value {
 }
 
 /// The latest `limit` matches. If segments were missing, the same search goes on from where it stopped.
-pub(crate) fn search(phone: &mut Phone, words: &str, limit: usize) -> Result<Value, Missing> {
+pub(crate) fn search(
+    phone: &mut Phone,
+    words: &str,
+    group: Option<GroupId>,
+    limit: usize,
+) -> Result<Value, Missing> {
     let Phone { search: searching, history, device, .. } = phone;
-    searching.take_if(|it| (it.search.words(), it.limit) != (words, limit));
+    searching.take_if(|it| (it.search.words(), it.group, it.limit) != (words, group, limit));
     let Searching { search, as_of, .. } = searching.get_or_insert_with(|| Searching {
-        search: Search::new(history, words, limit + 1),
+        search: group.into_iter().fold(Search::new(history, words, limit + 1), Search::within),
+        group,
         limit,
         as_of: history.applied(),
     });

@@ -20,10 +20,14 @@ pub(crate) enum Request {
     Overview {},
     Group { group: String },
     Timeline { group: String, around: Option<Position> },
-    Members { group: String, filter: String, limit: usize },
+    Members { group: String, filter: String, limit: usize, also: Option<Vec<String>> },
     Doubt { group: String, limit: usize },
     Presence { group: String, people: Vec<String> },
-    Search { words: String, limit: usize },
+    Search { words: String, limit: usize, group: Option<String> },
+    Mention { group: String, after: Position },
+    Locate { group: String, record: u64 },
+    Reactors { group: String, position: Position },
+    Names { people: Vec<String>, max_age_ms: u64 },
     GroupsNamed { words: String },
     ReadList { text: String },
     Lacking { device: String },
@@ -32,9 +36,10 @@ pub(crate) enum Request {
     Send(Sending),
     Discard { group: String, position: Position },
     React { group: String, record: u64, emoji: String },
-    Edit { group: String, record: u64, text: String },
+    Edit { group: String, record: u64, text: String, replaces: Option<Position> },
     Delete { group: String, record: u64 },
     Cancel { group: String, id: u64 },
+    Retract { group: String, id: u64 },
     CancelFetch { position: Position },
     Label { group: String, name: Option<String>, topic: Option<String> },
     Add { group: String, people: Vec<String> },
@@ -58,6 +63,7 @@ pub(crate) enum Request {
     Share { device: String },
     Dismiss { device: Option<String> },
     DismissName {},
+    NameDevice { device: String, name: String },
 
     // These answer with a ticket, and the news brings the rest.
     Lookup { person: String, prefix: bool },
@@ -89,21 +95,41 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
     let wish = |phone: &mut Phone, group: &str, wish| -> Result<Value, Error> {
         Ok(phone.notes.errands.wish(&mut phone.device, group.parse()?, wish, now_ms)?.into())
     };
-    let amend = |phone: &mut Phone, group: &str, payload, purpose| -> Result<Value, Error> {
-        let id = phone.send(group.parse()?, &payload, now_ms)?;
-        phone.notes.errands.note(group.parse()?, Errand::Message(id), purpose);
-        Ok(Value::Null)
-    };
+    let amend =
+        |phone: &mut Phone, group: &str, payload, replaces, purpose| -> Result<Value, Error> {
+            let group = group.parse()?;
+            let id = phone.replacing(group, replaces, |it| it.send(group, &payload, now_ms))?;
+            phone.notes.errands.note(group, Errand::Message(id), purpose);
+            Ok(Value::Null)
+        };
     Ok(match request {
         Request::Overview {} => queries::overview(phone),
         Request::Group { group } => queries::group(phone, group.parse()?),
         Request::Timeline { group, around } => queries::timeline(phone, group.parse()?, around)?,
-        Request::Members { group, filter, limit } => {
-            queries::members(phone, group.parse()?, &filter, limit)
+        Request::Members { group, filter, limit, also } => {
+            queries::members(phone, group.parse()?, &filter, &also.unwrap_or_default(), limit)
         }
         Request::Doubt { group, limit } => queries::doubt(phone, group.parse()?, limit),
         Request::Presence { group, people } => queries::presence(phone, group.parse()?, people),
-        Request::Search { words, limit } => queries::search(phone, &words, limit)?,
+        Request::Search { words, limit, group } => {
+            queries::search(phone, &words, group.map(|it| it.parse()).transpose()?, limit)?
+        }
+        Request::Mention { group, after } => {
+            phone.history.next_mention(group.parse()?, after)?.into()
+        }
+        Request::Locate { group, record } => {
+            phone.history.message(group.parse()?, record)?.map(|it| it.position).into()
+        }
+        Request::Reactors { group, position } => {
+            queries::reactors(phone, group.parse()?, position)?
+        }
+        Request::Names { people, max_age_ms } => {
+            let names = &mut phone.notes.display_names;
+            if phone.device.serving_relay().is_some() {
+                names.refresh(&mut phone.device, &people, max_age_ms, now_ms);
+            }
+            people.iter().filter_map(|it| Some(json!([it, names.get(it)?]))).collect()
+        }
         Request::GroupsNamed { words } => queries::groups_named(phone, &words),
         Request::ReadList { text } => {
             let rows = PeopleList::parse(&text)?.rows.into_iter();
@@ -133,17 +159,25 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.replacing(group.parse()?, Some(position), |_| Ok(Value::Null))?
         }
         Request::React { group, record, emoji } => {
-            amend(phone, &group, Payload::reaction(record, emoji), "change a reaction")?
+            amend(phone, &group, Payload::reaction(record, emoji), None, "change a reaction")?
         }
-        Request::Edit { group, record, text } => {
-            amend(phone, &group, Payload::edit(record, text), "edit a message")?
+        Request::Edit { group, record, text, replaces } => {
+            amend(phone, &group, Payload::edit(record, text), replaces, "edit a message")?
         }
         Request::Delete { group, record } => {
-            amend(phone, &group, Payload::deletion(record), "delete a message")?
+            amend(phone, &group, Payload::deletion(record), None, "delete a message")?
         }
         Request::Cancel { group, id } => {
             phone.cancel_file(group.parse()?, id, now_ms);
             Value::Null
+        }
+        Request::Retract { group, id } => {
+            let group = group.parse()?;
+            if !phone.device.group(group).is_some_and(|it| it.can_cancel(id)) {
+                return Err(Error::Posted);
+            }
+            phone.notes.errands.retract(group, id);
+            phone.device.cancel_message(group, id, now_ms).into()
         }
         Request::CancelFetch { position } => {
             phone.cancel_fetch(position);
@@ -246,6 +280,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::DismissName {} => {
             phone.notes.name_refusal = None;
+            Value::Null
+        }
+        Request::NameDevice { device, name } => {
+            phone.notes.device_names.insert(device, name);
             Value::Null
         }
         Request::Share { device } => {

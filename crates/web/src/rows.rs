@@ -51,10 +51,12 @@ pub(crate) fn invitation(key: &[u8]) -> String {
 }
 
 /// One of the person's own devices.
-pub(crate) fn device(device: &ListedDevice, is_revoking: bool) -> Value {
+pub(crate) fn device(device: &ListedDevice, name: Option<&String>, is_revoking: bool) -> Value {
     json!({
         "device": device.id.to_string(),
         "invitation": invitation(&device.invitation),
+        "name": name,
+        "enrolledMs": device.enrolled_ms,
         "revoking": is_revoking,
     })
 }

@@ -11,11 +11,11 @@ const PAGE = 100;
 const REPEAT_MS = 1000;
 
 /** While results are not `shown`, only an erasure refreshes them. */
-export function useSearch(me: Overview, words: string, shown: boolean) {
+export function useSearch(me: Overview, words: string, shown: boolean, group?: string) {
   const [wanted, setWanted] = useState({ words, limit: PAGE });
   const [round, setRound] = useState(0);
   const limit = wanted.words === words ? wanted.limit : PAGE;
-  const found = useQuery("search", { words, limit }, `${me.erasures} ${round}`);
+  const found = useQuery("search", { words, limit, group }, `${me.erasures} ${round}`);
   const isStale = shown && found !== undefined && found.asOf < me.applied;
   useEffect(() => void (isStale && setRound(round + 1)), [shown]);
   useEffect(() => {

@@ -2,7 +2,6 @@
 
 import type { Enclosure, Message, Notice, People, Policy, Row, Summary } from "../model";
 
-const DAY_MS = 86_400_000;
 const clock = new Intl.DateTimeFormat([], { hour: "numeric", minute: "2-digit" });
 const calendar = new Intl.DateTimeFormat([], { weekday: "short", day: "numeric", month: "short" });
 
@@ -54,12 +53,16 @@ const date = (timeMs: number) => new Date(Math.min(timeMs, 8e15));
 
 export const time = (timeMs: number) => clock.format(date(timeMs));
 
+export const moment = (timeMs: number) =>
+  date(timeMs).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+
 export const sameDay = (oneMs: number, twoMs: number) =>
   date(oneMs).toDateString() === date(twoMs).toDateString();
 
 export function day(timeMs: number): string {
   if (sameDay(timeMs, Date.now())) return "Today";
-  return sameDay(timeMs, Date.now() - DAY_MS) ? "Yesterday" : calendar.format(date(timeMs));
+  const yesterdayMs = new Date().setDate(new Date().getDate() - 1);
+  return sameDay(timeMs, yesterdayMs) ? "Yesterday" : calendar.format(date(timeMs));
 }
 
 export const when = (timeMs: number) => (sameDay(timeMs, Date.now()) ? time : day)(timeMs);
@@ -104,6 +107,7 @@ export function notice(row: Notice): string {
     case "renamed":
       return `${row.by} changed the name or topic. The name is “${row.name}”${row.topic && `, and the topic “${row.topic}”`}`;
     case "failed":
+      if (row.edits) return `Edit not sent: ${row.reason}`;
       return `Not ${row.text === null ? "done" : "sent"}: ${row.reason}`;
     case "partial":
       return `Done only in part: ${row.reason}`;

@@ -1,7 +1,7 @@
 import { Copy, Pencil, Reply, Trash2 } from "lucide-react";
 import { useState } from "react";
-import { call } from "../app/device";
-import { gist } from "../app/words";
+import { call, useQuery } from "../app/device";
+import { gist, names } from "../app/words";
 import type { Message } from "../model";
 import { Deliberate, Sheet } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
@@ -27,12 +27,22 @@ interface Props {
 export function Actions({ group, message, posting, onIntent, onClose }: Props) {
   const [sure, setSure] = useState(false);
   const record = posting ? message.record : null;
+  const reactors = useQuery("reactors", { group, position: message.position });
   const closing = (act: () => unknown) => () => (onClose(), act());
   return (
     <Sheet title={message.mine ? "Your message" : `From ${message.from}`} onClose={onClose}>
       <p className="excerpt" dir="auto">
         {gist(message)}
       </p>
+      {message.reactions.length > 0 && (
+        <ul className="reactors" tabIndex={0} aria-label="Who reacted">
+          {reactors?.map(([emoji, people]) => (
+            <li key={emoji}>
+              <bdi>{emoji}</bdi> {names(people)}
+            </li>
+          ))}
+        </ul>
+      )}
       {record && (
         <div className="emoji" role="group" aria-label="React">
           {EMOJI.map((emoji) => (

@@ -1,6 +1,7 @@
 import {
   ChevronLeft,
   Megaphone,
+  Search,
   ShieldAlert,
   ShieldCheck,
   TriangleAlert,
@@ -55,8 +56,13 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           <Avatar name={group.name} kind="group small" />
           <span className="lines">
             <h1 {...useArrival(!hasKeyboard || !posting)}>{title(group)}</h1>
-            <small>{STATUS[group.status] ?? (group.topic || count(group.devices, "device"))}</small>
+            <small>
+              {STATUS[group.status] ?? (group.topic || count(group.people, "person", "people"))}
+            </small>
           </span>
+        </a>
+        <a className="icon" href={`#/group/${group.id}/search`} aria-label="Search this group">
+          <Search />
         </a>
         <a className="icon" href={`#/group/${group.id}/safety`} aria-label="Safety">
           <ShieldCheck />

@@ -3,17 +3,21 @@ import { type KeyboardEvent, useEffect, useLayoutEffect, useRef } from "react";
 import { call, useQuery } from "../app/device";
 import { drafts } from "../app/drafts";
 import { hasKeyboard } from "../app/focus";
+import { useNames } from "../app/names";
 import { useSignal } from "../app/signal";
 import { gist, LIFETIMES } from "../app/words";
 import { Attach, Tray, useDrops } from "../files/Tray";
 import { type Attached, trays } from "../files/trays";
 import type { Args, Group } from "../model";
 import { Avatar } from "../parts/Avatar";
+import { Name } from "../parts/Name";
 import { Deliberate } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 import { intents } from "./intents";
 
 const MENTION = /(?<![\p{Cased}\p{N}/._-])[@＠]([^\s@＠]*)$/u;
+/** How many people are suggested, and how many have their names fetched so that typing finds them. */
+const [SUGGESTED, NAMED] = [6, 50];
 let turn = Promise.resolve(true);
 
 /** What is sent next must not overtake a file that is still being read. */
@@ -160,12 +164,13 @@ async function post(words: Args<"send">, files: Attached[]) {
 
 function Suggestions(props: { group: Group; filter: string; onPick: (person: string) => void }) {
   const { group, filter, onPick } = props;
-  const list = useQuery("members", { group: group.id, filter, limit: 6 }, group.epoch);
+  const list = useQuery("members", { group: group.id, filter, limit: NAMED }, group.epoch);
+  const names = useNames(list?.people.map((it) => it.person));
   return (
     <div className="suggestions" role="group" aria-label="Mention">
-      {list?.people.map(({ person }) => (
+      {list?.people.slice(0, SUGGESTED).map(({ person }) => (
         <button key={person} onClick={() => onPick(person)}>
-          <Avatar name={person} kind="small" /> {person}
+          <Avatar name={person} kind="small" /> <Name person={person} name={names.get(person)} />
         </button>
       ))}
     </div>

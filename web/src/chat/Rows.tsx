@@ -3,14 +3,17 @@
 import { Check, Clock, Ellipsis, Timer, TriangleAlert, X } from "lucide-react";
 import { type MouseEvent, useId, useState } from "react";
 import { call } from "../app/device";
+import { drafts } from "../app/drafts";
 import { count, notice as wording, opening, tamed, time } from "../app/words";
 import { Attachment, Cover, thumbnailOf } from "../files/Attachment";
 import type { Failure, Group, Message, Notice, Stretch } from "../model";
 import { Avatar, hue } from "../parts/Avatar";
+import { Name } from "../parts/Name";
 import { Confirm } from "../parts/Sheet";
 import { Shown } from "../parts/Shown";
-import { attempt } from "../parts/Toasts";
+import { attempt, toast } from "../parts/Toasts";
 import { react } from "./Actions";
+import { findMessage, intents } from "./intents";
 import { Link, splitAtLinks } from "./links";
 
 const MENTION = /((?<![\p{Cased}\p{N}])@[\p{L}\p{M}\p{N}._-]*[\p{L}\p{M}\p{N}])/u;
@@ -39,12 +42,14 @@ interface Props {
   message: Message;
   /** Whether it is the first of a run from its sender. */
   opens: boolean;
+  /** Its sender's display name. */
+  name?: string;
   posting: boolean;
   onChoose: (message: Message) => void;
   onJump: (position: number) => void;
 }
 
-export function Bubble({ group, message, opens, posting, onChoose, onJump }: Props) {
+export function Bubble({ group, message, opens, name, posting, onChoose, onJump }: Props) {
   const { from, mine, text, quote, file, position, progress } = message;
   const id = useId();
   const tap = ({ target }: MouseEvent) => {
@@ -57,7 +62,11 @@ export function Bubble({ group, message, opens, posting, onChoose, onJump }: Pro
       {!mine && opens && <Avatar name={from} kind="small" />}
       <div className="stack">
         <div className="bubble" id={id} onClick={tap}>
-          {!mine && opens && <bdi className={`from ${hue(from)}`}>{from}</bdi>}
+          {!mine && opens && (
+            <span className={`from ${hue(from)}`}>
+              <Name person={from} name={name} />
+            </span>
+          )}
           {quote ? (
             <button className="quote" onClick={() => onJump(quote.position)}>
               <strong>{quote.from}</strong>
@@ -194,6 +203,7 @@ function Failed({
   const { position, file, hasCopy } = failure;
   const retry = async () => {
     const words = { group, text: failure.text!, replaces: position, ...failure.again };
+    if (failure.edits) return call("edit", { ...words, record: failure.edits });
     if (!file) return call("send", words);
     const content = await call("copy", { position });
     if (!content) throw new Error("this device no longer has the file, so attach it again");
@@ -230,6 +240,25 @@ function Failed({
   );
 }
 
+type Queued = Stretch["unsent"][0];
+
+async function retract(group: string, { id }: Queued) {
+  if (await call("retract", { group, id })) return;
+  toast("It is cancelled, unless it went before the app was last closed.");
+}
+
+/** Takes a queued text back into the box. It is saved as a draft before it leaves the queue. */
+async function correct(group: string, queued: Queued) {
+  const [draft, held] = [drafts.of(group), { text: queued.text! }];
+  draft.hold(held);
+  draft.save();
+  if (!(await attempt(retract(group, queued)))) return draft.release(held);
+  draft.giveBack(held);
+  const position = await call("locate", { group, record: queued.replyTo });
+  const message = position === null ? null : await findMessage(group, position);
+  intents.of(group).replace(message && { to: "reply", message });
+}
+
 export function Unsent({
   group: { id: group, rejected },
   unsent,
@@ -238,38 +267,51 @@ export function Unsent({
   unsent: Stretch["unsent"];
 }) {
   const changes = unsent.filter(({ text }) => text === null).length;
-  const bubble = ({ id, text, file, progress, hold, withdrawn }: Stretch["unsent"][0]) => (
-    <article key={id} className="message mine sending" aria-label="You">
-      <div className="stack">
-        <div className="bubble">
-          {file && (
-            <Cover {...{ file, progress }}>
-              {!withdrawn && (
-                <button
-                  className="icon"
-                  aria-label={`Stop sending ${file.name}`}
-                  onClick={() => attempt(call("cancel", { group, id }))}
-                >
-                  <X />
-                </button>
-              )}
-            </Cover>
+  const bubble = (queued: Queued) => {
+    const { id, text, file, progress, hold, withdrawn } = queued;
+    return (
+      <article key={id} className="message mine sending" aria-label="You">
+        <div className="stack">
+          <div className="bubble">
+            {file && (
+              <Cover {...{ file, progress }}>
+                {!withdrawn && (
+                  <button
+                    className="icon"
+                    aria-label={`Stop sending ${file.name}`}
+                    onClick={() => attempt(call("cancel", { group, id }))}
+                  >
+                    <X />
+                  </button>
+                )}
+              </Cover>
+            )}
+            <Words text={text!} />
+            <span className="meta">
+              {rejected
+                ? "Not confirmed as sent"
+                : withdrawn
+                  ? "Cancelling"
+                  : hold
+                    ? HOLDS[hold]
+                    : "Sending"}{" "}
+              <Clock size={12} />
+            </span>
+          </div>
+          {!file && queued.cancellable && (
+            <div className="choices waiting">
+              <button className="quiet danger" onClick={() => attempt(retract(group, queued))}>
+                Do not send
+              </button>
+              <button className="quiet" onClick={() => attempt(correct(group, queued))}>
+                Correct
+              </button>
+            </div>
           )}
-          <Words text={text!} />
-          <span className="meta">
-            {rejected
-              ? "Not confirmed as sent"
-              : withdrawn
-                ? "Cancelling"
-                : hold
-                  ? HOLDS[hold]
-                  : "Sending"}{" "}
-            <Clock size={12} />
-          </span>
         </div>
-      </div>
-    </article>
-  );
+      </article>
+    );
+  };
   return (
     <>
       {unsent.filter(({ text }) => text !== null).map(bubble)}

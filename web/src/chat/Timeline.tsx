@@ -8,9 +8,11 @@ import { ArrowDown, AtSign } from "lucide-react";
 import { Fragment, useEffect, useLayoutEffect, useRef, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { step } from "../app/focus";
+import { useNames } from "../app/names";
 import { day, sameDay } from "../app/words";
 import type { Group, Message, Row } from "../model";
 import { Announcer } from "./Announcer";
+import { useMention, usePlace } from "./reading";
 import { Bubble, Remark, Unsent } from "./Rows";
 
 /** How near an end of the stretch counts as at it, and how near calls for the next. */
@@ -49,6 +51,11 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
   const seen = useRef(group.unread > 0 ? group.read : (group.last?.position ?? 0));
   const see = (position = 0) => void (seen.current = Math.max(seen.current, position));
   const last = stretch?.rows.at(-1)?.position ?? 0;
+  const backlog = usePlace(group);
+  const mention = useMention(group.id, view, stretch);
+  const names = useNames(
+    stretch?.rows.flatMap((it) => (it.kind === "message" && !it.mine ? it.from : [])).reverse(),
+  );
 
   const rows = () => [...view.current!.querySelectorAll<HTMLElement>("[data-position]")];
   const positionOf = (row: HTMLElement) => Number(row.dataset.position);
@@ -57,9 +64,13 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
     if (stretch === stale.current || !stretch) return;
     const { scrollTop, scrollHeight, clientHeight } = view.current!;
     const below = scrollHeight - scrollTop - clientHeight;
-    const first = rows().find((row) => row.offsetTop + row.offsetHeight > scrollTop);
+    const all = rows();
+    const index = all.findIndex((row) => row.offsetTop + row.offsetHeight > scrollTop);
+    const first = all[index] as HTMLElement | undefined;
     const ended = !first || (below < AT_PX && !stretch.later);
     if (ended && anchor.current) see(last);
+    if (!ended && (index > 0 || !stretch.earlier))
+      backlog.scrolled(stretch.rows[index - 1]?.position ?? 0);
     anchor.current = ended
       ? null
       : { position: positionOf(first), offset: first.offsetTop - scrollTop };
@@ -87,6 +98,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
       position === null ? !stretch?.later : stretch?.rows.some((it) => it.position === position);
     top.current = view.current!.scrollTop;
     setMarked(position);
+    backlog.jumped();
     if (position === null) see(Math.max(last, group.last?.position ?? 0));
     if (here) return place();
     stale.current = stretch;
@@ -127,6 +139,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
     return () => document.removeEventListener("visibilitychange", mark);
   }, [following, last, group.read]);
 
+  const unread = group.unread > 999 ? "999+" : group.unread;
   return (
     <div className="timeline">
       <div
@@ -160,6 +173,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
                     <Bubble
                       message={row}
                       opens={Boolean(fresh) || dawn || !continues(before, row)}
+                      name={names.get(row.from)}
                       group={group.id}
                       {...{ posting, onChoose }}
                       onJump={jump}
@@ -174,13 +188,22 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
           {stretch && !stretch.later && <Unsent group={group} unsent={stretch.unsent} />}
         </div>
       </div>
+      {mention && (
+        <button
+          className="icon latest mention"
+          aria-label="Go to the next mention"
+          onClick={() => jump(mention)}
+        >
+          <AtSign />
+        </button>
+      )}
       {!following && stretch && (
-        <button className="icon latest" aria-label="Go to the latest" onClick={() => jump(null)}>
+        <button className="icon latest" aria-label={`Go to the latest${group.unread > 0 ? `, ${unread} unread` : ""}`} onClick={() => jump(null)}>
           <ArrowDown />
           {group.unread > 0 && (
             <b className="badge">
               {group.mentioned && <AtSign size={12} role="img" aria-label="You are mentioned" />}
-              {group.unread > 999 ? "999+" : group.unread}
+              {unread}
             </b>
           )}
         </button>

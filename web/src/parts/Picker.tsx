@@ -5,6 +5,7 @@ import { count, some } from "../app/words";
 import type { Overview } from "../model";
 import { Avatar } from "./Avatar";
 import { type Check, checkDirectory, readList } from "./list";
+import { Name } from "./Name";
 import { SearchBox } from "./Page";
 
 export interface Picking {
@@ -23,7 +24,7 @@ export function Picker({ me, ...picking }: Picking & { me: Overview }) {
       <Chosen {...picking} check={checkDirectory} />
       <div className="card">
         {people?.map(({ person, displayName }) => (
-          <Person key={person} person={person} hint={displayName ?? undefined} {...picking} />
+          <Person key={person} person={person} name={displayName ?? undefined} {...picking} />
         ))}
         {people?.length === 0 && <p className="hint">No name begins so.</p>}
         {listing?.more && <p className="hint">There are more. Type more of the name.</p>}
@@ -100,7 +101,9 @@ export function Chosen({ chosen, onChange, check }: Picking & { check: Check }) 
   );
 }
 
-export function Person(props: Picking & { person: string; hint?: string; children?: ReactNode }) {
+export function Person(
+  props: Picking & { person: string; name?: string; hint?: string; children?: ReactNode },
+) {
   const { person, chosen, onChange } = props;
   const checked = chosen.includes(person);
   const toggle = () =>
@@ -109,7 +112,7 @@ export function Person(props: Picking & { person: string; hint?: string; childre
     <label className="item">
       <Avatar name={person} />
       <span className="lines">
-        <bdi>{person}</bdi>
+        <Name person={person} name={props.name} />
         {props.hint && <small>{props.hint}</small>}
       </span>
       {props.children}

@@ -1,24 +1,28 @@
 import { useEffect, useRef } from "react";
 import { call } from "../app/device";
 
+/** Calls back whenever any of an element comes to be seen. Returns the way to stop. */
+export function whenSeen(element: Element, onSeen: () => unknown) {
+  let inView = false;
+  const tell = () => void (inView && !document.hidden && onSeen());
+  const observer = new IntersectionObserver((entries) => {
+    inView = entries.at(-1)!.isIntersecting;
+    tell();
+  });
+  observer.observe(element);
+  document.addEventListener("visibilitychange", tell);
+  return () => {
+    observer.disconnect();
+    document.removeEventListener("visibilitychange", tell);
+  };
+}
+
 /** Starts a disappearing message's lifetime, once any of the element around this can be seen. */
 export function Shown({ group, position }: { group: string; position: number }) {
   const marker = useRef<HTMLSpanElement>(null);
   useEffect(() => {
-    let inView = false;
-    const tell = () => {
-      if (inView && !document.hidden) call("shown", { group, position }).catch(console.warn);
-    };
-    const observer = new IntersectionObserver((entries) => {
-      inView = entries.at(-1)!.isIntersecting;
-      tell();
-    });
-    observer.observe(marker.current!.parentElement!);
-    document.addEventListener("visibilitychange", tell);
-    return () => {
-      observer.disconnect();
-      document.removeEventListener("visibilitychange", tell);
-    };
+    const tell = () => call("shown", { group, position }).catch(console.warn);
+    return whenSeen(marker.current!.parentElement!, tell);
   }, [group, position]);
   return <span ref={marker} hidden />;
 }

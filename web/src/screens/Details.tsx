@@ -1,8 +1,11 @@
 import { ChevronRight, LogOut, Pencil, ShieldCheck, Trash2, Users } from "lucide-react";
 import { type FormEvent, useState } from "react";
 import { call } from "../app/device";
+import { drafts } from "../app/drafts";
 import { isAdmin, isIn, isLeaveQueued } from "../app/rights";
+import { go } from "../app/route";
 import { count, LEAVING, LIFETIMES } from "../app/words";
+import { trays } from "../files/trays";
 import type { Group, Overview, Rule } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Underway } from "../parts/Changes";
@@ -20,6 +23,15 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
   const [editing, setEditing] = useState(false);
   const { id, policy } = group;
   const admin = isAdmin(me, group);
+  const forget = async () => {
+    if (!(await attempt(call("clear", { group: id })))) return;
+    drafts.of(id).type("");
+    trays
+      .of(id)
+      .shown.get()
+      .forEach((file) => trays.of(id).remove(file));
+    go("");
+  };
   return (
     <Page title="Group details" back={`group/${id}`}>
       <div className="portrait">
@@ -42,7 +54,10 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
             <a className="item" href={`#/group/${id}/members`}>
               <Users />
               <span className="lines">
-                Members<small>On {count(group.devices, "device")}</small>
+                Members
+                <small>
+                  {count(group.people, "person", "people")}, on {count(group.devices, "device")}
+                </small>
               </span>
               <ChevronRight />
             </a>
@@ -112,15 +127,27 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
         <p className="banner alarm">You are no longer in this group.</p>
       )}
       <div className="card">
-        <Confirm
-          className="item danger"
-          title="Delete this group’s messages?"
-          text="They and their files are deleted from this device for good. Other members keep theirs."
-          verb="Delete them"
-          onConfirm={() => attempt(call("clear", { group: id }))}
-        >
-          <Trash2 /> Delete messages here
-        </Confirm>
+        {group.status === "removed" ? (
+          <Confirm
+            className="item danger"
+            title="Take this group off your list?"
+            text="Its messages and files are deleted from this device for good. It comes back if you are added again."
+            verb="Delete it"
+            onConfirm={forget}
+          >
+            <Trash2 /> Delete this group here
+          </Confirm>
+        ) : (
+          <Confirm
+            className="item danger"
+            title="Delete this group’s messages?"
+            text="They and their files are deleted from this device for good. Other members keep theirs."
+            verb="Delete them"
+            onConfirm={() => attempt(call("clear", { group: id }))}
+          >
+            <Trash2 /> Delete messages here
+          </Confirm>
+        )}
       </div>
       {editing && <Relabel group={group} onClose={() => setEditing(false)} />}
     </Page>

@@ -1,11 +1,11 @@
-import { Copy, Plus, Smartphone, Trash2 } from "lucide-react";
+import { Copy, Pencil, Plus, Smartphone, Trash2 } from "lucide-react";
 import { type FormEvent, useEffect, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { permission } from "../app/notifications";
 import { linkTo } from "../app/route";
 import { persist } from "../app/storage";
-import { count } from "../app/words";
-import type { Overview } from "../model";
+import { count, moment } from "../app/words";
+import type { Overview, OwnDevice } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Page, Switch } from "../parts/Page";
 import { Qr } from "../parts/Qr";
@@ -15,6 +15,7 @@ import { attempt, toast } from "../parts/Toasts";
 export function Devices({ me }: { me: Overview }) {
   const [offer, setOffer] = useState<{ code: string; passcode: string; invitation: string }>();
   const [allowed, setAllowed] = useState(permission);
+  const own = me.devices.find(({ device }) => device === me.device);
   const others = me.devices.filter(({ device }) => device !== me.device);
   const groups = me.groups.filter(({ status }) => status === "member").length;
   const linked = me.devices.some((it) => it.invitation === offer?.invitation);
@@ -44,10 +45,11 @@ export function Devices({ me }: { me: Overview }) {
           <Smartphone />
           <span className="lines">
             This device<small>{me.device.slice(0, 8)}</small>
+            {own && <small>Joined {moment(own.enrolledMs)}</small>}
           </span>
         </div>
-        {others.map(({ device, revoking }) => (
-          <Other key={device} {...{ device, groups }} revoking={revoking && !me.rejection} />
+        {others.map((it) => (
+          <Other key={it.device} {...it} groups={groups} revoking={it.revoking && !me.rejection} />
         ))}
         {!me.relay && (
           <p className="hint">Linking needs a connection, and revoking waits for one.</p>
@@ -124,15 +126,9 @@ function DisplayName({ saved }: { saved: string }) {
 }
 
 /** `groups` is how many this device is in. It cannot see any others that its person is in. */
-function Other({
-  device,
-  groups,
-  revoking,
-}: {
-  device: string;
-  groups: number;
-  revoking: boolean;
-}) {
+function Other({ device, groups, revoking, name, enrolledMs }: OwnDevice & { groups: number }) {
+  const [naming, setNaming] = useState(false);
+  const label = name ? `${name} (${device.slice(0, 8)})` : device.slice(0, 8);
   const lacking = useQuery("lacking", { device });
   const membership = lacking
     ? `Not in ${count(lacking, "group")}`
@@ -141,9 +137,13 @@ function Other({
       : "Its groups cannot be seen from here";
   return (
     <div className="item">
-      <Smartphone />
+      <button className="icon rename" aria-label={`Name ${label}`} onClick={() => setNaming(true)}>
+        <Pencil size={20} />
+      </button>
+      {naming && <DeviceName device={device} saved={name ?? ""} onClose={() => setNaming(false)} />}
       <span className="lines">
-        {device.slice(0, 8)}
+        {label}
+        <small>Joined {moment(enrolledMs)}</small>
         <small>
           {revoking ? "Not revoked yet: that is queued" : lacking !== undefined && membership}
         </small>
@@ -155,15 +155,41 @@ function Other({
       )}
       <Confirm
         className="quiet danger"
-        title={`Revoke ${device.slice(0, 8)}?`}
+        title={`Revoke ${label}?`}
         disabled={revoking}
-        text={`It can never connect again, and is removed from all its groups. You lose any group that none of your other devices is in. The one that you are using is in ${count(groups, "group")}.`}
+        text={`It joined on ${moment(enrolledMs)}. It can never connect again, and is removed from all its groups. You lose any group that none of your other devices is in. The one that you are using is in ${count(groups, "group")}.`}
         verb="Revoke for good"
         onConfirm={() => attempt(call("revoke", { device }))}
       >
         Revoke
       </Confirm>
     </div>
+  );
+}
+
+function DeviceName(props: { device: string; saved: string; onClose: () => void }) {
+  const { device, saved, onClose } = props;
+  const [name, setName] = useState(saved);
+  const save = async (event: FormEvent) => {
+    event.preventDefault();
+    if (await attempt(call("nameDevice", { device, name: name.trim() }))) onClose();
+  };
+  return (
+    <Sheet title={`Name ${device.slice(0, 8)}`} onClose={onClose}>
+      <form onSubmit={save}>
+        <label className="field">
+          Device name
+          <input
+            autoComplete="off"
+            maxLength={40}
+            value={name}
+            onChange={({ target }) => setName(target.value)}
+          />
+        </label>
+        <small>Only the device that you are using shows it.</small>
+        <button className="primary">Save</button>
+      </form>
+    </Sheet>
   );
 }
 

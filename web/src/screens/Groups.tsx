@@ -1,27 +1,31 @@
 import {
   AtSign,
   BellOff,
+  Clock,
   HardDrive,
-  SearchX,
   ShieldAlert,
   SquarePen,
   TriangleAlert,
   UserPlus,
   Users,
 } from "lucide-react";
-import { useState } from "react";
+import { useEffect, useState } from "react";
 import { useQuery } from "../app/device";
+import { drafts } from "../app/drafts";
 import { useArrival } from "../app/focus";
 import { useSearch } from "../app/search";
+import { useSignal } from "../app/signal";
 import { isSafariTab, persist, useEvictable } from "../app/storage";
-import { count, preview, title, when } from "../app/words";
+import { count, opening, preview, tamed, title, when } from "../app/words";
+import { intents } from "../chat/intents";
+import { trays } from "../files/trays";
 import type { Overview, Summary } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Connection } from "../parts/Connection";
 import { SearchBox } from "../parts/Page";
 import { Empty } from "../parts/Splash";
 import { toast } from "../parts/Toasts";
-import { Shown } from "../parts/Shown";
+import { Hits } from "./Search";
 
 /** Where the list stays beside an open screen, as in styles/screens.css. */
 const WIDE = matchMedia("(min-width: 760px)");
@@ -31,10 +35,13 @@ interface Props {
   current?: string;
   /** Whether no other screen is open. */
   alone: boolean;
+  /** Whether that is a search of one group. The device runs one search at a time. */
+  searching: boolean;
 }
 
-export function Groups({ me, current, alone }: Props) {
+export function Groups({ me, current, alone, searching }: Props) {
   const [words, setWords] = useState("");
+  useEffect(() => void (searching && setWords("")), [searching]);
   return (
     <nav aria-label="Groups">
       <header className="bar">
@@ -103,9 +110,18 @@ function Evictable() {
   );
 }
 
+/** How what the user has begun to write in a group opens, if there is any. */
+function useDraft(group: string) {
+  const typed = useSignal(drafts.of(group).typed).trim();
+  const [intent, files] = [useSignal(intents.of(group).current), useSignal(trays.of(group).shown)];
+  if (intent?.text !== undefined) return "an edit";
+  return tamed(opening(typed)) || (files.length > 0 && count(files.length, "file"));
+}
+
 function Line({ group, current }: { group: Summary; current?: boolean }) {
   const { id, name, last, unread, muted, request } = group;
   const warning = request?.paused && `Paused: accept, or lose messages after ${request.days} days`;
+  const draft = useDraft(id);
   const empty = ["creating", "joining"].includes(group.status) ? "Getting ready…" : "No messages";
   return (
     <a className="item line" href={`#/group/${id}`} aria-current={current ? "page" : undefined}>
@@ -126,7 +142,18 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
           {last && <time>{when(last.timeMs)}</time>}
         </span>
         <span>
-          <small>{warning || (last ? preview(last) : empty)}</small>
+          {draft && !current && !warning ? (
+            <small>
+              <b className="danger">Draft:</b> {draft}
+            </small>
+          ) : (
+            <small>{warning || (last ? preview(last) : empty)}</small>
+          )}
+          {group.unsent > 0 && (
+            <span className="tag">
+              <Clock size={12} /> {group.unsent} unsent
+            </span>
+          )}
           {group.mentioned && (
             <b className="badge">
               <AtSign size={14} role="img" aria-label="You are mentioned" />
@@ -145,43 +172,15 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
 }
 
 function Results({ me, words, shown }: { me: Overview; words: string; shown: boolean }) {
-  const { hits, showMore } = useSearch(me, words, shown);
+  const found = useSearch(me, words, shown);
   const named = useQuery("groupsNamed", { words });
   const groups = me.groups.filter(({ id }) => named?.includes(id));
-  if (hits?.length === 0 && groups.length === 0) {
-    return (
-      <Empty
-        icon={SearchX}
-        title="Nothing found"
-        text="Search looks only at what is on this device."
-      />
-    );
-  }
   return (
     <>
       {groups.map((group) => (
         <Line key={group.id} group={group} />
       ))}
-      {hits?.map(({ group, row }) => (
-        <a key={row.position} className="item line" href={`#/group/${group}/at/${row.position}`}>
-          <Avatar name={row.from} />
-          {row.unshown && <Shown group={group} position={row.position} />}
-          <span className="lines">
-            <span>
-              <strong>{me.groups.find(({ id }) => id === group)?.name}</strong>
-              <time>{when(row.timeMs)}</time>
-            </span>
-            <span>
-              <small>{preview(row)}</small>
-            </span>
-          </span>
-        </a>
-      ))}
-      {showMore && (
-        <button className="item accent" onClick={showMore}>
-          These are the latest {count(hits!.length, "match", "matches")}. Show more
-        </button>
-      )}
+      {(groups.length === 0 || Boolean(found.hits?.length)) && <Hits me={me} {...found} />}
     </>
   );
 }

@@ -1,24 +1,50 @@
 import { UserPlus } from "lucide-react";
 import { useEffect, useState } from "react";
 import { call, useQuery } from "../app/device";
+import { useNames } from "../app/names";
 import { isAdmin, may } from "../app/rights";
 import { count, some } from "../app/words";
 import type { Group, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { FailedRemoval, Underway } from "../parts/Changes";
 import { checkMembers } from "../parts/list";
+import { Name } from "../parts/Name";
 import { Page, SearchBox } from "../parts/Page";
 import { Chosen, Person } from "../parts/Picker";
 import { Confirm } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 
 const PAGE = 100;
+/** This screen shows no display name that was fetched longer ago. */
+const NAMES_MS = 10 * 60_000;
+/** The pause in typing after which the directory is searched. */
+const TYPING_MS = 300;
+
+/** Those whom the directory finds by these words. A large group's names are not all on the device. */
+function useDirectory(me: Overview, words: string) {
+  const [found, setFound] = useState({ words: "", people: [] as string[] });
+  useEffect(() => {
+    if (!words || !me.relay) return;
+    const search = async () => {
+      const { people } = await call("lookup", { person: words, prefix: true });
+      setFound({ words, people: people.map((it) => it.person) });
+    };
+    const timer = setTimeout(() => search().catch(console.warn), TYPING_MS);
+    return () => clearTimeout(timer);
+  }, [words, me.relay]);
+  return found.words === words ? found.people : [];
+}
 
 export function Members({ me, group }: { me: Overview; group: Group }) {
   const [filter, setFilter] = useState("");
   const [limit, setLimit] = useState(PAGE);
   const [chosen, setChosen] = useState<string[]>([]);
-  const list = useQuery("members", { group: group.id, filter, limit }, group.epoch);
+  const also = useDirectory(me, filter.trim());
+  const list = useQuery("members", { group: group.id, filter, limit, also }, group.epoch);
+  const names = useNames(
+    list?.people.map((it) => it.person),
+    NAMES_MS,
+  );
   // Whoever has gone is unticked. A name that was never a member's stays, so that it is refused.
   const presence = useQuery("presence", { group: group.id, people: chosen }, group.epoch);
   const [known] = useState(new Set<string>());
@@ -85,14 +111,14 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
           const hint = `${person === me.person ? "You · " : ""}${count(devices, "device")}`;
           const tag = admin && <span className="tag">Admin</span>;
           return choosing ? (
-            <Person key={person} {...{ person, hint }} {...picking}>
+            <Person key={person} name={names.get(person)} {...{ person, hint }} {...picking}>
               {tag}
             </Person>
           ) : (
             <div key={person} className="item">
               <Avatar name={person} />
               <span className="lines">
-                <bdi>{person}</bdi>
+                <Name person={person} name={names.get(person)} />
                 <small>{hint}</small>
               </span>
               {tag}

@@ -1,17 +1,27 @@
 import { KeyRound, ShieldCheck } from "lucide-react";
+import { useEffect, useState } from "react";
 import { call } from "../app/device";
 import type { Group } from "../model";
 import { Page } from "../parts/Page";
 import { attempt } from "../parts/Toasts";
 
+/** The code on show stays while it is read aloud. Those of later epochs can be chosen. */
 export function Safety({ group }: { group: Group }) {
+  const [codes, setCodes] = useState<{ epoch: number; code: string }[]>([]);
+  const [chosen, setChosen] = useState(0);
+  useEffect(() => {
+    const { epoch, code } = group;
+    setCodes((codes) => (code ? [...codes, { epoch: epoch!, code }] : []));
+    if (!code) setChosen(0);
+  }, [group.code]);
+  const { epoch, code } = codes[chosen] ?? group;
   return (
     <Page title="Safety" back={`group/${group.id}/details`}>
       <div className="portrait">
         <span className="avatar plain large">
           <ShieldCheck size={40} />
         </span>
-        <h2>{group.code ? `Epoch ${group.epoch}` : "No keys"}</h2>
+        <h2>{group.code ? `Epoch ${epoch}` : "No keys"}</h2>
         <p>
           {group.code
             ? "Compare this code with another member’s, in person or on a call."
@@ -21,14 +31,27 @@ export function Safety({ group }: { group: Group }) {
       {group.code && (
         <>
           <p className="code">
-            {group.code.split(" ").map((digits, index) => (
+            {code.split(" ").map((digits, index) => (
               <span key={index}>{digits} </span>
             ))}
           </p>
+          {codes.length > 1 && (
+            <label className="field">
+              Keys have changed. Both of you choose the same epoch
+              <select value={chosen} onChange={({ target }) => setChosen(Number(target.value))}>
+                {codes.map(({ epoch }, index) => (
+                  <option key={index} value={index}>
+                    {epoch}
+                    {index === codes.length - 1 && ", the latest"}
+                  </option>
+                ))}
+              </select>
+            </label>
+          )}
           <p className="hint">
-            If your epochs and codes match, you see the same members and hold the same keys. If the
-            epochs match and the codes do not, stop writing here and tell whoever runs your relays.
-            The epoch goes up whenever members or keys change.
+            If your epochs and codes match, you saw the same members and held the same keys in that
+            epoch. If the epochs match and the codes do not, stop writing here and tell whoever runs
+            your relays. The epoch goes up whenever members or keys change.
           </p>
           <div className="card">
             <button

@@ -89,6 +89,13 @@ fn a_muted_group_tells_only_of_mentions_and_nothing_is_told_that_was_read_or_tak
     let standing = |it: &serde_json::Value| json!([it["unread"], it["mentioned"], it["muted"]]);
     let groups: Vec<_> = bram.ok(&["groups"]).iter().map(standing).collect();
     assert_eq!(groups, [json!([3, true, false]), json!([1, false, true])]);
+
+    let shift = ada.ok(&["send", "Quay", "shift at 6"])[0]["record"].to_string();
+    hear("Canteen", "tea", "tea");
+    ada.ok(&["edit", "Quay", &shift, "shift at 6, @bram"]);
+    assert_eq!(told.next()["text"], "shift at 6, @bram");
+    ada.ok(&["edit", "Quay", &shift, "shift at 7, @bram"]);
+    hear("Canteen", "cake", "cake");
 }
 
 #[test]

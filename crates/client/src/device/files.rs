@@ -69,13 +69,17 @@ impl Device {
         Some(file.parts().enumerate().map(open).collect::<Option<Vec<_>>>()?.concat().into())
     }
 
-    /// Gives up a queued file, so that the messages behind it can go. It ends in
+    /// [`Self::cancel_message`], for a queued file, so that the messages behind it can go.
+    pub fn cancel_file(&mut self, group: GroupId, id: MessageId, now_ms: u64) -> bool {
+        self.cx.uploads.part(group, id, 0).is_some() && self.cancel_message(group, id, now_ms)
+    }
+
+    /// Gives up a queued message. It ends in
     /// [`Failed`](crate::GroupEvent::Failed), unless its message has been posted already. Returns
     /// whether it surely was given up. A device that may be a backup cannot tell until it has caught up.
-    pub fn cancel_file(&mut self, group: GroupId, id: MessageId, now_ms: u64) -> bool {
+    pub fn cancel_message(&mut self, group: GroupId, id: MessageId, now_ms: u64) -> bool {
         self.set_time(now_ms);
-        let unposted = self.groups.get(&group).is_some_and(|group| group.is_unposted(id));
-        let is_in_time = unposted && self.cx.uploads.part(group, id, 0).is_some();
+        let is_in_time = self.groups.get(&group).is_some_and(|group| group.is_unposted(id));
         if is_in_time {
             self.withdraw(group, id, Reason::Invalid.because("it was cancelled"));
         }

@@ -1,9 +1,9 @@
 //! Segments and summaries as bytes. Each ends with what release 0.1.0 did not store: the timers of
-//! unshown messages.
+//! unshown messages, and reminders.
 
 use hawser_protocol::GroupId;
 
-use super::{SegmentId, Summary};
+use super::{Reminders, SegmentId, Summary};
 use crate::conversation::{Conversation, Item, Timer};
 use crate::store::{LoadError, decode, encode};
 use crate::timeline::Position;
@@ -33,7 +33,8 @@ pub(super) fn read_segment(
 /// A summary of release 0.1.0 with any expiry is due at once, so that its segment is rewritten.
 pub(super) fn read_summary(bytes: &[u8]) -> Result<(SegmentId, Summary), LoadError> {
     decode(bytes).or_else(|_| {
-        let (id, summary): (_, Summary) = decode(&[bytes, &encode(&None::<u64>)].concat())?;
+        let (id, summary): (_, Summary) =
+            decode(&[bytes, &encode(&(None::<u64>, Reminders::default()))].concat())?;
         Ok((id, Summary { expiry_ms: summary.expiry_ms.and(Some(0)), ..summary }))
     })
 }

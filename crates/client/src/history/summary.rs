@@ -3,6 +3,7 @@
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
+use super::Reminders;
 use crate::conversation::{Clock, Conversation, Item};
 use crate::habits::{Habits, Unread};
 use crate::timeline::Position;
@@ -25,8 +26,9 @@ pub(super) struct Summary {
     pub(super) unread: Unread,
     /// Its last item, abridged, if it is its group's last segment.
     pub(super) latest: Option<Box<Item>>,
-    /// When something unshown next disappears. It is [stored](super::stored) last.
+    /// When something unshown next disappears. Release 0.1.0 [stored](super::stored) nothing from here on.
     pub(super) unshown_expiry_ms: Option<u64>,
+    pub(super) reminders: Reminders,
 }
 
 impl Summary {
@@ -51,6 +53,7 @@ impl Summary {
             late: Vec::new(),
             expiry_ms,
             unshown_expiry_ms,
+            reminders: Reminders::default(),
             read,
             unread: Habits { read, ..Habits::default() }.unread(segment, me),
             latest: is_last.then(|| Box::new(last.preview())),

@@ -363,3 +363,67 @@ fn late_messages_in_many_segments_do_not_make_one_reaction_read_them_all() {
     }
     assert!(driver.peak < 4, "{} segments were in memory", driver.peak);
 }
+
+/// A driver whose first message, by `sender`, is many segments back, and which has read everything.
+fn after_a_long_talk(sender: &str, first: Payload) -> Driver {
+    let mut driver = Driver::default();
+    driver.restart();
+    take(&mut driver, message(sender, 1, first));
+    (2..=50).for_each(|at| take(&mut driver, message("eve", at, text("x".repeat(3000), 0))));
+    driver.ask(|history| history.mark_read(GROUPS[0], 50));
+    driver
+}
+
+fn take(driver: &mut Driver, kind: Kind) {
+    driver.history.push(entry(GROUPS[0], 0, kind));
+    driver.finish();
+    driver.restart();
+}
+
+#[test]
+fn a_mention_that_an_edit_adds_waits_until_it_is_shown_and_comes_before_unread_ones() {
+    let mut driver = after_a_long_talk("eve", Payload::text("berth 4"));
+    let next = |driver: &mut Driver, after| driver.ask(|it| it.next_mention(GROUPS[0], after));
+    take(&mut driver, message("eve", 51, Payload::edit(1, "berth 4, @ada")));
+    assert_eq!(driver.history.unread(GROUPS[0]), Unread { count: 0, mentioned: true });
+    (52..=53).for_each(|at| take(&mut driver, message("eve", at, Payload::text("@ada"))));
+    assert_eq!(next(&mut driver, 52), Some(1));
+    driver.ask(|history| history.mark_shown(GROUPS[0], 1));
+    take(&mut driver, message("eve", 54, Payload::edit(1, "berth 5, @ada")));
+    assert_eq!([0, 52, 53].map(|after| next(&mut driver, after)), [Some(52), Some(53), None]);
+}
+
+#[test]
+fn a_failed_edit_keeps_its_words_until_it_is_discarded_or_its_message_goes() {
+    let endings: [fn(&mut Driver); 4] = [
+        |driver| driver.ask(|history| history.discard(GROUPS[0], 51)),
+        |driver| take(driver, message(ME, 51, Payload::deletion(1))),
+        |driver| driver.history.clear(GROUPS[0]),
+        |driver| driver.now_ms = 40 * DAY_MS,
+    ];
+    for end in endings {
+        let mut driver = after_a_long_talk(ME, text("berth 4".into(), 60));
+        let payload = Some(Payload::edit(1, "berth 5").to_bytes());
+        take(&mut driver, Kind::Failed { reason: String::new(), payload });
+        assert_eq!(driver.history.failed_edit(GROUPS[0], 51).unwrap().text, "berth 5");
+        end(&mut driver);
+        driver.finish();
+        assert!(!driver.holds("berth 5"));
+    }
+}
+
+#[test]
+fn an_excerpt_shows_its_match_in_any_script() {
+    let cases = [("and so on ", "Café", "cafe"), ("明日は晴れ", "倉庫", "倉庫")];
+    for (filler, word, typed) in cases {
+        for repeats in [0, 5, 51, 103, 3000] {
+            let (mut history, filler) = (History::new(ME), filler.repeat(repeats));
+            let said = Payload::text(format!("{filler}{word}{filler}"));
+            history.push(entry(GROUPS[0], 0, message("eve", 1, said)));
+            history.advance(0).unwrap();
+            let mut search = Search::new(&history, typed, 1);
+            let shown = search.advance(&history).unwrap()[0].1.said().unwrap().text().unwrap();
+            assert!(String::from_iter(shown.chars().take(45)).contains(word), "{shown}");
+        }
+    }
+}

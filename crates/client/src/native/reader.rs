@@ -9,7 +9,7 @@ use super::store::{End, Store};
 use super::{Error, catch_up};
 use crate::timeline::{Entry, Position};
 
-const PAGE: usize = 256;
+pub(super) const PAGE: usize = 256;
 
 /// Yields each entry once and in order: first those that are saved, and then new ones as they
 /// come. It reads from the database, so a slow reader holds nothing up and misses nothing.

@@ -10,6 +10,8 @@ use crate::{CommandError, Device, Label, MessageId, PolicyEdit, Wish, WishId};
 
 /// A longer list of people is cut short.
 const NAMES: usize = 4;
+/// Stands for the purpose of a message that the user has taken back.
+const RETRACTED: &str = "";
 
 /// The purpose of each errand that has yet to end, in words that can follow "to". A driver saves
 /// this with the device.
@@ -54,10 +56,24 @@ impl Errands {
         Ok(id)
     }
 
+    /// Notes that the user has taken a message back, so that its failure is no news.
+    pub fn retract(&mut self, group: GroupId, id: MessageId) {
+        self.note(group, Errand::Message(id), RETRACTED);
+    }
+
+    /// Whether they have.
+    pub fn is_retracted(&self, group: GroupId, id: MessageId) -> bool {
+        self.0.get(&key(group, Errand::Message(id))).is_some_and(|it| it == RETRACTED)
+    }
+
     /// Takes each new entry, and adds to one that tells of a failure.
     pub fn explain(&mut self, entry: &mut Entry) {
         let purpose = entry.ends.and_then(|errand| self.0.remove(&key(entry.group, errand)));
-        if let Some(purpose) = purpose
+        if purpose.as_deref() == Some(RETRACTED) {
+            if let Kind::Failed { .. } = entry.kind {
+                entry.kind = Kind::Done { epoch: None };
+            }
+        } else if let Some(purpose) = purpose
             && let Kind::Failed { reason, .. }
             | Kind::Partial { reason }
             | Kind::Unknown { reason, .. } = &mut entry.kind

@@ -59,6 +59,34 @@ fn the_directory_finds_people_by_prefix() {
 }
 
 #[test]
+fn the_directory_finds_people_by_their_present_display_names() {
+    let mut world = World::new(1);
+    for person in ["d104", "bo"] {
+        world.enrol(person);
+    }
+    for name in ["Chidi Eze", "Chidi Òkafor"] {
+        world.settle();
+        world.phones[0].device.set_display_name(name, world.now_ms);
+    }
+    world.settle();
+    for (typed, prefix, count) in [
+        ("chidi o", true, 1),
+        ("oka", true, 1),
+        ("eze", true, 0),
+        ("okafor", false, 0),
+        ("", true, 2),
+    ] {
+        world.phones[1].device.lookup(typed, prefix, world.now_ms);
+        world.settle();
+        let Some((_, Event::Found { result: Ok(listing), .. })) = world.phones[1].shown.last()
+        else {
+            panic!()
+        };
+        assert_eq!(listing.devices.len(), count, "{typed}");
+    }
+}
+
+#[test]
 fn a_second_device_is_sponsored_added_and_can_revoke_the_first() {
     let mut world = World::new(1);
     let admins = Who::Admins.into();

@@ -1,7 +1,7 @@
 //! Reading the directory. Any node can, as far as it has applied the logs.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
 use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, TYPED_HANDLE_BYTES};
@@ -24,7 +24,10 @@ pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
     let is_named = |id| state.directory(id).handle(id).is_some_and(|it| fold(&it) == folded);
     let onward = merge(state.directories().map(|it| it.search_from(&key)).collect());
     let accounts: Vec<_> = if lookup.prefix {
-        onward.take_while(|(other, _)| other.starts_with(&key)).take(FOUND_ACCOUNTS + 1).collect()
+        let named = merge(state.directories().map(|it| it.search_names_from(&key)).collect());
+        let (begins, mut seen) = (|it: &(&str, AccountId)| it.0.starts_with(&key), BTreeSet::new());
+        let all = onward.take_while(begins).chain(named.take_while(begins));
+        all.filter(|(_, id)| seen.insert(*id)).take(FOUND_ACCOUNTS + 1).collect()
     } else {
         // Handles share a key only if they differ in accents, and only the authority makes them.
         let mut alike = onward.take_while(|(other, _)| *other == key);

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::text::search_key;
+use hawser_protocol::text::{name_keys, search_key};
+use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Certificate, DeviceList, ListEntry, Message, Reason, Revocation};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, ListedDevice};
@@ -35,6 +36,10 @@ pub(crate) struct Directory {
     /// By the [`search_key`] of the handle. It is not stored, so that the key may change.
     #[serde(skip)]
     search_index: PagedMap<(Arc<str>, AccountId), ()>,
+    /// Likewise, by the [`name_keys`] of the display name. Anyone may take any name, so these are
+    /// kept out of the way of a lookup by handle.
+    #[serde(skip)]
+    name_index: PagedMap<(Arc<str>, AccountId), ()>,
 }
 
 impl Serialize for Directory {
@@ -47,8 +52,15 @@ impl<'de> Deserialize<'de> for Directory {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let stored = Self::deserialize(from)?;
         let keys = stored.lists.iter().map(|(id, _)| (stored.search_entry(*id), ()));
-        Ok(Self { search_index: keys.collect(), ..stored })
+        let names =
+            stored.lists.iter().flat_map(|(id, _)| name_entries(&stored.display_name(*id), *id));
+        let name_index = names.map(|it| (it, ())).collect();
+        Ok(Self { search_index: keys.collect(), name_index, ..stored })
     }
+}
+
+fn name_entries(name: &str, id: AccountId) -> impl Iterator<Item = (Arc<str>, AccountId)> + use<> {
+    name_keys(name).map(move |key| (key.into(), id))
 }
 
 /// What an entry that was appended to a device list did.
@@ -112,6 +124,17 @@ impl Directory {
         }
     }
 
+    /// The display name of an account, without replaying its list.
+    fn display_name(&self, id: AccountId) -> String {
+        let name = |entry: &Bytes| {
+            let Event::Amended(it) = ListEntry::decode(entry.clone()).ok()?.event? else {
+                return None;
+            };
+            if let Action::DisplayName(name) = it.action? { Some(name) } else { None }
+        };
+        self.entries(id).iter().skip(1).rev().find_map(name).unwrap_or_default()
+    }
+
     /// The accounts in order of their handles' skeletons, from this one on.
     pub(crate) fn accounts_from<'a>(
         &'a self,
@@ -127,6 +150,15 @@ impl Directory {
         key: &str,
     ) -> impl Iterator<Item = (&'a str, AccountId)> + use<'a> {
         let entries = self.search_index.iter_from(&(key.into(), AccountId::default()));
+        entries.inspect(|_| crate::steps::count(1)).map(|((key, id), ())| (&**key, *id))
+    }
+
+    /// The same by their display names' keys. An account may come twice.
+    pub(crate) fn search_names_from<'a>(
+        &'a self,
+        key: &str,
+    ) -> impl Iterator<Item = (&'a str, AccountId)> + use<'a> {
+        let entries = self.name_index.iter_from(&(key.into(), AccountId::default()));
         entries.inspect(|_| crate::steps::count(1)).map(|((key, id), ())| (&**key, *id))
     }
 
@@ -166,11 +198,17 @@ impl Directory {
     ) -> Result<Option<Appended>, Denial> {
         let mut account = self.account(id);
         let position = account.head().length;
+        let old_name = account.display_name().to_owned();
         self.check_handle(id, skeleton)?;
         if !account.append(entry, time_ms)? {
             return Ok(None);
         }
         self.lists.insert(id, account.entries().into());
+        if account.display_name() != old_name {
+            name_entries(&old_name, id).for_each(|it| _ = self.name_index.remove(&it));
+            name_entries(account.display_name(), id)
+                .for_each(|it| _ = self.name_index.insert(it, ()));
+        }
         if position == 0 {
             self.handles.insert(skeleton.into(), id);
             self.search_index.insert(self.search_entry(id), ());

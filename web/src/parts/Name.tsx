@@ -1,0 +1,8 @@
+/** The handle comes first, so that no display name can push it out of sight or pass for it. */
+export function Name({ person, name }: { person: string; name?: string }) {
+  return (
+    <span className="name">
+      <bdi>{person}</bdi> {name && <bdi className="given">{name}</bdi>}
+    </span>
+  );
+}

@@ -1,0 +1,69 @@
+import { SearchX } from "lucide-react";
+import { useSearch } from "../app/search";
+import { count, preview, title, when } from "../app/words";
+import type { Group, Overview } from "../model";
+import { Avatar } from "../parts/Avatar";
+import { Page, SearchBox } from "../parts/Page";
+import { Shown } from "../parts/Shown";
+import { Empty } from "../parts/Splash";
+
+interface Props {
+  me: Overview;
+  group: Group;
+  words: string;
+  onType: (words: string) => void;
+}
+
+export function GroupSearch({ me, group, words, onType }: Props) {
+  return (
+    <Page title={`Search ${title(group)}`} back={`group/${group.id}`}>
+      <SearchBox label="Search this group" value={words} onChange={onType} />
+      {words.trim() && <GroupHits me={me} group={group.id} words={words.trim()} />}
+    </Page>
+  );
+}
+
+function GroupHits({ me, group, words }: { me: Overview; group: string; words: string }) {
+  return <Hits me={me} {...useSearch(me, words, true, group)} />;
+}
+
+/** The messages that a search has found. */
+export function Hits({ me, hits, showMore }: { me: Overview } & ReturnType<typeof useSearch>) {
+  if (hits?.length === 0) {
+    return (
+      <Empty
+        icon={SearchX}
+        title="Nothing found"
+        text="Search looks only at what is on this device."
+      />
+    );
+  }
+  return (
+    <>
+      {hits?.map(({ group, row }) => (
+        <a
+          key={row.position}
+          className="item line hit"
+          href={`#/group/${group}/at/${row.position}`}
+        >
+          <Avatar name={row.from} />
+          {row.unshown && <Shown group={group} position={row.position} />}
+          <span className="lines">
+            <span>
+              <strong>{me.groups.find(({ id }) => id === group)?.name}</strong>
+              <time>{when(row.timeMs)}</time>
+            </span>
+            <span>
+              <small>{preview(row)}</small>
+            </span>
+          </span>
+        </a>
+      ))}
+      {showMore && (
+        <button className="item accent" onClick={showMore}>
+          These are the latest {count(hits!.length, "match", "matches")}. Show more
+        </button>
+      )}
+    </>
+  );
+}
