@@ -11,7 +11,8 @@ const GROUP = "Night shift";
 const permissions = ["clipboard-read", "clipboard-write"];
 
 const box = ({ page }: Phone) => page.getByRole("textbox", { name: "Message" });
-const button = ({ page }: Phone, name: string | RegExp) => page.getByRole("button", { name, exact: true });
+const button = ({ page }: Phone, name: string | RegExp) =>
+  page.getByRole("button", { name, exact: true });
 const kept = async ({ page }: Phone, start: string) =>
   (await opened(page)).filter(({ name }) => name.startsWith(start)).map(({ value }) => value);
 

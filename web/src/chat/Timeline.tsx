@@ -198,7 +198,11 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
         </button>
       )}
       {!following && stretch && (
-        <button className="icon latest" aria-label={`Go to the latest${group.unread > 0 ? `, ${unread} unread` : ""}`} onClick={() => jump(null)}>
+        <button
+          className="icon latest"
+          aria-label={`Go to the latest${group.unread > 0 ? `, ${unread} unread` : ""}`}
+          onClick={() => jump(null)}
+        >
           <ArrowDown />
           {group.unread > 0 && (
             <b className="badge">
