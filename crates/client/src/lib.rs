@@ -45,6 +45,7 @@ mod outlet;
 mod peer;
 pub mod people_list;
 mod repeat;
+mod retention;
 mod revocations;
 mod roster;
 mod shared;
@@ -67,8 +68,9 @@ pub use event::{
     Change, Doubt, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent, Lie,
     Listing, LookupId, MessageId, Peer, Received, Task, Transfer, Trouble, Upload, Via,
 };
-pub use group::{GroupView, NAME_BYTES, Status};
+pub use group::{GroupView, Status};
 pub use handle_set::HandleSet;
+pub use hawser_protocol::limits::NAME_BYTES;
 pub use label::Label;
 pub use shared::Shared;
 pub use store::{Batch, LoadError, page_key_prefix};
