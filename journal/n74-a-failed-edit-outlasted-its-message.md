@@ -13,6 +13,8 @@ had disappeared or been deleted. An edit usually repeats most of its message. Th
 
 **Cost.** After that, the command line's `read` shows the failure without the words.
 
+A browser now [keeps them for as long as their message lasts](finding-what-woke-you.md).
+
 **Test.** `an_edit_that_failed_does_not_outlast_its_message`.
 
 Checked independently, by reading: no entry, segment or summary keeps a failed edit's words, in a browser or on the command line. They did have another way to stay, as a browser's draft, which is [N99](n99-an-edit-outlasted-its-message-as-a-draft.md).

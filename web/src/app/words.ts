@@ -107,7 +107,6 @@ export function notice(row: Notice): string {
     case "renamed":
       return `${row.by} changed the name or topic. The name is “${row.name}”${row.topic && `, and the topic “${row.topic}”`}`;
     case "failed":
-      if (row.edits) return `Edit not sent: ${row.reason}`;
       return `Not ${row.text === null ? "done" : "sent"}: ${row.reason}`;
     case "partial":
       return `Done only in part: ${row.reason}`;

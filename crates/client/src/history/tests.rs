@@ -23,6 +23,9 @@ struct Driver {
     now_ms: u64,
     /// The most segments that were ever in memory.
     peak: usize,
+    /// The model's read marks, and the read messages to which edits have added unshown mentions.
+    read: BTreeMap<GroupId, Position>,
+    added: BTreeSet<Position>,
 }
 
 impl Driver {
@@ -198,7 +201,14 @@ fn late_messages_and_what_is_applied_again_read_as_in_a_whole_conversation() {
 
 fn push_to_both(driver: &mut Driver, whole: &mut Conversation, entry: &Entry) -> Position {
     let position = driver.history.push(entry.clone());
+    let read = driver.read.get(&entry.group).copied().unwrap_or(0);
+    let mentions = |whole: &Conversation| {
+        let items = whole.items().iter().filter(|it| it.position <= read && it.mentions(ME));
+        BTreeSet::from_iter(items.map(|it| it.position))
+    };
+    let before = mentions(whole);
     whole.push(position, entry.clone());
+    driver.added.extend(mentions(whole).difference(&before));
     if let Some(timer) = Timer::on_arrival(entry, driver.now_ms.into()) {
         whole.set_timer(position, timer);
     }
@@ -231,11 +241,16 @@ fn compare(
             assert_eq!(history.stretch(*group, None, 2000)?.items, Vec::from_iter(&items));
             Ok(())
         });
-        assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
+        driver.read.insert(*group, habits.read);
+        let mut unread = habits.unread(whole, ME);
+        unread.mentioned |=
+            driver.added.iter().filter_map(|it| whole.item(*it)).any(|it| it.mentions(ME));
+        assert_eq!(driver.history.unread(*group), unread);
         driver.save();
         habits.read = habits.read.max(around);
         for item in &items[start..end] {
             whole.mark_shown(item.position, driver.now_ms);
+            driver.added.remove(&item.position);
             driver.ask(|history| history.mark_shown(*group, item.position));
         }
         driver.ask(|history| history.mark_read(*group, around));
@@ -287,10 +302,10 @@ fn a_message_that_release_0_1_0_stored_unread_waits_to_be_shown() {
     for (record, words) in (1..).zip(["was read", "is shown", "is skipped"]) {
         segment.push(record, entry(GROUPS[0], 0, message("eve", record, text(words.into(), 60))));
     }
-    // It counted every lifetime from the log's time, and its summaries lacked the last field.
+    // It counted every lifetime from the log's time, and its summaries lacked the last two fields.
     segment.mark_read(3);
     let mut summary = encode(&(0u32, Summary::of(GROUPS[0], &segment, None, 1, ME, true)));
-    assert_eq!(summary.pop(), Some(0));
+    assert_eq!(summary.split_off(summary.len() - 3), [0; 3]);
     driver.head = Some(encode(&(3u64, 1u32, Vec::<()>::new())));
     driver.summaries.insert(0, summary);
     driver.segments.insert(0, encode(&segment.items()));
