@@ -6,7 +6,7 @@ use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Errand, Kind};
-use crate::{CommandError, Device, PolicyEdit, Wish, WishId};
+use crate::{CommandError, Device, MessageId, PolicyEdit, Wish, WishId};
 
 /// A longer list of people is cut short.
 const NAMES: usize = 4;
