@@ -215,6 +215,12 @@ fn push_to_both(driver: &mut Driver, whole: &mut Conversation, entry: &Entry) ->
     position
 }
 
+fn unread(driver: &Driver, whole: &Conversation, habits: &Habits) -> Unread {
+    let unread = habits.unread(whole, ME);
+    let mut added = driver.added.iter().filter_map(|it| whole.item(*it));
+    Unread { mentioned: unread.mentioned || added.any(|it| it.mentions(ME)), ..unread }
+}
+
 fn compare(
     driver: &mut Driver,
     wholes: &mut [(GroupId, Conversation, Habits)],
@@ -241,11 +247,7 @@ fn compare(
             assert_eq!(history.stretch(*group, None, 2000)?.items, Vec::from_iter(&items));
             Ok(())
         });
-        driver.read.insert(*group, habits.read);
-        let mut unread = habits.unread(whole, ME);
-        unread.mentioned |=
-            driver.added.iter().filter_map(|it| whole.item(*it)).any(|it| it.mentions(ME));
-        assert_eq!(driver.history.unread(*group), unread);
+        assert_eq!(driver.history.unread(*group), unread(driver, whole, habits));
         driver.save();
         habits.read = habits.read.max(around);
         for item in &items[start..end] {
@@ -254,7 +256,8 @@ fn compare(
             driver.ask(|history| history.mark_shown(*group, item.position));
         }
         driver.ask(|history| history.mark_read(*group, around));
-        assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
+        driver.read.insert(*group, habits.read);
+        assert_eq!(driver.history.unread(*group), unread(driver, whole, habits));
         hits.extend(whole.search(&words).take(15).map(|item| (item.time_ms, item.position)));
     }
     hits.sort_by(|one, two| two.cmp(one));
