@@ -93,7 +93,8 @@ fn a_muted_group_tells_only_of_mentions_and_nothing_is_told_that_was_read_or_tak
     let shift = ada.ok(&["send", "Quay", "shift at 6"])[0]["record"].to_string();
     hear("Canteen", "tea", "tea");
     ada.ok(&["edit", "Quay", &shift, "shift at 6, @bram"]);
-    assert_eq!(told.next()["text"], "shift at 6, @bram");
+    let alert = told.next();
+    assert_eq!(json!([alert["text"], alert["mention"]]), json!(["A disappearing message", true]));
     ada.ok(&["edit", "Quay", &shift, "shift at 7, @bram"]);
     hear("Canteen", "cake", "cake");
 }
