@@ -23,6 +23,9 @@ struct Driver {
     now_ms: u64,
     /// The most segments that were ever in memory.
     peak: usize,
+    /// The model's read marks, and the read messages to which edits have added unshown mentions.
+    read: BTreeMap<GroupId, Position>,
+    added: BTreeSet<Position>,
 }
 
 impl Driver {
@@ -198,11 +201,24 @@ fn late_messages_and_what_is_applied_again_read_as_in_a_whole_conversation() {
 
 fn push_to_both(driver: &mut Driver, whole: &mut Conversation, entry: &Entry) -> Position {
     let position = driver.history.push(entry.clone());
+    let read = driver.read.get(&entry.group).copied().unwrap_or(0);
+    let mentions = |whole: &Conversation| {
+        let items = whole.items().iter().filter(|it| it.position <= read && it.mentions(ME));
+        BTreeSet::from_iter(items.map(|it| it.position))
+    };
+    let before = mentions(whole);
     whole.push(position, entry.clone());
+    driver.added.extend(mentions(whole).difference(&before));
     if let Some(timer) = Timer::on_arrival(entry, driver.now_ms.into()) {
         whole.set_timer(position, timer);
     }
     position
+}
+
+fn unread(driver: &Driver, whole: &Conversation, habits: &Habits) -> Unread {
+    let unread = habits.unread(whole, ME);
+    let mut added = driver.added.iter().filter_map(|it| whole.item(*it));
+    Unread { mentioned: unread.mentioned || added.any(|it| it.mentions(ME)), ..unread }
 }
 
 fn compare(
@@ -231,15 +247,17 @@ fn compare(
             assert_eq!(history.stretch(*group, None, 2000)?.items, Vec::from_iter(&items));
             Ok(())
         });
-        assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
+        assert_eq!(driver.history.unread(*group), unread(driver, whole, habits));
         driver.save();
         habits.read = habits.read.max(around);
         for item in &items[start..end] {
             whole.mark_shown(item.position, driver.now_ms);
+            driver.added.remove(&item.position);
             driver.ask(|history| history.mark_shown(*group, item.position));
         }
         driver.ask(|history| history.mark_read(*group, around));
-        assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
+        driver.read.insert(*group, habits.read);
+        assert_eq!(driver.history.unread(*group), unread(driver, whole, habits));
         hits.extend(whole.search(&words).take(15).map(|item| (item.time_ms, item.position)));
     }
     hits.sort_by(|one, two| two.cmp(one));
@@ -287,10 +305,10 @@ fn a_message_that_release_0_1_0_stored_unread_waits_to_be_shown() {
     for (record, words) in (1..).zip(["was read", "is shown", "is skipped"]) {
         segment.push(record, entry(GROUPS[0], 0, message("eve", record, text(words.into(), 60))));
     }
-    // It counted every lifetime from the log's time, and its summaries lacked the last field.
+    // It counted every lifetime from the log's time, and its summaries lacked the last two fields.
     segment.mark_read(3);
     let mut summary = encode(&(0u32, Summary::of(GROUPS[0], &segment, None, 1, ME, true)));
-    assert_eq!(summary.pop(), Some(0));
+    assert_eq!(summary.split_off(summary.len() - 3), [0; 3]);
     driver.head = Some(encode(&(3u64, 1u32, Vec::<()>::new())));
     driver.summaries.insert(0, summary);
     driver.segments.insert(0, encode(&segment.items()));
@@ -362,4 +380,68 @@ fn late_messages_in_many_segments_do_not_make_one_reaction_read_them_all() {
         assert_eq!(reactions, (record != 750).then_some(1));
     }
     assert!(driver.peak < 4, "{} segments were in memory", driver.peak);
+}
+
+/// A driver whose first message, by `sender`, is many segments back, and which has read everything.
+fn after_a_long_talk(sender: &str, first: Payload) -> Driver {
+    let mut driver = Driver::default();
+    driver.restart();
+    take(&mut driver, message(sender, 1, first));
+    (2..=50).for_each(|at| take(&mut driver, message("eve", at, text("x".repeat(3000), 0))));
+    driver.ask(|history| history.mark_read(GROUPS[0], 50));
+    driver
+}
+
+fn take(driver: &mut Driver, kind: Kind) {
+    driver.history.push(entry(GROUPS[0], 0, kind));
+    driver.finish();
+    driver.restart();
+}
+
+#[test]
+fn a_mention_that_an_edit_adds_waits_until_it_is_shown_and_comes_before_unread_ones() {
+    let mut driver = after_a_long_talk("eve", Payload::text("berth 4"));
+    let next = |driver: &mut Driver, after| driver.ask(|it| it.next_mention(GROUPS[0], after));
+    take(&mut driver, message("eve", 51, Payload::edit(1, "berth 4, @ada")));
+    assert_eq!(driver.history.unread(GROUPS[0]), Unread { count: 0, mentioned: true });
+    (52..=53).for_each(|at| take(&mut driver, message("eve", at, Payload::text("@ada"))));
+    assert_eq!(next(&mut driver, 52), Some(1));
+    driver.ask(|history| history.mark_shown(GROUPS[0], 1));
+    take(&mut driver, message("eve", 54, Payload::edit(1, "berth 5, @ada")));
+    assert_eq!([0, 52, 53].map(|after| next(&mut driver, after)), [Some(52), Some(53), None]);
+}
+
+#[test]
+fn a_failed_edit_keeps_its_words_until_it_is_discarded_or_its_message_goes() {
+    let endings: [fn(&mut Driver); 4] = [
+        |driver| driver.ask(|history| history.discard(GROUPS[0], 51)),
+        |driver| take(driver, message(ME, 51, Payload::deletion(1))),
+        |driver| driver.history.clear(GROUPS[0]),
+        |driver| driver.now_ms = 40 * DAY_MS,
+    ];
+    for end in endings {
+        let mut driver = after_a_long_talk(ME, text("berth 4".into(), 60));
+        let payload = Some(Payload::edit(1, "berth 5").to_bytes());
+        take(&mut driver, Kind::Failed { reason: String::new(), payload });
+        assert_eq!(driver.history.failed_edit(GROUPS[0], 51).unwrap().text, "berth 5");
+        end(&mut driver);
+        driver.finish();
+        assert!(!driver.holds("berth 5"));
+    }
+}
+
+#[test]
+fn an_excerpt_shows_its_match_in_any_script() {
+    let cases = [("and so on ", "Café", "cafe"), ("明日は晴れ", "倉庫", "倉庫")];
+    for (filler, word, typed) in cases {
+        for repeats in [0, 5, 51, 103, 3000] {
+            let (mut history, filler) = (History::new(ME), filler.repeat(repeats));
+            let said = Payload::text(format!("{filler}{word}{filler}"));
+            history.push(entry(GROUPS[0], 0, message("eve", 1, said)));
+            history.advance(0).unwrap();
+            let mut search = Search::new(&history, typed, 1);
+            let shown = search.advance(&history).unwrap()[0].1.said().unwrap().text().unwrap();
+            assert!(String::from_iter(shown.chars().take(45)).contains(word), "{shown}");
+        }
+    }
 }
