@@ -34,9 +34,19 @@ pub enum Unreadable {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    encode_as(VERSION, value)
+}
+
+/// Writes an item of history that each replica derives from a log entry. A restart derives it again,
+/// and the archive compares the result with what it stored, so no release may change these bytes.
+pub(crate) fn encode_derived(value: &impl Serialize) -> Bytes {
+    encode_as(V9, value)
+}
+
+fn encode_as(version: u8, value: &impl Serialize) -> Bytes {
     let size = postcard::experimental::serialized_size(value).unwrap_or(0);
     let mut bytes = Vec::with_capacity(1 + size);
-    bytes.push(VERSION);
+    bytes.push(version);
     postcard::to_io(value, bytes).expect("our types always serialise into memory").into()
 }
 

@@ -178,7 +178,7 @@ impl Shard {
 
         if let Some(Transition { group_info, welcomes, checkpoint, .. }) = transition {
             let start = EpochStart { record: bytes.clone(), group_info: group_info.clone() };
-            effects.append(Stream::Epochs(id), epoch, format::encode(&start));
+            effects.append(Stream::Epochs(id), epoch, format::encode_derived(&start));
             if let Some(welcomes) = welcomes {
                 effects.append(Stream::Welcomes(id), epoch, welcomes.clone());
             }
