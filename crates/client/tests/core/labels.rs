@@ -358,13 +358,8 @@ fn a_rename_shuts_out_no_message_and_is_no_change_of_policy() {
     assert!(!events.any(|it| matches!(it, GroupEvent::Entered(it) if sets_policy(&it.via))));
 }
 
-#[test]
-fn a_name_that_the_last_release_queued_as_a_message_is_set_even_before_a_leave() {
-    let (mut world, group) = World::with_group(3);
-    world.go_offline(1);
-    world.send(1, group, "stand-in");
-    world.send(1, group, "behind the name");
-    world.wish(1, group, Wish::Leave);
+/// Turns a message on phone 1's disk into a name, as release 0.1.0 queued one.
+fn make_stand_in_a_name(world: &mut World) {
     let name = GroupName { text: "dock 9".into(), signer: world.id(1), ..GroupName::default() };
     let (old, new) = (b"\x01\x08stand-in", postcard::to_stdvec(&(2u8, name)).unwrap());
     for value in world.phones[1].disk.values_mut() {
@@ -372,6 +367,16 @@ fn a_name_that_the_last_release_queued_as_a_message_is_set_even_before_a_leave()
             value.splice(at..at + old.len(), new.clone());
         }
     }
+}
+
+#[test]
+fn a_name_that_the_last_release_queued_as_a_message_is_set_even_before_a_leave() {
+    let (mut world, group) = World::with_group(3);
+    world.go_offline(1);
+    world.send(1, group, "stand-in");
+    world.send(1, group, "behind the name");
+    world.wish(1, group, Wish::Leave);
+    make_stand_in_a_name(&mut world);
     world.crash(1);
     world.crash(1);
     assert_eq!(world.view(1, group).renames().count(), 1);
@@ -379,4 +384,24 @@ fn a_name_that_the_last_release_queued_as_a_message_is_set_even_before_a_leave()
     world.settle();
     assert_eq!((label(&world, 2, group).0, failures(&world, 1, group)), ("dock 9", 0));
     assert_eq!(world.phones[2].heard(group), ["behind the name"]);
+}
+
+/// The copy cannot read its original's later message, which in that release may have been a name.
+#[test]
+fn a_name_that_the_last_release_queued_is_not_set_again_from_a_backup() {
+    let (mut world, group) = World::with_group(3);
+    world.go_offline(1);
+    world.send(1, group, "stand-in");
+    world.settle();
+    let backup = world.phones[1].disk.clone();
+    world.go_online(1);
+    world.send(1, group, "later");
+    world.settle();
+    world.phones[1].disk = backup;
+    make_stand_in_a_name(&mut world);
+    world.restore(1, world.phones[1].disk.clone());
+    let wish = world.view(1, group).renames().next().unwrap();
+    world.settle();
+    assert_eq!(label(&world, 2, group).0, "dock 7");
+    assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Unknown));
 }

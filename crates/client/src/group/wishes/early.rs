@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_protocol::limits::ASK_REMOVALS;
 use hawser_protocol::wire::{Ask, HeldSeat, Removal, SeatList, SeatQuery};
 use hawser_protocol::{DeviceId, handle};
 
@@ -22,6 +23,8 @@ use crate::wish::WishId;
 /// The wait before a query is repeated. It doubles with each repeat.
 const FIRST_WAIT_MS: u64 = 250;
 const MOST_DOUBLINGS: u32 = 5;
+/// The most batches of wishes in an Ask. Each has Removals of people and of devices, for two epochs.
+const BATCHES: usize = ASK_REMOVALS / 4;
 
 /// A group's SeatQueries. None of this is saved.
 #[derive(Debug, Default)]
@@ -70,6 +73,21 @@ impl SeatQueries {
 
     pub(in crate::group) fn has_found(&self, person: &str) -> Option<bool> {
         self.people.get(person)?.1
+    }
+
+    /// An answer identifies only so many newcomers. The next query leaves out those who were found,
+    /// so its answer says nothing of them.
+    fn note_people(&mut self, id: u64, seated: &HandleSet, is_whole: bool) {
+        let mut has_progressed = false;
+        for (person, (first_query, found)) in &mut self.people {
+            if found.is_none() && *first_query <= id && (is_whole || seated.contains(person)) {
+                *found = Some(seated.contains(person));
+                has_progressed = true;
+            }
+        }
+        if has_progressed {
+            self.rewind();
+        }
     }
 
     fn unanswered(&self) -> impl Iterator<Item = &String> {
@@ -134,8 +152,20 @@ impl Wishes {
         epoch: u64,
         cx: &mut Scope,
     ) -> Vec<Removal> {
+        // A relay refuses a whole Removal if one target is forbidden, so wishes share as few as can be.
+        let batches = ready.chunks(ready.len().div_ceil(BATCHES).max(1));
+        batches.flat_map(|batch| self.sign_batch(batch, members, epoch, cx)).collect()
+    }
+
+    fn sign_batch(
+        &mut self,
+        batch: &[usize],
+        members: &[(Peer, Option<u64>)],
+        epoch: u64,
+        cx: &mut Scope,
+    ) -> Vec<Removal> {
         let (mut devices, mut owners) = (BTreeSet::new(), BTreeSet::new());
-        for at in ready {
+        for at in batch {
             let wish = &mut self.pending[*at];
             for (peer, record) in members {
                 if wish.names(peer, cx.device.id)
@@ -172,11 +202,7 @@ impl Wishes {
         let is_whole = seats.len() == list.seats.len() && list.next >= cursor;
         let is_member = list.asker_record.is_some();
         let seated = HandleSet::from_iter(seats.iter().map(|(peer, _)| peer.person.clone()));
-        for (person, (first_query, found)) in &mut self.queries.people {
-            if *first_query <= list.id && ((is_whole && is_member) || seated.contains(person)) {
-                *found = Some(seated.contains(person));
-            }
-        }
+        self.queries.note_people(list.id, &seated, is_whole && is_member);
         let mut follows_addition = false;
         for wish in &mut self.pending {
             follows_addition |= wish.begun.is_some() && wish.entrants().is_some();

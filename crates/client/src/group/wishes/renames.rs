@@ -39,6 +39,16 @@ impl Wishes {
         }
     }
 
+    /// Another copy of the device has sent a message that this one never had. Under release 0.1.0
+    /// that may have been a later name, so the adopted ones are given up.
+    pub(in crate::group) fn note_unknown_own_message(&mut self, cx: &mut Scope) {
+        for wish in self.pending.iter_mut().filter(|it| it.aim.is_rename() && it.asked.precedes(0))
+        {
+            (wish.is_blind, wish.may_be_sent) = (true, true);
+            cx.touch(Part::Wish(wish.id));
+        }
+    }
+
     pub(in crate::group) fn renames(&self) -> impl Iterator<Item = WishId> {
         self.pending.iter().filter(|it| it.aim.is_rename()).map(|it| it.id)
     }

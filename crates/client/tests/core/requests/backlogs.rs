@@ -1,8 +1,8 @@
 //! A removal or a leave takes effect at once, however far behind its asker is.
 
-use hawser_client::{Outcome, Wish, WishId};
+use hawser_client::{Outcome, PolicyEdit, Wish, WishId};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Ask, notice, request};
+use hawser_protocol::wire::{Ask, Who, notice, request};
 
 use super::{add, ask_live, come_back, is_done, is_in, remove, scene};
 use crate::world::{Health, World};
@@ -140,4 +140,95 @@ fn a_relay_cannot_have_a_removal_signed_for_somebody_else() {
     let names = |ask: &Ask| ask.removals.iter().any(|it| it.targets.contains(&tablet));
     let mut requests = world.requests.iter().map(|(_, it)| &it.kind);
     assert!(!requests.any(|it| matches!(it, Some(request::Kind::Ask(ask)) if names(ask))));
+}
+
+/// Phone 1 sleeps before it has an answer, and its clock shows this much of that.
+fn remove_and_sleep(shown_ms: u64) {
+    for is_sent in [false, true] {
+        let (mut world, group) = behind(false, |_, _| {});
+        world.tamper = Box::new(move |phone, notice| match notice.kind {
+            Some(notice::Kind::SeatList(_)) => vec![],
+            _ if phone == 1 && !is_sent => vec![],
+            _ => vec![notice],
+        });
+        let id = ask_live(&mut world, group, remove("p3"));
+        world.run(500);
+        assert_eq!(is_in(&world, group, 3), !is_sent);
+        for wish in [remove("p3"), add("p3")] {
+            world.wish(0, group, wish);
+            world.run(300);
+        }
+        assert!(is_in(&world, group, 3));
+        // No link outlasts the sleep.
+        world.now_ms += shown_ms;
+        for health in [Health::Dead, Health::Up] {
+            (0..9).for_each(|node| world.set_health(node, health));
+        }
+        world.tamper = Box::new(|_, notice| vec![notice]);
+        let outcome = come_back(&mut world, group, id);
+        assert!(is_in(&world, group, 3), "the removal undid a later addition");
+        assert_eq!(is_done(&outcome), is_sent, "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_removal_that_is_asked_for_just_before_a_sleep_does_not_undo_a_later_addition() {
+    remove_and_sleep(3_600_000);
+}
+
+/// Bug N240. The device sees just what it would if its relay had restarted.
+#[test]
+#[should_panic(expected = "the removal undid a later addition")]
+fn a_removal_undoes_no_later_addition_although_the_clock_shows_no_sleep() {
+    remove_and_sleep(0);
+}
+
+#[test]
+fn a_forbidden_removal_holds_up_no_other() {
+    let (mut world, group) = behind(false, |world, group| {
+        let (remove, demote) = (Some(Who::Anyone), vec!["p1".into()]);
+        world.grant(
+            0,
+            group,
+            Wish::EditPolicy(PolicyEdit { remove, demote, ..Default::default() }),
+        );
+    });
+    ask_live(&mut world, group, remove("p0"));
+    check((world, group), remove("p3"), &[3], false);
+}
+
+#[test]
+fn more_newcomers_than_one_answer_identifies_are_found_without_backoff() {
+    let (mut world, group) = behind(false, |world, group| {
+        let newcomers = Vec::from_iter((0..8).map(|n| world.enrol(&format!("new{n}"))));
+        world.settle();
+        let wish = Wish::Add(newcomers.iter().map(|it| world.id(*it)).collect());
+        assert!(is_done(&world.grant(0, group, wish)));
+    });
+    // A relay's limit is 1,024 certificates.
+    world.tamper = Box::new(|_, mut notice| {
+        if let Some(notice::Kind::SeatList(list)) = &mut notice.kind {
+            list.seats.iter_mut().skip(1).for_each(|seat| seat.certificate = Default::default());
+        }
+        vec![notice]
+    });
+    let people = Vec::from_iter((0..8).map(|n| format!("new{n}")));
+    world.go_online(1);
+    world.phones[1].device.look_for_members(group, people.clone(), world.now_ms).unwrap();
+    world.run(4000);
+    let found = people.iter().filter(|it| world.view(1, group).has_found(it) == Some(true));
+    assert_eq!(found.count(), people.len());
+}
+
+#[test]
+fn a_removal_that_is_sent_again_after_a_restart_spares_the_new_device_of_one_who_has_returned() {
+    let (mut world, group) = behind(false, |_, _| {});
+    let id = ask(&mut world, group, remove("p3"));
+    world.go_offline(1);
+    world.crash(1);
+    for phone in [3, 5] {
+        world.grant(0, group, Wish::Add(vec![world.id(phone)]));
+    }
+    assert!(is_done(&come_back(&mut world, group, id)));
+    assert!(is_in(&world, group, 3) && is_in(&world, group, 5));
 }

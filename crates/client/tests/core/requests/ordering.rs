@@ -545,3 +545,29 @@ fn a_backup_from_before_a_forgotten_seat_was_entered_does_not_call_its_messages_
 fn a_backup_from_before_a_forgotten_seat_was_entered_repeats_no_message_in_a_new_seat() {
     assert_eq!(send_from_forgotten_seat(true).1, 1, "the message was sent twice");
 }
+
+#[test]
+fn a_leave_that_is_sent_ahead_of_a_rejoin_ends_although_it_missed_the_other_departure() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(0);
+    world.wish(1, group, Wish::Leave);
+    world.run(10_000);
+    world.go_offline(1);
+    world.skip_days(70);
+    let wish = world.wish(0, group, Wish::Leave);
+    world.go_online(0);
+    world.run(10_000);
+    let outcome = world.phones[0].outcome(group, wish);
+    assert!(matches!(outcome, Some(Outcome::Done { .. })), "{outcome:?}");
+    assert!(!world.phones[0].events(group).any(|it| matches!(it, GroupEvent::Alarm { .. })));
+}
+
+#[test]
+fn an_addition_that_is_asked_for_offline_is_refused_by_an_earlier_removal_that_was_unread() {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    world.grant(0, group, remove("p3"));
+    let wish = queue(&mut world, group, add("p3"));
+    assert_eq!(super::reason(&come_back(&mut world, group, wish)), Some(Reason::WrongEpoch));
+    assert!(!is_in(&world, group, 3));
+}
