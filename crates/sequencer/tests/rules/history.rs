@@ -94,3 +94,12 @@ fn a_message_acknowledged_while_a_leap_was_being_agreed_is_kept_for_thirty_days_
         assert!(!is_kept(&dock));
     }
 }
+
+/// An upgraded relay derives these again from its log, and stops if they differ from those stored.
+#[test]
+fn an_epochs_item_has_the_version_that_the_first_release_derived() {
+    let dock = Dock::open(2);
+    let items = &dock.node.host.history[&Stream::Epochs(GROUP)];
+    let (_, item) = &items[&1];
+    assert_eq!(item[0], 9);
+}

@@ -232,3 +232,13 @@ fn a_removal_that_is_sent_again_after_a_restart_spares_the_new_device_of_one_who
     assert!(is_done(&come_back(&mut world, group, id)));
     assert!(is_in(&world, group, 3) && is_in(&world, group, 5));
 }
+
+/// Bug N241. The relay's answer comes behind all the records that the device has given credit for.
+#[test]
+#[should_panic(expected = "a target read on")]
+fn a_removal_of_a_newcomer_waits_for_no_backlog_on_a_slow_link() {
+    let (mut world, group) = behind(false, |world, group| _ = world.grant(0, group, add("p4")));
+    world.phones[1].config.credit_bytes = 1 << 20;
+    world.crash(1);
+    check((world, group), remove("p4"), &[4], false);
+}
