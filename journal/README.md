@@ -472,7 +472,13 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N212: `call-off` left a move or a drain that a leader had logged](n212-call-off-left-a-logged-move.md)
 - [N213: A queued message was reported as unknown during an upgrade](n213-a-queued-message-was-called-unknown-in-an-upgrade.md)
 - [N214: An image made just after the founding never expired](n214-a-new-clusters-image-never-expired.md)
+- [N240: A removal that was asked for just before a sleep undid a later addition](n240-a-removal-outlived-a-sleep.md)
+- [N241: A removal can still wait for its asker's backlog](n241-a-removal-can-still-wait-for-a-backlog.md)
+- [N242: Upgraded relays derived other history from their logs, and all exited](n242-upgraded-relays-derived-other-history.md)
+- [N243: A rename in a backup of release 0.1.0 undid its original's later one](n243-a-restored-rename-undid-its-originals.md)
+- [N244: Messages outran the first page of commits](n244-messages-outran-the-first-page-of-commits.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
 - [Orders, expiry and upgrading were tried off loopback](operations-were-tried-off-loopback.md)
+- [Changes behind a backlog were checked independently](changes-behind-a-backlog-were-checked.md)
