@@ -102,7 +102,9 @@ test("a file of 25 MB waits offline, and arrives whole though a relay is killed"
 
 test("a hostile file is never shown, whatever it is called", async ({ harbor, phone }) => {
   const chidi = await harbor.member("chidi");
-  const ada = await (await phone()).join(await harbor.invite("ada"));
+  // All five must be in view, and the view does not follow a burst that overflows it.
+  const tall = { viewport: { width: 390, height: 1600 } };
+  const ada = await (await phone(tall)).join(await harbor.invite("ada"));
   await chidi(["create", GROUP, "ada"]);
   await ada.visit(GROUP);
   const svg = `<svg xmlns="http://www.w3.org/2000/svg" onload="throw 1"><rect width="9" height="9"/></svg>`;
