@@ -31,7 +31,13 @@ pub(crate) fn skip_to(fleet: &Fleet, days: f64) {
         shards.as_array().unwrap().iter().map(|shard| shard["applied"].as_u64()).collect()
     };
     archived(fleet);
-    let before = applied();
+    // An entry in flight across the leap would look like a long stop, after which the last records
+    // are rightly kept for longer. A sweep follows a change of retention within a second.
+    let before = eventually("the logs to rest", || {
+        let before = applied();
+        std::thread::sleep(std::time::Duration::from_millis(1200));
+        (applied() == before).then_some(before)
+    });
     fleet.skip_to(days);
     // Any entry advances a log, so that alone does not show that the nodes have followed the leap.
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
