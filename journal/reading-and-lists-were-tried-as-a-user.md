@@ -10,6 +10,7 @@ A tester who wrote none of them tried [lifetimes](lifetimes-start-when-shown.md)
 
 A link to `/wiki/JR東日本` led to `/wiki/JR`. No rule can always tell a path from the words after it. A link that begins the text or follows a space now keeps such a path, as its writer uses spaces.
 One that is joined to earlier words still ends there, and so does any at hiragana or Hangul, which are mostly particles. The price is that Chinese words which directly follow a leading link join it.
+Our first pattern looked back from each change of script for the link's start. That was quadratic, and took 35 ms on 2,000 alternating characters, so it now scans forward.
 
 ## What held
 

@@ -2,24 +2,29 @@
 
 import { find } from "linkifyjs";
 
-/** Where a link ends although no space follows. */
-const BREAKS = [
-  // At Chinese or Japanese punctuation, or a character that turns the text's direction.
-  /(?=[、。〈-】！（），：；？\p{Bidi_Control}])/u,
-  // At a Japanese or Korean particle after ASCII.
-  /(?<=[a-z\d])(?=[\p{sc=Hira}\p{sc=Hang}])/u,
-  // Where another script that has no spaces follows ASCII, but not in the path of a link that begins
-  // the text or follows a space. Its writer would have put a space after it too.
-  /(?<=[a-z\d])(?=[\p{sc=Han}\p{sc=Kana}\p{sc=Thai}])(?<!(?:^|\s)https:\/\/[^\s/]+\/(?:(?!:\/\/)\S)*)/u,
-  // Before the next link.
-  /(?<=[^\0-~])(?=https:)/u,
-];
-const BREAK = new RegExp(BREAKS.map(({ source }) => source).join("|"), "iu");
+/**
+ * Where a link ends although no space follows: at Chinese or Japanese punctuation, at a character
+ * that turns the text's direction, and at a Japanese or Korean particle after ASCII.
+ */
+const BREAK =
+  /(?=[、。〈-】！（），：；？\p{Bidi_Control}])|(?<=[a-z\d])(?=[\p{sc=Hira}\p{sc=Hang}])|(?<=[^\0-~])(?=https:)/iu;
+/**
+ * Each empty match is another such place, where a script that has no spaces follows ASCII. The others
+ * skip a link that begins the text or follows a space, as its writer would put a space after it too.
+ */
+const SCRIPT_BREAK =
+  /(?<!\S)https:\/\/[!-.0-~]+\/(?:(?!https:)\S)*|(?<=[a-z\d])(?=[\p{sc=Han}\p{sc=Kana}\p{sc=Thai}])/giu;
+
+/** The stretches of a text that no link crosses. */
+function runs(text: string) {
+  const cuts = [...text.matchAll(SCRIPT_BREAK)].flatMap((it) => (it[0] ? [] : it.index));
+  return [0, ...cuts].flatMap((start, at) => text.slice(start, cuts[at]).split(BREAK));
+}
 
 /** A text cut into parts, of which every second is a link. */
 export function splitAtLinks(text: string): string[] {
   const parts = [""];
-  for (const run of text.split(BREAK)) {
+  for (const run of runs(text)) {
     let at = 0;
     for (const { start, end, value } of run.includes("://") ? find(run, "url") : []) {
       if (!/^https:\/\//i.test(value) || !host(value)) continue;
