@@ -28,4 +28,4 @@ It was measured only in the simulator.
 **What is left.** Nothing limits what the first leader lets in before its heartbeats are late. At sixteen times the capacity, four of eight seeds fail, and in one some node was out of touch for all of the 80 s that followed.
 
 **Tests.** N106's test keeps its seed and its limit. `a_surge_on_thin_links_seldom_leaves_a_node_out_of_touch_whatever_the_seed` allows two failures in 19 seeds.
-The expected failure is now `a_far_greater_surge_on_thin_links_leaves_the_nodes_in_touch`, as at four times the capacity it would fail only by chance.
+The expected failure, `a_surge_on_thin_links_leaves_the_nodes_in_touch_whatever_the_seed`, keeps its load and limits, and tries more seeds. We first gave it four times the load instead, which an independent review found less strict.

@@ -47,4 +47,4 @@ An old `chat` was not tried, but shares the device as `notify` does. Nor was a b
 | Unread expiry | As strict for the new rule, with the same gap and erasure. The followers' scene now has a message that was shown, and no longer one that expired unshown |
 | "Moments left" | Its case is gone. Its successor checks the whole lifetime to the millisecond, for the same dates and one more |
 | `slices.rs` | As strict. The count of steps is unchanged, and the expected order no longer comes from the product's code |
-| N182's | **Not as strict.** It required no failure in 19 seeds, and now allows two, while the expected failure has four times the load and no count of saved messages. Those two could have lasted any time, so we limited them to 5 s. The rare failure at the old load has no expected failure, and N182 rightly stays open |
+| N182's | **Not as strict.** It required no failure in 19 seeds, and now allows two, while the expected failure has four times the load and no count of saved messages. Those two could have lasted any time, so we limited them to 5 s. The rare failure at the old load has no expected failure, and N182 rightly stays open. The old expected failure has since been restored |

@@ -2,9 +2,9 @@
 
 use super::*;
 
-/// Nine nodes' links are offered 480 KB of log a second for 10 s, about `times` what they carry.
+/// Nine nodes' links carry 125 KB of log a second, and are offered four times that for 10 s.
 /// Returns the steps in which some node was out of touch, and how many messages were saved.
-fn surge(seed: u64, times: u32) -> (u32, usize) {
+fn surge(seed: u64) -> (u32, usize) {
     let mut world = started(Shape { page_cache_mib: 1, ..shape(9, 12) }, seed);
     let groups = Vec::from_iter((0..12).map(|phone| {
         let policy = open_policy(&world, phone);
@@ -12,7 +12,7 @@ fn surge(seed: u64, times: u32) -> (u32, usize) {
     }));
     run_for(&mut world, 3000);
     for from in (0..9).map(NodeId) {
-        world.hardware.narrow((0..9).map(|to| (from, NodeId(to))), 4_000_000 / times);
+        world.hardware.narrow((0..9).map(|to| (from, NodeId(to))), 1_000_000);
     }
     let mut steps_out_of_touch = 0;
     for step in 0..1800 {
@@ -33,24 +33,32 @@ fn surge(seed: u64, times: u32) -> (u32, usize) {
 
 #[test]
 fn a_surge_on_thin_links_waits_on_the_phones_and_leaves_the_nodes_in_touch() {
-    assert_eq!(surge(1, 4), (0, 2400));
+    assert_eq!(surge(1), (0, 2400));
 }
 
 /// Two seeds in three fail if each new leader lets in the whole backlog.
 #[test]
 fn a_surge_on_thin_links_seldom_leaves_a_node_out_of_touch_whatever_the_seed() {
-    let runs = Vec::from_iter((2..=20).map(|seed| surge(seed, 4)));
+    let runs = Vec::from_iter((2..=20).map(surge));
     assert!(runs.iter().all(|(_, saved)| *saved == 2400), "{runs:?}");
     assert!(runs.iter().filter(|(steps, _)| *steps > 0).count() <= 2, "{runs:?}");
     assert!(runs.iter().all(|(steps, _)| *steps <= 100), "out of touch for over 5 s: {runs:?}");
 }
 
-/// Bug N182: what the first leader lets in before its heartbeats are late is not limited.
+/// Bug N182: what the first leader lets in before its heartbeats are late is not limited. About
+/// one seed in seventy shows it.
 #[test]
 #[should_panic(expected = "nodes were out of touch")]
-fn a_far_greater_surge_on_thin_links_leaves_the_nodes_in_touch() {
-    for seed in 1..=20 {
-        assert_eq!(surge(seed, 16).0, 0, "nodes were out of touch with seed {seed}");
+fn a_surge_on_thin_links_leaves_the_nodes_in_touch_whatever_the_seed() {
+    for first in (2..1000).step_by(8) {
+        let runs = std::thread::scope(|scope| {
+            let seeds: [u64; 8] = std::array::from_fn(|it| first + it as u64);
+            seeds.map(|seed| scope.spawn(move || (seed, surge(seed)))).map(|it| it.join().unwrap())
+        });
+        for (seed, (steps_out_of_touch, saved)) in runs {
+            assert_eq!(saved, 2400);
+            assert_eq!(steps_out_of_touch, 0, "nodes were out of touch with seed {seed}");
+        }
     }
 }
 
