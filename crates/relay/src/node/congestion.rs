@@ -4,6 +4,7 @@
 //! limits let in can take a thin link many seconds to carry, and every node then falls out of touch.
 //! So once heartbeats come back late, a shard may have only as much uncommitted as it has lately
 //! committed in [`SPAN`]. Commits that are slow for any other reason, such as a disk, bring no limit.
+//! If every commit waits for a slow disk, the span stretches with its syncs, as a gateway's window does.
 //!
 //! Followers time the leader's heartbeats too, so one that succeeds it starts under the limit. Its
 //! own link is idle then, and it would otherwise let in every device's backlog at once.
@@ -13,7 +14,9 @@ use std::time::{Duration, Instant};
 /// Twice the longest round trip that the cluster's timers are made for.
 const LATE: Duration = Duration::from_millis(400);
 const SPAN: Duration = Duration::from_millis(500);
-/// There is always room for this much, so that the window can open again.
+/// A commit waits for up to two syncs of a slow disk. A third lets the window grow.
+const SPAN_SYNCS: u32 = 3;
+/// There is always room for this much in each [`SPAN`], so that the window can open again.
 const LEAST_BYTES: f64 = 16384.0;
 /// The limit lasts for this long after the last late heartbeat or refusal.
 const HOLD: Duration = Duration::from_secs(5);
@@ -25,13 +28,19 @@ pub(super) struct Congestion {
     limited_until: Option<Instant>,
     /// When heartbeats last took half of [`LATE`].
     queued: Option<Instant>,
-    /// The bytes of about the last [`SPAN`], as of `aged`.
+    /// How long the slow disk takes to sync that every commit waits for. Zero if there is none.
+    sync_time: Duration,
+    /// The bytes of about the last [span](Self::span), as of `aged`.
     committed: f64,
     refused: f64,
     aged: Option<Instant>,
 }
 
 impl Congestion {
+    pub(super) fn set_sync_time(&mut self, time: Duration) {
+        self.sync_time = time;
+    }
+
     pub(super) fn note_committed(&mut self, now: Instant, bytes: usize) {
         self.age(now);
         self.committed += bytes as f64;
@@ -64,7 +73,8 @@ impl Congestion {
         // Commits may take more than `SPAN` for another reason, and refusals would then never end.
         // So the window widens for as long as the link shows no queue.
         let quiet = self.queued.map_or(Duration::ZERO, |at| now.saturating_duration_since(at));
-        let window = self.committed.max(LEAST_BYTES) * quiet.div_duration_f64(HOLD).max(1.0);
+        let least = LEAST_BYTES * self.span().div_duration_f64(SPAN);
+        let window = self.committed.max(least) * quiet.div_duration_f64(HOLD).max(1.0);
         if uncommitted as f64 <= window {
             return Ok(());
         }
@@ -73,10 +83,47 @@ impl Congestion {
         Err((2.0 * self.refused / window).clamp(1.0, MOST_PATIENCE))
     }
 
+    fn span(&self) -> Duration {
+        SPAN + SPAN_SYNCS * self.sync_time
+    }
+
     fn age(&mut self, now: Instant) {
         let passed = now.saturating_duration_since(self.aged.replace(now).unwrap_or(now));
-        let kept = 1.0 / (1.0 + passed.div_duration_f64(SPAN));
+        let kept = 1.0 / (1.0 + passed.div_duration_f64(self.span()));
         self.committed *= kept;
         self.refused *= kept;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers 1,000 messages a second to a shard whose every commit needs a disk that syncs once a
+    /// second. One heartbeat is late. Returns how many are refused from 10 s to 40 s after it.
+    fn refusals(late_at_ms: u64) -> usize {
+        const BYTES: usize = 400;
+        let (start, mut congestion) = (Instant::now(), Congestion::default());
+        congestion.set_sync_time(Duration::from_secs(1));
+        let (mut waiting, mut syncing, mut refused) = (0, 0, 0);
+        for ms in 0..late_at_ms + 40_000 {
+            let now = start + Duration::from_millis(ms);
+            if ms % 1000 == 0 {
+                congestion.note_committed(now, syncing);
+                syncing = std::mem::take(&mut waiting);
+            }
+            let round_trip = if ms == late_at_ms { LATE } else { LATE / 4 };
+            match congestion.admit(now, round_trip, waiting + syncing, BYTES) {
+                Ok(()) => waiting += BYTES,
+                Err(_) => refused += usize::from(ms >= late_at_ms + 10_000),
+            }
+        }
+        refused
+    }
+
+    #[test]
+    fn one_late_heartbeat_beside_a_slow_disk_does_not_close_the_window() {
+        assert_eq!(refusals(20_000), 0, "under a settled leader");
+        assert_eq!(refusals(0), 0, "under a new leader");
     }
 }

@@ -415,7 +415,10 @@ impl Node {
                     }
                 }
             }
-            Event::SyncTimeChanged(time) => self.updates.push_back(Update::SyncTime(time)),
+            Event::SyncTimeChanged(time) => {
+                self.shards.iter_mut().for_each(|it| it.traffic.congestion.set_sync_time(time));
+                self.updates.push_back(Update::SyncTime(time));
+            }
             Event::NodesChanged => self.list_nodes(),
         }
         Ok(())
