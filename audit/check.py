@@ -42,6 +42,8 @@ class Message:
         self.acknowledged = self.refused = self.abandoned = False
         self.seen_at = inf
         self.readers = array("I")
+        # The earliest epoch that a reader was in. It is later than its own if it followed a commit.
+        self.read_in = inf
 
 
 class Lapse:
@@ -57,7 +59,7 @@ class Seat:
 
     def __init__(self, number):
         self.number, self.tenures, self.inside = number, [], False
-        self.heard = {}
+        self.heard, self.last_record = {}, -1
         self.removed_at, self.removed_in = [], []
         # The lowest epoch that it decrypted while in each epoch.
         self.oldest_read = {}
@@ -85,7 +87,9 @@ class Seat:
         return any(lapse.after_epoch < epoch < lapse.before_epoch for lapse in self.lapses)
 
     def excused(self, message):
-        if self.revoked_at is not None and message.epoch >= self.last_epoch():
+        # A revoked device is cut off at a place in the log, after its last commit and its last message.
+        logged_in = message.read_in if message.readers else message.epoch
+        if self.revoked_at is not None and logged_in >= self.last_epoch() and message.record > self.last_record:
             return True
         covers = (lapse for lapse in self.lapses if lapse.from_record <= message.record < lapse.to_record)
         # It has the keys of every epoch that it entered, so only age excuses a message of those.
@@ -163,12 +167,14 @@ class Checker:
             self.agree(message, "epoch", epoch, event)
         if "record" in event:
             self.agree(message, "record", event["record"], event)
+            seat.last_record = max(seat.last_record, event["record"])
             message.seen_at = min(message.seen_at, event["t"])
         message.readers.append(seat.number)
         if n <= seat.heard.get(sender, 0):
             self.fail("P10", f"after number {seat.heard[sender]} came {event}")
         seat.heard[sender] = n
         first, now = seat.tenures[-1] if seat.inside else (inf, -inf)
+        message.read_in = min(message.read_in, now)
         if seat.kept_out and epoch < first == seat.kept_out.stop:
             # A newcomer's seat begins at the poisoned commit, which `check_poison` holds it to.
             first = seat.oldest_late = min(epoch, seat.oldest_late)

@@ -133,6 +133,8 @@ def revocation(it, history):
     yield "it is never removed", "revocation", stays
     late = [dict(revoked, event=kind, n=inf, hash="00", epoch=out["epoch"]) for kind in ("send", "ack")]
     yield "it sends after its removal", "revocation", history + late
+    first = it.find("decrypt", lambda event: seat(event) == seat(revoked))
+    yield "it misses a message before it is cut off", "P9", it.swap(first)
 
 
 def storm(it, history):
