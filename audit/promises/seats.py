@@ -97,4 +97,22 @@ def handles_and_links(make):
     expect("D97", "a link enrols nobody without its passcode, which is not in it", all(codes) and passcode not in link, codes)
 
 
-main(seniority, queued_additions, brief_visitors, handles_and_links)
+def last_admin_revokes_herself(make):
+    world = make(THREE).start()
+    ana, ben, cy = world.enrol("ana", "ben", "cy")
+    group = ana.create("quay", ben)
+    ana.must("add", group, "cy")
+    ana.must("policy", group, "--remove", "anyone")
+    answer = cy.run("remove", group, "ana", timeout=60)
+    expect("D117", "where anyone may remove, a member cannot remove an admin", answer.code == 3 and "ana" in cy.members(group), answer)
+    ana.must("devices", "revoke-this")
+    restart_all(world)
+    answer = ana.run("send", group, "revoked")
+    expect("D118", "a device that has revoked itself refuses a message", answer.code == 3, answer)
+    cy.say(group, "after")
+    expect("D118", "it leaves its groups", ben.members(group) == ["ben", "cy"] and ben.texts(group) == ["after"], ben.members(group))
+    answers = [it.run("policy", group, "--add", "admins", timeout=60) for it in (cy, ben)]
+    expect("D117", "only the member of longest standing succeeds", [it.code for it in answers] == [3, 0], list(map(str, answers)))
+
+
+main(seniority, queued_additions, brief_visitors, handles_and_links, last_admin_revokes_herself)
