@@ -120,6 +120,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Browser tests that could fail by chance](browser-tests-that-could-fail-by-chance.md)
 - [The page holds a stretch of the timeline, and joining checks certificates in batches](the-page-holds-a-stretch.md)
 - [Everyday use of the web app: state that outlives a screen, and screens that say only what is known](everyday-use-of-the-web-app.md)
+- [What waits behind the read mark is kept beside its message](finding-what-woke-you.md)
 - [What a browser says of itself is a hint](a-browsers-word-is-a-hint.md)
 - [Where anyone may remove, admins are spared, so the last has a successor](anyone-may-remove-spares-admins.md)
 
@@ -158,6 +159,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A test plaintext carries its own stamp and mark](plaintexts-describe-themselves.md)
 - [The record is sharded by group as it is written](record-is-sharded-by-group.md)
 - [Parts check each other by double-entry bookkeeping](parts-keep-books.md)
+- [Waits leave out only time in which nobody could have acted](waits-leave-out-time-offline.md)
 - [Tell late from lost by playing on, and let no one machine spoil a run](overtime-and-lost-parts.md)
 - [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
 - [In the load generator, a great group's records wait for everything else](throngs-wait.md)
@@ -472,6 +474,12 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N212: `call-off` left a move or a drain that a leader had logged](n212-call-off-left-a-logged-move.md)
 - [N213: A queued message was reported as unknown during an upgrade](n213-a-queued-message-was-called-unknown-in-an-upgrade.md)
 - [N214: An image made just after the founding never expired](n214-a-new-clusters-image-never-expired.md)
+- [N220: Disappearing words were shown without starting their lifetime](n220-printed-words-did-not-start-their-lifetime.md)
+- [N221: A restored device's command ended before it had rejoined its other groups](n221-a-restored-device-left-before-rejoining.md)
+- [N222: A mention also names the owner of a shorter handle](n222-a-mention-also-names-a-shorter-handle.md)
+- [N223: A Turkish handle is not matched in its other case](n223-turkish-case-is-not-folded.md)
+- [N224: A group that 0.1.0 opened to removals can still lose its last admin](n224-an-old-open-group-can-lose-its-last-admin.md)
+- [Reading, lists and upgrades were tried as a user would, and their altered tests reviewed](reading-and-lists-were-tried-as-a-user.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
