@@ -49,18 +49,20 @@ fn every_promise_holds_under_every_fault() {
         "run: records found expired at the end",
     ];
     // The rarest path is taken in one seed of forty, so 200 seeds may not be enough to cover it.
+    let rarest = "recovery: an addition is handed to another member";
     let mut coverage = Coverage::default();
     for seeds in [0..200, 200..300, 300..400, 400..500] {
         let Totals { failures, coverage: more, .. } = run_all(seeds, Variant::default());
         assert!(failures.is_empty(), "`hawser-sim replay SEED` tells the story: {failures:#?}");
         coverage.merge(more);
-        if paths.iter().all(|path| coverage.hits(path) >= 5) {
+        for path in paths.into_iter().filter(|path| *path != rarest) {
+            assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
+        }
+        if coverage.hits(rarest) >= 5 {
             break;
         }
     }
-    for path in paths {
-        assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
-    }
+    assert!(coverage.hits(rarest) >= 5, "too little of `{rarest}`:\n{coverage}");
     // Users confirm whatever they are asked to, which would hide a device that always asks.
     let asked = |what| coverage.hits(&format!("recovery: a user has to confirm {what}"));
     let asked = asked("being added again") + asked("a rejoin");
