@@ -167,6 +167,8 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [The audit's last read raced a key rotation that it had set off itself](the-audit-raced-a-rotation.md)
 - [Real relays go through 35 days by steps of an hour, and their costs level off](thirty-five-days-on-real-relays.md)
 - [Checking the promises again, after accounts, full disks and flow control](checking-the-promises-again.md)
+- [Earlier checks of the promises](earlier-checks-of-the-promises.md)
+- [Checking the promises of 0.2.0](checking-the-promises-of-0-2-0.md)
 - [A gap excuses nothing by itself](a-gap-excuses-nothing-by-itself.md)
 - [Checking that a poisoned commit loses no message](checking-that-poison-loses-nothing.md)
 - [The design for recovering poisoned epochs was attacked before it was built](attacking-the-design-for-poisoned-epochs.md)
@@ -479,6 +481,8 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N222: A mention also names the owner of a shorter handle](n222-a-mention-also-names-a-shorter-handle.md)
 - [N223: A Turkish handle is not matched in its other case](n223-turkish-case-is-not-folded.md)
 - [N224: A group that 0.1.0 opened to removals can still lose its last admin](n224-an-old-open-group-can-lose-its-last-admin.md)
+- [N230: One late heartbeat throttled a shard for as long as its disk was slow](n230-a-late-heartbeat-throttled-a-slow-disk.md)
+- [N231: Forty relays fall behind at the peak](n231-forty-relays-fall-behind-at-the-peak.md)
 - [Reading, lists and upgrades were tried as a user would, and their altered tests reviewed](reading-and-lists-were-tried-as-a-user.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
