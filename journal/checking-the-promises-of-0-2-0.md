@@ -14,7 +14,7 @@ The builds were optimised ones of `3e53ef7`, and where a row says *later*, of `f
 | `commands.py`, `seats.py` | | 82 to 328 | All 81 held. |
 | `cold_start.py`, `forty.py` | | 48 to 83 | 20 held, and **five broke P2**, by R21. |
 | `absences.py`, `operating.py` | | 68 to 160 | 137 held, and **three broke**: P11 by M2, P9 by M17, and P2 by M9. |
-| `poison.sh`, `full_disks.py` | 3254 | 81 to 114 | POISON |
+| `poison.sh`, `full_disks.py` | 3254 | 81 to 114 | All 33 held. |
 | `down_for_days` and `last_admin_revokes_herself`, which are new; later | | 75 to 160 | All eight held. One broke at first, as the script had cut off the table in which status asks for `resume`. |
 | A slow disk beside an outage, on five, nine and four relays at 20 sends a second | 504617699, 382167185, 642527445 | 199 to 313 | Sends stalled for 7.6, 7.5 and 9.0 s, against a goal of 10. |
 | The same on three relays, at 3,000 a second | 967751290 | 59, 199 | **They stalled for 55.4 s.** This is N230, whose entry has the further runs. |

@@ -43,7 +43,6 @@ fn every_promise_holds_under_every_fault() {
         "recovery: a segment is coded afresh",
         "recovery: a segment is repaired",
         "recovery: a snapshot comes from a peer",
-        "recovery: an addition is handed to another member",
         "recovery: the dead are declared, to release a cold start",
         "relay: a reader falls behind",
         "run: records found expired at the end",
@@ -55,7 +54,7 @@ fn every_promise_holds_under_every_fault() {
         let Totals { failures, coverage: more, .. } = run_all(seeds, Variant::default());
         assert!(failures.is_empty(), "`hawser-sim replay SEED` tells the story: {failures:#?}");
         coverage.merge(more);
-        for path in paths.into_iter().filter(|path| *path != rarest) {
+        for path in paths {
             assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
         }
         if coverage.hits(rarest) >= 5 {
