@@ -44,7 +44,7 @@ Only the one rare path may now use the further seeds.
 | Lead | What was found | Verdict |
 |---|---|---|
 | An undecryptable record in `scripts/flood-tide` | Both checkers passed all 274,966 decryptions of the run above. | It did not recur. N141 is still only its presumed cause. |
-| `gone-for-good`, seed 674843591 | The seed held, at a load of 71 to 165. The stop was then forced, by keeping the emptied relay down until the other six were lost. When those returned after 25 s, the audit's checker found all 8,994 acknowledged messages read. GONE | Seven of 13 are then damaged, which is past the promise. |
+| `gone-for-good`, seed 674843591 | The seed held, at a load of 71 to 165. The stop was then forced, by keeping the emptied relay down until the other six were lost. When those returned after 25 s, the audit's checker found all 8,994 acknowledged messages read. When they never did, `declare-dead --accept-loss` of all seven released it, and all 9,019 were read. | Nothing was lost in these runs. Seven of 13 were damaged, which is past the promise, though `hawser-load` calls the stall a break of P2. |
 | `tight_disks.py crashed` stalled once | It held on both builds, at loads of 71 to 165, with 800 of 800 messages read. | **Not settled.** It has never recurred. |
 | `crowd` broke P13 | It held at a load of up to 330, with 146 commits, a median cost of 21, and 8.1 s for the slowest rotation. | It did not recur. Starvation is still unproved. |
 | `steady-month` stalled, and its changes waited | Seed 206613938 held at a load of 52 to 71, with no cost growing. One addition waited 67.6 s. | The stall did not recur. That wait was **not traced**. [Earlier ones](the-eased-checks-were-looked-at-again.md) were of devices that had no seat. |
@@ -52,6 +52,9 @@ Only the one rare path may now use the further seeds.
 | Seed 556000580 | It passes on 0.1.0 and now. | [N7](n7-the-simulator-raised-two-false-alarms.md) had traced it to the simulator. |
 | Seeds 91200582 and 91200659 | They pass on 0.1.0 and now, with the harsher faults. | **Not traced,** which would take the build on which they failed. |
 | Forty relays did not recover from the peak | Release 0.1.0 did, but fell far behind. | It is listed as [N231](n231-forty-relays-fall-behind-at-the-peak.md). |
+
+Two earlier tries at that release declared only the six dead, and the cluster rightly stayed stopped. But the command then waits and says only that "a cold start needs" the emptied relay, which is running. Only status gives the reason.
+Its advice, to declare that relay dead too, was not enough after the first command had been interrupted and that relay stopped. The six had to be named again.
 
 ## A wrong guess
 

@@ -4,7 +4,7 @@ Bug: N230
 
 Found by: [an independent check of the promises](checking-the-promises-of-0-2-0.md).
 
-Open: While every majority needs a relay whose disk is slow, and thousands of messages are sent a second, some can still wait until that ends, which was 49 s in one run; nothing is lost.
+Open: While every majority needs a relay whose disk is slow, round trips between relays pass 400 ms, and thousands of messages are sent a second, some can still wait until that ends, which was 49 s in one run; nothing is lost.
 
 **How it showed.** Three real relays took 3,000 sends a second. One had syncs of a second, and another lost power. The elections ended in 5 s, yet sends stalled for 55.4 s
 (seed 967751290, at a load of 59 to 199). Leaders had refused 150,000 requests as `uncommitted_log`. The same seed, given more processor time, stalled for 7.7 s, so it looked like the machine's fault. That was only the trigger.
@@ -25,6 +25,7 @@ At the usual distances that seed then stalled for **10.25 s, which still misses 
 **What is left.** `load.sh slow-voter` adds churn to the run at 410 ms, and gives each relay one gateway, one worker and small snapshots. With the fix, seed 2492233 **stalled for 49.4 s**, and 9,755 sends waited over 20 s.
 The phones were only 48 ms late to read. Gateways refused 28,728 requests as `messages_in_flight`, and leaders 42,075 as `uncommitted_log`. The eight longest waits began within about 2 s of the power loss.
 A guess is that both windows fall to their least during the election, and then open too slowly for the backlog. That was not traced.
+At the usual distances the same run kept within the checker's 20 s, so it does take late heartbeats.
 
 **Cost.** If a link is full while a slow disk is also needed, up to about two more syncs of the log can queue on it, in front of heartbeats. That was not measured.
 
