@@ -58,12 +58,15 @@ fn every_entry_of_the_journal_is_indexed() {
     assert_none(missing.map(|entry| entry.display().to_string()));
 }
 
-/// A name of five words or more can only be a test's. Like a filter, it may be part of one.
+/// A name of five words or more is a test's, or a metric's, which the relays' tests check. Like a
+/// filter, it may be part of one.
 #[test]
 fn every_test_that_a_document_names_exists() {
     let code = String::from_iter(files("crates", "rs").iter().map(read));
     let is_test = |name: &&str| {
-        name.split('_').count() >= 5 && name.chars().all(|it| it == '_' || it.is_alphanumeric())
+        name.split('_').count() >= 5
+            && !name.starts_with("hawser_")
+            && name.chars().all(|it| it == '_' || it.is_alphanumeric())
     };
     assert_none(files("", "md").iter().flat_map(|document| {
         let text = read(document);
