@@ -34,6 +34,7 @@
 mod alerts;
 mod catch_up;
 mod client;
+mod clock;
 mod dial_failures;
 mod driver;
 mod error;

@@ -1,6 +1,6 @@
 //! One process's spell of running the device, from loading it to letting go.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use hawser_protocol::wire::Invitation;
@@ -9,6 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::catch_up::{Backlogs, CatchUp};
+use super::clock::BootClock;
 use super::links::{Bell, Links, News};
 use super::seal::random;
 use super::store::{Notes, Store};
@@ -51,7 +52,7 @@ pub(super) struct Tenure {
     scribe: Scribe,
     backlogs: Backlogs,
     links: Links,
-    began: (Instant, Duration),
+    clock: BootClock,
     /// What goes into the next transaction, and who is told once it is durable.
     notes: Notes,
     replies: Vec<Box<dyn FnOnce()>>,
@@ -98,7 +99,7 @@ impl Tenure {
             backlogs: Backlogs::load(store)?,
             links: Links::new(device.federation(), runtime, bell),
             device,
-            began: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
+            clock: BootClock::start(),
             questions: Vec::new(),
             notes: Notes::new(),
             replies: Vec::new(),
@@ -109,7 +110,7 @@ impl Tenure {
     }
 
     pub(super) fn now_ms(&self) -> u64 {
-        (self.began.1 + self.began.0.elapsed()).as_millis() as u64
+        self.clock.now_ms()
     }
 
     /// How long the device can be left alone.
@@ -125,7 +126,7 @@ impl Tenure {
         let fetching =
             self.device.relay().is_some() && self.questions.iter().any(|it| it.fetch().is_some());
         self.questions.is_empty()
-            || self.began.0.elapsed() > if fetching { FETCH_LEASE } else { LEASE }
+            || self.clock.elapsed() > if fetching { FETCH_LEASE } else { LEASE }
     }
 
     /// Replies once all that has been done so far is saved.
