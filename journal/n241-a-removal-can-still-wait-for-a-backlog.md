@@ -17,6 +17,7 @@ Open: If your device is far behind, a removal can wait for up to 1 MiB of backlo
 
 - The answer that identifies a newcomer comes behind the records that the device has given credit for. By arithmetic that is 8 s at 1 Mbit/s.
   The Head that any early removal waits for may likewise come behind other groups' records. A cure needs credit that follows the link's speed.
+  Since [N244](n244-messages-outran-the-first-page-of-commits.md), a device that has been away for two hours begins with 32 KiB. That should shorten its wait, which was not measured.
 - A new name is encrypted under the epoch in which it was set, so the device must read that far to know it. The group's id or its old name works at once.
 
 A leave also waits for what was queued before it, even a removal that the relay has confirmed. That is as documented: a device that has left can send nothing.

@@ -23,7 +23,8 @@ pub struct Config {
     // because a device would wait for ever for a driver that does not answer. Turn it on in one that
     // does; the native driver and the web app do. See journal/commits-are-fetched-first.md.
     pub reads_pages: bool,
-    /// How many bytes the relay may send ahead of what has been processed and saved.
+    /// How many bytes the relay may send ahead of what has been processed and saved. A device that
+    /// has been away begins a connection with less.
     pub credit_bytes: u64,
     /// A device with a store saves the commits of a larger backlog than this before it reads on, in
     /// case they expire first. A smaller one is all on its way by the time that it could ask.

@@ -7,6 +7,7 @@ mod notices;
 mod push;
 mod requests;
 mod saved;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Credit, Federation, Invitation, Retention};
 use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
+use self::window::ReceiveWindow;
 use crate::account::OwnAccount;
 use crate::chance::Chance;
 use crate::config::Config;
@@ -86,8 +88,7 @@ pub struct Device {
     mid_frame: bool,
     /// Whether repeats wait for the next whole frame, whatever their timers say.
     repeats_held: bool,
-    /// Bytes received and not yet given back as credit.
-    debt_bytes: u64,
+    window: ReceiveWindow,
     /// A Hello spends the invitation, so nothing is dialled until the key is safe.
     identity_saved: bool,
     online: bool,
@@ -180,7 +181,7 @@ impl Device {
             relays_full: false,
             mid_frame: false,
             repeats_held: false,
-            debt_bytes: 0,
+            window: ReceiveWindow::default(),
             identity_saved: true,
             online: false,
             rejection: None,
@@ -394,8 +395,10 @@ impl Device {
             self.wake_by(self.account.renewal_ms(&self.cx));
             self.repeat_by(self.directory.repeat.deadline());
             // Credit waits for the disk like any request, so a slow disk slows the relay.
-            if self.debt_bytes > self.cx.config.credit_bytes / 4 {
-                let bytes = std::mem::take(&mut self.debt_bytes);
+            let (config, is_settled) = (&self.cx.config, self.unsettled.is_empty());
+            let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+            let is_prefetching = || unsettled.any(|group| group.is_prefetching(config));
+            if let Some(bytes) = self.window.take_credit(config, is_settled, is_prefetching) {
                 self.cx.outlet.request(Credit { bytes }.into());
             }
         }

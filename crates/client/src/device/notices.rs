@@ -44,7 +44,7 @@ impl Device {
             }
         }
         if self.connection.is_current(link) {
-            self.debt_bytes += bytes as u64;
+            self.window.charge(bytes);
             self.connection.heard(self.cx.now_ms);
             self.expectant &= !self.cx.connected;
             self.mid_frame = false;
@@ -53,6 +53,9 @@ impl Device {
             }
         }
         self.settle();
+        if self.cx.connected && self.connection.is_current(link) && self.unsettled.is_empty() {
+            self.window.note_settled(self.cx.now_ms);
+        }
     }
 
     fn handle_notice(&mut self, link: LinkId, mut kind: Kind) {
@@ -191,7 +194,7 @@ impl Device {
         self.connection.challenged(link, self.cx.now_ms);
         self.notice_disconnection();
         self.set_busy_ms(0);
-        (self.debt_bytes, self.cx.hello_ms) = (0, self.cx.now_ms);
+        self.cx.hello_ms = self.cx.now_ms;
         self.shelf.rewind();
         self.shelf.repeat.reset();
         self.directory.rewind();
@@ -199,12 +202,14 @@ impl Device {
         self.account.reconnect();
         self.restart_files();
         let Cursors { followed, accepted, unfollowed } = self.greet_groups();
+        let current_ms = followed.iter().map(|it| self.groups[&it.group].current_ms()).min();
+        let current_ms = current_ms.unwrap_or(self.cx.now_ms);
         let hello = Hello {
             cursors: followed,
             accepted,
             unfollowed,
             relays: relays_digest(&self.federation.relays),
-            credit: self.cx.config.credit_bytes,
+            credit: self.window.restart(current_ms, self.cx.now_ms, &self.cx.config),
             list_length: self.account.list().head().length,
             ..self.cx.identity.hello(challenge)
         };

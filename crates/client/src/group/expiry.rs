@@ -12,6 +12,7 @@ use hawser_protocol::limits::CURRENT_EPOCH;
 use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Retention};
 
 use super::{Group, Standing};
+use crate::config::Config;
 use crate::consent::Consent;
 use crate::context::Scope;
 use crate::event::{GapCause, GroupEvent, Lie};
@@ -28,6 +29,17 @@ impl Group {
         }
         self.feed.fetch_again(self.delayed.first_due(), cx);
         self.feed.advance(cx);
+    }
+
+    /// Whether commits are being fetched. A stranger's group is no reason to slow the others.
+    pub(crate) fn is_prefetching(&self, config: &Config) -> bool {
+        self.roster().is_some()
+            && !matches!(self.consent, Consent::Pending(_))
+            && self.prefetch.is_needed(&self.feed, config)
+    }
+
+    pub(crate) fn current_ms(&self) -> u64 {
+        self.current_ms
     }
 
     pub(crate) fn handle_range(&mut self, range: Range, cx: &mut Scope) {

@@ -10,6 +10,7 @@ use hawser_protocol::wire::{Range, ReadRange, Reason, Refusal, Stamp};
 
 use super::feed::Feed;
 use super::saved_commits::SavedCommits;
+use crate::config::Config;
 use crate::context::Scope;
 use crate::repeat::Repeat;
 
@@ -37,13 +38,18 @@ pub(crate) struct Prefetch {
 }
 
 impl Prefetch {
+    /// Whether a long backlog may hold commits that have yet to be saved.
+    pub(super) fn is_needed(&self, feed: &Feed, config: &Config) -> bool {
+        feed.head() > Some(self.finished_head)
+            && feed.backlog_bytes() > config.prefetch_after_bytes
+            && config.persistent
+    }
+
     /// Asks for the next page if one is needed. Once a single page has proved too little, the feed
     /// is suspended, so that messages take none of the link from commits. A group that `has_quota`
     /// gets small pages, as it is paused only after it has exceeded that.
     pub(super) fn advance(&mut self, epoch: u64, has_quota: bool, feed: &mut Feed, cx: &mut Scope) {
-        let is_needed = feed.head() > Some(self.finished_head)
-            && feed.backlog_bytes() > cx.device.config.prefetch_after_bytes
-            && cx.device.config.persistent;
+        let is_needed = self.is_needed(feed, &cx.device.config);
         if is_needed && self.asked.is_none() {
             let credit = cx.device.config.credit_bytes / if has_quota { QUOTA_DIVISOR } else { 1 };
             let bytes = (FIRST_PAGE_BYTES << self.full_pages.min(8)).min(RANGE_BYTES);

@@ -5,7 +5,7 @@ use hawser_client::{GapCause, GroupEvent, Lie, Limit, Quota, Status, Wish, page_
 use hawser_mls::dealer::Poison;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{
-    Notice, Policy, Range, ReadRange, Reason, Subject, notice, record::Body, request,
+    Message, Notice, Policy, Range, ReadRange, Reason, Subject, notice, record::Body, request,
 };
 
 use crate::rejoining::{assert_whole, gaps};
@@ -120,6 +120,69 @@ fn a_device_that_connected_briefly_reads_all_that_is_kept_although_it_is_killed_
             run(reads_pages, Some((write, Crash::After)));
         }
     }
+}
+
+/// The reader is offline. Its one connection in forty days carries 100 KiB of a larger backlog.
+fn connect_for_100_kib(mut world: World, group: GroupId) {
+    (0..200).for_each(|_| _ = world.send(0, group, &"x".repeat(2000)));
+    world.settle();
+    rotate(&mut world, group, 3);
+    world.skip_days(20);
+    say(&mut world, 0, group, "young");
+    let mut carried = 0;
+    world.tamper = Box::new(move |phone, notice| {
+        carried += if phone == READER { notice.encoded_len() } else { 0 };
+        Vec::from_iter((phone != READER || carried < 100 << 10).then_some(notice))
+    });
+    world.go_online(READER);
+    world.run(900);
+    world.go_offline(READER);
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    assert_eq!(saved_pages(&world), 1, "messages outran the commits");
+    world.skip_days(20);
+    assert_whole(&mut world, group);
+    assert!(world.phones[READER].heard(group).iter().any(|text| *text == "young"));
+}
+
+#[test]
+fn commits_are_saved_on_a_connection_that_carries_far_less_than_the_full_credit() {
+    let (world, group) = behind(2, true);
+    connect_for_100_kib(world, group);
+}
+
+/// Bug N244. A Head gives a backlog's length in records, and 200 do not look like many.
+#[test]
+#[should_panic(expected = "messages outran the commits")]
+fn commits_are_saved_as_soon_behind_a_few_large_messages() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(READER);
+    connect_for_100_kib(world, group);
+}
+
+#[test]
+fn a_current_device_gives_its_full_credit_at_once_and_any_other_once_it_has_caught_up() {
+    let (mut world, _) = World::with_group(2);
+    let full = world.config.credit_bytes;
+    let mut grants = |days_away, restarts| {
+        world.go_offline(READER);
+        world.skip_days(days_away);
+        let before = world.requests.len();
+        if restarts {
+            world.crash(READER);
+        }
+        world.go_online(READER);
+        world.run(2000);
+        let own = world.requests[before..].iter().filter(|(phone, _)| *phone == READER);
+        Vec::from_iter(own.filter_map(|(_, request)| match request.kind.as_ref()? {
+            request::Kind::Hello(hello) => Some(hello.credit),
+            request::Kind::Credit(credit) => Some(credit.bytes),
+            _ => None,
+        }))
+    };
+    let late = grants(1, false);
+    assert!(matches!(late[..], [first, rest] if first < full && first + rest >= full), "{late:?}");
+    assert_eq!(grants(0, false), [full]);
+    assert_eq!(grants(0, true), [full]);
 }
 
 #[test]
