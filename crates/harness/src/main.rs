@@ -13,6 +13,7 @@ mod conductor;
 mod cores;
 mod crowd;
 mod cue;
+mod follower;
 mod lag;
 mod part;
 mod past;
@@ -74,6 +75,8 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
+    /// Measure what a record costs a relay that only follows, with no phones
+    Follower(Box<follower::Options>),
     /// Play a share of the phones for the process that started this one
     #[command(hide = true)]
     Crowd,
@@ -104,6 +107,7 @@ fn perform(command: Command) -> anyhow::Result<ExitCode> {
         Command::Merge { summaries, partial, relay_metrics, out } => {
             return part::merge(&summaries, partial, relay_metrics.as_deref(), &out).map(pronounce);
         }
+        Command::Follower(options) => follower::run(*options)?,
         Command::Play(options) => part::play(&options)?,
         Command::History { dir } => hawser_checker::history(&dir, BufWriter::new(stdout().lock()))?,
         Command::Crowd => crowd::serve()?,

@@ -49,10 +49,10 @@ fn resolve(relay: &Relay) -> io::Result<SocketAddr> {
 }
 
 /// The connection is over.
-pub(super) struct Broken;
+pub(crate) struct Broken;
 
 /// Dropping it resets the connection, with no farewell.
-pub(super) enum Link {
+pub(crate) enum Link {
     /// Not dialled yet, or broken.
     Down,
     Opening(Box<MidHandshake<ClientHandshake<Stream>>>),
@@ -61,7 +61,7 @@ pub(super) enum Link {
 
 impl Link {
     /// Fails if this machine has run out of something. A relay that refuses is just [`Link::Down`].
-    pub(super) fn dial(
+    pub(crate) fn dial(
         directory: &Directory,
         relay: &Relay,
         registry: &Registry,
@@ -103,7 +103,7 @@ impl Link {
 
     /// Writes what it can, and hands over the frames that have arrived. Returns whether a sip
     /// may have left some.
-    pub(super) fn pump(
+    pub(crate) fn pump(
         &mut self,
         thirst: Thirst,
         mut arrived: impl FnMut(Bytes),
@@ -137,7 +137,7 @@ impl Link {
     }
 
     /// Queues whatever the socket has no room for. A failure shows at the next [`Link::pump`].
-    pub(super) fn send(&mut self, frame: Bytes) {
+    pub(crate) fn send(&mut self, frame: Bytes) {
         if let Self::Open(socket) = self {
             let _ = socket.send(Message::Binary(frame));
         }

@@ -13,13 +13,13 @@ const SIP_BYTES: usize = 8 << 10;
 const GULP_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Thirst {
+pub(crate) enum Thirst {
     Sip,
     /// TLS asks for 4 KB at a time, so this reads ahead.
     Gulp,
 }
 
-pub(super) struct Socket {
+pub(crate) struct Socket {
     tcp: TcpStream,
     /// How much more may be read, while it sips.
     allowance: Option<usize>,

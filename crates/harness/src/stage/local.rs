@@ -16,6 +16,7 @@ use hawser_relay::Layout;
 use hawser_relay::federation::{self, NodePlan};
 use hawser_workload::{FaultKind, Plan, Region};
 
+use super::follower::Follower;
 use super::network::Network;
 use super::node::{Launcher, Node};
 use super::shim::{Ailment, Shim};
@@ -50,6 +51,13 @@ pub(crate) struct StageOptions {
 }
 
 impl StageOptions {
+    /// Adds a table to every relay's configuration, unless the user has given one with that heading.
+    pub(crate) fn add_default_table(&mut self, heading: &str, lines: &str) {
+        if !self.relay_toml.iter().any(|given| given.contains(heading)) {
+            self.relay_toml.push(format!("{heading}\n{lines}"));
+        }
+    }
+
     /// What is added to each relay's configuration. A relay takes the whole machine to be its own,
     /// so unless told otherwise it is given the gateways that its share of the cores would have.
     fn settings(&self, nodes: usize) -> String {
@@ -203,6 +211,10 @@ impl Stage {
                 .leader
         })?;
         self.nodes.iter().position(|node| node.name == leader)
+    }
+
+    pub(crate) fn follower(&self) -> Option<Follower<'_>> {
+        self.nodes.iter().map(Follower).find(Follower::leads_nothing)
     }
 
     /// Reports any node that has ended by itself.

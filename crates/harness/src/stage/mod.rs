@@ -5,6 +5,7 @@
 
 mod disk;
 mod faults;
+mod follower;
 mod journal;
 mod local;
 mod network;
@@ -14,5 +15,6 @@ mod shim;
 mod status;
 
 pub(crate) use faults::Director;
+pub(crate) use follower::Follower;
 pub(crate) use local::{PORTS, Stage, StageOptions};
 pub(crate) use network::Network;

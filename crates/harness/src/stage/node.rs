@@ -136,6 +136,10 @@ impl Node {
         lines[lines.len().saturating_sub(8)..].join("\n")
     }
 
+    pub(super) fn pid(&self) -> Option<u32> {
+        self.life().process.as_ref().map(|process| process.child.id())
+    }
+
     pub(super) fn cpu(&self) -> Duration {
         self.life().usage().cpu
     }

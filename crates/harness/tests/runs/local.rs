@@ -1,4 +1,4 @@
-//! `run` and `history`.
+//! `run`, `history` and `follower`.
 
 use std::collections::BTreeSet;
 
@@ -34,6 +34,17 @@ fn the_report_says_how_far_the_logs_bytes_travelled() {
     assert!(0.0 < log && log < 5000.0 * run.figure("/sends/planned"), "{log}");
     assert!(log < wide_area && wide_area < by_node("peer_bytes_by_node"), "{wide_area}");
     assert!(run.figure("/relay/wide_area_frames") < by_node("peer_frames_by_node"));
+}
+
+#[test]
+fn the_followers_benchmark_sees_every_record_applied() {
+    let options = "--groups 250 --rate 2000 --seconds 1 --backlog 2000 --follower-cores 0-1023";
+    let run = Outcome::of(load().arg("follower").args(options.split(' '))).exited_with(0);
+    let figures = std::fs::read(run.dir.path().join("follower.json")).unwrap();
+    let figures: Value = serde_json::from_slice(&figures).unwrap();
+    for pointer in ["/steady/cpu_us_per_record_by_thread/node", "/backlog/records_per_s"] {
+        assert!(figures.pointer(pointer).and_then(Value::as_f64) > Some(0.0), "{figures}");
+    }
 }
 
 #[test]
