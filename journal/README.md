@@ -158,6 +158,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A test plaintext carries its own stamp and mark](plaintexts-describe-themselves.md)
 - [The record is sharded by group as it is written](record-is-sharded-by-group.md)
 - [Parts check each other by double-entry bookkeeping](parts-keep-books.md)
+- [The peak's failure is reproduced on one machine, at a tenth of a relay's load](the-peak-on-one-machine.md)
 - [Waits leave out only time in which nobody could have acted](waits-leave-out-time-offline.md)
 - [Tell late from lost by playing on, and let no one machine spoil a run](overtime-and-lost-parts.md)
 - [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
