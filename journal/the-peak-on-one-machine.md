@@ -50,3 +50,6 @@ In its last step they fell to 2.53, with a write limit on all nine relays. **So 
 Phones saturate 32 cores at 150,000 sends a second. A benchmark inside the relay's crates would end with the design that it measures. So `hawser-load follower` posts noise through the
 devices' protocol, and reads `/metrics` and `/proc`. To find the greatest rate without a generator or leader as fast, it pauses the follower, and times the backlog.
 At first the follower was sent a snapshot instead, which the check on its count of records caught. Now the log is not trimmed. Groups have one member, so their state is smaller than real ones'.
+
+One run of `a4df72f`, with `--seconds 5 --backlog 800000`, a debug generator and the machine's load at 170 to 190, reached only 66,000 records a second. A record cost **5.6 µs**:
+2.8 on the node's thread, 2.1 on storing and 0.4 on the log. The VMs gave 8. The backlog was applied at **503,000 a second**, on two cores. Repeat both on an idle machine before comparing.
