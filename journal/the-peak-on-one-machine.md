@@ -45,6 +45,9 @@ In its last step they fell to 2.53, with a write limit on all nine relays. **So 
 | 5. One thread does everything | No: it was 10% busy, with a 44th of the records. See below. |
 | 6. Catching up does not fit | Hardly. History was a sixth of live traffic, where a real peak has twice as much. Returning devices waited 11 s at p99. |
 
+Nine relays cannot show how often a byte crosses the wide area. On `replication.toml`'s forty, for 10 s at a third of its rate and with no pause, the relays' counters gave 28.8 times,
+frames included, where the design implies 26. The busiest node sent 4.05 times the mean.
+
 ## A record's cost needs its own benchmark
 
 Phones saturate 32 cores at 150,000 sends a second. A benchmark inside the relay's crates would end with the design that it measures. So `hawser-load follower` posts noise through the

@@ -111,7 +111,8 @@ impl Poster {
         }
         let is_expected = group.unanswered.take().is_some_and(|(request, _)| match record.body {
             Some(Body::Message(it)) => {
-                request == Post { group: group.id, ciphertext: it.ciphertext }.into()
+                request
+                    == Post { group: group.id, ciphertext: it.ciphertext, ..Post::default() }.into()
             }
             _ => record.number == 0,
         });
@@ -188,6 +189,6 @@ impl Group {
             encrypted_sender_data,
             ciphertext,
         };
-        Post { group: self.id, ciphertext: message.to_bytes().into() }
+        Post { group: self.id, ciphertext: message.to_bytes().into(), ..Post::default() }
     }
 }
