@@ -166,7 +166,8 @@ impl Context {
     }
 
     pub(crate) fn is_serving(&self, node: NodeId) -> bool {
-        self.peers.get(&node).map_or(node == self.config.id && self.serving, Peer::is_fit)
+        // A closed connection ends liveness at once, but fitness only at the next review.
+        self.is_live(node) && self.peers.get(&node).map_or(self.serving, Peer::is_fit)
     }
 
     /// Whether a node that is in touch has lately had a slow disk.
