@@ -36,6 +36,9 @@ A cell has a third of the peak, two thirds, and the peak. The VMs' link includes
 An earlier control was worse, with the load at 71 to 148 and the phones 7 s late. Its p99 was 0.22, 0.31 and 6 s, and its writes 2.67, 4.68 and 4.20 thousand.
 In its last step they fell to 2.53, with a write limit on all nine relays. **So a starved machine alone can produce the second symptom.**
 
+A last pair ran side by side. At a third of the peak, with the load near 90, the rig had 57% late and a p99 of 2.0 s, and the control 2.3% and 0.25 s.
+Then the load passed 110, the phones fell 16 to 20 s behind, and the two runs' waits were alike. So only the first step's waits have a sound control.
+
 | The VMs' symptom | Reproduced? |
 |---|---|
 | 1. Leaders are overloaded | In bytes only: 22.5 MB/s against a follower's 14.6. Links were 90% and 87% full. |
