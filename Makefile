@@ -66,7 +66,7 @@ test-alerts:
 	promtool check config deploy/prometheus/prometheus.yml
 	promtool test rules deploy/prometheus/alerts.test.yml
 
-## test-web: only the web app's tests, in Chromium against real relays
+## test-web: only the web app's tests, in Chromium and Firefox against real relays
 test-web: web
 	cargo build --locked -p hawser-cli --bin hawser --example crowd
 	@$(BROWSER_TESTS)

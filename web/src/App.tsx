@@ -1,12 +1,14 @@
 import { MessagesSquare } from "lucide-react";
 import { Component, type ReactNode, useEffect, useState } from "react";
 import { call, start, useQuery, useStanding } from "./app/device";
+import { usePush } from "./app/push";
 import { go, invitation, useInvitation, useRoute } from "./app/route";
 import { useSignal } from "./app/signal";
 import { today } from "./app/today";
 import { sentence } from "./app/words";
 import { Chat } from "./chat/Chat";
 import { intents } from "./chat/intents";
+import { SeekMention, SeekRecord } from "./chat/Seek";
 import type { Overview } from "./model";
 import { Confirm } from "./parts/Sheet";
 import { Empty, Splash } from "./parts/Splash";
@@ -179,6 +181,7 @@ function Erasing({ me }: { me: Overview }) {
 function Shell({ me }: { me: Overview }) {
   const [screen, id, part, at] = useRoute();
   useSignal(today);
+  usePush(me);
   return (
     <div className={screen ? "shell deep" : "shell"}>
       <Groups me={me} current={id} alone={!screen} searching={part === "search"} />
@@ -222,5 +225,12 @@ function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string
   if (part === "safety") return <Safety group={group} />;
   if (part === "search")
     return <GroupSearch me={me} group={group} words={words} onType={setWords} />;
-  return <Chat key={at} me={me} group={group} at={Number(at) || null} />;
+  if (part === "mention") return <SeekMention group={id} />;
+  const position = (part === "at" && Number(at)) || null;
+  return (
+    <>
+      <Chat key={position} me={me} group={group} at={position} />
+      {part === "record" && <SeekRecord group={id} record={Number(at)} read={group.read} />}
+    </>
+  );
 }

@@ -28,7 +28,18 @@ export interface Overview {
   devices: OwnDevice[];
   /** Each is a device that has joined the account, or null if the relays rewrote its list. */
   announcements: { device: string | null }[];
+  /** Whether the user wants notifications, once they have said. */
+  notifying: boolean | null;
+  push: Push;
   groups: Summary[];
+}
+
+export interface Push {
+  /** The federation's VAPID key, if it has one and a relay has been reached. */
+  key: number[] | null;
+  status: "off" | "pending" | "on" | "dropped";
+  /** Why the relays dropped the subscription. */
+  why: string | null;
 }
 
 export interface OwnDevice {
@@ -306,6 +317,10 @@ export interface Commands {
   read(_: In<{ position: number }>): void;
   mute(_: In<{ muted: boolean }>): void;
   lifetime(_: In<{ seconds: number }>): void;
+  notify(_: { wanted: boolean }): void;
+  subscribePush(_: { endpoint: string; p256dh: number[]; auth: number[]; appUrl: string }): void;
+  unsubscribePush(_: object): void;
+  awake(_: { awake: boolean }): void;
   link(_: object): { code: string; passcode: string; invitation: string };
   dismiss(_: { device: string | null }): void;
   dismissName(_: object): void;

@@ -1,7 +1,8 @@
-// The service worker. It keeps one build of the app whole, so that it opens with no network.
-// The build puts `BUILD` above this.
+// The service worker. It keeps one build of the app whole, so that it opens with no network, and
+// shows pushes. It cannot run the device, and so reads no message. The build puts `BUILD` above this.
 
 const CACHE = `hawser-${BUILD.version}`;
+const GROUP = /^[0-9a-f]{32}$/;
 
 addEventListener("install", (event) => {
   const files = BUILD.files.map((file) => (file === "index.html" ? "./" : file));
@@ -33,12 +34,53 @@ addEventListener("fetch", (event) => {
   event.respondWith(caches.match(event.request, options).then((it) => it ?? fetch(event.request)));
 });
 
+const findPages = () => clients.matchAll({ type: "window", includeUncontrolled: true });
+const notify = (options) =>
+  registration.showNotification("Hawser", { ...options, icon: "icon.png" });
+
+/** What a push is about. A relay chooses neither the words that are shown nor where a tap leads. */
+function parse(push) {
+  try {
+    const { group, record, mention } = push.json().notification.data;
+    if (GROUP.test(group) && Number.isSafeInteger(record)) return { group, record, mention };
+  } catch (error) {
+    console.warn(error);
+  }
+  return {};
+}
+
+// Every push shows something, or the browser would end the subscription. The tags are those of
+// app/notifications.ts, so a message that a hidden page also tells of has one notification.
+addEventListener("push", (event) => {
+  const { group, record, mention } = parse(event.data);
+  const [body, tag] = mention
+    ? ["You were mentioned", `${group}/mention`]
+    : ["You have a new message", group];
+  event.waitUntil(notify({ body, tag, data: { record }, renotify: Boolean(tag) }));
+});
+
+// Only the device can give the relays a new subscription.
+addEventListener("pushsubscriptionchange", (event) => {
+  const renew = async () => {
+    const pages = await findPages();
+    pages.forEach((page) => page.postMessage({ renew: true }));
+    if (pages.some((page) => page.visibilityState === "visible")) return;
+    await notify({ body: "Open Hawser to keep getting notifications", tag: "renew" });
+  };
+  event.waitUntil(renew());
+});
+
 addEventListener("notificationclick", (event) => {
+  const { tag, data } = event.notification;
+  const [group, mention] = tag.split("/");
+  const place = data?.record ? `/record/${data.record}` : mention ? "/mention" : "";
+  const path = GROUP.test(group) ? `group/${group}${place}` : "";
   event.notification.close();
   const show = async () => {
-    const [page] = await clients.matchAll({ type: "window", includeUncontrolled: true });
-    page?.postMessage({ open: event.notification.tag });
-    await page?.focus();
+    const [page] = await findPages();
+    if (!page) return clients.openWindow(`${registration.scope}#/${path}`);
+    page.postMessage({ open: path });
+    await page.focus();
   };
   event.waitUntil(show());
 });

@@ -137,6 +137,11 @@ function noteGlimpses() {
 /** Any script error or breach of the content security policy, on any page, fails the test. */
 async function watch(context: BrowserContext, faults: string[]) {
   await context.addInitScript(noteGlimpses);
+  // Chromium would ask its maker's push service.
+  await context.addInitScript(() => {
+    if (!globalThis.PushManager) return;
+    PushManager.prototype.subscribe = () => Promise.reject(new Error("no push service answered"));
+  });
   context.on("weberror", (error) => faults.push(String(error.error())));
   context.on("console", (line) => {
     if (line.text().includes("Content Security Policy")) faults.push(line.text());

@@ -26,6 +26,8 @@ pub(crate) struct Notes {
     pub(crate) erasing: bool,
     /// The failed messages whose files are kept to be sent again, each with its group.
     pub(crate) failed_files: BTreeMap<Position, String>,
+    /// Whether the user wants notifications, once they have said.
+    pub(crate) notifying: Option<bool>,
     pub(crate) display_names: DisplayNames,
     /// What the user calls each of their devices.
     pub(crate) device_names: BTreeMap<String, String>,

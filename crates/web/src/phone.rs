@@ -182,6 +182,7 @@ impl Phone {
 
     pub(crate) fn poll_news(&mut self) -> Vec<Value> {
         let alerts = std::mem::take(&mut self.alerts).into_iter();
+        let alerts = alerts.filter(|_| self.notes.notifying != Some(false));
         let mut news = Vec::from_iter(alerts.map(|(group, mention)| {
             json!({ "news": "message", "group": group.to_string(), "mention": mention })
         }));
@@ -221,9 +222,11 @@ impl Phone {
                 self.backlogs.retain(|_, (done, total)| done < total);
             }
             Event::Group(group, GroupEvent::Removed { .. }) => drop(self.backlogs.remove(&group)),
-            Event::PushStatusChanged => {}
-            Event::Connected { .. } | Event::Group(..) | Event::Stalled(_) | Event::Transfer(_) => {
-            }
+            Event::PushStatusChanged
+            | Event::Connected { .. }
+            | Event::Group(..)
+            | Event::Stalled(_)
+            | Event::Transfer(_) => {}
             Event::Fetched { id, result } => self.handle_fetched(id, result),
             Event::Found { id, result } => {
                 if self.notes.display_names.handle_found(id, result.as_ref().ok()) {

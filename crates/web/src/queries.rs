@@ -50,6 +50,8 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "displayName": device.device_list().display_name(),
         "nameRefusal": phone.notes.name_refusal,
         "devices": device.device_list().valid_devices().map(|it| rows::device(it, name(it.id), device.is_revoking(it.id))).collect::<Value>(),
+        "notifying": phone.notes.notifying,
+        "push": rows::push(device),
         "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),
         "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Value>(),
     })

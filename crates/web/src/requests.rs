@@ -3,7 +3,7 @@
 use hawser_client::people_list::PeopleList;
 use hawser_client::timeline::{Errand, Position};
 use hawser_client::{CommandError, GroupView, HandleSet, Label, NotMembers, PolicyEdit, Wish};
-use hawser_protocol::wire::{Payload, Policy, Text, Who};
+use hawser_protocol::wire::{Payload, Policy, PushSubscription, Text, Who};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -58,6 +58,10 @@ pub(crate) enum Request {
     Shown { group: String, position: Position },
     Mute { group: String, muted: bool },
     Lifetime { group: String, seconds: u32 },
+    Notify { wanted: bool },
+    SubscribePush { endpoint: String, p256dh: Vec<u8>, auth: Vec<u8>, app_url: String },
+    UnsubscribePush {},
+    Awake { awake: bool },
     Link {},
     Erase {},
     Share { device: String },
@@ -254,6 +258,30 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Mute { group, muted } => {
             phone.notes.habits_mut(group.parse()?).muted = muted;
+            phone.device.set_push_muted(group.parse()?, muted, now_ms);
+            Value::Null
+        }
+        Request::Notify { wanted } => {
+            phone.notes.notifying = Some(wanted);
+            Value::Null
+        }
+        Request::SubscribePush { endpoint, p256dh, auth, app_url } => {
+            // Release 0.1.0 kept mutes only in the notes.
+            for (group, habits) in &phone.notes.groups {
+                phone.device.set_push_muted(group.parse()?, habits.muted, now_ms);
+            }
+            let (p256dh, auth) = (p256dh.into(), auth.into());
+            phone
+                .device
+                .subscribe_push(PushSubscription { endpoint, p256dh, auth, app_url }, now_ms)?;
+            Value::Null
+        }
+        Request::UnsubscribePush {} => {
+            phone.device.unsubscribe_push(now_ms);
+            Value::Null
+        }
+        Request::Awake { awake } => {
+            phone.device.set_awake(awake, now_ms);
             Value::Null
         }
         Request::Lifetime { group, seconds } => {

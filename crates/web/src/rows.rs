@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use hawser_client::conversation::{Body, Item, Said, Words};
 use hawser_client::timeline::{Cause, Kind};
-use hawser_client::{Announcement, Label, Listing, Peer};
+use hawser_client::{Announcement, Device, Label, Listing, Peer, PushStatus};
 use hawser_protocol::ListedDevice;
 use hawser_protocol::wire::{Attachment, Payload, Policy, Who, payload};
 use serde_json::{Value, json};
@@ -59,6 +59,17 @@ pub(crate) fn device(device: &ListedDevice, name: Option<&String>, is_revoking: 
         "enrolledMs": device.enrolled_ms,
         "revoking": is_revoking,
     })
+}
+
+/// How the device's push subscription stands.
+pub(crate) fn push(device: &Device) -> Value {
+    let (status, why) = match device.push_status() {
+        PushStatus::Off => ("off", None),
+        PushStatus::Pending => ("pending", None),
+        PushStatus::On => ("on", None),
+        PushStatus::Dropped(denial) => ("dropped", Some(denial.detail)),
+    };
+    json!({ "key": device.push_key(), "status": status, "why": why })
 }
 
 pub(crate) fn announcement(announcement: &Announcement) -> Value {

@@ -1,14 +1,50 @@
-// Telling the user of messages while the app is open but they are looking elsewhere.
+// Telling the user of messages while the app is open but they are looking elsewhere, and following
+// a tap on any notification. See push.ts for when it is closed.
 
-import { alerts } from "./device";
+import { useEffect } from "react";
+import { alerts, call, standing, start } from "./device";
 import { go, isViewing } from "./route";
+import { Signal, useSignal } from "./signal";
+import { persist } from "./storage";
 
-export const permission = () => ("Notification" in window ? Notification.permission : "denied");
+const asked = () => ("Notification" in window ? Notification.permission : "denied");
+
+export const permission = new Signal(asked());
+export const visible = new Signal(!document.hidden);
+
+/** Must follow a tap, or the browser will not ask. */
+export async function allowNotifications() {
+  permission.set(await Notification.requestPermission());
+  if (permission.get() !== "granted") return;
+  void persist();
+  await call("notify", { wanted: true });
+}
+
+/** Takes a group's notifications away when its chat comes into view. */
+export function useClearing(group: string) {
+  const isVisible = useSignal(visible);
+  useEffect(() => {
+    const clear = async () => {
+      const shown = await (await navigator.serviceWorker.ready).getNotifications();
+      shown.filter(({ tag }) => tag.startsWith(group)).forEach((it) => it.close());
+    };
+    if (isVisible && asked() === "granted") clear().catch(console.warn);
+  }, [group, isVisible]);
+}
 
 export function startNotifying() {
+  document.addEventListener("visibilitychange", () => {
+    permission.set(asked());
+    visible.set(!document.hidden);
+  });
+  const watching = navigator.permissions?.query({ name: "notifications" });
+  watching?.then(
+    (it) => it.addEventListener("change", () => permission.set(asked())),
+    console.warn,
+  );
   alerts.subscribe(async () => {
     const { group, mention } = alerts.get()!;
-    if (permission() !== "granted" || (document.hasFocus() && isViewing(group))) return;
+    if (asked() !== "granted" || (document.hasFocus() && isViewing(group))) return;
     // Phones show a notification only for a service worker.
     const worker = await navigator.serviceWorker.ready;
     // A browser keeps a notification in the clear for as long as it likes, so it names nothing.
@@ -17,7 +53,9 @@ export function startNotifying() {
     const tag = mention ? `${group}/mention` : group;
     await worker.showNotification("Hawser", { body, tag, icon: "icon.png" });
   });
-  navigator.serviceWorker?.addEventListener("message", ({ data }) =>
-    go(`group/${data.open.split("/")[0]}`),
-  );
+  navigator.serviceWorker?.addEventListener("message", ({ data }) => {
+    if (data.open === undefined) return;
+    if (standing.get().is === "elsewhere") start("steal");
+    go(data.open);
+  });
 }

@@ -13,9 +13,15 @@ const route = new Signal<string[]>([]);
 export const findInvitation = (text: string) => INVITATION.exec(text)?.[0] ?? null;
 export const linkTo = (code: string) => `${location.origin}${location.pathname}#${code}`;
 export const go = (path: string) => void (location.hash = `#/${path}`);
+/** Like `go`, but Back does not return here. */
+export const redirect = (path: string) => (
+  history.replaceState(history.state, "", `#/${path}`),
+  read()
+);
 export const useRoute = () => useSyncExternalStore(route.subscribe, route.get);
 export const useInvitation = () => useSyncExternalStore(invitation.subscribe, invitation.get);
-export const isViewing = (group: string) => route.get().join("/") === `group/${group}`;
+export const isViewing = (group: string) =>
+  route.get()[1] === group && [undefined, "at", "record"].includes(route.get()[2]);
 
 /** The place of the present screen in the tab's history. Each entry keeps its own. */
 let depth = 0;
@@ -34,6 +40,9 @@ function read() {
     history.replaceState(history.state, "", location.pathname);
     invitation.set(code);
   }
+  // This is where a push leads that the browser has shown by itself.
+  const pushed = /^#group=(\w+)&record=(\d+)$/.exec(location.hash);
+  if (pushed) history.replaceState(history.state, "", `#/group/${pushed[1]}/record/${pushed[2]}`);
   route.set(location.hash.split("/").slice(1).filter(Boolean));
 }
 

@@ -10,6 +10,7 @@ import {
 import { useEffect, useState } from "react";
 import { call } from "../app/device";
 import { hasKeyboard, useArrival } from "../app/focus";
+import { useClearing } from "../app/notifications";
 import { isIn, isLeaveQueued, may } from "../app/rights";
 import { count, LEAVING, title } from "../app/words";
 import type { Group, Message, Overview } from "../model";
@@ -35,6 +36,7 @@ const STATUS: Partial<Record<Group["status"], string>> = {
 export function Chat({ me, group, at }: { me: Overview; group: Group; at: number | null }) {
   const [chosen, setChosen] = useState<Message | null>(null);
   const [sent, setSent] = useState(0);
+  useClearing(group.id);
   const posting = may(me, group, "post") && !me.rejection;
   // This is a copy, which must go when its message does.
   useEffect(() => {

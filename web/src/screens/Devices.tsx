@@ -1,20 +1,18 @@
 import { Copy, Pencil, Plus, Smartphone, Trash2 } from "lucide-react";
 import { type FormEvent, useEffect, useState } from "react";
 import { call, useQuery } from "../app/device";
-import { permission } from "../app/notifications";
 import { linkTo } from "../app/route";
-import { persist } from "../app/storage";
 import { count, moment } from "../app/words";
 import type { Overview, OwnDevice } from "../model";
 import { Avatar } from "../parts/Avatar";
-import { Page, Switch } from "../parts/Page";
+import { NotificationSwitch } from "../parts/Notifications";
+import { Page } from "../parts/Page";
 import { Qr } from "../parts/Qr";
 import { Confirm, Sheet } from "../parts/Sheet";
 import { attempt, toast } from "../parts/Toasts";
 
 export function Devices({ me }: { me: Overview }) {
   const [offer, setOffer] = useState<{ code: string; passcode: string; invitation: string }>();
-  const [allowed, setAllowed] = useState(permission);
   const own = me.devices.find(({ device }) => device === me.device);
   const others = me.devices.filter(({ device }) => device !== me.device);
   const groups = me.groups.filter(({ status }) => status === "member").length;
@@ -63,23 +61,7 @@ export function Devices({ me }: { me: Overview }) {
         </button>
       </div>
       <div className="card">
-        <Switch
-          // This tells of messages while the app is open, and the app then asks again for lasting
-          // storage. The gain was not measured. It is off because only the user can give the
-          // browser's permission. Turn it on to be told of messages. See
-          // journal/m7-the-browser-evicted-the-device.md, and
-          // journal/a21-deleted-words-stayed-in-the-browser.md for why a notification names
-          // nothing.
-          label="Notifications"
-          hint={
-            allowed === "default"
-              ? "While Hawser is open"
-              : "Change this in your browser’s settings"
-          }
-          checked={allowed === "granted"}
-          disabled={allowed !== "default"}
-          onChange={() => Notification.requestPermission().then(setAllowed).then(persist)}
-        />
+        <NotificationSwitch me={me} />
       </div>
       <div className="card">
         <Confirm

@@ -22,6 +22,7 @@ import { trays } from "../files/trays";
 import type { Overview, Summary } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Connection } from "../parts/Connection";
+import { NotificationOffer } from "../parts/Notifications";
 import { SearchBox } from "../parts/Page";
 import { Empty } from "../parts/Splash";
 import { toast } from "../parts/Toasts";
@@ -54,6 +55,7 @@ export function Groups({ me, current, alone, searching }: Props) {
         </a>
       </header>
       <Connection me={me} groups={me.groups} />
+      <NotificationOffer me={me} />
       <Evictable />
       <SearchBox label="Search" value={words} onChange={setWords} />
       <div className="scroll">
