@@ -31,6 +31,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Every client speaks protobuf over WebSocket over TLS](one-protocol-for-every-client.md)
 - [Public trees live in history, not in the replicated state](trees-in-history.md)
 - [A tree that history has lost comes back from a member](members-resupply-lost-trees.md)
+- [Whether a push is due is a function of replicated state](push-is-derived-from-the-log.md)
 
 ## Storms and decay
 
@@ -98,6 +99,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 
 ## Devices
 
+- [One crate dials and listens: raced addresses, proxies, server names and reasons](dialling-and-listening.md)
 - [Typed text is folded: loosely to find, strictly to select](typed-text-is-folded.md)
 - [A list of people is read as CSV, and no column is guessed](lists-of-people.md)
 - [A device saves before it speaks, and retries by forgetting](device-saves-then-speaks.md)
@@ -158,6 +160,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A test plaintext carries its own stamp and mark](plaintexts-describe-themselves.md)
 - [The record is sharded by group as it is written](record-is-sharded-by-group.md)
 - [Parts check each other by double-entry bookkeeping](parts-keep-books.md)
+- [Waits leave out only time in which nobody could have acted](waits-leave-out-time-offline.md)
 - [Tell late from lost by playing on, and let no one machine spoil a run](overtime-and-lost-parts.md)
 - [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
 - [In the load generator, a great group's records wait for everything else](throngs-wait.md)
@@ -467,6 +470,18 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N198: A stranger's devices overtook a rejoin of the stranger's group](n198-a-strangers-devices-overtook-a-rejoin.md)
 - [N199: Work that waits in one group ends a command before its device has rejoined another](n199-a-busy-group-cuts-catching-up-short.md)
 - [N200: A drained node can take devices](n200-a-drained-node-can-take-devices.md)
+- [N210: `resume` made a second cluster after an interrupted `add`](n210-resume-made-a-second-cluster.md)
+- [N211: `resume` could not resume the true cluster from a folder that had missed a change](n211-resume-could-not-resume-the-true-cluster.md)
+- [N212: `call-off` left a move or a drain that a leader had logged](n212-call-off-left-a-logged-move.md)
+- [N213: A queued message was reported as unknown during an upgrade](n213-a-queued-message-was-called-unknown-in-an-upgrade.md)
+- [N214: An image made just after the founding never expired](n214-a-new-clusters-image-never-expired.md)
+- [N220: Disappearing words were shown without starting their lifetime](n220-printed-words-did-not-start-their-lifetime.md)
+- [N221: A restored device's command ended before it had rejoined its other groups](n221-a-restored-device-left-before-rejoining.md)
+- [N222: A mention also names the owner of a shorter handle](n222-a-mention-also-names-a-shorter-handle.md)
+- [N223: A Turkish handle is not matched in its other case](n223-turkish-case-is-not-folded.md)
+- [N224: A group that 0.1.0 opened to removals can still lose its last admin](n224-an-old-open-group-can-lose-its-last-admin.md)
+- [Reading, lists and upgrades were tried as a user would, and their altered tests reviewed](reading-and-lists-were-tried-as-a-user.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
+- [Orders, expiry and upgrading were tried off loopback](operations-were-tried-off-loopback.md)

@@ -27,6 +27,7 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     figures.changes.iter().try_for_each(|&(kind, spread)| row(kind, "wait", spread))?;
     figures.catch_up.iter().try_for_each(|&(who, spread)| row("catch-up,", who, spread))?;
     row("held", "with no seat", figures.held)?;
+    figures.offline.iter().try_for_each(|&(wait, spread)| row("offline in", wait, spread))?;
 
     let [planned, acknowledged, moot, live, catch_up] =
         [counts.planned, counts.acknowledged, counts.moot, counts.live, counts.catch_up]
@@ -38,6 +39,13 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
         let (rate, disk) = (grouped(rate), bytes(relay.disk_bytes));
         write!(f, "relay       {:.1} CPU-s, {rate} deliveries a CPU-s, ", relay.cpu_s)?;
         writeln!(f, "{:.0} MB at most, {disk} on disk", relay.peak_rss_mb)?;
+    }
+    let replication = observed.relay_metrics.replication();
+    if let (Some(log), Some(crossings), Some(busiest)) =
+        (replication.log_bytes, replication.wide_area_crossings, replication.busiest_over_mean)
+    {
+        write!(f, "log         {}; {crossings:.1} times that crossed the wide area; ", bytes(log))?;
+        writeln!(f, "the busiest node sent {busiest:.2} times the mean")?;
     }
     if observed.relay.unplanned_exits > 0 {
         writeln!(f, "            {} UNPLANNED EXITS", observed.relay.unplanned_exits)?;

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use super::driver::Opening;
 use super::handle::Handle;
-use super::store::{End, Store};
+use super::store::{End, RESTORED, Store};
 use super::tenure::{Question, REFUSED_NAME, Tenure};
 use super::{Alerts, CatchUp, Error, Habit, Reader, Secret, State, habits, reader};
 use crate::conversation::{Clock, Conversation};
@@ -49,9 +49,21 @@ impl Client {
         invitation: &Invitation,
         region: u32,
     ) -> Result<Self, Error> {
+        Self::enrol_watched(dir, secret, invitation, region, drop).await
+    }
+
+    /// The same, and gives `watch` the [state](Self::state) before it waits for the relays.
+    pub async fn enrol_watched(
+        dir: impl AsRef<Path>,
+        secret: Secret,
+        invitation: &Invitation,
+        region: u32,
+        watch: impl FnOnce(watch::Receiver<State>),
+    ) -> Result<Self, Error> {
         let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
         let opening = Opening { dir: dir.into(), secret, enrol, awaits_wishes: true };
         let client = Self { handle: Handle::start(opening).await? };
+        watch(client.state());
         let invitation = invitation.clone();
         let look =
             move |it: &Device| (it.identity().is_from(&invitation), it.groups().next().is_none());
@@ -112,7 +124,17 @@ impl Client {
             let person = tenure.device.person().to_owned();
             Question::Seats(tenure.device.lookup(&person, false, tenure.now_ms()), on, reply)
         });
-        asking.await
+        asking.await?;
+        if on == CatchUp::All && self.may_be_restored().await? {
+            self.handle.read(|store| store.set_note(RESTORED, 0)).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the device's files may have been put back from a backup since it last
+    /// [caught up](Self::catch_up). It misses a group's new messages until it has rejoined that.
+    pub async fn may_be_restored(&self) -> Result<bool, Error> {
+        self.handle.read(|store| Ok(store.note(RESTORED)? == Some(1))).await
     }
 
     /// Makes a group of one, which can be used at once.

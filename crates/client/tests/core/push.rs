@@ -72,6 +72,25 @@ fn a_group_is_pushed_once_until_the_device_returns() {
 }
 
 #[test]
+fn a_device_that_returns_and_is_killed_before_it_reports_its_reading_is_woken_again() {
+    let (mut world, group) = asleep();
+    assert_eq!(text(&mut world, group, "one"), MESSAGE);
+    let mut reports = 0;
+    world.intercept = Box::new(move |it| {
+        let Some(Kind::PushReport(report)) = &mut it.kind else { return None };
+        // As if the backlog came in a later frame than the Ready.
+        report.cursors[0].next = 0;
+        reports += 1;
+        (reports > 1).then(Vec::new)
+    });
+    world.go_online(1);
+    world.run(900);
+    world.go_offline(1);
+    assert_eq!(pushes(&mut world, 60_000, Accepted), NONE);
+    assert_eq!(text(&mut world, group, "two"), MESSAGE);
+}
+
+#[test]
 fn reactions_edits_commits_and_ones_own_messages_wake_nobody() {
     let (mut world, group) = asleep();
     let sibling = world.enrol_sibling(1);
@@ -175,6 +194,7 @@ fn devices_that_have_been_woken_add_nothing_to_the_cost_of_a_message() {
         (1..=subscribers).for_each(|phone| subscribe(&mut world, phone, "any"));
         (1..16).for_each(|phone| world.go_offline(phone));
         assert_eq!(text(&mut world, group, "one").len(), subscribers);
+        world.run(1000);
         let before = steps();
         text(&mut world, group, "two");
         steps() - before
