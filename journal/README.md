@@ -121,6 +121,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Browser tests that could fail by chance](browser-tests-that-could-fail-by-chance.md)
 - [The page holds a stretch of the timeline, and joining checks certificates in batches](the-page-holds-a-stretch.md)
 - [Everyday use of the web app: state that outlives a screen, and screens that say only what is known](everyday-use-of-the-web-app.md)
+- [A push opens the web app at its message](a-push-opens-the-app-at-its-message.md)
 - [What waits behind the read mark is kept beside its message](finding-what-woke-you.md)
 - [What a browser says of itself is a hint](a-browsers-word-is-a-hint.md)
 - [Where anyone may remove, admins are spared, so the last has a successor](anyone-may-remove-spares-admins.md)
