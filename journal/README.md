@@ -161,6 +161,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A test plaintext carries its own stamp and mark](plaintexts-describe-themselves.md)
 - [The record is sharded by group as it is written](record-is-sharded-by-group.md)
 - [Parts check each other by double-entry bookkeeping](parts-keep-books.md)
+- [The peak's failure is reproduced on one machine, at a tenth of a relay's load](the-peak-on-one-machine.md)
 - [Waits leave out only time in which nobody could have acted](waits-leave-out-time-offline.md)
 - [Tell late from lost by playing on, and let no one machine spoil a run](overtime-and-lost-parts.md)
 - [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
@@ -169,6 +170,8 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [The audit's last read raced a key rotation that it had set off itself](the-audit-raced-a-rotation.md)
 - [Real relays go through 35 days by steps of an hour, and their costs level off](thirty-five-days-on-real-relays.md)
 - [Checking the promises again, after accounts, full disks and flow control](checking-the-promises-again.md)
+- [Earlier checks of the promises](earlier-checks-of-the-promises.md)
+- [Checking the promises of 0.2.0](checking-the-promises-of-0-2-0.md)
 - [A gap excuses nothing by itself](a-gap-excuses-nothing-by-itself.md)
 - [Checking that a poisoned commit loses no message](checking-that-poison-loses-nothing.md)
 - [The design for recovering poisoned epochs was attacked before it was built](attacking-the-design-for-poisoned-epochs.md)
@@ -476,13 +479,21 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N212: `call-off` left a move or a drain that a leader had logged](n212-call-off-left-a-logged-move.md)
 - [N213: A queued message was reported as unknown during an upgrade](n213-a-queued-message-was-called-unknown-in-an-upgrade.md)
 - [N214: An image made just after the founding never expired](n214-a-new-clusters-image-never-expired.md)
+- [N240: A removal that was asked for just before a sleep undid a later addition](n240-a-removal-outlived-a-sleep.md)
+- [N241: A removal can still wait for its asker's backlog](n241-a-removal-can-still-wait-for-a-backlog.md)
+- [N242: Upgraded relays derived other history from their logs, and all exited](n242-upgraded-relays-derived-other-history.md)
+- [N243: A rename in a backup of release 0.1.0 undid its original's later one](n243-a-restored-rename-undid-its-originals.md)
+- [N244: Messages outran the first page of commits](n244-messages-outran-the-first-page-of-commits.md)
 - [N220: Disappearing words were shown without starting their lifetime](n220-printed-words-did-not-start-their-lifetime.md)
 - [N221: A restored device's command ended before it had rejoined its other groups](n221-a-restored-device-left-before-rejoining.md)
 - [N222: A mention also names the owner of a shorter handle](n222-a-mention-also-names-a-shorter-handle.md)
 - [N223: A Turkish handle is not matched in its other case](n223-turkish-case-is-not-folded.md)
 - [N224: A group that 0.1.0 opened to removals can still lose its last admin](n224-an-old-open-group-can-lose-its-last-admin.md)
+- [N230: One late heartbeat throttled a shard for as long as its disk was slow](n230-a-late-heartbeat-throttled-a-slow-disk.md)
+- [N231: Forty relays fall behind at the peak](n231-forty-relays-fall-behind-at-the-peak.md)
 - [Reading, lists and upgrades were tried as a user would, and their altered tests reviewed](reading-and-lists-were-tried-as-a-user.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
 - [Orders, expiry and upgrading were tried off loopback](operations-were-tried-off-loopback.md)
+- [Changes behind a backlog were checked independently](changes-behind-a-backlog-were-checked.md)
