@@ -121,6 +121,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Browser tests that could fail by chance](browser-tests-that-could-fail-by-chance.md)
 - [The page holds a stretch of the timeline, and joining checks certificates in batches](the-page-holds-a-stretch.md)
 - [Everyday use of the web app: state that outlives a screen, and screens that say only what is known](everyday-use-of-the-web-app.md)
+- [A push opens the web app at its message](a-push-opens-the-app-at-its-message.md)
 - [What waits behind the read mark is kept beside its message](finding-what-woke-you.md)
 - [What a browser says of itself is a hint](a-browsers-word-is-a-hint.md)
 - [Where anyone may remove, admins are spared, so the last has a successor](anyone-may-remove-spares-admins.md)
@@ -160,6 +161,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A test plaintext carries its own stamp and mark](plaintexts-describe-themselves.md)
 - [The record is sharded by group as it is written](record-is-sharded-by-group.md)
 - [Parts check each other by double-entry bookkeeping](parts-keep-books.md)
+- [The peak's failure is reproduced on one machine, at a tenth of a relay's load](the-peak-on-one-machine.md)
 - [Waits leave out only time in which nobody could have acted](waits-leave-out-time-offline.md)
 - [Tell late from lost by playing on, and let no one machine spoil a run](overtime-and-lost-parts.md)
 - [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
