@@ -37,3 +37,4 @@ Otherwise it grows by what has been read, as in TCP's slow start, and it opens f
 
 **Tests.** `commits_are_saved_on_a_connection_that_carries_far_less_than_the_full_credit` and `a_current_device_gives_its_full_credit_at_once_and_any_other_once_it_has_caught_up` failed before.
 `commits_are_saved_as_soon_behind_a_few_large_messages` is expected to fail.
+With the rule, `backlogs.py saved_commits` held for all six devices in three runs on a saturated machine, and `absences.py brief_connections` held in one. Neither check was changed.

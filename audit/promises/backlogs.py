@@ -142,7 +142,6 @@ def removals(make):
 
 
 def saved_commits(make):
-    """Bug N244 breaks this in some runs."""
     world = begin(make)
     ana, sleeper, ousted = world.enrol("ana", "sleeper", "ousted")
     groups = [gather(ana, f"quay {n}", sleeper, ousted) for n in range(4)]
