@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use hawser_adversary::{Attacker, Setup};
 use hawser_checker::Record;
 use hawser_protocol::Trust;
+use hawser_protocol::wire::PushSubscription;
 use hawser_workload::{DeviceId, GroupId, Part, PastKind, Plan, Stamp, Time};
 
 use crate::attack::{self, Espionage};
@@ -53,6 +54,7 @@ pub(crate) fn serve() -> anyhow::Result<()> {
         answer = match cue::read(&mut cues)? {
             Cue::Found => crowd.found(),
             Cue::Enrol => crowd.enrol(),
+            Cue::Subscribe(template) => crowd.subscribe(&template),
             Cue::Past { round, epochs } => crowd.play_round(round, &epochs),
             Cue::Present => crowd.reach_present(),
             Cue::Play(zero) => crowd.play(Zero(zero.into())),
@@ -265,6 +267,16 @@ impl Crowd {
             thread::sleep(LOOKAHEAD);
         }
         self.wait_a_while_for_all_but(0);
+        Answer::Done
+    }
+
+    fn subscribe(&self, template: &PushSubscription) -> Answer {
+        let devices = self.seating.devices.clone().map(DeviceId);
+        for device in devices.filter(|device| self.around.plan.has_push(*device)) {
+            let endpoint = format!("{}{}", template.endpoint, device.0);
+            let subscription = PushSubscription { endpoint, ..template.clone() };
+            self.seating.give(device, Input::Subscribe(Box::new(subscription)));
+        }
         Answer::Done
     }
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use hawser_checker::{Attack, Besieged, Observations};
+use hawser_protocol::wire::PushSubscription;
 use hawser_workload::GroupId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,8 @@ pub(crate) enum Cue {
     Enrol,
     /// One member of each group registers it.
     Found,
+    /// The devices of `population.push` subscribe, each with its number after this endpoint.
+    Subscribe(PushSubscription),
     /// Plays a round of the past. Actors first reach the epochs given for their groups.
     Past {
         round: usize,

@@ -21,6 +21,7 @@ mod performance;
 mod phone;
 mod process;
 mod progress;
+mod push_service;
 mod run;
 mod script;
 mod stage;

@@ -89,6 +89,10 @@ pub(crate) struct Options {
 pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     let plan = options.script.plan()?;
     anyhow::ensure!(
+        plan.workload().population.push == 0.0,
+        "population.push needs `run`, as parts listen on no port"
+    );
+    anyhow::ensure!(
         plan.workload().days == 0,
         "only `run` on Hawser's own relays can accelerate time"
     );

@@ -14,6 +14,7 @@ use crate::conductor::Conductor;
 use crate::cores::Cores;
 use crate::cue::{Casting, Cue, Spoil};
 use crate::progress::Phase;
+use crate::push_service::PushService;
 use crate::script::{Script, Zero};
 use crate::stage::{Director, Stage, StageOptions};
 use crate::{calendar, past, performance};
@@ -103,6 +104,11 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
 
     stage.await_readiness()?;
     performance::enrol(&mut conductor)?;
+    let push = (plan.workload().population.push > 0.0).then(PushService::start).transpose()?;
+    if let Some(service) = &push {
+        conductor.cue(&Cue::Subscribe(service.subscription()?))?;
+        performance::settle(&mut conductor)?;
+    }
     let rounds = past::rounds(&plan);
     performance::play_past(&mut conductor, &rounds, |at| {
         stage.set_clock_back(rounds[at].age + calendar::span(&plan))
@@ -167,7 +173,11 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     eprintln!("Peak memory: {:.1} GB of phones, {:.1} GB of relays", memory[0], memory[1]);
 
     let _phase = Phase::begin("Checking");
-    let report = Report::new(&hawser_checker::check(&out, &plan, Part::WHOLE, observations)?);
+    let mut report = Report::new(&hawser_checker::check(&out, &plan, Part::WHOLE, observations)?);
+    if let Some(service) = push {
+        let pushes = service.finish(&plan, &keys, zero)?;
+        report.add_pushes(hawser_checker::check_pushes(&out, &plan, &pushes)?);
+    }
     report.write(&out)?;
     Ok(report)
 }

@@ -54,8 +54,11 @@ impl Zero {
     }
 
     pub(crate) fn now(self) -> Time {
-        let now = Instant::now();
-        Time::ZERO + now.saturating_duration_since(self.0) - self.0.saturating_duration_since(now)
+        self.time(Instant::now())
+    }
+
+    pub(crate) fn time(self, at: Instant) -> Time {
+        Time::ZERO + at.saturating_duration_since(self.0) - self.0.saturating_duration_since(at)
     }
 
     /// How long it is until `time`; zero once that has passed.

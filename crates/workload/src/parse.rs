@@ -31,7 +31,7 @@ const TOP: &str =
     "seed warmup_s duration_s days drain_s cluster population group traffic churn event fault";
 const CLUSTER: &str = "nodes rtt_ms client_rtt_ms";
 const POPULATION: &str =
-    "devices groups size_median size_sigma size_max region_share locality device_sigma online";
+    "devices groups size_median size_sigma size_max region_share locality device_sigma online push";
 const GROUP: &str = "name size home locality rate tree past_epochs past_messages past_days";
 const TRAFFIC: &str =
     "rate size_exponent group_sigma sender_sigma turn_mean turn_gap_ms bytes_median bytes_sigma";
@@ -121,6 +121,7 @@ fn population(mut s: Section) -> Result<Population, Error> {
         locality: s.number("locality", Some(0.9), SHARE)?,
         device_sigma: s.number("device_sigma", Some(1.0), SIGMA)?,
         online: s.number("online", Some(0.4), SHARE)?,
+        push: s.number("push", Some(0.0), SHARE)?,
     })
 }
 

@@ -13,6 +13,7 @@ use crate::ids::{DeviceId, GroupId, Part, RequestId};
 use crate::past::{self, PastKind, PastStep};
 use crate::plaintext::{Mark, Stamp};
 use crate::population::{Device, Group, World};
+use crate::random::{Random, Stream, mix};
 use crate::time::Time;
 use crate::timeline::{Seat, Session, Timeline};
 use crate::traffic::Talk;
@@ -95,6 +96,12 @@ impl Plan {
     /// The numbers of the devices that `part` plays.
     pub fn devices_of(&self, part: Part) -> Range<u32> {
         part.range(self.workload.population.devices)
+    }
+
+    /// Whether `device` registers for push in set-up. No other draw depends on it.
+    pub fn has_push(&self, device: DeviceId) -> bool {
+        let seed = mix(self.workload.seed) ^ u64::from(device.0);
+        Random::new(seed, Stream::Push).unit() < self.workload.population.push
     }
 
     /// Every group, by [`GroupId`].

@@ -20,6 +20,7 @@ pub(crate) enum Stream {
     Bursts,
     Faults,
     Plaintexts,
+    Push,
 }
 
 /// SplitMix64's finaliser: a permutation in which every bit affects every other.

@@ -102,6 +102,8 @@ pub struct Population {
     pub device_sigma: f64,
     /// The chance that a device starts online.
     pub online: f64,
+    /// The chance that a device registers for push.
+    pub push: f64,
 }
 
 /// A group that events, faults and the report can name.

@@ -8,6 +8,7 @@ use super::units::grouped;
 use crate::histogram::Spread;
 use crate::measures::{CommitCost, Counts, DeliveryWaits, SIZE_CLASSES, size_class};
 use crate::observations::{Observations, Struck};
+use crate::push::PushFigures;
 use crate::summary::{Run, Summary};
 use crate::violation::{Promise, Violation};
 
@@ -38,6 +39,7 @@ pub(super) struct Figures {
     pub(super) days: Vec<Day>,
     /// Each cost that did not level off in those.
     pub(super) growing: Vec<String>,
+    pub(super) push: Option<PushFigures>,
     /// In order of group and epoch.
     commits: Vec<CommitCost>,
 }
@@ -121,6 +123,7 @@ impl Figures {
             stalls: measures.stalls.iter().map(|stall| stall.ms()).collect(),
             moments: moments.collect(),
             growing: days::growing(&days),
+            push: None,
             days,
             commits,
         }
@@ -162,6 +165,10 @@ impl Figures {
         line
     }
 
+    pub(super) fn has_failed_pushes(&self) -> bool {
+        self.push.as_ref().is_some_and(PushFigures::has_failed)
+    }
+
     /// The outcome in one line.
     pub(super) fn headline(&self) -> String {
         let broken = self.promises.iter().filter(|standing| standing.broken > 0);
@@ -170,6 +177,7 @@ impl Figures {
             (true, false) if self.observed.keyless => {
                 "Every message arrived, once and in order".into()
             }
+            (true, false) if self.has_failed_pushes() => "Some pushes were missed or stray".into(),
             (true, false) if !self.growing.is_empty() => {
                 "Nothing was lost, but not every cost levelled off".into()
             }

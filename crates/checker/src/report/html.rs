@@ -14,7 +14,8 @@ const HALF: f64 = 500.0;
 pub(super) fn render(figures: &Figures) -> String {
     let name = escape(&figures.observed.name);
     let (setting, headline) = (figures.setting(), figures.headline());
-    let outcome = if figures.violations.is_empty() { "held" } else { "broken" };
+    let held = figures.violations.is_empty() && !figures.has_failed_pushes();
+    let outcome = if held { "held" } else { "broken" };
     let style = include_str!("report.css");
     let sections = [violations, tiles, over_time, waits, relays, commits, promises, faults, totals];
     let sections = sections.map(|section| section(figures)).join("\n");

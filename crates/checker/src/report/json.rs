@@ -78,6 +78,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "commits": object(commits),
         "faults": faults.collect::<Value>(),
         "over_time": moments.collect::<Value>(),
+        "push": figures.push,
         "attacker": observed.besieged,
         "relay": Relay { used: observed.relay, replication: observed.relay_metrics.replication() },
         "stage_wait_ms": object(observed.relay_metrics.stages()),

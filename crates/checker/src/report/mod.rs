@@ -14,6 +14,7 @@ use std::path::Path;
 
 use self::figures::Figures;
 use crate::error::Error;
+use crate::push::PushFigures;
 use crate::summary::Summary;
 use crate::violation::Violation;
 
@@ -26,9 +27,15 @@ impl Report {
         Self(Figures::new(summary))
     }
 
-    /// Whether every promise held, and in accelerated time every cost levelled off.
+    /// Adds what came of `population.push`.
+    pub fn add_pushes(&mut self, pushes: PushFigures) {
+        self.0.push = Some(pushes);
+    }
+
+    /// Whether every promise held, no push was missed or stray, and in accelerated time every cost
+    /// levelled off.
     pub fn held(&self) -> bool {
-        self.0.violations.is_empty() && self.0.growing.is_empty()
+        self.0.violations.is_empty() && self.0.growing.is_empty() && !self.0.has_failed_pushes()
     }
 
     /// Some examples of each broken promise.

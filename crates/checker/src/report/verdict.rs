@@ -26,6 +26,7 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     }
     figures.changes.iter().try_for_each(|&(kind, spread)| row(kind, "wait", spread))?;
     figures.catch_up.iter().try_for_each(|&(who, spread)| row("catch-up,", who, spread))?;
+    figures.push.iter().try_for_each(|push| row("push", "wait", push.wait_ms))?;
     row("held", "with no seat", figures.held)?;
     figures.offline.iter().try_for_each(|&(wait, spread)| row("offline in", wait, spread))?;
 
@@ -34,6 +35,11 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
             .map(grouped);
     writeln!(f, "\nsends       {planned} planned, {acknowledged} acknowledged, {moot} moot")?;
     writeln!(f, "deliveries  {live} live, {catch_up} in catch-up")?;
+    if let Some(push) = &figures.push {
+        let [sent, missed, stray] = [push.sent, push.missed, push.stray].map(grouped);
+        writeln!(f, "pushes      {sent} sent, {stray} stray; {missed} devices missed one")?;
+        push.examples.iter().take(2).try_for_each(|it| writeln!(f, "            {it}"))?;
+    }
     if let Some(rate) = figures.deliveries_per_cpu_s() {
         let relay = observed.relay;
         let (rate, disk) = (grouped(rate), bytes(relay.disk_bytes));

@@ -98,6 +98,7 @@ impl Phone {
                     self.enrolling = true;
                     self.take_up(false);
                 }
+                Input::Subscribe(to) => self.device.subscribe_push(*to, now).expect("it is sound"),
                 Input::WindDown => self.visiting = self.online,
                 Input::Online | Input::Offline => {
                     self.visiting = false;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hawser_client::LinkId;
 use hawser_protocol::wire::notice::Kind;
 use hawser_protocol::wire::record::Body;
-use hawser_protocol::wire::{Message, RelayFrame};
+use hawser_protocol::wire::{Message, PushSubscription, RelayFrame};
 use hawser_workload::{GroupId, RequestId, Stamp};
 
 use super::surroundings::Surroundings;
@@ -34,6 +34,8 @@ pub(crate) enum Input {
     Enrol,
     /// Set-up: register the remaining ones.
     Found,
+    /// Set-up: register for push.
+    Subscribe(Box<PushSubscription>),
     /// Set-up is out of time: finish what it asked for, and then go offline.
     WindDown,
     Online,

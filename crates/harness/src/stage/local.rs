@@ -52,11 +52,14 @@ pub(crate) struct StageOptions {
 impl StageOptions {
     /// What is added to each relay's configuration. A relay takes the whole machine to be its own,
     /// so unless told otherwise it is given the gateways that its share of the cores would have.
-    fn settings(&self, nodes: usize) -> String {
+    fn settings(&self, plan: &Plan, nodes: usize) -> String {
         let mut lines = self.relay_toml.join("\n");
         // The usual reserve, a share of the whole disk, may be more than a workstation has free.
         if !lines.contains("[disk]") {
             lines += "\n[disk]\nreserve_mib = 64";
+        }
+        if plan.workload().population.push > 0.0 && !lines.contains("[push]") {
+            lines += "\n[push]\nallow_networks = [\"127.0.0.1/32\"]";
         }
         let cores = self.relay_cores.clone().unwrap_or_default().count();
         let gateways = cores.div_ceil(2 * nodes).min(4);
@@ -113,7 +116,7 @@ impl Stage {
             nodes: plans,
         };
         let founded = federation::found(home, &description)?;
-        let settings = options.settings(description.nodes.len());
+        let settings = options.settings(plan, description.nodes.len());
         let mut nodes = Vec::new();
         for ((node, region), config) in description.nodes.iter().zip(regions).zip(founded.configs) {
             writeln!(OpenOptions::new().append(true).open(&config)?, "{settings}")?;

@@ -6,3 +6,4 @@ mod outcome;
 mod parts;
 #[cfg(feature = "planted-bugs")]
 mod planted;
+mod push;
