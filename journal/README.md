@@ -121,6 +121,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Browser tests that could fail by chance](browser-tests-that-could-fail-by-chance.md)
 - [The page holds a stretch of the timeline, and joining checks certificates in batches](the-page-holds-a-stretch.md)
 - [Everyday use of the web app: state that outlives a screen, and screens that say only what is known](everyday-use-of-the-web-app.md)
+- [A push opens the web app at its message](a-push-opens-the-app-at-its-message.md)
 - [What waits behind the read mark is kept beside its message](finding-what-woke-you.md)
 - [What a browser says of itself is a hint](a-browsers-word-is-a-hint.md)
 - [Where anyone may remove, admins are spared, so the last has a successor](anyone-may-remove-spares-admins.md)
@@ -160,6 +161,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A test plaintext carries its own stamp and mark](plaintexts-describe-themselves.md)
 - [The record is sharded by group as it is written](record-is-sharded-by-group.md)
 - [Parts check each other by double-entry bookkeeping](parts-keep-books.md)
+- [The peak's failure is reproduced on one machine, at a tenth of a relay's load](the-peak-on-one-machine.md)
 - [Waits leave out only time in which nobody could have acted](waits-leave-out-time-offline.md)
 - [Tell late from lost by playing on, and let no one machine spoil a run](overtime-and-lost-parts.md)
 - [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
@@ -168,6 +170,8 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [The audit's last read raced a key rotation that it had set off itself](the-audit-raced-a-rotation.md)
 - [Real relays go through 35 days by steps of an hour, and their costs level off](thirty-five-days-on-real-relays.md)
 - [Checking the promises again, after accounts, full disks and flow control](checking-the-promises-again.md)
+- [Earlier checks of the promises](earlier-checks-of-the-promises.md)
+- [Checking the promises of 0.2.0](checking-the-promises-of-0-2-0.md)
 - [A gap excuses nothing by itself](a-gap-excuses-nothing-by-itself.md)
 - [Checking that a poisoned commit loses no message](checking-that-poison-loses-nothing.md)
 - [The design for recovering poisoned epochs was attacked before it was built](attacking-the-design-for-poisoned-epochs.md)
@@ -485,6 +489,8 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N222: A mention also names the owner of a shorter handle](n222-a-mention-also-names-a-shorter-handle.md)
 - [N223: A Turkish handle is not matched in its other case](n223-turkish-case-is-not-folded.md)
 - [N224: A group that 0.1.0 opened to removals can still lose its last admin](n224-an-old-open-group-can-lose-its-last-admin.md)
+- [N230: One late heartbeat throttled a shard for as long as its disk was slow](n230-a-late-heartbeat-throttled-a-slow-disk.md)
+- [N231: Forty relays fall behind at the peak](n231-forty-relays-fall-behind-at-the-peak.md)
 - [Reading, lists and upgrades were tried as a user would, and their altered tests reviewed](reading-and-lists-were-tried-as-a-user.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
