@@ -32,6 +32,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Public trees live in history, not in the replicated state](trees-in-history.md)
 - [A tree that history has lost comes back from a member](members-resupply-lost-trees.md)
 - [Whether a push is due is a function of replicated state](push-is-derived-from-the-log.md)
+- [Checking push under load](checking-push-under-load.md)
 
 ## Storms and decay
 

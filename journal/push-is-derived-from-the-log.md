@@ -59,4 +59,4 @@ Encryption is a few calls to `aws-lc-rs`, which was already linked, and reproduc
 
 ## Not measured
 
-The wait and the processor time under a realistic load, and any real push service.
+The processor time under a realistic load, and any real push service. [The wait was checked later](checking-push-under-load.md).
