@@ -9,13 +9,15 @@ use bytes::Bytes;
 use hawser_protocol::DeviceId;
 use hawser_protocol::limits::ASK_ADDITIONS;
 use hawser_protocol::rules::Change;
-use hawser_protocol::wire::{Addition, Newcomer};
+use hawser_protocol::wire::{Addition, Certificate, Newcomer};
 
 use super::moves::{Move, Task};
 use super::search::Search;
 use crate::grant::ForeignAdd;
 use crate::origin::Origin;
 use crate::room::Room;
+use crate::state::Group;
+use crate::trees::Tree;
 
 /// How long an asker has to claim the key package and ask for a turn.
 const GRACE: Duration = Duration::from_secs(1);
@@ -180,4 +182,12 @@ impl Additions {
     fn ready(&self) -> impl Iterator<Item = &Addition> {
         self.kept.iter().filter(|it| matches!(it.stage, Stage::Ready(..))).map(|it| &it.addition)
     }
+}
+
+/// Whether a member can make another's addition: it may add others, and has had its seat since.
+pub(super) fn can_add(device: DeviceId, addition: &Addition, group: &Group, tree: &Tree) -> bool {
+    let may_add = |member| group.policy.may_add_others(Certificate::of(member).account());
+    device != addition.asker
+        && group.seat(device).is_ok_and(|seat| seat.epoch <= addition.epoch)
+        && tree.public.member_by_id(device.into()).is_some_and(may_add)
 }

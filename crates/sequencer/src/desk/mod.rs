@@ -27,11 +27,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_protocol::rules::Change;
-use hawser_protocol::wire::{Addition, Certificate, Message, Reason, Removal, Turn};
+use hawser_protocol::wire::{Addition, Message, Reason, Removal, Turn};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use self::accused::Accused;
-use self::additions::Additions;
+use self::additions::{Additions, can_add};
 use self::attempts::Tried;
 pub(crate) use self::bucket::Buckets;
 use self::fan_out::FanOut;
@@ -587,12 +587,4 @@ impl Desk {
         }
         Some(tree)
     }
-}
-
-/// Whether a member can make another's addition: it may add others, and has had its seat since.
-fn can_add(device: DeviceId, addition: &Addition, group: &Group, tree: &Tree) -> bool {
-    let may_add = |member| group.policy.may_add_others(Certificate::of(member).account());
-    device != addition.asker
-        && group.seat(device).is_ok_and(|seat| seat.epoch <= addition.epoch)
-        && tree.public.member_by_id(device.into()).is_some_and(may_add)
 }
