@@ -17,4 +17,4 @@ remembers. The default account owns nothing, so it can neither edit nor delete. 
 **Cost.** One certificate is decoded for each message received. No format changes.
 
 **Tests.** `a_member_that_came_in_during_a_gap_is_named_and_only_it_can_edit_its_words`,
-`authors_who_were_removed_before_the_scribe_met_them_are_named_and_told_apart` and `senders_whose_accounts_are_unknown_do_not_count_as_one`.
+`authors_who_were_removed_before_the_timeline_writer_met_them_are_named_and_told_apart` and `senders_whose_accounts_are_unknown_do_not_count_as_one`.

@@ -10,7 +10,7 @@ back. After a gap or a restore one request took effect twice, and an addition th
 **Cause.** A wish had no time. The device read past the removal, and then looked only at the roster.
 
 **Fix.** Each wish is saved with the time at which it was made, and, with the exceptions below for removals, undoes no change that the log dates after it
-([`records.rs`](../crates/client/src/group/wishes/records.rs)).
+([`records.rs`](../crates/client/src/group/intents/records.rs)).
 
 - A later removal or departure bars that device from an addition, and bars the person if it was their last device and not a revocation. A signed
   Addition is taken back before the refusal is reported. Other members act on no Addition that is older than a removal from the same account.

@@ -20,6 +20,6 @@ may not name the group. Every command ends by reporting the requests that have f
 **Tests.** `a_request_of_a_device_that_has_lost_its_seat_is_refused`, `a_leave_ends_the_seat_that_the_device_had_when_it_asked`,
 `a_name_that_the_group_would_ignore_is_reported_as_failed`, and on real relays `a_device_that_was_removed_claims_no_success`.
 
-**Changed tests.** `a_wish_with_nothing_to_do_is_moot` expected `Moot` for a rotation that lost its seat, and now expects the refusal. The simulator's
+**Changed tests.** `an_intent_with_nothing_to_do_is_moot` expected `Moot` for a rotation that lost its seat, and now expects the refusal. The simulator's
 checker no longer takes a lost seat as an excuse for `Moot`.
 Checked independently: both changes are stricter than what they replace.

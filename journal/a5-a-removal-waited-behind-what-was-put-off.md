@@ -22,7 +22,7 @@ not become "leave". `hawser decline` leaves at once and gives them up.
 **Tests.** `a_removal_on_full_disks_does_not_wait_for_the_addition_of_somebody_else`, `a_removal_waits_for_nothing_that_the_relay_puts_off`,
 `a_removal_does_not_wait_for_its_asker_to_rejoin`, `a_leave_does_not_wait_for_a_rotation` and `a_removal_calls_off_an_earlier_addition_however_far_that_has_come`.
 
-**Changed tests.** `wishes_about_one_device_take_effect_in_order` expected "remove, add, remove" to take three epochs, with the last removal waiting for the
+**Changed tests.** `intents_about_one_device_take_effect_in_order` expected "remove, add, remove" to take three epochs, with the last removal waiting for the
 addition. It now expects that order of "remove, add", and that a further removal calls the addition off.
 Checked independently: it still demands an exact order of epochs, and an exact outcome for each of the five wishes.
 

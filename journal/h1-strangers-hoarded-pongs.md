@@ -18,7 +18,7 @@ could leave a different tree unread on each.
 ## The fix
 
 A connection that has not been greeted gets no Pong while it has anything unread. For the rest,
-[`holdings.rs`](../crates/relay/src/gateway/holdings.rs) keeps the memory that each person's sessions hold: notices, trees and Welcomes,
+[`holdings.rs`](../crates/relay/src/gateway/session_memory.rs) keeps the memory that each person's sessions hold: notices, trees and Welcomes,
 subscriptions, and Hellos that wait. At 48 MiB that person's large answers are refused, and at 64 MiB they lose a session.
 If everybody's unread notices and Hellos come to 256 MiB, the person who holds most loses a session. Hellos that have not been accepted are counted
 apart, since a revoked phone can still send them in its account's name.

@@ -24,7 +24,7 @@ Both were checked independently. The first still fails without the limit on what
 
 Each removal shuts out the messages in flight, and the next came 600 ms later. A sender with a longer round trip never got one in.
 
-Once a sender has lost for 2 s, [one gap is stretched](../crates/sequencer/src/desk/latecomers.rs) to at most 1.5 s. The removal that waits still takes effect on time: from when its turn would have
+Once a sender has lost for 2 s, [one gap is stretched](../crates/sequencer/src/scheduler/starved_senders.rs) to at most 1.5 s. The removal that waits still takes effect on time: from when its turn would have
 begun, the gate takes only messages that it had already refused by then. The device that is going reads nothing that was written later.
 
 At first that device could be the starving sender itself. By stale messages with a sequence number far ahead it put off its own removal's commit, and was the only one heard meanwhile. No gap is now stretched for
@@ -46,7 +46,7 @@ That was checked independently: the sender was no admin, and the new form still 
 Eight of twelve people reported a sound commit as unreadable, and its author could change nothing for two minutes. A relay cannot check a report without holding a group secret, so eight liars
 and eight victims [must get the same answer](suspensions-grow-with-accusers.md). What can change is what that answer costs an honest person.
 
-Only a commit can poison a group. So a person who is suspended on reports is now sent a Collect, and [another member commits](../crates/sequencer/src/desk/accused.rs) the rotation or the additions.
+Only a commit can poison a group. So a person who is suspended on reports is now sent a Collect, and [another member commits](../crates/sequencer/src/scheduler/suspended_proposals.rs) the rotation or the additions.
 The turn goes round the people who are online, in case the liars leave the proposals out. Removals were always committed by others. An operator's suspension still rules out proposals.
 
 At first that turn could go to a removed device, if a node that was behind named it as online, and so showed it who was being added. Only members are now considered

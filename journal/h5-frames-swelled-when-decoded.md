@@ -19,7 +19,7 @@ Before a request is decoded, [`frame.rs`](../crates/relay/src/gateway/frame.rs) 
 depth. More than 4 KiB and eight times the request's size ends the connection. No real item comes near that.
 
 A request is then metered by its size in memory, and charged to its sender's account before it is queued, until the node has taken it
-([`shares.rs`](../crates/relay/src/shares.rs)). A person may have 8 MiB waiting from each gateway thread, and removals are no exception.
+([`shares.rs`](../crates/relay/src/queue_quota.rs)). A person may have 8 MiB waiting from each gateway thread, and removals are no exception.
 A device with little waiting may always add a request of up to 1 MiB, so a thief's flood cannot keep out the owner's revocation. When the
 node has 48 MiB waiting, it refuses those who have more than 1 MiB, where it used to refuse everybody.
 

@@ -17,7 +17,7 @@ logged as a departure at once, which halts the group. A removal whose tree is me
 
 **Cost.** A device that asks for changes in many groups at once, whose trees the leader does not hold, has them loaded a few dozen at a time, or one at a time if they are large. If those are removals, each group is halted until its tree is there.
 
-**Tests.** `asks_across_many_groups_start_only_one_persons_share_of_loads`, `a_removal_takes_effect_although_its_asker_has_used_up_the_ration_of_loads` and
+**Tests.** `asks_across_many_groups_start_only_one_persons_share_of_loads`, `a_removal_takes_effect_although_its_asker_has_used_up_the_quota_of_loads` and
 `a_removal_takes_effect_although_its_groups_tree_is_slow_to_load`.
 
 Checked independently, by attack: logging the removals at once brought a new bug, [N104](n104-stale-removals-were-logged-behind-a-commit.md), which is fixed. No fault was found in the charging of loads.

@@ -14,7 +14,7 @@ After each write, the witness's time of change goes in a second file, and the wi
 
 **Cost.** Each sync is followed by two more system calls. A process that is killed in the microseconds between the two writes loses its votes, as does one whose witness has had its owner, mode or label changed.
 
-**Tests.** `a_witness_that_is_put_back_with_its_log_keeps_no_vote` and `a_witness_that_is_rewritten_in_place_keeps_no_vote`. The test of a torn witness rewrote it in place, and expected the whole one to count. It now also writes the second file, so
+**Tests.** `a_restart_marker_that_is_put_back_with_its_log_keeps_no_vote` and `a_restart_marker_that_is_rewritten_in_place_keeps_no_vote`. The test of a torn witness rewrote it in place, and expected the whole one to count. It now also writes the second file, so
 that it is still the checksum that refuses each torn byte.
 
 **Tests that changed.** Two of the log's tests ran `cp` and `mkfifo`, and now do the same in their own process. Until a child has started its program it holds its parent's locks and ports, and that
@@ -24,4 +24,4 @@ Checked independently: the pipe and the copies are the same, and no assertion ha
 The second file was checked independently. An orderly stop waits for the log's thread, so it cannot fall between the two writes, and the test of a torn witness is as strict. One way remains, and was reproduced: on a tmpfs, a program that maps the witness, reads it and then writes the old bytes through the mapping leaves its time of change alone, and the node then votes with an old log.
 
 **That case is now closed too.** The second file also holds the witness's bytes. So a witness that is rewritten with no change of time disagrees with it, and an old second file has the wrong time.
-`a_witness_that_is_rewritten_with_no_change_of_time_keeps_no_vote` makes the same state without a mapping. This last step was checked independently, by reading: an old witness passes only with a second file that is made for it on purpose, from its old bytes and its present time.
+`a_restart_marker_that_is_rewritten_with_no_change_of_time_keeps_no_vote` makes the same state without a mapping. This last step was checked independently, by reading: an old witness passes only with a second file that is made for it on purpose, from its old bytes and its present time.

@@ -9,7 +9,7 @@ Found by: a run of the simulator with hostile members; by whom is not recorded.
 **Cause.** A victim's rejoin holds back the author of the commit that it reported, for long enough to make a change. It did not hold back that author's accomplice. A device needs about a second after its rejoin
 to claim key packages again and ask.
 
-**Fix.** For 1 s after a victim's rejoin, or 1.5 s if it is claiming key packages, [that epoch is given to nobody](../crates/sequencer/src/desk/respite.rs) who has had one of the last 64 commits reported. If the victim asks meanwhile, it goes ahead of them.
+**Fix.** For 1 s after a victim's rejoin, or 1.5 s if it is claiming key packages, [that epoch is given to nobody](../crates/sequencer/src/scheduler/cooldown.rs) who has had one of the last 64 commits reported. If the victim asks meanwhile, it goes ahead of them.
 So each colluder can spoil a victim's change only until it has been reported. Removals do not wait for this.
 
 **Cost.** A person who has been reported, truly or not, may wait up to 1.5 s more for each commit, and those behind in the queue wait too. That person keeps their place, and only the victim passes them.

@@ -14,7 +14,7 @@ Only a shard's leader applied `archive.backlog_mib`, and only to its own backlog
 
 ## The fix
 
-The node now gives the cluster a credit of bytes for each shard: twice the limit, less the sealed tails that wait for a worker. Without credit, committed entries [stay in the log](../crates/cluster/src/shard/ready.rs),
+The node now gives the cluster a credit of bytes for each shard: twice the limit, less the sealed tails that wait for a worker. Without credit, committed entries [stay in the log](../crates/cluster/src/replica/ready.rs),
 and are read back later. Raft goes on, so the node still votes and follows changes of membership. It falls behind as far as serving goes, and if it is elected it does not lead until it has been given all earlier entries.
 
 Entries that wait for a snapshot to be decoded count too. At first they did not, so a restart read the whole log into memory: 8 MB, with the same limit.

@@ -10,7 +10,7 @@ losing it lost acknowledged messages.
 **Cause.** A leader dropped every removed voter at once, but added only the newcomers that were keeping up. The voters could be any
 mixture of the two lists, down to the nodes that were on both.
 
-**Fix.** The voters are always the nodes of one list ([`succession.rs`](../crates/cluster/src/shard/succession.rs)).
+**Fix.** The voters are always the nodes of one list ([`succession.rs`](../crates/cluster/src/replica/reconfiguration.rs)).
 
 - The old nodes keep their votes until a majority of the new list keeps up, and then all votes move in one joint change. A leader that
   is being removed leaves in that same change. Shard 0's leader does not complete a change of the list before its own votes could move.

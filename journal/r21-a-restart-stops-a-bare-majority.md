@@ -11,7 +11,7 @@ Open: While the largest minority of relays is down, rebooting one more (or resta
 **Cause.** A restarted node [cannot trust its disk](every-restart-is-suspect.md), so it had no vote until a leader had caught it
 up, and a [cold start](cold-starts-are-unanimous.md) waits for every node.
 
-**Fix.** A process now keeps its replica ids if it can show that its log has lost nothing ([`witness.rs`](../crates/cluster/src/witness.rs)).
+**Fix.** A process now keeps its replica ids if it can show that its log has lost nothing ([`witness.rs`](../crates/cluster/src/restart_marker.rs)).
 
 - Each write bears a random stamp, and that of the write before. After the sync, and before anything is acknowledged, the stamp and the ids go in a *witness*: a file in
   `cluster.run_dir`, which must be on a `tmpfs`. Serial numbers would not do, as they repeat after a disk is put back.
@@ -39,14 +39,14 @@ the other, which loses the entry and can accept a second commit for its epoch. A
 C automatically is unsafe too, as it may only be cut off. `hawser relay --check` warns if the cluster has no node to spare, and so does a relay that is told to stop.
 
 **The model** was extended first. A process may restart at rest, lose an entry or a commit index that it had not written, or be killed between a write and its answer, and a disk may go back under a running machine.
-It finds no fork in 1,087,012 states (two terms, two faults) and 2,659,145 (three terms, one fault; in `make soak`). Without the comparison of stamps, the renewal on opening, or the rule on votes, it finds one (`each_rule_of_the_witness_is_needed`).
+It finds no fork in 1,087,012 states (two terms, two faults) and 2,659,145 (three terms, one fault; in `make soak`). Without the comparison of stamps, the renewal on opening, or the rule on votes, it finds one (`each_rule_of_the_restart_marker_is_needed`).
 
 **Cost.** There is one more setting, about 30 more bytes in each write to the log, and one write to a file in memory after each sync. A node that keeps its votes may vote, and lead, before it has checked its share of history, as in a cold start.
 
 **Tests.** `a_bare_majority_outlasts_the_restart_of_one_of_its_processes` now passes, and `two_relays_of_three_outlast_restarts_of_their_processes` shows it on real relays.
 The rest of `bare_majority.rs` tries the rows above in the simulator, and `witnesses.rs` tries them on real files, but for the reboot and the failed write, which is tried on a real relay.
 `every_fault_leaves_one_history_when_processes_keep_their_ids` mixes them with all other faults, and so does `every_promise_holds_when_killed_processes_keep_their_votes`, with `HAWSER_HARSH=witness`, in the whole system's simulator.
-`the_checker_catches_a_witness_that_is_believed_of_any_disk` is a planted bug. `a_bare_majority_outlasts_the_reboot_of_one_of_its_machines`,
+`the_checker_catches_a_restart_marker_that_is_believed_of_any_disk` is a planted bug. `a_bare_majority_outlasts_the_reboot_of_one_of_its_machines`,
 `a_majority_resumes_after_a_power_cut_to_all_although_one_node_stays_down` and `a_machine_that_is_put_back_with_its_memory_does_not_vote` are expected failures. The unit has not been run under systemd.
 
 With `HAWSER_HARSH=witness,halves,pounce,members,strict`, which puts back the log or the archive alone with no reboot, 1,500 fresh seeds from 59424764438157 passed. Three real relays with a `run_dir` were killed or

@@ -173,7 +173,7 @@ overtakes one is kept with it, and applied again when it comes.
 
 ## The tests
 
-`a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../crates/client/tests/core/rescue.rs) tests delivery, among others by
+`a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../crates/client/tests/core/epoch_recovery.rs) tests delivery, among others by
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../crates/client/tests/core/escrow.rs) plays the attacks.
 `a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member`,
 `a_lone_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` and `any_amount_can_wait_behind_a_delayed_message` are expected failures.

@@ -12,7 +12,7 @@ enough, because she can also put the key in her own leaf, and make her own packa
 
 **The fix.** Before it invites a reseat, the leader finds each member whose last resort's key is in another's package or elsewhere in the tree. It reads that member's
 unclaimed one-time packages from history, and offers the last whose key is nowhere else
-([`reseat_packages.rs`](../crates/sequencer/src/desk/reseat_packages.rs)). Nobody has been handed that one, so nobody has copied it.
+([`reseat_packages.rs`](../crates/sequencer/src/scheduler/reseat_packages.rs)). Nobody has been handed that one, so nobody has copied it.
 Failing that, of two last resorts with one key it offers the one that was stocked first.
 
 No claim is logged, as that belongs to another shard. So the device treats such a package as a last resort: it keeps the secret, restocks, and soon rotates.

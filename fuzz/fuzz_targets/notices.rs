@@ -6,10 +6,11 @@ use std::cell::RefCell;
 
 use hawser_client::{Action, Config, Device, LinkId};
 use hawser_fuzz::cast::{self, NOW_MS};
-use hawser_protocol::{GroupId, VERSION, fields};
 use hawser_protocol::wire::{
-    Attachment, Challenge, Receipt, Slice, Text, notice::Kind, Invitation, Message, Notice, Payload, Policy, Ready, RelayFrame, Warrants,
+    Attachment, Challenge, Invitation, Message, Notice, Payload, Policy, Ready, Receipt,
+    RelayFrame, Slice, Text, Warrants, notice::Kind,
 };
+use hawser_protocol::{GroupId, VERSION, fields};
 
 /// Making a device is slow, so each takes this many inputs, unless one costs it its link.
 const INPUTS: usize = 2000;
@@ -36,7 +37,9 @@ fn connected() -> (Device, LinkId, Attachment, usize) {
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     if let Some(file) = Payload::parse(data).as_ref().and_then(Payload::as_file) {
         let name = file.safe_name();
-        assert!(!name.starts_with('.') && !name.contains(['/', '\\']) && (1..255).contains(&name.len()));
+        assert!(
+            !name.starts_with('.') && !name.contains(['/', '\\']) && (1..255).contains(&name.len())
+        );
         assert!(file.open(0, data.to_vec()).is_err());
     }
     drop((Payload::parse(data), Policy::decode(data), Warrants::decode(data)));

@@ -4,9 +4,9 @@
 
 use std::cell::RefCell;
 
-use hawser_client::{Action, Config, Device, Event, GroupEvent, LinkId, Wish};
+use hawser_client::{Action, Config, Device, Event, GroupEvent, Intent, LinkId};
 use hawser_fuzz::cast::{self, NOW_MS};
-use hawser_mls::rescue::{self, Head};
+use hawser_mls::epoch_recovery::{self, Head};
 use hawser_mls::{
     BuiltCommit, CommitRequest, Group, GroupInfo, Held, KeyPackage, KeyPackageSecrets, LeafIndex,
     Lifetime, NO_PROPOSALS, Padding, Proposal, SigningKey, TreeSource, Welcome,
@@ -108,7 +108,7 @@ impl Scene {
         self.log(Body::Message(MessageBody { sender, sequence: 1, epoch, ciphertext }));
 
         // It is owed the epoch that the device's rotation begins, as it shows nothing there.
-        self.device.wish(GroupId::default(), Wish::Rotate, NOW_MS).unwrap();
+        self.device.request_change(GroupId::default(), Intent::Rotate, NOW_MS).unwrap();
         let built =
             |it: Request| if let Some(Kind::Commit(it)) = it.kind { Some(it) } else { None };
         let turn = Turn { epoch, ..Turn::default() };
@@ -202,7 +202,7 @@ impl Scene {
 
     fn answer(&mut self, shares: &[u8]) -> Vec<u8> {
         let key = self.want[1..].first_chunk().unwrap();
-        let sealed = rescue::seal_answer(key, shares, &mut self.rng).unwrap();
+        let sealed = epoch_recovery::seal_answer(key, shares, &mut self.rng).unwrap();
         let round: u64 = postcard::take_from_bytes(&self.want[33..]).unwrap().0;
         postcard::to_stdvec(&(self.device.id(), round, false, sealed)).unwrap()
     }

@@ -5,14 +5,14 @@
 use std::collections::BTreeMap;
 
 use hawser_client::timeline::Entry;
-use hawser_client::{Config, Device, Wish};
+use hawser_client::{Config, Device, Intent};
 use hawser_fuzz::cast::{self, NOW_MS};
 
 thread_local!(static PAIRS: Vec<(Vec<u8>, Vec<u8>)> = pairs());
 
 fn pairs() -> Vec<(Vec<u8>, Vec<u8>)> {
     let mut device = cast::member(Config::default());
-    device.wish(Default::default(), Wish::Rotate, NOW_MS).unwrap();
+    device.request_change(Default::default(), Intent::Rotate, NOW_MS).unwrap();
     device.revoke(Default::default(), NOW_MS);
     let changes: BTreeMap<_, _> = device.poll_batch().unwrap().changes.into_iter().collect();
     changes.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()

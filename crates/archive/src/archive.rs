@@ -7,35 +7,35 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 use bytes::Bytes;
 
 use crate::{
-    arrival::Arrivals,
-    audit::Audit,
+    arrival::RestartBarrier,
     blob::BlobName,
     budget::Inventory,
     cache::Cache,
     config::Config,
     context::Context,
     control::Control,
+    coordinator::SegmentCoordinator,
     deposits::Deposits,
     disk::space::DiskSpace,
     fetch::Fetches,
     format::FormatError,
     holder::Holder,
     ids::{Extent, NodeId, SegmentId, ShardId, Stream},
+    inventory_poll::InventoryPoll,
     job::{Done, Outcome},
-    keeper::Keeper,
+    keeper::RegionCache,
     layout::Spreads,
+    local_inventory::LocalInventory,
     message::{MAX_REPORTED, Message, Report},
+    node_list::Node,
     output::{Fault, Output},
     page::{Read, Record},
     reads::Reads,
     repair::Repairs,
-    roster::Node,
     scrub::Scrub,
     share::{Debts, Share},
     snapshot::Snapshot,
     stats::{Health, Stats},
-    steward::Steward,
-    survey::Survey,
     transfer::{Miss, PIECE_BYTES},
     walk::{Query, Span},
 };
@@ -67,14 +67,14 @@ pub struct Archive {
     reads: Reads,
     fetches: Fetches,
     holder: Holder,
-    audit: Audit,
-    arrivals: Arrivals,
+    local_inventory: LocalInventory,
+    arrivals: RestartBarrier,
     debts: Debts,
     scrub: Scrub,
-    keeper: Keeper,
-    survey: Survey,
+    keeper: RegionCache,
+    inventory_poll: InventoryPoll,
     repairs: Repairs,
-    steward: Steward,
+    coordinator: SegmentCoordinator,
     deposits: Deposits,
     blob_reads: BTreeMap<Extent, BlobName>,
     blob_cache: Cache<BlobName>,
@@ -98,14 +98,14 @@ impl Archive {
             reads: Reads::new(&config),
             fetches: Fetches::default(),
             holder: Holder::default(),
-            audit: Audit::new(shards),
-            arrivals: Arrivals::new(&context),
+            local_inventory: LocalInventory::new(shards),
+            arrivals: RestartBarrier::new(&context),
             debts: Debts::new(shards),
             scrub: Scrub::new(&config, seed),
-            keeper: Keeper::default(),
-            survey: Survey::new(shards),
+            keeper: RegionCache::default(),
+            inventory_poll: InventoryPoll::new(shards),
             repairs: Repairs::new(shards),
-            steward: Steward::new(&config, shards),
+            coordinator: SegmentCoordinator::new(&config, shards),
             context,
         }
     }
@@ -153,7 +153,7 @@ impl Archive {
         let state = &mut shards[shard.index()];
         state.append(stream, Record { number, time_ms, data }, outbox);
         if state.tail().bytes() >= config.seal_bytes {
-            self.steward.consider_seal(shard, &mut self.context);
+            self.coordinator.consider_seal(shard, &mut self.context);
         }
     }
 
@@ -166,13 +166,13 @@ impl Archive {
             Control::Seal { segment } => state.seal(segment, outbox),
             Control::Manifest { segment, manifest } => {
                 if state.store(segment, manifest) {
-                    self.audit.touch(SegmentId { shard, number: segment });
+                    self.local_inventory.touch(SegmentId { shard, number: segment });
                     self.retire_stored(shard);
                 }
             }
             Control::Reserve { blob, since_ms } => {
                 shards[shard.annex().index()].reserve(blob, since_ms);
-                self.deposits.advance(&mut self.steward, &mut self.context);
+                self.deposits.advance(&mut self.coordinator, &mut self.context);
             }
             Control::Arrival { node, process } => {
                 state.note_arrival(node, process);
@@ -182,14 +182,14 @@ impl Archive {
                 for shard in [shard, shard.annex()] {
                     self.context.shards[shard.index()].extend(&newcomers, &staying);
                     if newcomers.contains(&self.context.me) {
-                        self.audit.touch_all(shard, &self.context);
+                        self.local_inventory.touch_all(shard, &self.context);
                     }
                 }
             }
             Control::AnnexManifest { segment, manifest } => {
                 let (annex, first) = (&mut shards[shard.annex().index()], manifest.generation == 1);
                 if annex.store(segment, manifest) {
-                    self.audit.touch(SegmentId { shard: shard.annex(), number: segment });
+                    self.local_inventory.touch(SegmentId { shard: shard.annex(), number: segment });
                     if let Some(blob) = annex.register().get(segment).filter(|_| first) {
                         outbox.push(Output::BlobStored(shard, blob.name));
                     }
@@ -201,8 +201,9 @@ impl Archive {
 
     /// The nodes that the last verdict on a shard counts on, though this one does not hear them.
     pub fn unheard_holders(&self, shard: ShardId) -> Vec<u32> {
-        let holders = [shard, shard.annex()].into_iter().flat_map(|it| self.survey.holders(it));
-        holders.filter(|id| !self.context.roster.is_live(*id)).map(|id| id.0).collect()
+        let holders =
+            [shard, shard.annex()].into_iter().flat_map(|it| self.inventory_poll.holders(it));
+        holders.filter(|id| !self.context.node_list.is_live(*id)).map(|id| id.0).collect()
     }
 
     /// For each of a shard's segments of which this node lacks its fragment, how many fragments that
@@ -210,7 +211,8 @@ impl Archive {
     pub fn lacking_needs(&self, shard: ShardId) -> Option<Vec<u16>> {
         let mut needs = Vec::new();
         for shard in [shard, shard.annex()] {
-            let (catalog, mut lacking) = (self.context.catalog(shard), self.audit.lacking(shard));
+            let (catalog, mut lacking) =
+                (self.context.catalog(shard), self.local_inventory.lacking(shard));
             let manifests = lacking.by_ref().take(MAX_REPORTED).flat_map(|it| catalog.manifest(it));
             needs.extend(manifests.map(|it| it.layout.needed));
             if lacking.next().is_some() {
@@ -245,7 +247,7 @@ impl Archive {
     pub fn expire(&mut self, shard: ShardId, before_time_ms: u64) {
         let Context { shards, outbox, .. } = &mut self.context;
         if shards[shard.index()].expire(before_time_ms, outbox) {
-            self.audit.floor_rose(shard, &self.context);
+            self.local_inventory.floor_rose(shard, &self.context);
             self.keeper.evict(&mut self.context);
             self.retire_stored(shard);
         }
@@ -253,7 +255,7 @@ impl Archive {
 
     /// Asks for a seal ahead of size and age, so that the log can be trimmed. Only a leader heeds it.
     pub fn seal_soon(&mut self, shard: ShardId) {
-        self.steward.seal_soon(shard, &mut self.context);
+        self.coordinator.seal_soon(shard, &mut self.context);
     }
 
     /// The shard's replicated state, if its tail is empty, as it is right after a seal is applied.
@@ -276,15 +278,15 @@ impl Archive {
         shards[shard.annex().index()].restore_annex(std::mem::take(&mut snapshot.annex), outbox);
         let arrivals = snapshot.arrivals.clone();
         shards[shard.index()].restore(snapshot, outbox);
-        self.audit.restart(shard.annex(), &self.context);
-        self.audit.restart(shard, &self.context);
+        self.local_inventory.restart(shard.annex(), &self.context);
+        self.local_inventory.restart(shard, &self.context);
         self.keeper.evict(&mut self.context);
         arrivals.into_iter().for_each(|(node, process)| self.handle_arrival(shard, node, process));
     }
 
     fn handle_arrival(&mut self, shard: ShardId, node: NodeId, process: u64) {
         if self.arrivals.applied(shard, node, process, &mut self.context) {
-            self.debts.arrived(shard, &mut self.audit, &mut self.context);
+            self.debts.arrived(shard, &mut self.local_inventory, &mut self.context);
         }
     }
 
@@ -321,7 +323,7 @@ impl Archive {
         let context = &mut self.context;
         let (message, payload) = Message::decode(datagram, context.shards.len())?;
         match message {
-            Message::Get(piece) => match self.steward.supply(from, &piece, context.now) {
+            Message::Get(piece) => match self.coordinator.supply(from, &piece, context.now) {
                 Some(bytes) => {
                     context.outbox.send_datagram(from, Message::Got(piece).encode(bytes))
                 }
@@ -338,27 +340,33 @@ impl Archive {
             Message::Held { fragment, asked } => {
                 if let Some(asked) = context.made_at(asked) {
                     self.repairs.repaired(from, fragment.segment);
-                    self.steward.held(from, &fragment, asked, context);
+                    self.coordinator.held(from, &fragment, asked, context);
                 }
             }
             Message::Call { shard, .. } if context.leaders[shard.index()] != Some(from) => {}
             Message::Call { shard, called, verdict, helpers } => {
-                verdict.into_iter().for_each(|it| self.survey.verdict(shard, it, context));
-                let (made, audited) = (context.stamp(), self.audit.audited(shard));
-                let lacking = self.audit.lacking(shard).take(MAX_REPORTED).collect();
+                verdict.into_iter().for_each(|it| self.inventory_poll.verdict(shard, it, context));
+                let (made, audited) = (context.stamp(), self.local_inventory.audited(shard));
+                let lacking = self.local_inventory.lacking(shard).take(MAX_REPORTED).collect();
                 let holds_share = self.debts.share() == Share::Held;
                 let report = Report { shard, called, made, audited, lacking, holds_share };
                 context.outbox.send(from, &Message::Report(report));
-                self.repairs.ask(shard, (&helpers, called), &self.audit, &self.holder, context);
+                self.repairs.ask(
+                    shard,
+                    (&helpers, called),
+                    &self.local_inventory,
+                    &self.holder,
+                    context,
+                );
             }
             Message::Rebuild { shard, segments } => {
                 self.repairs.requested(shard, from, segments, context.now);
             }
-            Message::Report(report) => self.survey.report(from, report, context),
+            Message::Report(report) => self.inventory_poll.report(from, report, context),
             Message::Arrive { shard, process } => {
                 self.arrivals.requested(shard, from, process, context);
             }
-            Message::Lost(fragment) => self.audit.give_up(fragment, context),
+            Message::Lost(fragment) => self.local_inventory.give_up(fragment, context),
         }
         Ok(())
     }
@@ -371,7 +379,7 @@ impl Archive {
                 let Context { shards, outbox, .. } = context;
                 shards[shard.index()].built(built, outbox);
                 self.holder.resume(shard, context);
-                self.steward.place_sealed(shard, context);
+                self.coordinator.place_sealed(shard, context);
                 self.retire_stored(shard);
             }
             Outcome::Written { fragment, result } if fragment.is_kept() => {
@@ -379,34 +387,34 @@ impl Archive {
             }
             Outcome::Written { fragment, result } => {
                 if result.is_ok() {
-                    self.audit.written(&fragment, context);
+                    self.local_inventory.written(&fragment, context);
                 }
                 self.holder.written(fragment, result, context);
             }
             Outcome::Served { to, datagram, unreadable } => {
                 self.holder.served(to, datagram, context);
                 if let Some((fragment, flaw)) = unreadable {
-                    self.audit.unreadable(fragment, flaw, context);
+                    self.local_inventory.unreadable(fragment, flaw, context);
                 }
             }
             Outcome::Scrubbed { fragment, flaw } => {
                 if let Some(flaw) = flaw {
-                    self.audit.unreadable(fragment, flaw, context);
+                    self.local_inventory.unreadable(fragment, flaw, context);
                 }
                 match self.debts.checked(&fragment) {
-                    true => self.debts.review(&self.audit, context),
+                    true => self.debts.review(&self.local_inventory, context),
                     false => self.scrub.checked(&fragment, context),
                 }
             }
             Outcome::Listed { shard, bucket, result } => {
-                for fragment in self.audit.listed(shard, bucket, result, context) {
+                for fragment in self.local_inventory.listed(shard, bucket, result, context) {
                     self.holder.rebuild(fragment, context);
                 }
-                self.debts.review(&self.audit, context);
+                self.debts.review(&self.local_inventory, context);
             }
             Outcome::Assembled { extent, bytes } => self.fetches.assembled(extent, bytes, context),
             Outcome::Encoded { template, fragments } => {
-                self.steward.encoded(&template, fragments, context);
+                self.coordinator.encoded(&template, fragments, context);
             }
             Outcome::Cleaned(Ok(())) => {}
             Outcome::Cleaned(Err(error)) => context.outbox.push(Output::Fault(Fault::Disk(error))),
@@ -428,13 +436,14 @@ impl Archive {
         self.next_tick = now + TICK;
         context.transfers.tick(now, &mut context.outbox);
         self.fetches.tick(context);
-        self.audit.tick(context);
+        self.local_inventory.tick(context);
         self.arrivals.tick(context);
-        self.debts.review(&self.audit, context);
+        self.debts.review(&self.local_inventory, context);
         self.scrub.tick(context);
-        self.survey.tick(|shard, context| self.steward.horizon(shard, context), context);
-        self.steward.tick(&mut self.repairs, &mut self.fetches, context);
-        self.deposits.advance(&mut self.steward, context);
+        self.inventory_poll
+            .tick(|shard, context| self.coordinator.horizon(shard, context), context);
+        self.coordinator.tick(&mut self.repairs, &mut self.fetches, context);
+        self.deposits.advance(&mut self.coordinator, context);
     }
 
     /// The next thing for the host to do.
@@ -453,8 +462,8 @@ impl Archive {
     /// said lately and no node that it counted on is known to have been down since.
     pub fn health(&self, shard: ShardId) -> Option<Health> {
         let [records, blobs] = [shard, shard.annex()].map(|shard| {
-            let (health, _) = self.survey.health(shard, &self.context)?;
-            let is_whole = self.audit.whole(shard).is_some();
+            let (health, _) = self.inventory_poll.health(shard, &self.context)?;
+            let is_whole = self.local_inventory.whole(shard).is_some();
             Some(health.and(Health { settled: is_whole, allows_change: is_whole, ..health }))
         });
         Some(records?.and(blobs?))
@@ -463,7 +472,7 @@ impl Archive {
     /// How old the shard's [`health`](Self::health) is. It allows for every disk that was lost
     /// before then, so to act on it, wait for one that is younger than the question: a second or two.
     pub fn health_age(&self, shard: ShardId) -> Option<Duration> {
-        let as_of = |shard| Some(self.survey.health(shard, &self.context)?.1);
+        let as_of = |shard| Some(self.inventory_poll.health(shard, &self.context)?.1);
         Some(self.context.now.saturating_sub(as_of(shard)?.min(as_of(shard.annex())?)))
     }
 
@@ -493,14 +502,14 @@ impl Archive {
             + self.reads.cache_bytes()
             + self.blob_cache.bytes()) as u64;
         stats.keeper_bytes = self.keeper.bytes();
-        stats.lacking_fragments = self.audit.lacking_count();
-        stats.audited = self.audit.is_complete(&self.context);
-        stats.lost_fragments = self.audit.lost_count();
-        let is_unreadable = |shard| self.survey.is_unreadable(shard, &self.context);
+        stats.lacking_fragments = self.local_inventory.lacking_count();
+        stats.audited = self.local_inventory.is_complete(&self.context);
+        stats.lost_fragments = self.local_inventory.lost_count();
+        let is_unreadable = |shard| self.inventory_poll.is_unreadable(shard, &self.context);
         let owners = self.context.shard_ids().filter(|shard| !shard.is_annex());
         stats.unreadable_shards =
             owners.filter(|it| is_unreadable(*it) || is_unreadable(it.annex())).count() as u64;
-        stats.short_of_space = self.steward.is_short_of_space(&self.context);
+        stats.short_of_space = self.coordinator.is_short_of_space(&self.context);
         stats.pending_reads = self.reads.pending_count();
         stats
     }
@@ -518,7 +527,7 @@ impl Archive {
                 self.fetches.transferred(transfer, pieces, context);
             }
         } else if let Some((extent, bytes)) = self.fetches.poll(context) {
-            self.steward.fetched(&extent, &bytes, context);
+            self.coordinator.fetched(&extent, &bytes, context);
             let bytes = bytes.ok();
             self.reads.fetched(extent, bytes.clone(), &mut self.fetches, context);
             self.blob_fetched(&extent, bytes.as_ref());
@@ -532,7 +541,7 @@ impl Archive {
     fn retire_stored(&mut self, shard: ShardId) {
         let context = &mut self.context;
         for (id, bytes) in context.shards[shard.index()].take_stored(&mut context.outbox) {
-            self.audit.touch(id);
+            self.local_inventory.touch(id);
             self.keeper.offer(id, &bytes, context);
             let evicted = context.recent.insert(id, bytes);
             if !evicted.is_empty() {

@@ -20,14 +20,14 @@ use crate::{
 /// A node asks on every tick, but its arrival is proposed no more often than this.
 const REPEAT: Duration = Duration::from_secs(1);
 
-pub(crate) struct Arrivals {
+pub(crate) struct RestartBarrier {
     /// The logs in which this process has yet to see its own.
     awaited: BTreeSet<ShardId>,
     /// Each node's last request, and when it was proposed.
     requests: BTreeMap<(ShardId, NodeId), (u64, Option<Duration>)>,
 }
 
-impl Arrivals {
+impl RestartBarrier {
     pub(crate) fn new(context: &Context) -> Self {
         let awaited = context.shard_ids().filter(|shard| !shard.is_annex()).collect();
         Self { awaited, requests: BTreeMap::new() }

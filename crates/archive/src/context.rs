@@ -14,8 +14,8 @@ use crate::{
     fragment::{Content, Fragment},
     ids::{NodeId, SegmentId, ShardId},
     layout::Manifest,
+    node_list::{Node, NodeList},
     output::Outbox,
-    roster::{Node, Roster},
     shard::Shard,
     stamp::Stamp,
     stats::Stats,
@@ -27,7 +27,7 @@ pub(crate) struct Context {
     pub me: NodeId,
     pub now: Duration,
     process: u64,
-    pub roster: Roster,
+    pub node_list: NodeList,
     /// When each node last went down or came back. It may have had its disk changed just before.
     lapses: BTreeMap<NodeId, Duration>,
     /// The process of each other node that was last heard to have started.
@@ -50,7 +50,7 @@ impl Context {
             me,
             now: Duration::ZERO,
             process: seed,
-            roster: Roster::default(),
+            node_list: NodeList::default(),
             lapses: BTreeMap::new(),
             processes: BTreeMap::new(),
             disk_space: BTreeMap::new(),
@@ -65,16 +65,16 @@ impl Context {
     }
 
     pub(crate) fn set_nodes(&mut self, nodes: Vec<Node>) {
-        let lapsed = nodes.iter().filter(|node| node.live != self.roster.is_live(node.id));
+        let lapsed = nodes.iter().filter(|node| node.live != self.node_list.is_live(node.id));
         self.lapses.extend(lapsed.map(|node| (node.id, self.now)));
         nodes.iter().for_each(|node| _ = self.lapses.entry(node.id).or_insert(self.now));
-        self.roster = Roster::new(nodes);
+        self.node_list = NodeList::new(nodes);
     }
 
     /// Whether a node has been down for so long that nothing waits for it any more.
     pub(crate) fn is_presumed_lost(&self, node: NodeId) -> bool {
         let overdue = |since: &Duration| self.now >= *since + self.config.presume_lost_after;
-        !self.roster.is_live(node) && self.lapses.get(&node).is_some_and(overdue)
+        !self.node_list.is_live(node) && self.lapses.get(&node).is_some_and(overdue)
     }
 
     /// A new process is a lapse, though the node was never seen to be down.
@@ -91,7 +91,7 @@ impl Context {
 
     /// Whether what a node said after this time still stands, as it has been up all along.
     pub(crate) fn is_steady(&self, node: NodeId, since: Duration) -> bool {
-        self.roster.is_live(node) && !self.has_lapsed(node, since)
+        self.node_list.is_live(node) && !self.has_lapsed(node, since)
     }
 
     pub(crate) fn stamp(&self) -> Stamp {

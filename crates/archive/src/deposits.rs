@@ -12,13 +12,13 @@ use crate::{
     blob::{Blob, BlobName},
     context::Context,
     control::Control,
+    coordinator::SegmentCoordinator,
     ids::{SegmentId, ShardId},
     placement::RETRY,
-    steward::Steward,
 };
 
 /// A deposit is dropped if the host has not repeated it for this long.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIME_LIMIT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Deposits(BTreeMap<(ShardId, BlobName), Deposit>);
@@ -45,16 +45,16 @@ impl Deposits {
     }
 
     /// Takes each deposit a step further, and forgets those that are over.
-    pub(crate) fn advance(&mut self, steward: &mut Steward, context: &mut Context) {
+    pub(crate) fn advance(&mut self, coordinator: &mut SegmentCoordinator, context: &mut Context) {
         self.0.retain(|&(shard, name), deposit| {
             let (blob, since_ms, now) = (deposit.blob, deposit.since_ms, context.now);
-            if !context.leads(shard) || now > deposit.given + PATIENCE {
+            if !context.leads(shard) || now > deposit.given + TIME_LIMIT {
                 return false;
             }
             match context.shards[shard.index()].register().since(name, since_ms) {
                 Some(number) if !context.catalog(shard).is_unstored(number) => return false,
                 Some(number) => {
-                    steward.deposit(SegmentId { shard, number }, &deposit.bytes, context)
+                    coordinator.deposit(SegmentId { shard, number }, &deposit.bytes, context)
                 }
                 None if deposit.proposed.is_some_and(|at| now < at + RETRY) => {}
                 None => {

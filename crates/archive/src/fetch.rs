@@ -46,7 +46,7 @@ pub(crate) enum Failure {
 #[derive(Default)]
 pub(crate) struct Fetches {
     fetches: BTreeMap<Extent, Fetch>,
-    /// By [`Errand`], and which of them gave the last fetch.
+    /// By [`Operation`], and which of them gave the last fetch.
     queued: [VecDeque<Extent>; 2],
     turn: usize,
     admitted: usize,
@@ -59,7 +59,7 @@ pub(crate) struct Fetches {
 
 /// What a fetch is part of.
 #[derive(Clone, Copy)]
-pub(crate) enum Errand {
+pub(crate) enum Operation {
     /// A read that needs only a few.
     Short,
     Long,
@@ -93,9 +93,9 @@ struct Search {
 
 impl Fetches {
     /// Makes sure that [`Self::poll`] will give this extent.
-    pub(crate) fn want(&mut self, extent: Extent, errand: Errand) {
+    pub(crate) fn want(&mut self, extent: Extent, operation: Operation) {
         self.fetches.entry(extent).or_insert_with(|| {
-            self.queued[errand as usize].push_back(extent);
+            self.queued[operation as usize].push_back(extent);
             Fetch::default()
         });
     }
@@ -183,7 +183,8 @@ impl Fetches {
             return self.fail(extent, Failure::Unavailable, context);
         };
         let fetch = self.fetch(&extent);
-        let keeper = keeper::keeper_of(segment, context).filter(|&id| context.roster.is_live(id));
+        let keeper =
+            keeper::keeper_of(segment, context).filter(|&id| context.node_list.is_live(id));
         let first = !std::mem::replace(&mut fetch.asked_keeper, true);
         let (template, holders) = match keeper.filter(|_| first) {
             Some(keeper) => (Fragment::kept(segment, manifest.content), vec![(0, keeper)]),
@@ -214,7 +215,7 @@ impl Fetches {
                     fragment: gathered.template.at(position),
                     range: band.columns.clone(),
                     bulk: false,
-                    patience: 2 + fetch.failures / 2,
+                    time_limit: 2 + fetch.failures / 2,
                 };
                 let id = context.transfers.start(request, &mut context.outbox);
                 search.transfers.push(id);
@@ -275,12 +276,12 @@ impl Search {
         let needed = usize::from(template.needed);
         let mut ranked: Vec<_> = (holders.iter())
             .filter_map(|&(position, node)| {
-                Some((context.roster.distance(context.me, node)?, position, node))
+                Some((context.node_list.distance(context.me, node)?, position, node))
             })
             .collect();
         ranked.sort_unstable();
         let is_up = |position| {
-            holders.iter().any(|&(held, node)| held == position && context.roster.is_live(node))
+            holders.iter().any(|&(held, node)| held == position && context.node_list.is_live(node))
         };
         let direct = needed > 1 && band.positions.clone().all(is_up);
         // While a node is being replaced its rows have two holders, and the second is asked last.

@@ -22,8 +22,8 @@ use crate::{
 const MAX_QUEUED: usize = 4096;
 
 /// Timeouts in a row before a pull is given up.
-const PATIENCE: u32 = 3;
-const BULK_PATIENCE: u32 = 2;
+const TIME_LIMIT: u32 = 3;
+const BULK_TIME_LIMIT: u32 = 2;
 
 /// A leader, and the stamp on its latest request.
 type Asker = (NodeId, Stamp);
@@ -66,8 +66,8 @@ impl Holder {
             let is_deposit = !is_repair && fragment.generation == 1;
             // A leader may be storing any number of blobs, so even small ones can fill its link.
             let bulk = is_deposit || range.end > PIECE_BYTES;
-            let patience = if bulk { BULK_PATIENCE } else { PATIENCE };
-            let request = Request { node: leader.0, fragment, range, patience, bulk };
+            let time_limit = if bulk { BULK_TIME_LIMIT } else { TIME_LIMIT };
+            let request = Request { node: leader.0, fragment, range, time_limit, bulk };
             self.pulls.insert(context.transfers.start(request, &mut context.outbox), fragment);
             self.busy.insert(fragment, Some(leader));
         } else if self.early.len() < MAX_QUEUED {

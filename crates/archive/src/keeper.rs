@@ -20,7 +20,7 @@ use crate::{
 /// and a blob has none.
 pub(crate) fn keeper_of(segment: SegmentId, context: &Context) -> Option<NodeId> {
     let coded = context.manifest(segment)?.layout.needed > 1;
-    let keeper = context.roster.keeper(context.me, segment)?;
+    let keeper = context.node_list.keeper(context.me, segment)?;
     (coded && !segment.shard.is_annex() && context.config.keeper_bytes > 0).then_some(keeper.id)
 }
 
@@ -32,13 +32,13 @@ fn budget_bytes(context: &Context) -> u64 {
 }
 
 #[derive(Default)]
-pub(crate) struct Keeper {
+pub(crate) struct RegionCache {
     /// Oldest first.
     copies: VecDeque<Fragment>,
     bytes: u64,
 }
 
-impl Keeper {
+impl RegionCache {
     pub(crate) fn bytes(&self) -> u64 {
         self.bytes
     }

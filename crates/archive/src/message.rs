@@ -79,7 +79,7 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Verdict {
     /// The fingerprint of the node list that it is for.
-    pub roster: u64,
+    pub node_list: u64,
     pub health: Health,
     /// The nodes that it counts on.
     pub holders: Vec<NodeId>,

@@ -31,7 +31,7 @@ const GRACE: Duration = Duration::from_secs(1);
 
 /// A placement that has taken this long begins again, with the nodes that answer. Unless it is a
 /// seal it may be in a long queue, so it has this long from when its nodes last made progress.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIME_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -237,12 +237,12 @@ impl Placement {
         let silent: Vec<_> =
             self.awaited().map(|(_, node)| node).filter(|node| usable.contains(node)).collect();
         let is_enough = |counts: &dyn Fn(NodeId) -> bool| {
-            self.plan.as_ref().is_some_and(|plan| plan.is_met(&context.roster, counts))
+            self.plan.as_ref().is_some_and(|plan| plan.is_met(&context.node_list, counts))
         };
         let holds = |node: NodeId| self.held.contains_key(&node);
         if repair && silent.is_empty() {
             Progress::Over
-        } else if is_enough(&holds) && waited < PATIENCE {
+        } else if is_enough(&holds) && waited < TIME_LIMIT {
             let due =
                 self.proposed.map_or(silent.is_empty() || age >= GRACE, |at| now >= at + RETRY);
             if due {
@@ -251,7 +251,7 @@ impl Placement {
                 context.outbox.propose(self.segment.shard, &control);
             }
             Progress::Going
-        } else if waited >= PATIENCE {
+        } else if waited >= TIME_LIMIT {
             Progress::Stalled { silent }
         } else if repair || is_enough(&|node| holds(node) || silent.contains(&node)) {
             Progress::Going
@@ -270,7 +270,8 @@ impl Placement {
 
     fn ask(&self, context: &mut Context) {
         let (template, supplied) = (self.template(), self.purpose != Purpose::Seal);
-        for (position, node) in self.awaited().filter(|(_, node)| context.roster.is_live(*node)) {
+        for (position, node) in self.awaited().filter(|(_, node)| context.node_list.is_live(*node))
+        {
             let (fragment, asked) = (template.at(position), context.stamp());
             context.outbox.send(node, &Message::Hold { fragment, supplied, asked });
         }

@@ -8,7 +8,7 @@ use crate::{
     cache::Cache,
     config::Config,
     context::Context,
-    fetch::{Errand, Fetches},
+    fetch::{Fetches, Operation},
     ids::Extent,
     output::Output,
     page::{Page, Read, Ticket, Unavailable},
@@ -134,11 +134,11 @@ impl Reads {
         fetches: &mut Fetches,
     ) {
         read.awaited = needs.len();
-        let errand = if needs.len() <= FEW { Errand::Short } else { Errand::Long };
+        let operation = if needs.len() <= FEW { Operation::Short } else { Operation::Long };
         self.pending.insert(ticket, read);
         for extent in needs {
             self.waiters.entry(extent).or_default().push(ticket);
-            fetches.want(extent, errand);
+            fetches.want(extent, operation);
         }
     }
 }

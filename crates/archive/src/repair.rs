@@ -2,8 +2,8 @@
 //!
 //! To rebuild one fragment takes the whole segment, so a node that rebuilt its own disk would have
 //! to read all history. Instead it divides its segments among *helpers*, which the leader names in
-//! each round of its [survey](crate::survey). All nodes divide them alike and start from the oldest,
-//! so that one helper's read of a segment serves every node that lacks it.
+//! each round of its [survey](crate::inventory_poll). All nodes divide them alike and start from
+//! the oldest, so that one helper's read of a segment serves every node that lacks it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,11 +11,11 @@ use std::{
 };
 
 use crate::{
-    audit::Audit,
     context::Context,
     format,
     holder::Holder,
     ids::{NodeId, SegmentId, ShardId},
+    local_inventory::LocalInventory,
     message::Message,
     stamp::Stamp,
 };
@@ -56,15 +56,17 @@ impl Repairs {
         &mut self,
         shard: ShardId,
         (helpers, called): (&[NodeId], Stamp),
-        audit: &Audit,
+        local_inventory: &LocalInventory,
         holder: &Holder,
         context: &mut Context,
     ) {
         let shuffle = called.at.as_secs() / RESHUFFLE.as_secs();
         let mut lists = BTreeMap::<_, Vec<_>>::new();
-        for number in self.shards[shard.index()].next_lacking(shard, audit, holder, context) {
+        for number in
+            self.shards[shard.index()].next_lacking(shard, local_inventory, holder, context)
+        {
             // Drawing from the whole list moves few segments when one helper comes or goes.
-            let nodes = context.roster.nodes();
+            let nodes = context.node_list.nodes();
             let draw = |attempt: u8| {
                 let hash = format::stable_hash(&(shard, number, shuffle, attempt));
                 Some(nodes[hash.checked_rem(nodes.len() as u64)? as usize].id)
@@ -119,7 +121,7 @@ impl ShardRepairs {
     fn next_lacking(
         &mut self,
         shard: ShardId,
-        audit: &Audit,
+        local_inventory: &LocalInventory,
         holder: &Holder,
         context: &Context,
     ) -> Vec<u64> {
@@ -128,11 +130,14 @@ impl ShardRepairs {
             let fragment = context.own_fragment(SegmentId { shard, number });
             number < unbuilt && fragment.is_some_and(|it| !holder.is_busy_with(&it))
         };
-        let mut lacking: Vec<_> =
-            audit.repairable(shard, 0, context).filter(unattended).take(MAX_ASKED).collect();
+        let mut lacking: Vec<_> = local_inventory
+            .repairable(shard, 0, context)
+            .filter(unattended)
+            .take(MAX_ASKED)
+            .collect();
         // A few more take turns: the oldest may be stuck, and the lost may turn up.
         let (first, oldest) = (self.ask_from, lacking.len());
-        let others = audit.lacking(shard).skip_while(|&n| n < first).filter(unattended);
+        let others = local_inventory.lacking(shard).skip_while(|&n| n < first).filter(unattended);
         let others = others.filter(|number| lacking.binary_search(number).is_err());
         lacking.extend(Vec::from_iter(others.take(MAX_ASKED / 8)));
         self.ask_from = lacking[oldest..].last().map_or(0, |last| last + 1);

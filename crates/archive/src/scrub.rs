@@ -11,7 +11,7 @@ use crate::{
     fragment::Fragment,
     ids::{SegmentId, ShardId},
     job::Work,
-    pace::Pace,
+    rate_limiter::RateLimiter,
 };
 
 /// The first pass waits this long, for the shards to be restored and the node to catch up.
@@ -21,7 +21,7 @@ const FIRST_REST: Duration = Duration::from_secs(10);
 const MAX_SKIPPED: usize = 256;
 
 pub(crate) struct Scrub {
-    pace: Pace,
+    rate_limiter: RateLimiter,
     seed: u64,
     /// None before the first tick.
     rest_until: Option<Duration>,
@@ -32,8 +32,8 @@ pub(crate) struct Scrub {
 
 impl Scrub {
     pub(crate) fn new(config: &Config, seed: u64) -> Self {
-        let pace = Pace::new(config.scrub_bytes_per_s);
-        Self { pace, seed, rest_until: None, place: (0, 0), reading: false }
+        let rate_limiter = RateLimiter::new(config.scrub_bytes_per_s);
+        Self { rate_limiter, seed, rest_until: None, place: (0, 0), reading: false }
     }
 
     pub(crate) fn checked(&mut self, fragment: &Fragment, context: &mut Context) {
@@ -45,12 +45,12 @@ impl Scrub {
     pub(crate) fn tick(&mut self, context: &mut Context) {
         let now = context.now;
         let resting = now < *self.rest_until.get_or_insert(now + FIRST_REST);
-        if resting || self.reading || !self.pace.allows(now) {
+        if resting || self.reading || !self.rate_limiter.allows(now) {
             return;
         }
         if let Some(fragment) = self.next(context) {
             self.reading = true;
-            self.pace.spend(fragment.width() as u64, now);
+            self.rate_limiter.spend(fragment.width() as u64, now);
             context.outbox.run(Work::Scrub(fragment));
         }
     }

@@ -35,7 +35,7 @@ pub(crate) struct Request {
     pub fragment: Fragment,
     pub range: Range<u32>,
     /// How many timeouts in a row end the transfer. Each is twice as long as the one before.
-    pub patience: u32,
+    pub time_limit: u32,
     /// Bulk may fill a link, where asking again would only lengthen the queue. So it waits longer,
     /// and counts no time while other bulk is arriving from the same node.
     pub bulk: bool,
@@ -161,7 +161,7 @@ impl Transfers {
                 return true;
             }
             transfer.timeouts += 1;
-            if transfer.timeouts >= transfer.request.patience {
+            if transfer.timeouts >= transfer.request.time_limit {
                 self.ended.push_back((id, Err(Miss::Unknown)));
                 return false;
             }
@@ -193,7 +193,7 @@ mod tests {
         let (mut transfers, mut outbox) = (Transfers::new(timeout, 0), Outbox::new(NodeId(0)));
         let segment = SegmentId { shard: ShardId(0), number: 0 };
         let fragment = Fragment::kept(segment, Content { length: 1, checksum: 0 });
-        let request = || Request { node, fragment, range: 0..1, patience: 2, bulk: false };
+        let request = || Request { node, fragment, range: 0..1, time_limit: 2, bulk: false };
         let ids = Vec::from_iter((0..100).map(|_| transfers.start(request(), &mut outbox)));
 
         // One answer comes every 100 ms, for ten seconds, and the first is lost.

@@ -28,7 +28,7 @@ pub(crate) struct Measures {
     pub(crate) catch_up: Histogram,
     pub(crate) returning: Histogram,
     pub(crate) lateness: Histogram,
-    /// For how long errands were held for devices that had no seat, and that nobody was adding.
+    /// For how long operations were held for devices that had no seat, and that nobody was adding.
     pub(crate) held: Histogram,
     /// What was left out of waits because all who could have acted were offline.
     pub(crate) offline_in_catch_up: Histogram,
@@ -142,7 +142,7 @@ impl Measures {
         &mut self.slices[index.min(slices - 1)]
     }
 
-    /// Notes an errand that was scheduled for `at`, if its wait began only later.
+    /// Notes an operation that was scheduled for `at`, if its wait began only later.
     pub(crate) fn hold(&mut self, at: Time, due: Time) {
         if due > at {
             self.held.record(Wait::between(at, due));

@@ -17,9 +17,9 @@ use crate::histogram::{Histogram, Spread, Wait};
 use crate::record::{Reader, SHARDS, Seen};
 
 /// A push is missed only if its device stayed offline for this long with the message unread.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 /// A new leader waits 32 s for a device that it last knew to be awake.
-const PATIENCE_WITH_FAULTS: Duration = Duration::from_secs(45);
+const TIMEOUT_WITH_FAULTS: Duration = Duration::from_secs(45);
 /// How long after a removal an earlier message's push may still arrive.
 const IN_FLIGHT: Duration = Duration::from_secs(5);
 const EXAMPLES: usize = 10;
@@ -58,7 +58,7 @@ impl PushFigures {
 /// Judges `pushes`, which are in order of time, by the record of a whole run in `dir`.
 pub fn check_pushes(dir: &Path, plan: &Plan, pushes: &[Push]) -> Result<PushFigures, Error> {
     let (reader, measured) = (Reader::open(dir)?, Time::ZERO..plan.end());
-    let patience = if plan.faults().is_empty() { PATIENCE } else { PATIENCE_WITH_FAULTS };
+    let timeout = if plan.faults().is_empty() { TIMEOUT } else { TIMEOUT_WITH_FAULTS };
     let (mut figures, mut waits) = (PushFigures::default(), Histogram::default());
     let mut has_missed = vec![false; plan.devices().len()];
     for shard in 0..SHARDS {
@@ -72,7 +72,7 @@ pub fn check_pushes(dir: &Path, plan: &Plan, pushes: &[Push]) -> Result<PushFigu
                 figures.stray += 1;
                 figures.examples.push(format!("{group}: {device} got a stray push at {at}"));
             }
-            for (acked, outcome) in inbox.outcomes(&absences(plan, device), patience) {
+            for (acked, outcome) in inbox.outcomes(&absences(plan, device), timeout) {
                 match outcome {
                     Outcome::Pushed(at) if measured.contains(&acked) => {
                         waits.record(Wait::between(acked, at));
@@ -193,7 +193,7 @@ impl Inbox {
     }
 
     /// For each message that made the group unread in an absence, its acknowledgement and outcome.
-    fn outcomes(&self, absences: &[Range<Time>], patience: Duration) -> Vec<(Time, Outcome)> {
+    fn outcomes(&self, absences: &[Range<Time>], timeout: Duration) -> Vec<(Time, Outcome)> {
         let unread = Vec::from_iter(absences.iter().filter_map(|away| {
             let first = self.messages.partition_point(|message| message.read < away.end);
             (self.messages.get(first)?.acked < away.end).then_some((first, away))
@@ -204,7 +204,7 @@ impl Inbox {
                 (&self.messages[spell[0].0], spell[0].1.start);
             let pushes = || self.pushes.iter().filter(|at| (left..*read).contains(at));
             let is_overdue =
-                spell.iter().any(|(_, it)| it.end.since(it.start.max(*acked)) >= patience);
+                spell.iter().any(|(_, it)| it.end.since(it.start.max(*acked)) >= timeout);
             let outcome = match pushes().find(|at| *at >= sent) {
                 Some(at) => Outcome::Pushed(*at),
                 None if pushes().next().is_some() => Outcome::Early,
@@ -231,7 +231,7 @@ mod tests {
             removals: Vec::from_iter(Some(at(60.0)..Time::NEVER)),
         };
         assert_eq!(
-            inbox.outcomes(&[at(0.0)..at(20.0), at(30.0)..at(50.0)], PATIENCE),
+            inbox.outcomes(&[at(0.0)..at(20.0), at(30.0)..at(50.0)], TIMEOUT),
             [(at(1.0), Outcome::Pushed(at(2.0))), (at(31.0), Outcome::Missed)]
         );
         assert_eq!([0.5, 2.0, 70.0].map(|s| inbox.is_stray(at(s))), [true, false, true]);

@@ -12,7 +12,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
-use hawser_client::{Action, Config, Device, Event, GroupEvent, LinkId, Outcome, Shared, Wish};
+use hawser_client::{Action, Config, Device, Event, GroupEvent, Intent, LinkId, Outcome, Shared};
 use hawser_mls::dealer::{Deal, Order, Shape};
 use hawser_mls::{Epoch, LeafIndex, SigningKey};
 use hawser_protocol::wire::{Payload, Policy};
@@ -114,9 +114,9 @@ impl Crowd {
 
     fn obey(&mut self, order: &str) -> Result<()> {
         match order.split_once(' ') {
-            Some(("add", person)) => self.wish(0, Wish::AddPeople(vec![person.into()])),
+            Some(("add", person)) => self.request_change(0, Intent::AddPeople(vec![person.into()])),
             Some(("rotate", count)) => {
-                (0..count.parse()?).try_for_each(|n| self.wish(n % AWAKE, Wish::Rotate))
+                (0..count.parse()?).try_for_each(|n| self.request_change(n % AWAKE, Intent::Rotate))
             }
             Some(("say", count)) => {
                 for batch in Vec::from_iter(0..count.parse()?).chunks(20 * AWAKE) {
@@ -134,19 +134,19 @@ impl Crowd {
         }
     }
 
-    fn wish(&mut self, member: usize, wish: Wish) -> Result<()> {
-        self.members[member].device.wish(self.group, wish, now_ms())?;
+    fn request_change(&mut self, member: usize, intent: Intent) -> Result<()> {
+        self.members[member].device.request_change(self.group, intent, now_ms())?;
         self.finish(1)
     }
 
-    fn finish(&mut self, mut errands: usize) -> Result<()> {
-        while errands > 0 {
-            errands -= self.turn()?;
+    fn finish(&mut self, mut operations: usize) -> Result<()> {
+        while operations > 0 {
+            operations -= self.turn()?;
         }
         Ok(())
     }
 
-    /// Returns how many errands have ended.
+    /// Returns how many operations have ended.
     fn turn(&mut self) -> Result<usize> {
         let mut ended = 0;
         for member in &mut self.members {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use hawser_client::Wish;
+use hawser_client::Intent;
 use hawser_client::native::{Client, Secret};
 use hawser_protocol::limits::FILE_BYTES;
 use hawser_protocol::wire::{Payload, Policy, Text};
@@ -58,7 +58,7 @@ async fn enrol(dir: &Path, homes: &Path, region: u32) -> Result<Client> {
 async fn share_group(founder: &Client, other: &Client) -> Result<GroupId> {
     let group = founder.create_group("", Policy::default()).await?.group;
     let other_id = other.inspect(|device| device.id()).await?;
-    founder.outcome(founder.wish(group, Wish::Add(vec![other_id])).await?).await?;
+    founder.outcome(founder.request_change(group, Intent::Add(vec![other_id])).await?).await?;
     other.follow(Some(group), 0).next().await?;
     Ok(group)
 }

@@ -8,12 +8,12 @@ mod enrol;
 mod files;
 mod follow;
 mod groups;
-mod habits;
 mod json;
 mod messages;
 mod offline;
 mod options;
 mod policy;
+mod preferences;
 mod read;
 mod requests;
 mod restored;
@@ -70,7 +70,7 @@ pub(crate) enum Enrolled {
     Edit(messages::Edit),
     /// Take back one of your messages, and have every member erase it
     Delete(messages::Target),
-    Disappear(habits::Disappear),
+    Disappear(preferences::Disappear),
     /// Stay connected, and print a line and ring the bell for each unread message in any group
     ///
     /// It begins with those that it has not told of before. A muted group tells only of mentions.
@@ -172,10 +172,12 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::React(args) => messages::react(args, session).await,
         Enrolled::Edit(args) => messages::edit(args, session).await,
         Enrolled::Delete(target) => messages::delete(target, session).await,
-        Enrolled::Disappear(args) => habits::disappear(args, session).await,
-        Enrolled::Notify => habits::notify(session).await,
-        Enrolled::Mute(which) => habits::mute(which.find(session).await?, true, session).await,
-        Enrolled::Unmute(which) => habits::mute(which.find(session).await?, false, session).await,
+        Enrolled::Disappear(args) => preferences::disappear(args, session).await,
+        Enrolled::Notify => preferences::notify(session).await,
+        Enrolled::Mute(which) => preferences::mute(which.find(session).await?, true, session).await,
+        Enrolled::Unmute(which) => {
+            preferences::mute(which.find(session).await?, false, session).await
+        }
         Enrolled::Add(targets) => {
             targets.apply(async |which, people| changes::add(which, people, session).await).await
         }

@@ -47,7 +47,7 @@ fn serve(config: &Config) -> Result<()> {
     let Some(relay) = start_when_there_is_room(config, &mut signals)? else { return Ok(()) };
     // A node that limps on without one of its threads is worse than one that is down. This comes
     // after the start, which recovers from a damaged log that makes its engine panic.
-    let (report, witness) = (std::panic::take_hook(), relay.witness());
+    let (report, witness) = (std::panic::take_hook(), relay.restart_marker());
     std::panic::set_hook(Box::new(move |panic| {
         witness.iter().for_each(|path| _ = std::fs::remove_file(path));
         report(panic);

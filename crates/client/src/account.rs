@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::event::{Event, LookupId};
 use crate::group::Asked;
-use crate::repeat::Repeat;
+use crate::retry_timer::RetryTimer;
 use crate::store::{Key, LoadError, decode, encode};
 
 /// What a person must be told about their account. It stands until it is
@@ -65,7 +65,7 @@ pub(crate) struct OwnAccount {
     refused: Vec<(DeviceId, Denial)>,
     /// The revocations that have been confirmed on this connection. To repeat them here would gain nothing.
     confirmed: BTreeSet<DeviceId>,
-    pub(crate) repeat: Repeat,
+    pub(crate) repeat: RetryTimer,
 }
 
 impl OwnAccount {
@@ -101,23 +101,23 @@ impl OwnAccount {
     }
 
     /// Whether the user is waiting for something here.
-    pub(crate) fn has_errands(&self) -> bool {
-        self.errands() > 0
+    pub(crate) fn has_operations(&self) -> bool {
+        self.operations() > 0
     }
 
-    pub(crate) fn errands(&self) -> usize {
+    pub(crate) fn operations(&self) -> usize {
         self.saved.revocations.len() + usize::from(self.saved.display_name.is_some())
     }
 
     pub(crate) fn is_settled(&self) -> bool {
-        !self.has_errands() && self.sent.is_none() && self.refresh.is_none()
+        !self.has_operations() && self.sent.is_none() && self.refresh.is_none()
     }
 
     pub(crate) fn revoke(&mut self, device: DeviceId, cx: &mut Context) {
         self.saved.revocations.insert(device);
         // A revocation does not wait behind anything else.
         self.sent.take_if(|(action, _)| !matches!(action, Action::Revoke(_)));
-        cx.outlet.touch(Key::Account);
+        cx.output.touch(Key::Account);
     }
 
     /// The devices whose revocation has been asked for, and not answered.
@@ -135,7 +135,7 @@ impl OwnAccount {
         let asked =
             if cx.connected { Asked::at(length) } else { Asked::on_present_links(length, cx) };
         self.name_asked = Some(asked);
-        cx.outlet.touch(Key::Account);
+        cx.output.touch(Key::Account);
     }
 
     pub(crate) fn announcements(&self, me: DeviceId) -> impl Iterator<Item = Announcement> {
@@ -153,7 +153,7 @@ impl OwnAccount {
                 Announcement::NewDevice { device, .. } => _ = self.saved.announced.insert(*device),
                 Announcement::ListRewritten => self.saved.is_rewritten = false,
             }
-            cx.outlet.touch(Key::Account);
+            cx.output.touch(Key::Account);
         }
     }
 
@@ -215,7 +215,7 @@ impl OwnAccount {
     pub(crate) fn handle_list(&mut self, list: &DeviceList, cx: &mut Context) {
         let known = self.list.head().length;
         if list.account == self.list.id() && !self.extend(list, cx) {
-            self.doubt(cx);
+            self.unverified_rejoin(cx);
         }
         self.learn(known, cx);
         self.review(known, cx);
@@ -228,7 +228,7 @@ impl OwnAccount {
             asked.fix();
         }
         if list.from.saturating_add(list.entries.len() as u64) < self.list.head().length {
-            self.doubt(cx);
+            self.unverified_rejoin(cx);
         }
         self.handle_list(list, cx);
     }
@@ -244,14 +244,14 @@ impl OwnAccount {
             return false;
         }
         list.entries[overlap..].iter().all(|entry| {
-            cx.outlet.touch(Key::Account);
+            cx.output.touch(Key::Account);
             self.list.extend(entry.clone(), &cx.trust).is_ok()
         })
     }
 
     /// A node may only be behind, so the verdict waits for a Lookup, whose answer is up to date.
-    fn doubt(&mut self, cx: &mut Context) {
-        self.refresh.get_or_insert_with(|| (cx.chance.number(), false));
+    fn unverified_rejoin(&mut self, cx: &mut Context) {
+        self.refresh.get_or_insert_with(|| (cx.rng.number(), false));
     }
 
     pub(crate) fn is_asking(&self, id: LookupId) -> bool {
@@ -275,11 +275,11 @@ impl OwnAccount {
         }
         if let Some(list) = list {
             // Other accounts' lists may have crowded out what the old one showed.
-            cx.revoked.lists.take(&self.list, &mut cx.outlet);
+            cx.revoked.lists.take(&self.list, &mut cx.output);
             self.list = list;
             self.learn(0, cx);
         }
-        cx.outlet.touch(Key::Account);
+        cx.output.touch(Key::Account);
         self.review(known, cx);
     }
 
@@ -287,14 +287,14 @@ impl OwnAccount {
     /// enrolled, what an earlier list showed as revoked, and what its user has asked it to. An expiry is
     /// only the relay's word, and a revocation by a dead credential only the thief's, so neither is made again.
     fn learn(&mut self, from: u64, cx: &mut Context) {
-        let impostors = cx.revoked.learn_from(&self.list, from, &mut cx.outlet).proved;
+        let impostors = cx.revoked.learn_from(&self.list, from, &mut cx.output).proved;
         let was_revoked =
             |id| cx.revoked.lists.has_revoked(self.list.id(), id) || cx.revoked.was_asked_for(id);
         let valid = self.list.valid_devices().map(|it| it.id);
         let valid = valid.filter(|it| *it != cx.id && !self.confirmed.contains(it));
         for device in valid.filter(|it| impostors.contains(it) || was_revoked(*it)) {
             if self.saved.revocations.insert(device) {
-                cx.outlet.touch(Key::Account);
+                cx.output.touch(Key::Account);
             }
         }
     }
@@ -302,8 +302,8 @@ impl OwnAccount {
     /// Ends whatever the list now shows to be done, or overtaken. It is new from this position on.
     fn review(&mut self, from: u64, cx: &mut Context) {
         if let Some(name) = self.saved.display_name.take_if(|it| it == self.list.display_name()) {
-            cx.outlet.touch(Key::Account);
-            cx.outlet.event(Event::Named { name, result: Ok(()) });
+            cx.output.touch(Key::Account);
+            cx.output.event(Event::Named { name, result: Ok(()) });
         }
         if self.is_name_overtaken(from, cx)
             && let Some(name) = self.saved.display_name.take()
@@ -313,8 +313,8 @@ impl OwnAccount {
                 self.answered();
             }
             let denial = Reason::Invalid.because("the display name has been changed since");
-            cx.outlet.touch(Key::Account);
-            cx.outlet.event(Event::Named { name, result: Err(denial) });
+            cx.output.touch(Key::Account);
+            cx.output.event(Event::Named { name, result: Err(denial) });
         }
         let is_done = match &self.sent {
             Some((Action::Renew(_), _)) => !self.is_renewal_due(cx),
@@ -349,21 +349,21 @@ impl OwnAccount {
     ) {
         if self.saved.revocations.remove(&device) {
             self.answered();
-            cx.outlet.touch(Key::Account);
+            cx.output.touch(Key::Account);
             if let Err(denial) = &result {
                 self.refused.push((device, denial.clone()));
                 // That the list lacks it is only the relay's word. An id ends as its account's does.
                 if device.partition() == self.list.id().partition() {
-                    cx.revoked.learn(device, None, &mut cx.outlet);
+                    cx.revoked.learn(device, None, &mut cx.output);
                 }
             } else {
                 self.confirmed.insert(device);
-                cx.revoked.learn(device, None, &mut cx.outlet);
+                cx.revoked.learn(device, None, &mut cx.output);
                 if self.list.device(device).is_none_or(|it| it.ended.is_none()) {
-                    self.doubt(cx);
+                    self.unverified_rejoin(cx);
                 }
             }
-            cx.outlet.event(Event::Revoked { device, result });
+            cx.output.event(Event::Revoked { device, result });
         }
     }
 
@@ -382,8 +382,8 @@ impl OwnAccount {
             Some((Action::Revoke(device), _)) => self.handle_revoked(device, Err(denial), cx),
             Some((Action::DisplayName(name), _)) => {
                 self.saved.display_name.take_if(|wanted| *wanted == name);
-                cx.outlet.touch(Key::Account);
-                cx.outlet.event(Event::Named { name, result: Err(denial) });
+                cx.output.touch(Key::Account);
+                cx.output.event(Event::Named { name, result: Err(denial) });
             }
             Some(_) => self.is_renewal_refused = true,
             None => {}

@@ -47,9 +47,9 @@ pub struct Config {
     // driver. Turn it on in a driver that makes the check; the native one and the web app turn it
     // on. See journal/m9-a-device-could-be-stranded-for-good.md.
     pub any_relay: bool,
-    /// Whether whoever makes a wish waits for its end before writing again, as a command does. If
-    /// not, every removal that fails is a [`RemovalFailed`](crate::CommandError::RemovalFailed).
-    pub awaits_wishes: bool,
+    /// Whether whoever queues an intent waits for its end before writing again, as a command does.
+    /// If not, every removal that fails is a [`RemovalFailed`](crate::CommandError::RemovalFailed).
+    pub awaits_intents: bool,
     /// Public work that is shared with other devices in this process.
     // In a group of 2,000, sharing cut a delivery from 53 to 3.9 µs and a commit from 338 to 162
     // µs, on a heavily loaded machine. It is off because a device that is alone in its process has
@@ -103,7 +103,7 @@ impl Default for Config {
             rotate_every_ms: Some(7 * DAY_MS),
             unaccepted: Some(Quota::default()),
             any_relay: false,
-            awaits_wishes: true,
+            awaits_intents: true,
             shared: None,
             suppliers: None,
             #[cfg(feature = "dealer")]

@@ -5,7 +5,7 @@
 //! is sent a Hello, so the cluster never has two opinions of where the device is.
 
 mod handover;
-mod pulse;
+mod keepalive;
 mod route;
 mod search;
 mod stall;
@@ -16,10 +16,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Relay, Request};
 
-use crate::chance::Chance;
+use crate::rng::DeviceRng;
 use handover::Handovers;
-use pulse::Pulse;
-pub(crate) use pulse::Wait;
+use keepalive::Keepalive;
+pub(crate) use keepalive::Wait;
 use route::Routes;
 use search::{Conditions, Search};
 use stall::Stall;
@@ -90,7 +90,7 @@ pub(crate) struct Connection {
     federation: Arc<Federation>,
     idle_ping_ms: u64,
     routes: Routes,
-    pulse: Pulse,
+    keepalive: Keepalive,
     /// The link that was sent a Hello.
     current: Option<Link>,
     /// Whether the current link has answered it.
@@ -115,7 +115,7 @@ impl Connection {
             federation,
             idle_ping_ms,
             routes: Routes::new(home),
-            pulse: Pulse::default(),
+            keepalive: Keepalive::default(),
             current: None,
             ready: false,
             dials: Vec::new(),
@@ -169,37 +169,37 @@ impl Connection {
     }
 
     pub(crate) fn set_waiting(&mut self, wait: Wait, now_ms: u64) {
-        self.pulse.set_waiting(wait, self.ready, now_ms);
+        self.keepalive.set_waiting(wait, self.ready, now_ms);
     }
 
     /// A message has come, so more may be on their way.
     pub(crate) fn heard_message(&mut self, now_ms: u64) {
-        self.pulse.hear_message(now_ms);
+        self.keepalive.hear_message(now_ms);
     }
 
     pub(crate) fn heard_pong(&mut self, now_ms: u64) {
-        self.pulse.hear_pong(now_ms);
+        self.keepalive.hear_pong(now_ms);
     }
 
     /// Whether a ping is unanswered.
     pub(crate) fn is_probing(&self) -> bool {
-        self.pulse.is_probing()
+        self.keepalive.is_probing()
     }
 
     /// The user has just asked for something.
     pub(crate) fn hurry(&mut self, now_ms: u64) {
-        self.pulse.hurry(now_ms);
+        self.keepalive.hurry(now_ms);
     }
 
     pub(crate) fn set_busy_ms(&mut self, busy_ms: u64) {
-        self.pulse.set_busy_ms(busy_ms);
+        self.keepalive.set_busy_ms(busy_ms);
     }
 
     /// A relay has begun to answer a dial. If it is slow to finish, it has a queue, which more
     /// dials would only lengthen.
-    pub(crate) fn dial_answered(&mut self, link: LinkId, chance: &mut Chance, now_ms: u64) {
+    pub(crate) fn dial_answered(&mut self, link: LinkId, rng: &mut DeviceRng, now_ms: u64) {
         if let Some(dial) = self.dials.iter_mut().find(|dial| dial.id == link) {
-            dial.answered.get_or_insert_with(|| (now_ms, chance.around(1000)));
+            dial.answered.get_or_insert_with(|| (now_ms, rng.around(1000)));
         }
     }
 
@@ -214,23 +214,23 @@ impl Connection {
         self.close_all();
         self.current = Some(winner);
         self.search.iter_mut().for_each(Search::found_alive);
-        self.pulse.restart(now_ms.saturating_sub(winner.dialled_ms), now_ms);
+        self.keepalive.restart(now_ms.saturating_sub(winner.dialled_ms), now_ms);
     }
 
     /// The current link has answered the Hello.
-    pub(crate) fn accepted(&mut self, chance: &mut Chance, now_ms: u64) {
+    pub(crate) fn accepted(&mut self, rng: &mut DeviceRng, now_ms: u64) {
         self.ready = true;
         self.current.iter().for_each(|link| self.routes.clear_failure(link.relay));
         self.heard(now_ms);
         let relays = &self.federation.relays;
         let abroad = self.current.is_some_and(|link| !self.routes.is_home(&relays[link.relay]));
-        self.homing_ms = abroad.then(|| now_ms + chance.around(ABROAD_MS));
+        self.homing_ms = abroad.then(|| now_ms + rng.around(ABROAD_MS));
     }
 
     /// The current link has shown a sign of life.
     pub(crate) fn heard(&mut self, now_ms: u64) {
         if self.ready {
-            self.pulse.hear(now_ms);
+            self.keepalive.hear(now_ms);
             if self.stall.is_none() && self.search.take().is_some() {
                 self.close_dials();
             }
@@ -238,8 +238,8 @@ impl Connection {
     }
 
     /// The current link's relay is out of touch. It is kept until another takes the device.
-    pub(crate) fn stalled(&mut self, dial_every_ms: u32, chance: &mut Chance, now_ms: u64) {
-        self.stall = Some(Stall::new(dial_every_ms, chance, now_ms));
+    pub(crate) fn stalled(&mut self, dial_every_ms: u32, rng: &mut DeviceRng, now_ms: u64) {
+        self.stall = Some(Stall::new(dial_every_ms, rng, now_ms));
         self.look_beyond_current();
     }
 
@@ -254,7 +254,7 @@ impl Connection {
         let Some(index) = relays.iter().position(|it| it.name == name && !it.retired) else {
             return;
         };
-        let calm = self.search.is_none() && self.dials.is_empty() && !self.pulse.is_urgent();
+        let calm = self.search.is_none() && self.dials.is_empty() && !self.keepalive.is_urgent();
         let near = |own: usize| own != index && relays[own].region == relays[index].region;
         let sound = !routes.is_shunned(index, now_ms);
         if calm && sound && self.relay().is_some_and(near) && self.staying_until_ms <= now_ms {
@@ -264,14 +264,14 @@ impl Connection {
     }
 
     /// Gives up a link that has misbehaved, or taken too long.
-    pub(crate) fn abandon(&mut self, link: LinkId, wait_ms: u64, chance: &mut Chance, now_ms: u64) {
+    pub(crate) fn abandon(&mut self, link: LinkId, wait_ms: u64, rng: &mut DeviceRng, now_ms: u64) {
         if !self.is_current(link) && self.dialling(link).is_none() {
             return;
         }
         self.actions.push_back(Action::Close { link });
-        self.closed(link, chance, now_ms);
+        self.closed(link, rng, now_ms);
         if let Some(search) = self.search.as_mut().filter(|_| wait_ms > 0) {
-            search.bar_until(now_ms + wait_ms + chance.below(wait_ms));
+            search.bar_until(now_ms + wait_ms + rng.below(wait_ms));
         }
     }
 
@@ -280,34 +280,34 @@ impl Connection {
         &mut self,
         link: LinkId,
         wait_ms: u64,
-        chance: &mut Chance,
+        rng: &mut DeviceRng,
         now_ms: u64,
     ) {
-        self.abandon(link, wait_ms, chance, now_ms);
+        self.abandon(link, wait_ms, rng, now_ms);
         self.search.iter_mut().for_each(Search::found_alive);
     }
 
     /// Gives up the current link, unless its relay has explained why it does not answer.
-    pub(crate) fn move_on(&mut self, chance: &mut Chance, now_ms: u64) {
+    pub(crate) fn move_on(&mut self, rng: &mut DeviceRng, now_ms: u64) {
         if let Some(link) = self.current.filter(|_| self.stall.is_none()) {
-            self.abandon(link.id, 0, chance, now_ms);
+            self.abandon(link.id, 0, rng, now_ms);
         }
     }
 
     /// Dials another relay for the sake of one group, and keeps this link until that one answers.
-    pub(crate) fn try_elsewhere(&mut self, chance: &mut Chance, now_ms: u64) {
+    pub(crate) fn try_elsewhere(&mut self, rng: &mut DeviceRng, now_ms: u64) {
         let free = self.stall.is_none() && self.search.is_none() && self.dials.is_empty();
         if let Some(relay) = self.relay().filter(|_| free && self.handovers.allow(now_ms)) {
             self.routes.shun(relay, now_ms);
-            let relay = self.choose(self.free_relays(), chance, now_ms);
+            let relay = self.choose(self.free_relays(), rng, now_ms);
             self.dial(relay, now_ms);
         }
     }
 
-    pub(crate) fn closed(&mut self, link: LinkId, chance: &mut Chance, now_ms: u64) {
+    pub(crate) fn closed(&mut self, link: LinkId, rng: &mut DeviceRng, now_ms: u64) {
         let relay = if let Some(lost) = self.current.take_if(|current| current.id == link) {
             (self.ready, self.homing_ms, self.stall) = (false, None, None);
-            let scatter = || Search::starting_by(now_ms + chance.below(SCATTER_MS));
+            let scatter = || Search::starting_by(now_ms + rng.below(SCATTER_MS));
             self.search.get_or_insert_with(scatter);
             lost.relay
         } else if let Some(relay) = self.dialling(link) {
@@ -343,37 +343,37 @@ impl Connection {
 
     pub(crate) fn deadline(&self) -> Option<u64> {
         let oldest_dial = self.dials.iter().map(Link::dial_expires_ms).min();
-        [self.pulse_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
+        [self.keepalive_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
             .into_iter()
             .flatten()
             .min()
     }
 
     /// Does whatever is due.
-    pub(crate) fn tend(&mut self, chance: &mut Chance, now_ms: u64) {
+    pub(crate) fn tend(&mut self, rng: &mut DeviceRng, now_ms: u64) {
         let due = |deadline: Option<u64>| deadline.is_some_and(|time_ms| time_ms <= now_ms);
         while let Some(dial) = self.dials.iter().find(|dial| dial.dial_expires_ms() <= now_ms) {
-            self.abandon(dial.id, 0, chance, now_ms);
+            self.abandon(dial.id, 0, rng, now_ms);
         }
-        if due(self.pulse_ms()) {
-            self.take_pulse(now_ms);
+        if due(self.keepalive_ms()) {
+            self.check_keepalive(now_ms);
         }
         if due(self.next_dial_ms()) {
-            let relay = self.choose(self.free_relays(), chance, now_ms);
+            let relay = self.choose(self.free_relays(), rng, now_ms);
             if let Some(search) = &mut self.search {
-                search.dialled(relay, 80 + chance.below(40), now_ms);
+                search.dialled(relay, 80 + rng.below(40), now_ms);
             }
-            self.stall.iter_mut().for_each(|stall| stall.dialled(chance, now_ms));
+            self.stall.iter_mut().for_each(|stall| stall.dialled(rng, now_ms));
             self.dial(relay, now_ms);
         }
         if due(self.homing_ms) {
             let moving = self.is_on_retired();
-            self.homing_ms = Some(now_ms + chance.around(if moving { MOVE_MS } else { ABROAD_MS }));
+            self.homing_ms = Some(now_ms + rng.around(if moving { MOVE_MS } else { ABROAD_MS }));
             let better = |relay: &usize| {
                 let relay = &self.federation.relays[*relay];
                 self.routes.is_home(relay) || (moving && !relay.retired)
             };
-            let relay = self.choose(self.free_relays().filter(better), chance, now_ms);
+            let relay = self.choose(self.free_relays().filter(better), rng, now_ms);
             self.dial(relay, now_ms);
         }
     }
@@ -383,12 +383,12 @@ impl Connection {
     pub(crate) fn set_federation(
         &mut self,
         federation: Arc<Federation>,
-        chance: &mut Chance,
+        rng: &mut DeviceRng,
         now_ms: u64,
     ) {
         self.federation = federation;
         if self.is_on_retired() {
-            self.homing_ms = Some(now_ms + chance.below(MOVE_MS));
+            self.homing_ms = Some(now_ms + rng.below(MOVE_MS));
         }
     }
 
@@ -396,12 +396,12 @@ impl Connection {
         self.current.is_some_and(|link| self.federation.relays[link.relay].retired)
     }
 
-    fn take_pulse(&mut self, now_ms: u64) {
-        if self.pulse.is_probing() {
-            self.pulse.suspect(now_ms);
+    fn check_keepalive(&mut self, now_ms: u64) {
+        if self.keepalive.is_probing() {
+            self.keepalive.suspect(now_ms);
             self.look_beyond_current();
         } else {
-            self.pulse.probe(now_ms);
+            self.keepalive.probe(now_ms);
             self.send([Ping {}.into()]);
         }
     }
@@ -412,16 +412,16 @@ impl Connection {
         tried.extend(current);
     }
 
-    fn pulse_ms(&self) -> Option<u64> {
-        let watched = self.current.is_some() && !self.pulse.is_overdue();
-        watched.then(|| self.pulse.deadline(self.ready, self.idle_ping_ms))
+    fn keepalive_ms(&self) -> Option<u64> {
+        let watched = self.current.is_some() && !self.keepalive.is_overdue();
+        watched.then(|| self.keepalive.deadline(self.ready, self.idle_ping_ms))
     }
 
     fn next_dial_ms(&self) -> Option<u64> {
         let due_ms = self.search.as_ref()?.next_dial_ms(self.conditions());
-        let urgent = self.pulse.is_urgent();
+        let urgent = self.keepalive.is_urgent();
         let due_ms = due_ms.max(self.head_start_ends_ms(urgent));
-        match self.current.is_none() || self.pulse.is_overdue() {
+        match self.current.is_none() || self.keepalive.is_overdue() {
             true => Some(due_ms),
             false => self.stall.as_ref().map(|stall| stall.next_dial_ms(urgent).max(due_ms)),
         }
@@ -439,14 +439,14 @@ impl Connection {
         let relays = &self.federation.relays;
         let latest = self.search.as_ref().and_then(|search| search.tried.last());
         Conditions {
-            urgent: self.pulse.is_urgent(),
+            urgent: self.keepalive.is_urgent(),
             relays: relays.len(),
             long_shot: latest.is_some_and(|relay| relays[*relay].retired)
                 && relays.iter().any(|relay| !relay.retired),
             has_retired: relays.iter().any(|relay| relay.retired),
-            round_trip_ms: self.pulse.round_trip_ms(),
+            round_trip_ms: self.keepalive.round_trip_ms(),
             pending: self.dials.last().is_some_and(is_latest),
-            calm: self.pulse.is_calm(),
+            calm: self.keepalive.is_calm(),
         }
     }
 
@@ -460,11 +460,11 @@ impl Connection {
     fn choose(
         &self,
         candidates: impl Iterator<Item = usize>,
-        chance: &mut Chance,
+        rng: &mut DeviceRng,
         now_ms: u64,
     ) -> Option<usize> {
         let tried = self.search.as_ref().map_or(&[][..], |search| &search.tried);
-        self.routes.choose(&self.federation.relays, candidates, tried, chance, now_ms)
+        self.routes.choose(&self.federation.relays, candidates, tried, rng, now_ms)
     }
 
     fn dial(&mut self, relay: Option<usize>, now_ms: u64) {

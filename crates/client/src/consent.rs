@@ -51,8 +51,8 @@ impl Default for Quota {
 /// [accept](crate::Device::accept) or [decline](crate::Device::decline).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct GroupRequest {
-    /// Who committed the addition, which may have been at another member's wish. Until the group is
-    /// joined, this is only the relay's word.
+    /// Who committed the addition, which may have been at another member's intent. Until the group
+    /// is joined, this is only the relay's word.
     pub adder: Peer,
     /// Whether the [`Quota`] is used up, so that nothing more is fetched. Accepting fetches all of
     /// it from the addition on, for as long as the relays keep it.

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use hawser_protocol::wire::{CommitBody, Entry, Refusal, Request, Retention};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, Identity, Trust};
 
-use crate::chance::Chance;
 use crate::config::Config;
-use crate::event::{Event, GroupEvent, Lie};
-use crate::outlet::Outlet;
-use crate::repeat::Repeat;
+use crate::event::{Event, GroupEvent, RelayMisbehaviour};
+use crate::output::DurableOutput;
 use crate::retention::KnownRetention;
+use crate::retry_timer::RetryTimer;
 use crate::revocations::Revocations;
+use crate::rng::DeviceRng;
 use crate::roster::{Roster, Verdict};
 use crate::store::{Key, Part};
 use crate::uploads::Uploads;
@@ -22,8 +22,8 @@ pub(crate) struct Context {
     pub(crate) identity: Identity,
     pub(crate) trust: Trust,
     pub(crate) config: Config,
-    pub(crate) chance: Chance,
-    pub(crate) outlet: Outlet,
+    pub(crate) rng: DeviceRng,
+    pub(crate) output: DurableOutput,
     pub(crate) revoked: Revocations,
     /// The devices whose revocation has been asked for, and not answered.
     pub(crate) revoking: BTreeSet<DeviceId>,
@@ -81,7 +81,7 @@ impl Context {
     /// Takes the period that the relay presents, unless it is forged. With none, that is the default.
     pub(crate) fn learn_retention(&mut self, retention: Option<Retention>) {
         if retention.iter().all(|it| self.trust.verify_retention(it).is_ok()) {
-            self.retention.present(retention.unwrap_or_default(), self.now_ms, &mut self.outlet);
+            self.retention.present(retention.unwrap_or_default(), self.now_ms, &mut self.output);
         }
     }
 
@@ -91,18 +91,18 @@ impl Context {
     }
 
     /// Makes a request, and starts the timer for repeating it.
-    pub(crate) fn request(&mut self, request: impl Into<Request>, repeat: &mut Repeat) {
-        self.outlet.request(request.into());
+    pub(crate) fn request(&mut self, request: impl Into<Request>, repeat: &mut RetryTimer) {
+        self.output.request(request.into());
         self.arm(repeat);
     }
 
-    pub(crate) fn arm(&mut self, repeat: &mut Repeat) {
-        repeat.arm(&mut self.chance, self.now_ms + self.busy_ms);
+    pub(crate) fn arm(&mut self, repeat: &mut RetryTimer) {
+        repeat.arm(&mut self.rng, self.now_ms + self.busy_ms);
     }
 
     /// Takes a "not now".
-    pub(crate) fn put_off(&mut self, refusal: &Refusal, repeat: &mut Repeat) {
-        repeat.refused(refusal, &mut self.chance, self.now_ms);
+    pub(crate) fn put_off(&mut self, refusal: &Refusal, repeat: &mut RetryTimer) {
+        repeat.refused(refusal, &mut self.rng, self.now_ms);
     }
 }
 
@@ -114,11 +114,11 @@ pub(crate) struct Scope<'a> {
 
 impl Scope<'_> {
     pub(crate) fn touch(&mut self, part: Part) {
-        self.device.outlet.touch(Key::Group(self.group, part));
+        self.device.output.touch(Key::Group(self.group, part));
     }
 
     pub(crate) fn event(&mut self, event: GroupEvent) {
-        self.device.outlet.event(Event::Group(self.group, event));
+        self.device.output.event(Event::Group(self.group, event));
     }
 
     /// [`Roster::judge`], shared if the device shares.
@@ -144,8 +144,8 @@ impl Scope<'_> {
     }
 
     /// Exposes the relay. This always makes a batch, so that the driver can keep the evidence.
-    pub(crate) fn alarm(&mut self, record: u64, lie: Lie) {
+    pub(crate) fn alarm(&mut self, record: u64, misbehaviour: RelayMisbehaviour) {
         self.touch(Part::Header);
-        self.event(GroupEvent::Alarm { record, lie });
+        self.event(GroupEvent::Alarm { record, misbehaviour });
     }
 }

@@ -4,7 +4,7 @@
 //! A [`Conversation`] is a function of the entries, their [`Timer`]s and the time, and has nothing of
 //! its own to save. All members list messages in one order, so all who hold a message read it alike.
 
-mod said;
+mod message_view;
 #[cfg(test)]
 mod tests;
 mod timer;
@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use crate::event::Peer;
 use crate::timeline::{Cause, Entry, Kind, Message, Position};
 pub use hawser_protocol::text::mentions;
-use said::Source;
-pub use said::{Said, Words};
+use message_view::Source;
+pub use message_view::{MessageView, Words};
 pub use timer::{Clock, Timer};
 
 /// What stands for a disappearing message where its words are not to be shown.
@@ -59,7 +59,7 @@ pub struct Item {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Body {
     /// A message.
-    Said(Said),
+    MessageView(MessageView),
     /// Anything else that a person should know of, such as a removal or a gap.
     Notice(Kind),
 }
@@ -83,7 +83,7 @@ impl Conversation {
     /// For a store that keeps these in place of the entries, and so has no edits to erase.
     pub(crate) fn into_items(mut self) -> Vec<Item> {
         for item in &mut self.items {
-            if let Body::Said(said) = &mut item.body {
+            if let Body::MessageView(said) = &mut item.body {
                 said.sources.truncate(2);
             }
         }
@@ -95,7 +95,7 @@ impl Conversation {
         let source = Source { position, time_ms: entry.time_ms, ends: entry.ends };
         let body = match entry.kind {
             Kind::Message(message) | Kind::Reapplied(message) => {
-                Body::Said(self.hear(source, message)?)
+                Body::MessageView(self.hear(source, message)?)
             }
             Kind::Declined { kept } => {
                 self.erase_request(kept);
@@ -143,7 +143,7 @@ impl Conversation {
     /// For a driver that keeps no timers: each message up to a position was shown at its entry's time.
     pub fn mark_read(&mut self, position: Position) {
         let read = self.items.iter().take_while(|item| item.position <= position);
-        let unshown = read.filter(|item| item.said().is_some_and(Said::is_unshown));
+        let unshown = read.filter(|item| item.said().is_some_and(MessageView::is_unshown));
         for (position, time_ms) in Vec::from_iter(unshown.map(|it| (it.position, it.time_ms))) {
             self.mark_shown(position, time_ms);
         }
@@ -232,7 +232,7 @@ impl Conversation {
     }
 
     /// Other people's messages after a position.
-    pub fn unread(&self, position: Position, me: &str) -> impl Iterator<Item = &Said> {
+    pub fn unread(&self, position: Position, me: &str) -> impl Iterator<Item = &MessageView> {
         let said = self.after(position).iter().filter_map(Item::said);
         said.filter(move |said| said.sender.person != me && said.words != Words::Deleted)
     }
@@ -242,14 +242,14 @@ impl Conversation {
     pub fn search(&self, words: &str) -> impl Iterator<Item = &Item> + use<'_> {
         let words: Vec<_> = search_key(words).split_whitespace().map(String::from).collect();
         self.items.iter().rev().filter(move |item| {
-            let text = item.said().and_then(Said::searchable);
+            let text = item.said().and_then(MessageView::searchable);
             !words.is_empty() && text.is_some_and(|it| words.iter().all(|word| it.contains(word)))
         })
     }
 
     /// The message, unless it only changes an earlier one.
-    fn hear(&mut self, source: Source, message: Message) -> Option<Said> {
-        let mut said = Said::unreadable(source, &message);
+    fn hear(&mut self, source: Source, message: Message) -> Option<MessageView> {
+        let mut said = MessageView::unreadable(source, &message);
         match Payload::parse(&message.payload).and_then(|it| it.kind) {
             None => said.unknown = Some(message.payload),
             Some(payload::Kind::Text(text)) => {
@@ -273,7 +273,7 @@ impl Conversation {
     fn add(&mut self, source: Source, mut body: Body) {
         let Source { position, time_ms, .. } = source;
         match &mut body {
-            Body::Said(said) => {
+            Body::MessageView(said) => {
                 self.by_record.extend(said.record.map(|record| (record, position)));
                 self.schedule(position, said.timer());
             }
@@ -344,7 +344,7 @@ impl Conversation {
             payload,
         };
         let timer = said.timer();
-        *said = Said { words: Words::Deleted, ..Said::unreadable(first, &left) };
+        *said = MessageView { words: Words::Deleted, ..MessageView::unreadable(first, &left) };
         self.unschedule(first.position, timer);
         self.erase(first, Kind::Message(left));
         edits.into_iter().for_each(|edit| self.erase(edit, BLANK));
@@ -356,7 +356,7 @@ impl Conversation {
         let last = self.items.iter().rposition(|item| Some(&item.body) == end.as_ref());
         for Item { position, time_ms, body } in self.items.split_off(last.map_or(0, |it| it + 1)) {
             match body {
-                Body::Said(said) => {
+                Body::MessageView(said) => {
                     said.record.and_then(|record| self.by_record.remove(&record));
                     self.unschedule(position, said.timer());
                     said.sources.into_iter().for_each(|it| self.erase(it, BLANK));
@@ -381,19 +381,19 @@ impl Conversation {
         self.unshown.remove(&(timer.expires_ms, position));
     }
 
-    fn said_at(&mut self, position: Position) -> Option<&mut Said> {
+    fn said_at(&mut self, position: Position) -> Option<&mut MessageView> {
         let index = self.items.binary_search_by_key(&position, |item| item.position).ok()?;
-        if let Body::Said(said) = &mut self.items[index].body { Some(said) } else { None }
+        if let Body::MessageView(said) = &mut self.items[index].body { Some(said) } else { None }
     }
 
     fn erase(&mut self, Source { position, time_ms, ends }: Source, kind: Kind) {
         self.erasures.push((position, Entry { group: self.group, time_ms, ends, kind }));
     }
 
-    fn text_in(&mut self, record: u64) -> Option<&mut Said> {
+    fn text_in(&mut self, record: u64) -> Option<&mut MessageView> {
         let index = self.index_of(record)?;
         match &mut self.items[index].body {
-            Body::Said(said) if said.text().is_some() => Some(said),
+            Body::MessageView(said) if said.text().is_some() => Some(said),
             _ => None,
         }
     }
@@ -405,9 +405,9 @@ impl Conversation {
 
 impl Item {
     /// The message, if it is one.
-    pub fn said(&self) -> Option<&Said> {
+    pub fn said(&self) -> Option<&MessageView> {
         match &self.body {
-            Body::Said(said) => Some(said),
+            Body::MessageView(said) => Some(said),
             Body::Notice(_) => None,
         }
     }
@@ -420,7 +420,7 @@ impl Item {
     /// What the list of groups shows of it, which has no words of an unshown message.
     pub(crate) fn preview(&self) -> Self {
         let mut item = self.abridged();
-        if let Body::Said(said) = &mut item.body
+        if let Body::MessageView(said) = &mut item.body
             && said.unshown_s.take().is_some()
         {
             (said.words, said.file) = (Words::Text(DISAPPEARING.into()), None);
@@ -431,7 +431,7 @@ impl Item {
     /// As much of it as a line in a list can show.
     pub(crate) fn abridged(&self) -> Self {
         let mut item = self.clone();
-        if let Body::Said(said) = &mut item.body {
+        if let Body::MessageView(said) = &mut item.body {
             said.abridge();
         }
         item

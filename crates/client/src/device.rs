@@ -18,7 +18,6 @@ use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
 use self::window::ReceiveWindow;
 use crate::account::OwnAccount;
-use crate::chance::Chance;
 use crate::config::Config;
 use crate::connection::{Action, Connection, LinkId, Wait};
 use crate::context::{Context, Scope};
@@ -28,10 +27,11 @@ use crate::event::{Event, Trouble};
 use crate::group::Group;
 use crate::inbox::Inbox;
 use crate::isolation::Isolation;
-use crate::outlet::Outlet;
+use crate::output::DurableOutput;
 use crate::push::PushReporter;
 use crate::retention::KnownRetention;
 use crate::revocations::Revocations;
+use crate::rng::DeviceRng;
 use crate::shelf::Shelf;
 use crate::store::Key;
 use crate::uploads::Uploads;
@@ -79,7 +79,7 @@ pub struct Device {
     revocations_seen: u64,
     /// The groups that need something from the relay, and those in which the user is waiting.
     unsettled: BTreeSet<GroupId>,
-    errands: BTreeSet<GroupId>,
+    operations: BTreeSet<GroupId>,
     /// Whether the user is waiting to hear from a relay at all.
     expectant: bool,
     /// What the last [`Event::RelaysFull`] said.
@@ -104,9 +104,9 @@ impl Device {
         config: Config,
         seed: [u8; 32],
     ) -> Result<Self, BadCredential> {
-        let mut chance = Chance::new(seed);
-        let identity = Identity::enrol(invitation, SigningKey::generate(chance.rng()))?;
-        Ok(Self::born(identity, Arc::new(invitation.federation.clone()), config, chance))
+        let mut rng = DeviceRng::new(seed);
+        let identity = Identity::enrol(invitation, SigningKey::generate(rng.rng()))?;
+        Ok(Self::born(identity, Arc::new(invitation.federation.clone()), config, rng))
     }
 
     /// Like [`Self::enrol`], for an identity that was made elsewhere and has never been used.
@@ -116,19 +116,19 @@ impl Device {
         config: Config,
         seed: [u8; 32],
     ) -> Self {
-        Self::born(identity, federation, config, Chance::new(seed))
+        Self::born(identity, federation, config, DeviceRng::new(seed))
     }
 
     fn born(
         identity: Identity,
         federation: Arc<Federation>,
         config: Config,
-        chance: Chance,
+        rng: DeviceRng,
     ) -> Self {
-        let mut device = Self::assemble(identity, federation, config, chance);
-        device.cx.outlet.touch(Key::Format);
-        device.cx.outlet.touch(Key::Identity);
-        device.identity_saved = device.cx.outlet.is_saved();
+        let mut device = Self::assemble(identity, federation, config, rng);
+        device.cx.output.touch(Key::Format);
+        device.cx.output.touch(Key::Identity);
+        device.identity_saved = device.cx.output.is_saved();
         device
     }
 
@@ -136,7 +136,7 @@ impl Device {
         identity: Identity,
         federation: Arc<Federation>,
         config: Config,
-        chance: Chance,
+        rng: DeviceRng,
     ) -> Self {
         Self {
             account: OwnAccount::new(identity.account()),
@@ -149,9 +149,9 @@ impl Device {
                 id: identity.device(),
                 identity,
                 trust: Trust::from(&*federation),
-                outlet: Outlet::new(config.persistent),
+                output: DurableOutput::new(config.persistent),
                 config,
-                chance,
+                rng,
                 revoked: Revocations::default(),
                 revoking: BTreeSet::new(),
                 retention: KnownRetention::default(),
@@ -176,7 +176,7 @@ impl Device {
             stirred: Vec::new(),
             revocations_seen: 0,
             unsettled: BTreeSet::new(),
-            errands: BTreeSet::new(),
+            operations: BTreeSet::new(),
             expectant: false,
             relays_full: false,
             mid_frame: false,
@@ -197,7 +197,7 @@ impl Device {
     /// Mixes in a new seed. Whoever has read the device's memory can foresee its keys until then,
     /// and no rotation shuts him out. It costs one hash, so call it at every turn.
     pub fn reseed(&mut self, seed: [u8; 32]) {
-        self.cx.chance.reseed(&seed);
+        self.cx.rng.reseed(&seed);
     }
 
     /// Changes [`Config::poison`].
@@ -230,7 +230,7 @@ impl Device {
 
     /// The next thing that has happened.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.cx.outlet.poll_event()
+        self.cx.output.poll_event()
     }
 
     /// When to call [`Self::handle_timeout`], in O(1). Only that call moves this later, so a
@@ -258,14 +258,14 @@ impl Device {
             self.connection.heard(self.cx.now_ms);
             self.settle();
         } else {
-            self.connection.dial_answered(link, &mut self.cx.chance, self.cx.now_ms);
+            self.connection.dial_answered(link, &mut self.cx.rng, self.cx.now_ms);
         }
     }
 
     /// A dial has failed, or a connection has ended.
     pub fn handle_closed(&mut self, link: LinkId, now_ms: u64) {
         self.set_time(now_ms);
-        self.connection.closed(link, &mut self.cx.chance, self.cx.now_ms);
+        self.connection.closed(link, &mut self.cx.rng, self.cx.now_ms);
         self.settle();
     }
 
@@ -293,7 +293,7 @@ impl Device {
                 self.isolation.suspect(suspects);
             }
         }
-        self.connection.abandon(link, 0, &mut self.cx.chance, self.cx.now_ms);
+        self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
     }
 
     fn set_time(&mut self, now_ms: u64) {
@@ -329,7 +329,7 @@ impl Device {
             }
         }
         if ignored {
-            self.connection.try_elsewhere(&mut self.cx.chance, now_ms);
+            self.connection.try_elsewhere(&mut self.cx.rng, now_ms);
         }
         self.stirred.extend(self.groups.keys());
     }
@@ -382,7 +382,7 @@ impl Device {
                 self.advance_group(id);
             }
             self.repeat_by(self.isolation.deadline());
-            self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.outlet);
+            self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);
             self.ask_for_offers();
             self.check_for_welcomes();
             self.shelf.advance(&mut self.cx);
@@ -399,15 +399,15 @@ impl Device {
             let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
             let is_prefetching = || unsettled.any(|group| group.is_prefetching(config));
             if let Some(bytes) = self.window.take_credit(config, is_settled, is_prefetching) {
-                self.cx.outlet.request(Credit { bytes }.into());
+                self.cx.output.request(Credit { bytes }.into());
             }
         }
         if self.relays_full && !self.is_waiting_for_room() {
             self.set_relays_full(false);
         }
-        self.connection.send(self.cx.outlet.take_requests());
+        self.connection.send(self.cx.output.take_requests());
         self.connection.set_waiting(self.wait(), self.cx.now_ms);
-        self.connection.tend(&mut self.cx.chance, self.cx.now_ms);
+        self.connection.tend(&mut self.cx.rng, self.cx.now_ms);
         self.wake_by(self.connection.deadline());
         let reach = &mut self.cx.reach;
         (reach.link, reach.links_made) = self.connection.link_numbers();
@@ -417,15 +417,15 @@ impl Device {
     fn advance_group(&mut self, id: GroupId) {
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
-        self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.outlet);
+        self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.output);
         let list =
             |set: &mut BTreeSet<_>, listed| if listed { set.insert(id) } else { set.remove(&id) };
         list(&mut self.unsettled, !group.is_settled());
-        list(&mut self.errands, group.has_errands() && !group.is_paused());
+        list(&mut self.operations, group.has_operations() && !group.is_paused());
         self.inbox.note(id, &group.consent);
         // A stranger's group is no reason to disturb the others.
         if group.take_need_for_other_relay() && group.consent.request().is_none() {
-            self.connection.try_elsewhere(&mut self.cx.chance, self.cx.now_ms);
+            self.connection.try_elsewhere(&mut self.cx.rng, self.cx.now_ms);
         }
         let deadline = group.deadline(self.cx.now_ms);
         self.repeat_by(deadline);
@@ -440,14 +440,14 @@ impl Device {
 
     fn set_relays_full(&mut self, full: bool) {
         if std::mem::replace(&mut self.relays_full, full) != full {
-            self.cx.outlet.event(Event::RelaysFull(full));
+            self.cx.output.event(Event::RelaysFull(full));
         }
     }
 
     fn wait(&self) -> Wait {
-        let is_asking = self.directory.is_waiting() || self.account.has_errands();
-        if self.expectant || !self.errands.is_empty() || is_asking {
-            Wait::Errand
+        let is_asking = self.directory.is_waiting() || self.account.has_operations();
+        if self.expectant || !self.operations.is_empty() || is_asking {
+            Wait::Operation
         } else if self.cx.connected && !(self.unsettled.is_empty() && self.downloads.is_empty()) {
             Wait::Download
         } else {
@@ -458,8 +458,8 @@ impl Device {
     fn notice_disconnection(&mut self) {
         if self.cx.connected && self.connection.relay().is_none() {
             self.cx.connected = false;
-            self.cx.outlet.drop_requests();
-            self.cx.outlet.event(Event::Disconnected);
+            self.cx.output.drop_requests();
+            self.cx.output.event(Event::Disconnected);
         }
     }
 

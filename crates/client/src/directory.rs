@@ -11,7 +11,7 @@ use crate::absence::Absence;
 use crate::context::Context;
 use crate::event::{Event, Listing, LookupId, Peer};
 use crate::lists::Suspicion;
-use crate::repeat::Repeat;
+use crate::retry_timer::RetryTimer;
 
 #[derive(Debug, Default)]
 pub(crate) struct Directory {
@@ -20,7 +20,7 @@ pub(crate) struct Directory {
     /// Those of them that no user asked for, each with the devices that its list should have, and
     /// the latest revocation that was known then.
     checks: BTreeMap<LookupId, (BTreeSet<DeviceId>, u64)>,
-    pub(crate) repeat: Repeat,
+    pub(crate) repeat: RetryTimer,
 }
 
 impl Directory {
@@ -29,7 +29,7 @@ impl Directory {
     }
 
     pub(crate) fn look_up(&mut self, handle: &str, prefix: bool, cx: &mut Context) -> LookupId {
-        let id = cx.chance.number();
+        let id = cx.rng.number();
         self.lookups.insert(id, (Lookup { id, handle: handle.into(), prefix }, false));
         id
     }
@@ -50,7 +50,7 @@ impl Directory {
         }
         for (lookup, sent) in self.lookups.values_mut().filter(|(_, sent)| !sent) {
             *sent = true;
-            cx.outlet.request(lookup.clone().into());
+            cx.output.request(lookup.clone().into());
         }
         if self.is_waiting() {
             cx.arm(&mut self.repeat);
@@ -90,7 +90,7 @@ impl Directory {
     fn answered(&mut self, id: LookupId, result: Result<Listing, Denial>, cx: &mut Context) {
         self.repeat.progress();
         if self.checks.remove(&id).is_none() {
-            cx.outlet.event(Event::Found { id, result });
+            cx.output.event(Event::Found { id, result });
         }
     }
 }
@@ -123,7 +123,7 @@ pub(crate) fn listing(
         // A search shows many accounts that the user has nothing to do with.
         let fork = match prefix || revives {
             true => cx.revoked.lists.judge(list),
-            false => cx.revoked.learn_from(list, 0, &mut cx.outlet),
+            false => cx.revoked.learn_from(list, 0, &mut cx.output),
         };
         is_false |= revives || list.valid_devices().any(|it| fork.impostors.contains(&it.id));
         impostors.extend(fork.impostors);

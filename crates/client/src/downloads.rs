@@ -11,7 +11,7 @@ use hawser_protocol::{BadPart, GroupId, digest_number};
 use crate::context::Context;
 use crate::event::{Event, FetchError, FetchId, Task, Transfer};
 use crate::flight::Flight;
-use crate::repeat::Repeat;
+use crate::retry_timer::RetryTimer;
 
 /// How many times a file is asked of another relay, when one serves the wrong bytes.
 const SECOND_OPINIONS: u8 = 2;
@@ -26,7 +26,7 @@ pub(crate) struct Downloads {
     flight: Flight,
     /// Whether a Fetch has been put off since the last rewind.
     put_off: bool,
-    pub(crate) repeat: Repeat,
+    pub(crate) repeat: RetryTimer,
 }
 
 struct Download {
@@ -109,7 +109,7 @@ impl Downloads {
         wanted: Range<usize>,
         cx: &mut Context,
     ) -> FetchId {
-        let id = cx.chance.number();
+        let id = cx.rng.number();
         let part = |(digest, length)| Part {
             digest,
             length,
@@ -121,7 +121,7 @@ impl Downloads {
         let download =
             Download { id, group, cursor, attachment, parts, first: wanted.start, alterations: 0 };
         match download.file() {
-            Some(empty) => cx.outlet.event(Event::Fetched { id, result: Ok(empty) }),
+            Some(empty) => cx.output.event(Event::Fetched { id, result: Ok(empty) }),
             None => self.files.push(download),
         }
         id
@@ -129,7 +129,7 @@ impl Downloads {
 
     pub(crate) fn fail(&mut self, id: FetchId, error: FetchError, cx: &mut Context) {
         if self.files.extract_if(.., |file| file.id == id).next().is_some() {
-            cx.outlet.event(Event::Fetched { id, result: Err(error) });
+            cx.output.event(Event::Fetched { id, result: Err(error) });
             self.rewind();
         }
     }
@@ -160,7 +160,7 @@ impl Downloads {
                 while part.asked < part.length && self.flight.has_room() {
                     if part.awaits(part.asked) {
                         let (digest, offset) = (part.digest.clone(), part.asked as u32);
-                        cx.outlet.request(
+                        cx.output.request(
                             Fetch { group: *group, digest, offset, cursor: *cursor }.into(),
                         );
                         self.flight.sent(cx.now_ms);
@@ -187,10 +187,10 @@ impl Downloads {
         match (taken, file.file()) {
             (Ok(()), Some(bytes)) => {
                 self.files.remove(at);
-                cx.outlet.event(Event::Fetched { id, result: Ok(bytes) });
+                cx.output.event(Event::Fetched { id, result: Ok(bytes) });
             }
             (Ok(()), None) if file.transfer().is_news_after(&before) => {
-                cx.outlet.event(Event::Transfer(file.transfer()));
+                cx.output.event(Event::Transfer(file.transfer()));
             }
             (Ok(()), None) => {}
             (Err(BadPart::Altered), _) if file.alterations < SECOND_OPINIONS => {

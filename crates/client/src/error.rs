@@ -14,9 +14,9 @@ pub enum CommandError {
     /// The device has asked to leave the group, so this would never be done.
     #[error("this device is leaving the group")]
     Leaving,
-    /// A removal has failed for which [nobody was waiting](crate::Config::awaits_wishes), such as one
-    /// that was queued before the device was loaded. No message is taken until
-    /// the user [has been told](crate::Device::dismiss_failed_removal).
+    /// A removal has failed for which [nobody was waiting](crate::Config::awaits_intents), such as
+    /// one that was queued before the device was loaded. No message is taken until the user [has
+    /// been told](crate::Device::dismiss_failed_removal).
     #[error("this was not sent, as a removal that you had asked for has failed")]
     RemovalFailed,
     /// A message or name is too long.
@@ -25,7 +25,7 @@ pub enum CommandError {
         /// The most that is allowed.
         limit: usize,
     },
-    /// Too many messages or wishes are waiting for the relay.
+    /// Too many messages or intents are waiting for the relay.
     #[error("too much is waiting to be sent to this group; try again once some has gone")]
     OutboxFull,
     /// The group is a request that has paused, so no change to it could be seen through.
@@ -33,7 +33,7 @@ pub enum CommandError {
     Unaccepted,
     /// The confirmation is not for the group as it now stands.
     #[error("that is not the number to confirm; look at who is in the group again")]
-    OtherDoubt,
+    OtherRejoin,
     /// The command makes no sense, or breaks a rule that no change in the group could lift.
     #[error(transparent)]
     Invalid(#[from] Denial),

@@ -2,7 +2,7 @@
 //!
 //! Events come in the order in which things happened, and only once their cause is saved.
 
-mod lie;
+mod misbehaviour;
 mod transfer;
 mod trouble;
 
@@ -13,13 +13,13 @@ use bytes::Bytes;
 use hawser_protocol::wire::{Certificate, Policy};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
-pub use self::lie::Lie;
+pub use self::misbehaviour::RelayMisbehaviour;
 pub use self::transfer::{FetchError, Task, Transfer};
 pub use self::trouble::Trouble;
 use crate::absence::Absence;
 use crate::consent::GroupRequest;
+use crate::intent::{Hold, IntentId, Outcome};
 pub use crate::peer::Peer;
-use crate::wish::{Hold, Outcome, WishId};
 
 /// Counts a device's messages to one group from 1, across all its seats there.
 pub type MessageId = u64;
@@ -94,7 +94,7 @@ pub enum Event {
 pub enum GroupEvent {
     /// Another member's message.
     Received(Received),
-    /// A message of this device has been queued behind an earlier wish, and waits for its end.
+    /// A message of this device has been queued behind an earlier intent, and waits for its end.
     /// [`GroupView::hold`](crate::GroupView::hold) says whether it still does.
     Held {
         /// The message.
@@ -131,10 +131,10 @@ pub enum GroupEvent {
         /// expired, in which case `epoch` is only the first that the device knows nothing of.
         by: Option<DeviceId>,
     },
-    /// A wish has ended.
+    /// An intent has ended.
     Ended {
         /// Which.
-        wish: WishId,
+        intent: IntentId,
         /// How.
         outcome: Outcome,
     },
@@ -142,7 +142,7 @@ pub enum GroupEvent {
     /// Those whom it removed will not get them.
     Overtaken {
         /// The removal.
-        wish: WishId,
+        intent: IntentId,
         /// The messages, which still go to everyone else.
         messages: Vec<MessageId>,
     },
@@ -185,13 +185,13 @@ pub enum GroupEvent {
         authors: Vec<Peer>,
     },
     /// The group is now [`Unconfirmed`](crate::Status::Unconfirmed). The user should be asked.
-    Unconfirmed(Doubt),
+    Unconfirmed(UnverifiedRejoin),
     /// The relay served what no honest relay would. The user should be told.
     Alarm {
         /// The place in the log.
         record: u64,
         /// What was wrong.
-        lie: Lie,
+        misbehaviour: RelayMisbehaviour,
     },
     /// A stranger has added the device, or that request has paused or resumed. It comes again after
     /// each restart, until the user answers.
@@ -245,7 +245,7 @@ pub struct Received {
 
 /// A group that may not be the one that the device was in before a gap, or before it was removed.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Doubt {
+pub struct UnverifiedRejoin {
     /// For [`Device::confirm`](crate::Device::confirm). It changes if the relay offers another group.
     pub number: u32,
     /// The members that the device did not know there. They would read what it sends.
@@ -317,8 +317,8 @@ pub struct Upload {
     pub epoch: u64,
     /// The commit's hash, as in [`Entered::commit`]. `None` for proposals.
     pub commit: Option<[u8; 32]>,
-    /// The device's own wishes that it carries.
-    pub wishes: Vec<WishId>,
+    /// The device's own intents that it carries.
+    pub intents: Vec<IntentId>,
     /// Whether it answers an invitation to repair the tree.
     pub repair: bool,
 }

@@ -54,7 +54,7 @@ impl Flight {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::chance::Chance;
+    use crate::rng::DeviceRng;
 
     /// The longest that a message would wait, and how many slices are answered in ten seconds.
     fn play(mut round_trip_ms: impl FnMut(u64) -> u64, slice_ms: u64) -> (u64, u64) {
@@ -86,8 +86,8 @@ mod tests {
 
     #[test]
     fn delay_that_is_not_of_its_own_making_does_not_starve_it() {
-        let mut chance = Chance::new([0; 32]);
-        let (_, jittery) = play(|_| 60 + chance.below(300), 1);
+        let mut rng = DeviceRng::new([0; 32]);
+        let (_, jittery) = play(|_| 60 + rng.below(300), 1);
         let (_, slowed) = play(|now_ms| if now_ms < 100 { 20 } else { 300 }, 1);
         assert!(jittery >= 500 && slowed >= 200, "{jittery} {slowed}");
     }

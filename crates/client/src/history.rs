@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use hawser_protocol::GroupId;
 
 use crate::conversation::{self, Clock, Conversation, Item, Timer};
-use crate::habits::Unread;
+use crate::preferences::Unread;
 use crate::store::{LoadError, decode, encode};
 use crate::timeline::{Entry, Kind, Position};
 pub use reminders::FailedEdit;

@@ -7,17 +7,16 @@
 //!
 //! Most programs want [`native::Client`], which is such a driver on tokio and SQLite. It is behind
 //! the default feature `native`. What a person is shown of the events is in [`timeline`], and
-//! [`conversation`] applies the edits, reactions and deletions in that. [`habits`] says what is
-//! unread, and what is worth a notification. [`history`] keeps conversations on a disk, for a driver
-//! that cannot hold them in memory.
+//! [`conversation`] applies the edits, reactions and deletions in that. [`preferences`] says what
+//! is unread, and what is worth a notification. [`history`] keeps conversations on a disk, for a
+//! driver that cannot hold them in memory.
 //!
 //! Callers see none of the retries, reconnections, lost races and re-encryption. A message ends
-//! in [`GroupEvent::Saved`] or [`GroupEvent::Failed`], and a [`Wish`] in [`GroupEvent::Ended`].
+//! in [`GroupEvent::Saved`] or [`GroupEvent::Failed`], and a [`Intent`] in [`GroupEvent::Ended`].
 
 mod absence;
 mod account;
 mod agreement;
-mod chance;
 mod config;
 mod connection;
 mod consent;
@@ -31,30 +30,31 @@ mod error;
 mod event;
 mod flight;
 mod group;
-pub mod habits;
 mod handle_set;
 pub mod history;
 mod inbox;
+mod intent;
 mod isolation;
 mod label;
 mod lists;
 mod migration;
 #[cfg(feature = "native")]
 pub mod native;
-mod outlet;
+mod output;
 mod peer;
 pub mod people_list;
+pub mod preferences;
 mod push;
-mod repeat;
 mod retention;
+mod retry_timer;
 mod revocations;
+mod rng;
 mod roster;
 mod shared;
 mod shelf;
 mod store;
 pub mod timeline;
 mod uploads;
-mod wish;
 
 pub use absence::{Absence, NotMembers};
 pub use account::Announcement;
@@ -66,14 +66,15 @@ pub use device::{Device, PAYLOAD_BYTES};
 pub use display_names::DisplayNames;
 pub use error::CommandError;
 pub use event::{
-    Change, Doubt, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent, Lie,
-    Listing, LookupId, MessageId, Peer, Received, Task, Transfer, Trouble, Upload, Via,
+    Change, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent, Listing, LookupId,
+    MessageId, Peer, Received, RelayMisbehaviour, Task, Transfer, Trouble, UnverifiedRejoin,
+    Upload, Via,
 };
 pub use group::{GroupView, Status};
 pub use handle_set::HandleSet;
 pub use hawser_protocol::limits::NAME_BYTES;
+pub use intent::{Hold, Intent, IntentId, Outcome, PolicyEdit};
 pub use label::Label;
 pub use push::PushStatus;
 pub use shared::Shared;
 pub use store::{Batch, LoadError, page_key_prefix};
-pub use wish::{Hold, Outcome, PolicyEdit, Wish, WishId};

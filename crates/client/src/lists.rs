@@ -14,7 +14,7 @@ use hawser_protocol::{Account, AccountId, DeviceId, Ending, ListedDevice};
 use serde::{Deserialize, Serialize};
 
 use crate::event::Peer;
-use crate::outlet::Outlet;
+use crate::output::DurableOutput;
 use crate::store::{Key, LoadError, decode, encode};
 
 /// Beyond this many accounts, the one that changed longest ago is forgotten. Those that have had
@@ -143,7 +143,7 @@ impl SeenLists {
     }
 
     /// The same, and remembers all of the list that is not a dead credential's doing.
-    pub(crate) fn take(&mut self, list: &Account, outlet: &mut Outlet) -> Fork {
+    pub(crate) fn take(&mut self, list: &Account, output: &mut DurableOutput) -> Fork {
         let (id, fork) = (list.id(), self.judge(list));
         let is_revoked = |it: &ListedDevice| {
             matches!(it.ended, Some((Ending::Revoked, _))) && !fork.victims.contains(&it.id)
@@ -165,7 +165,7 @@ impl SeenLists {
                 seen.devices.insert(device.id, SeenDevice { invitation, fate });
                 self.numbered += 1;
                 seen.number = self.numbered;
-                outlet.touch(Key::SeenList(id));
+                output.touch(Key::SeenList(id));
             }
         }
         // The earlier lists may have been forks, in which the phone that is now revoked linked others.
@@ -179,7 +179,7 @@ impl SeenLists {
                 self.accounts.iter().min_by_key(|(_, it)| (it.has_revocation(), it.number))
         {
             self.accounts.remove(&oldest);
-            outlet.touch(Key::SeenList(oldest));
+            output.touch(Key::SeenList(oldest));
         }
         fork
     }

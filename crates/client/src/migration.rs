@@ -9,8 +9,8 @@
 //! [`Step`] that rewrites it, and list the step in [`STEPS`]. A new key, or a new variant at the end
 //! of an enum, needs no step. A [`Key`] that is no longer used keeps its place in its enum.
 
+mod intents;
 mod names;
-mod wishes;
 
 use std::collections::BTreeMap;
 
@@ -27,7 +27,7 @@ pub(crate) type Pairs = BTreeMap<Key, Zeroizing<Vec<u8>>>;
 type Step = fn(&mut Pairs) -> Result<(), LoadError>;
 
 /// From [`RELEASED_FORMAT`] to [`FORMAT`], in order.
-const STEPS: &[Step] = &[wishes::replace_times, names::keep_signed];
+const STEPS: &[Step] = &[intents::replace_times, names::keep_signed];
 
 /// The stored pairs in the present format, and the changes that bring the store to it.
 pub(crate) fn read(

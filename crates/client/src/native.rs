@@ -2,12 +2,12 @@
 //!
 //! ```no_run
 //! # use hawser_client::native::{Client, Error, Secret};
-//! # use hawser_client::Wish;
+//! # use hawser_client::Intent;
 //! # use hawser_protocol::wire::{Payload, Policy};
 //! # async fn example() -> Result<(), Error> {
 //! let client = Client::open("ada", Secret::KeyFile("ada.key".into())).await?;
 //! let group = client.create_group("Night shift", Policy::default()).await?.group;
-//! client.wish(group, Wish::AddPeople(vec!["bram".into()])).await?;
+//! client.request_change(group, Intent::AddPeople(vec!["bram".into()])).await?;
 //! let ticket = client.send(group, &Payload::text("Berth 4 at ten")).await?;
 //! client.outcome(ticket).await?;
 //!
@@ -40,23 +40,23 @@ mod driver;
 mod error;
 mod files;
 mod freshness;
-mod habits;
 mod handle;
 mod links;
 mod lock;
+mod preferences;
 mod push;
 mod reader;
 mod seal;
+mod session;
 mod state;
 mod store;
-mod tenure;
 mod tls;
 
 pub use alerts::Alerts;
 pub use catch_up::CatchUp;
 pub use client::{Client, Ticket};
 pub use error::Error;
-pub use habits::Habit;
+pub use preferences::Preference;
 pub use reader::Reader;
 pub use seal::Secret;
 pub use state::State;

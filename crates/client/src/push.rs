@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::event::Event;
-use crate::repeat::Repeat;
+use crate::retry_timer::RetryTimer;
 use crate::store::Key;
 
 /// A connection's first report comes before its backlog, so the second may follow this soon.
@@ -53,7 +53,7 @@ pub(crate) struct PushReporter {
     earliest_ms: Option<u64>,
     due_ms: Option<u64>,
     unanswered: Option<u64>,
-    pub(crate) repeat: Repeat,
+    pub(crate) repeat: RetryTimer,
 }
 
 impl PushReporter {
@@ -80,7 +80,7 @@ impl PushReporter {
             || settings.subscription.as_deref() != subscription.as_ref()
         {
             (settings.subscription, settings.is_pending) = (subscription.map(Box::new), true);
-            cx.outlet.touch(Key::Push);
+            cx.output.touch(Key::Push);
             self.report_now();
         }
     }
@@ -89,7 +89,7 @@ impl PushReporter {
         let muted = &mut self.settings.muted;
         let has_changed = if is_muted { muted.insert(group) } else { muted.remove(&group) };
         if has_changed {
-            cx.outlet.touch(Key::Push);
+            cx.output.touch(Key::Push);
             self.report_now();
         }
     }
@@ -137,7 +137,7 @@ impl PushReporter {
         }
         cursors.sort_by_key(|it| it.level() != PushLevel::Mentions);
         cursors.truncate(if subscription.is_some() { GROUPS } else { 0 });
-        let (id, awake) = (cx.chance.number(), !self.is_asleep);
+        let (id, awake) = (cx.rng.number(), !self.is_asleep);
         let gap_ms = if self.earliest_ms.is_some() { REPORT_MS } else { SECOND_REPORT_MS };
         (self.earliest_ms, self.unanswered) = (Some(cx.now_ms + gap_ms), Some(id));
         self.due_ms = awake.then_some(cx.now_ms + REFRESH_MS);
@@ -149,8 +149,8 @@ impl PushReporter {
         if self.unanswered.take_if(|it| *it == id).is_some() {
             self.repeat.reset();
             if std::mem::take(&mut self.settings.is_pending) {
-                cx.outlet.touch(Key::Push);
-                cx.outlet.event(Event::PushStatusChanged);
+                cx.output.touch(Key::Push);
+                cx.output.event(Event::PushStatusChanged);
             }
         }
     }

@@ -8,7 +8,7 @@
 use hawser_protocol::wire::Retention;
 use serde::{Deserialize, Serialize};
 
-use crate::outlet::Outlet;
+use crate::output::DurableOutput;
 use crate::store::Key;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -31,7 +31,12 @@ pub(crate) struct History {
 
 impl KnownRetention {
     /// A relay presents this period, which must have been verified.
-    pub(crate) fn present(&mut self, retention: Retention, now_ms: u64, outlet: &mut Outlet) {
+    pub(crate) fn present(
+        &mut self,
+        retention: Retention,
+        now_ms: u64,
+        output: &mut DurableOutput,
+    ) {
         if retention == self.presented {
             return;
         }
@@ -43,18 +48,18 @@ impl KnownRetention {
             let until_ms = last_ms.saturating_add(u64::from(old.days_at(last_ms)) * DAY_MS);
             self.history.earlier.push((old, until_ms));
         }
-        outlet.touch(Key::Retention);
-        outlet.touch(Key::RetentionHistory);
+        output.touch(Key::Retention);
+        output.touch(Key::RetentionHistory);
     }
 
     /// The device is connected, so its relay still presents the same period. This is noted only along
     /// with other changes, so that it never costs a sync of its own.
-    pub(crate) fn confirm(&mut self, now_ms: u64, outlet: &mut Outlet) {
+    pub(crate) fn confirm(&mut self, now_ms: u64, output: &mut DurableOutput) {
         let day_end_ms = (now_ms / DAY_MS + 1).saturating_mul(DAY_MS);
-        if outlet.has_changes() && self.history.presented_ms.replace(day_end_ms) != Some(day_end_ms)
+        if output.has_changes() && self.history.presented_ms.replace(day_end_ms) != Some(day_end_ms)
         {
             self.history.earlier.retain(|(_, until_ms)| now_ms < *until_ms);
-            outlet.touch(Key::RetentionHistory);
+            output.touch(Key::RetentionHistory);
         }
     }
 

@@ -10,7 +10,7 @@ use hawser_protocol::{Account, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use crate::lists::{Fork, SeenLists};
-use crate::outlet::Outlet;
+use crate::output::DurableOutput;
 use crate::store::{Key, LoadError, decode, encode};
 
 /// Beyond this many, the one that was learnt first is forgotten.
@@ -64,36 +64,41 @@ impl Revocations {
         &mut self,
         device: DeviceId,
         evidence: Option<Revocation>,
-        outlet: &mut Outlet,
+        output: &mut DurableOutput,
     ) {
         let was_asked_for = evidence.is_none() || self.was_asked_for(device);
         if let Some(known) = self.known.get_mut(&device)
             && (known.evidence.is_some() || evidence.is_none())
         {
             if std::mem::replace(&mut known.was_asked_for, was_asked_for) != was_asked_for {
-                outlet.touch(Key::Revocation(device));
+                output.touch(Key::Revocation(device));
             }
             return;
         }
         self.latest += 1;
         self.known.insert(device, Known { number: self.latest, evidence, was_asked_for });
-        outlet.touch(Key::Revocation(device));
+        output.touch(Key::Revocation(device));
         if self.known.len() > KEPT
             && let Some((&oldest, _)) = self.known.iter().min_by_key(|(_, it)| it.number)
         {
             self.known.remove(&oldest);
-            outlet.touch(Key::Revocation(oldest));
+            output.touch(Key::Revocation(oldest));
         }
     }
 
     /// Notes the revocations in a device list that has been checked, from this position on. An expiry
     /// is only the relay's word, so it is left to the relay. Nor is what a dead credential did believed.
-    pub(crate) fn learn_from(&mut self, list: &Account, from: u64, outlet: &mut Outlet) -> Fork {
-        let fork = self.lists.take(list, outlet);
+    pub(crate) fn learn_from(
+        &mut self,
+        list: &Account,
+        from: u64,
+        output: &mut DurableOutput,
+    ) -> Fork {
+        let fork = self.lists.take(list, output);
         let ended = list.devices().iter().filter(|it| it.ended.is_some_and(|(_, at)| at >= from));
         for revocation in ended.filter_map(|device| list.revocation(device.id)) {
             if revocation.amendment.is_some() && !fork.victims.contains(&revocation.device) {
-                self.learn(revocation.device, Some(revocation), outlet);
+                self.learn(revocation.device, Some(revocation), output);
             }
         }
         fork

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::event::Event;
-use crate::repeat::Repeat;
+use crate::retry_timer::RetryTimer;
 use crate::store::{self, Key, LoadError};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -111,7 +111,7 @@ pub(crate) struct Shelf {
     is_stale: bool,
     /// The relay has refused a Stock for good, so there is no other until the next connection.
     refused: bool,
-    pub(crate) repeat: Repeat,
+    pub(crate) repeat: RetryTimer,
 }
 
 impl Shelf {
@@ -127,10 +127,10 @@ impl Shelf {
             self.repeat.reset();
             if !stock.last_resort.is_empty() {
                 self.ledger.renewed_ms = cx.log_ms();
-                cx.outlet.touch(Key::Shelf);
+                cx.output.touch(Key::Shelf);
                 self.retire_last_resorts(cx);
             }
-            cx.outlet.event(Event::Stocked);
+            cx.output.event(Event::Stocked);
         }
         self.stocked = shelf;
     }
@@ -201,7 +201,7 @@ impl Shelf {
         self.stocked.one_time = self.stocked.one_time.saturating_sub(u32::from(!is_reused));
         let time_ms = if is_shelved { time_ms.max(cx.log_ms()) } else { time_ms };
         package.usable_until_ms = package.usable_until_ms.min(time_ms.saturating_add(SPENT_MS));
-        cx.outlet.touch(Key::Package(number));
+        cx.output.touch(Key::Package(number));
         if is_shelved {
             // A reseat may have shown it unclaimed. It can be claimed until the next Stock is in.
             self.write_off();
@@ -237,7 +237,7 @@ impl Shelf {
 
     pub(crate) fn mark_copied(&mut self, cx: &mut Context) {
         self.ledger.copied_through = self.ledger.packages_made;
-        cx.outlet.touch(Key::Shelf);
+        cx.output.touch(Key::Shelf);
     }
 
     /// All but the newest are no longer handed out, so they are kept only as a one-time package is.
@@ -248,7 +248,7 @@ impl Shelf {
             let until_ms = cx.log_ms().max(package.own_ms(cx.now_ms)).saturating_add(ONE_TIME_MS);
             if package.usable_until_ms > until_ms {
                 package.usable_until_ms = until_ms;
-                cx.outlet.touch(Key::Package(*number));
+                cx.output.touch(Key::Package(*number));
             }
         }
     }
@@ -267,7 +267,7 @@ impl Shelf {
             // Until the relay confirms, its last resort is not to be relied on.
             self.ledger.renewed_ms = 0;
         }
-        cx.outlet.touch(Key::Shelf);
+        cx.output.touch(Key::Shelf);
         Stock {
             batch: self.ledger.batch,
             one_time: (0..one_time).map(|_| self.make_package(false, cx)).collect(),
@@ -281,8 +281,8 @@ impl Shelf {
             let (public_key, valid_until_ms) = (node.encryption_key().into(), valid_until_ms(node));
             self.leaves
                 .insert(number, Leaf { public_key, secret: secrets.leaf_secret(), valid_until_ms });
-            cx.outlet.touch(Key::Package(number));
-            cx.outlet.touch(Key::Leaf(number));
+            cx.output.touch(Key::Package(number));
+            cx.output.touch(Key::Leaf(number));
         }
         let horizon_ms = cx.longest_retention().horizon_ms(cx.log_ms().min(cx.now_ms));
         let mut surplus = self.leaves.len().saturating_sub(KEPT_LEAVES);
@@ -293,20 +293,20 @@ impl Shelf {
         };
         self.leaves
             .extract_if(.., is_over)
-            .for_each(|(number, _)| cx.outlet.touch(Key::Leaf(number)));
+            .for_each(|(number, _)| cx.output.touch(Key::Leaf(number)));
     }
 
     fn make_package(&mut self, last_resort: bool, cx: &mut Context) -> Bytes {
         let span_ms = if last_resort { LAST_RESORT_MS } else { ONE_TIME_MS };
         let (from_ms, until_ms) = (cx.log_ms().saturating_sub(BACKDATE_MS), cx.log_ms() + span_ms);
         let lifetime = Lifetime { not_before: unix_time(from_ms), not_after: unix_time(until_ms) };
-        let secrets = KeyPackageSecrets::generate(&cx.identity.mls(), lifetime, cx.chance.rng());
+        let secrets = KeyPackageSecrets::generate(&cx.identity.mls(), lifetime, cx.rng.rng());
         let public = secrets.key_package().to_bytes().into();
         self.ledger.packages_made += 1;
         let package =
             Package { secrets, last_resort, usable_until_ms: until_ms, skew_ms: cx.skew_ms };
         self.packages.insert(self.ledger.packages_made, package);
-        cx.outlet.touch(Key::Package(self.ledger.packages_made));
+        cx.output.touch(Key::Package(self.ledger.packages_made));
         public
     }
 

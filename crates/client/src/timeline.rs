@@ -1,18 +1,18 @@
 //! What a person is shown of a group: its messages, and what happened between them.
 //!
-//! A driver appends a [`Scribe`]'s entries in the transaction that saves the batch which they came
-//! from, so whoever reads on from a [`Position`] sees each entry once, however often either of
-//! them is killed. An entry never moves, and changes only when its words are
+//! A driver appends a [`TimelineWriter`]'s entries in the transaction that saves the batch which
+//! they came from, so whoever reads on from a [`Position`] sees each entry once, however often
+//! either of them is killed. An entry never moves, and changes only when its words are
 //! [erased](crate::conversation::Conversation::take_erasures).
 //!
 //! A device's own message enters when the log has it, so all members list messages in one order.
 //! Until then it is in [`GroupView::unsent`](crate::GroupView::unsent). The exception is a message
 //! that was [delayed](Kind::Delayed), which enters when it can be read, with the log's time.
 
-mod errands;
 mod gaps;
+mod operations;
 mod released;
-mod scribe;
+mod timeline_writer;
 
 use bytes::Bytes;
 use hawser_protocol::GroupId;
@@ -20,10 +20,10 @@ use hawser_protocol::wire::{Attachment, Payload, Policy};
 use serde::{Deserialize, Serialize};
 
 use crate::event::{MessageId, Peer};
+use crate::intent::IntentId;
 use crate::store::{LoadError, decode, encode};
-use crate::wish::WishId;
-pub use errands::Errands;
-pub use scribe::Scribe;
+pub use operations::Operations;
+pub use timeline_writer::TimelineWriter;
 
 /// The version of a stored entry. It follows the group and the time, where release 0.1.0, whose
 /// entries had no version, put an `Option`'s tag of 0 or 1.
@@ -39,21 +39,22 @@ pub struct Entry {
     pub group: GroupId,
     /// The log's time, or the device's for what has no place in the log.
     pub time_ms: u64,
-    /// What this device had asked for, if this is how that ended. Each errand ends once.
-    pub ends: Option<Errand>,
+    /// What this device had asked for, if this is how that ended. Each operation ends once.
+    pub ends: Option<Operation>,
     /// What.
     pub kind: Kind,
 }
 
 /// Something that a device was told to do in a group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Errand {
+pub enum Operation {
     /// To create it.
     Creation,
     /// To send a message, or a new name.
     Message(MessageId),
     /// To change it.
-    Wish(WishId),
+    #[serde(rename = "Wish")]
+    Intent(IntentId),
 }
 
 /// The kinds of entry. They are stored, so new ones go last.
@@ -82,12 +83,12 @@ pub enum Kind {
         /// The name.
         name: String,
     },
-    /// An errand succeeded. What it did has an entry of its own.
+    /// An operation succeeded. What it did has an entry of its own.
     Done {
         /// The epoch that did it, or `None` if there was nothing to do.
         epoch: Option<u64>,
     },
-    /// An errand failed.
+    /// An operation failed.
     Failed {
         /// Why, for people.
         reason: String,
@@ -126,7 +127,7 @@ pub enum Kind {
         /// They are those after the [`Kind::Removed`] with this epoch, or else all before this one.
         kept: Option<u64>,
     },
-    /// An errand may or may not have succeeded, and the device will never know.
+    /// An operation may or may not have succeeded, and the device will never know.
     Unknown {
         /// Why, for people.
         reason: String,

@@ -8,11 +8,11 @@ use hawser_protocol::limits::{PERSON_UPLOADS, SLICE_BYTES};
 use hawser_protocol::wire::{Receipt, Upload};
 use hawser_protocol::{GroupId, digest_number};
 
-use crate::chance::Chance;
 use crate::event::{Event, MessageId, Task, Transfer};
 use crate::flight::Flight;
-use crate::outlet::Outlet;
-use crate::repeat::Repeat;
+use crate::output::DurableOutput;
+use crate::retry_timer::RetryTimer;
+use crate::rng::DeviceRng;
 use crate::store::Key;
 
 /// Parts that are being sent or stored at once. A person's other device can have as many.
@@ -23,7 +23,7 @@ pub(crate) struct Uploads {
     /// In the order of sending.
     parcels: Vec<Parcel>,
     flight: Flight,
-    pub(crate) repeat: Repeat,
+    pub(crate) repeat: RetryTimer,
 }
 
 /// One message's file.
@@ -120,12 +120,12 @@ impl Uploads {
         &mut self,
         group: GroupId,
         needed: impl Fn(MessageId) -> bool,
-        outlet: &mut Outlet,
+        output: &mut DurableOutput,
     ) {
         let mut unfinished = false;
         for parcel in self.parcels.extract_if(.., |it| it.group == group && !needed(it.message)) {
             (0..parcel.parts.len())
-                .for_each(|index| outlet.touch(Key::FilePart(group, parcel.message, index)));
+                .for_each(|index| output.touch(Key::FilePart(group, parcel.message, index)));
             unfinished |= parcel.parts.iter().any(|part| part.until_ms().is_none());
         }
         if unfinished {
@@ -146,7 +146,7 @@ impl Uploads {
     }
 
     /// A message was put off, perhaps because its file has been stored for too long.
-    pub(crate) fn doubt(&mut self, group: GroupId, message: MessageId) {
+    pub(crate) fn unverified_rejoin(&mut self, group: GroupId, message: MessageId) {
         let parcels =
             self.parcels.iter_mut().filter(|it| (it.group, it.message) == (group, message));
         parcels.flat_map(|it| &mut it.parts).for_each(|part| part.state = State::Unknown);
@@ -174,8 +174,8 @@ impl Uploads {
     pub(crate) fn advance(
         &mut self,
         ready: impl Fn(GroupId) -> bool,
-        outlet: &mut Outlet,
-        chance: &mut Chance,
+        output: &mut DurableOutput,
+        rng: &mut DeviceRng,
         now_ms: u64,
     ) {
         let parcels = self.parcels.iter_mut().filter(|parcel| ready(parcel.group));
@@ -189,22 +189,27 @@ impl Uploads {
         for (group, part) in parts.filter(|_| !self.repeat.is_barred()) {
             if part.state == State::Unknown {
                 part.state = State::Asked;
-                outlet.request(part.request(group, 0, 0).into());
+                output.request(part.request(group, 0, 0).into());
             }
             while let State::Sent(offset) = part.state
                 && offset < part.bytes.len()
                 && self.flight.has_room()
             {
                 let end = part.bytes.len().min(offset + SLICE_BYTES);
-                outlet.request(part.request(group, offset, end).into());
+                output.request(part.request(group, offset, end).into());
                 part.state = State::Sent(end);
                 self.flight.sent(now_ms);
             }
         }
-        self.repeat.arm(chance, now_ms);
+        self.repeat.arm(rng, now_ms);
     }
 
-    pub(crate) fn handle_receipt(&mut self, receipt: &Receipt, outlet: &mut Outlet, now_ms: u64) {
+    pub(crate) fn handle_receipt(
+        &mut self,
+        receipt: &Receipt,
+        output: &mut DurableOutput,
+        now_ms: u64,
+    ) {
         let Some((parcel, index)) = self.find(receipt.group, |digest| *digest == receipt.digest)
         else {
             return;
@@ -231,7 +236,7 @@ impl Uploads {
             until_ms => State::Stored { until_ms },
         };
         if parcel.transfer().is_news_after(&before) {
-            outlet.event(Event::Transfer(parcel.transfer()));
+            output.event(Event::Transfer(parcel.transfer()));
         }
     }
 

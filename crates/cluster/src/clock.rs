@@ -7,7 +7,7 @@
 //!
 //! The agreed time is always a value that some wall clock reported. Nothing is added for the age of
 //! a report, because this machine's clocks may leap too, singly or together. So the agreed time
-//! advances in steps as beacons arrive, and stands still while no majority can be found.
+//! advances in steps as node heartbeats arrive, and stands still while no majority can be found.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};

@@ -5,7 +5,7 @@ use std::num::NonZeroU8;
 use std::time::Duration;
 
 use crate::ids::NodeId;
-use crate::roster::Node;
+use crate::node_list::Node;
 
 /// One node's view of the cluster at start-up.
 #[derive(Clone, Debug)]

@@ -11,13 +11,13 @@ use crate::expiry::ListExpiry;
 use crate::ids::NodeId;
 use crate::lane::{Lane, Outbox};
 use crate::membership::majority;
+use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::peer::Peer;
 use crate::placement::Placement;
 use crate::request::{Action, Request};
-use crate::roster::{Change, ChangeError, Node, Roster, Standing};
 use crate::storage::{DiskError, Job};
 use crate::sync_times::SyncTimes;
-use crate::wire::Beacon;
+use crate::wire::NodeHeartbeat;
 
 pub(crate) struct Context {
     pub(crate) config: Config,
@@ -31,10 +31,10 @@ pub(crate) struct Context {
     pub(crate) awake: Duration,
 
     /// The newest list known to be committed.
-    pub(crate) roster: Roster,
+    pub(crate) node_list: NodeList,
     pub(crate) expiry: ListExpiry,
     pub(crate) placement: Placement,
-    /// What the operator asked this node for, until `roster` records it or makes it void.
+    /// What the operator asked this node for, until `node_list` records it or makes it void.
     pub(crate) requests: Vec<Request>,
     /// The changes that were called off under this version of the list. A leader may have logged one.
     withdrawn: Vec<Change>,
@@ -45,7 +45,7 @@ pub(crate) struct Context {
     pub(crate) has_listened: bool,
     /// The lists that have been offered and are not believed: by removed nodes that are members
     /// again on them, and by configured nodes that are in another cluster.
-    pub(crate) claims: BTreeMap<NodeId, Roster>,
+    pub(crate) claims: BTreeMap<NodeId, NodeList>,
 
     pub(crate) completeness: Completeness,
     pub(crate) serving: bool,
@@ -68,16 +68,16 @@ pub(crate) struct Context {
 impl Context {
     pub(crate) fn new(config: Config, seed: u64, now: Instant) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let roster = Roster::configured(&config.nodes);
+        let node_list = NodeList::configured(&config.nodes);
         Self {
             first_stamp: rng.u64(1..1 << 55),
             rng,
             started: now,
             now,
             awake: Duration::ZERO,
-            placement: Placement::new(&roster, &config.homes, config.nodes_per_leader),
+            placement: Placement::new(&node_list, &config.homes, config.nodes_per_leader),
             expiry: ListExpiry::new(config.timing.list_lifetime),
-            roster,
+            node_list,
             config,
             requests: Vec::new(),
             withdrawn: Vec::new(),
@@ -135,11 +135,14 @@ impl Context {
         self.peers.get(&node).is_some_and(|peer| peer.was_heard_after(since))
     }
 
-    pub(crate) fn hear_beacon(&mut self, from: NodeId, beacon: Beacon) {
-        let echoed = self.stamped(beacon.echo);
+    pub(crate) fn hear_node_heartbeat(&mut self, from: NodeId, node_heartbeat: NodeHeartbeat) {
+        let echoed = self.stamped(node_heartbeat.echo);
         if let Some(peer) = self.peers.get_mut(&from) {
-            let (ours, theirs) = (self.config.nodes_per_leader.get(), beacon.nodes_per_leader);
-            if theirs != ours && peer.beacon().is_none_or(|last| last.nodes_per_leader != theirs) {
+            let (ours, theirs) =
+                (self.config.nodes_per_leader.get(), node_heartbeat.nodes_per_leader);
+            if theirs != ours
+                && peer.node_heartbeat().is_none_or(|last| last.nodes_per_leader != theirs)
+            {
                 tracing::warn!(
                     peer = from.0,
                     ours,
@@ -147,17 +150,19 @@ impl Context {
                     "`nodes_per_leader` differs from a peer's"
                 );
             }
-            peer.hear(beacon, echoed, self.now, self.awake);
+            peer.hear(node_heartbeat, echoed, self.now, self.awake);
         }
     }
 
     /// Goes by the least `nodes_per_leader` of this node and its live peers.
     pub(crate) fn review_placement(&mut self) {
-        let beacons = self.peers.values().filter(|peer| peer.live).filter_map(Peer::beacon);
-        let theirs = beacons.filter_map(|beacon| NonZeroU8::new(beacon.nodes_per_leader));
+        let node_heartbeats =
+            self.peers.values().filter(|peer| peer.live).filter_map(Peer::node_heartbeat);
+        let theirs = node_heartbeats
+            .filter_map(|node_heartbeat| NonZeroU8::new(node_heartbeat.nodes_per_leader));
         let least = theirs.fold(self.config.nodes_per_leader, Ord::min);
         if least != self.placement.nodes_per_leader() {
-            self.placement = Placement::new(&self.roster, &self.config.homes, least);
+            self.placement = Placement::new(&self.node_list, &self.config.homes, least);
         }
     }
 
@@ -173,14 +178,14 @@ impl Context {
     /// Whether a node that is in touch has lately had a slow disk.
     pub(crate) fn has_slow_disk(&self, node: NodeId) -> bool {
         match self.peers.get(&node) {
-            Some(peer) => peer.live && peer.beacon().is_some_and(|it| it.slow_disk),
+            Some(peer) => peer.live && peer.node_heartbeat().is_some_and(|it| it.slow_disk),
             None => node == self.config.id && self.sync_times.was_slow_lately(self.awake),
         }
     }
 
     /// Whether this node would rather that another led.
     pub(crate) fn is_reluctant(&self) -> bool {
-        let active = self.roster.standing(self.config.id) == Some(Standing::Active);
+        let active = self.node_list.standing(self.config.id) == Some(NodeState::Active);
         !active || self.leaving || self.disk_is_full || (self.disk_is_slow && !self.is_starved())
     }
 
@@ -193,7 +198,7 @@ impl Context {
 
     /// Whether at least half of the live nodes in a node's region have been fit for a while.
     pub(crate) fn is_region_settled(&self, node: NodeId) -> bool {
-        let region = |node| self.roster.nodes.get(&node).map(|(node, _)| &node.region);
+        let region = |node| self.node_list.nodes.get(&node).map(|(node, _)| &node.region);
         let live = self.peers.iter().filter(|(id, peer)| peer.live && region(**id) == region(node));
         let settled = live.clone().filter(|(_, it)| it.is_settled(self.now, &self.config.timing));
         let own = usize::from(region(self.config.id) == region(node));
@@ -203,16 +208,16 @@ impl Context {
     /// The nodes on the list, whatever their standing, and those that only the configuration has.
     pub(crate) fn known_nodes(&self) -> impl Iterator<Item = &Node> {
         let configured =
-            self.config.nodes.iter().filter(|it| self.roster.standing(it.id).is_none());
-        self.roster.nodes.values().map(|(node, _)| node).chain(configured)
+            self.config.nodes.iter().filter(|it| self.node_list.standing(it.id).is_none());
+        self.node_list.nodes.values().map(|(node, _)| node).chain(configured)
     }
 
     /// The removed nodes that say that this list's members are now only a minority of the cluster.
     pub(crate) fn claimants(&self) -> impl Iterator<Item = NodeId> {
         let claims = self.claims.iter().filter(|(node, theirs)| {
-            let ours = theirs.voters().filter(|it| self.roster.is_member(*it)).count();
-            self.roster.standing(**node) == Some(Standing::Removed)
-                && theirs.succeeds(&self.roster)
+            let ours = theirs.voters().filter(|it| self.node_list.is_member(*it)).count();
+            self.node_list.standing(**node) == Some(NodeState::Removed)
+                && theirs.succeeds(&self.node_list)
                 && ours < majority(theirs.voters().count())
         });
         claims.map(|(node, _)| *node)
@@ -220,47 +225,50 @@ impl Context {
 
     /// The configured nodes that have offered another cluster's list.
     pub(crate) fn rivals(&self) -> Vec<NodeId> {
-        let foreign = self.claims.iter().filter(|(_, theirs)| theirs.is_foreign_to(&self.roster));
+        let foreign =
+            self.claims.iter().filter(|(_, theirs)| theirs.is_foreign_to(&self.node_list));
         foreign.map(|(node, _)| *node).collect()
     }
 
     /// Whether they are more than this list's members, which are then the ones that have strayed.
     pub(crate) fn is_outnumbered(&self) -> bool {
-        self.rivals().len() > self.roster.members().count()
+        self.rivals().len() > self.node_list.members().count()
     }
 
     /// Takes up a list from this node's own log. An emptied node may have believed another cluster's
     /// list before it had a log, and that gives way.
-    pub(crate) fn learn_from_log(&mut self, roster: &Roster) {
-        if ![0, self.roster.lineage].contains(&roster.lineage) {
-            (self.roster.version, self.roster.lineage) = (0, 0);
+    pub(crate) fn learn_from_log(&mut self, node_list: &NodeList) {
+        if ![0, self.node_list.lineage].contains(&node_list.lineage) {
+            (self.node_list.version, self.node_list.lineage) = (0, 0);
         }
-        self.learn(roster);
+        self.learn(node_list);
     }
 
     /// Takes up a committed list of nodes, if it is a later version of ours or a renewal of it.
-    pub(crate) fn learn(&mut self, roster: &Roster) {
-        let is_same =
-            (roster.version, roster.lineage) == (self.roster.version, self.roster.lineage);
-        if roster.succeeds(&self.roster) || is_same && roster.renewed_at > self.roster.renewed_at {
-            (self.roster.renewed_at, self.expiry.is_waived) = (roster.renewed_at, false);
+    pub(crate) fn learn(&mut self, node_list: &NodeList) {
+        let is_same = (node_list.version, node_list.lineage)
+            == (self.node_list.version, self.node_list.lineage);
+        if node_list.succeeds(&self.node_list)
+            || is_same && node_list.renewed_at > self.node_list.renewed_at
+        {
+            (self.node_list.renewed_at, self.expiry.is_waived) = (node_list.renewed_at, false);
         }
-        if roster.succeeds(&self.roster) {
+        if node_list.succeeds(&self.node_list) {
             // The configuration may have given a request's id to another node than the cluster did.
             let is_meant = |change: &Change| {
                 let meant = self.known_nodes().find(|it| it.id == change.subject());
-                let listed = roster.nodes.get(&change.subject());
+                let listed = node_list.nodes.get(&change.subject());
                 meant.zip(listed).is_none_or(|(meant, (listed, _))| meant.uid == listed.uid)
             };
             let stands = |request: &&Request| {
                 request.changes().iter().all(is_meant)
-                    && matches!(request.apply(roster), Ok(Some(_)))
+                    && matches!(request.apply(node_list), Ok(Some(_)))
             };
             self.requests = self.requests.iter().filter(stands).cloned().collect();
             self.withdrawn.clear();
-            self.roster = roster.clone();
+            self.node_list = node_list.clone();
             self.placement =
-                Placement::new(roster, &self.config.homes, self.placement.nodes_per_leader());
+                Placement::new(node_list, &self.config.homes, self.placement.nodes_per_leader());
             self.events.push_back(Event::NodesChanged);
         }
     }
@@ -277,7 +285,7 @@ impl Context {
         let mut is_recorded = true;
         for changes in deaths.into_iter().map(|death| vec![death]).chain([others]) {
             let request = Request { since, action: Action::Change(changes) };
-            let is_due = match request.apply(&self.roster) {
+            let is_due = match request.apply(&self.node_list) {
                 // A cold start also waits for nodes that only the configuration lists.
                 Err(ChangeError::Unknown(id))
                     if request.is_death() && self.known_nodes().any(|node| node.id == id) =>
@@ -307,7 +315,7 @@ impl Context {
                 self.withdrawn.push(change);
             }
         }
-        if self.roster.version <= since {
+        if self.node_list.version <= since {
             self.requests.push(Request { since, action: Action::CallOff });
         }
         self.withdrawn.clone()

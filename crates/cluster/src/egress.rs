@@ -1,8 +1,9 @@
 //! Whether this node's own way out to the network is full.
 //!
-//! Beacons to all peers leave together, and each peer says when its own came. Time beyond the least
-//! that a beacon has lately taken was spent in queues. Only this node's queue is on the way to every
-//! peer, so the quickest of them measure that, whatever the others are suffering.
+//! Node heartbeats to all peers leave together, and each peer says when its own came. Time beyond
+//! the least that a node heartbeat has lately taken was spent in queues. Only this node's queue is
+//! on the way to every peer, so the quickest of them measure that, whatever the others are
+//! suffering.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -17,12 +18,14 @@ const BULK_HOLD: Duration = Duration::from_secs(1);
 /// The way to one peer.
 #[derive(Default)]
 pub(crate) struct Path {
-    /// How far the peer's clock at arrival was ahead of ours at departure, for the latest beacons.
+    /// How far the peer's clock at arrival was ahead of ours at departure, for the latest node
+    /// heartbeats.
     leads_ms: VecDeque<i128>,
 }
 
 impl Path {
-    /// A delay that outlasts this many beacons, whatever was done about it, is a longer route.
+    /// A delay that outlasts this many node heartbeats, whatever was done about it, is a longer
+    /// route.
     const REMEMBERED: usize = 30;
 
     /// The two times are in milliseconds, each by its own node's clock.
@@ -76,7 +79,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn delay_is_what_a_beacon_takes_beyond_the_least_whatever_the_clocks_say() {
+    fn delay_is_what_a_node_heartbeat_takes_beyond_the_least_whatever_the_clocks_say() {
         let mut path = Path::default();
         for (beat, takes_ms) in [41, 40, 70].into_iter().enumerate() {
             path.time(9_000_000 + beat as u64 * 100, 5 + beat as u64 * 100 + takes_ms);

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use crate::roster::Roster;
+use crate::node_list::NodeList;
 
 /// How often in each lifetime the list is renewed.
 const RENEWALS: u32 = 100;
@@ -51,23 +51,24 @@ impl ListExpiry {
     }
 
     /// Dates a list that shard 0's leader is about to propose, if that is due.
-    pub(crate) fn renew(&self, roster: &mut Roster) {
+    pub(crate) fn renew(&self, node_list: &mut NodeList) {
         let now = Duration::from_millis(self.agreed.as_millis() as u64);
-        if self.is_on() && now > roster.renewed_at + self.lifetime / RENEWALS {
-            roster.renewed_at = now;
+        if self.is_on() && now > node_list.renewed_at + self.lifetime / RENEWALS {
+            node_list.renewed_at = now;
         }
     }
 
     /// Whether a cold start on this committed list must wait for an operator. One that was never
     /// dated, as by release 0.1.0, does not.
-    pub(crate) fn has_expired(&self, roster: &Roster) -> bool {
-        let date = if roster.renewed_at.is_zero() { self.founded_at } else { roster.renewed_at };
+    pub(crate) fn has_expired(&self, node_list: &NodeList) -> bool {
+        let date =
+            if node_list.renewed_at.is_zero() { self.founded_at } else { node_list.renewed_at };
         self.is_on() && !self.is_waived && !date.is_zero() && self.now() >= date + self.lifetime
     }
 
     /// How much longer this list's changes must wait, until new nodes would be no majority.
-    pub(crate) fn completion_delay(&self, roster: &Roster) -> Duration {
-        let Some(next) = roster.completed() else { return Duration::ZERO };
+    pub(crate) fn completion_delay(&self, node_list: &NodeList) -> Duration {
+        let Some(next) = node_list.completed() else { return Duration::ZERO };
         let left = |node| match next.listed_at.get(&node) {
             Some(at) => (*at + self.lifetime).saturating_sub(next.renewed_at),
             None => Duration::ZERO,

@@ -2,7 +2,7 @@
 //!
 //! A frame is `flags, session, number, express items, a piece of a batch`. A *batch* is a run of
 //! whole items; one too big for a frame is cut into pieces, and the first of those is preceded by
-//! the batch's size. *Express* items (beacons, heartbeats)
+//! the batch's size. *Express* items (node heartbeats, heartbeats)
 //! jump the queue and ride between the pieces, so a 16 MB entry cannot make its sender look dead.
 //! They never cause a frame by themselves.
 //!
@@ -88,7 +88,7 @@ pub(crate) struct Outbox {
     overflowed: bool,
     sent: Option<Instant>,
     /// Until when all that is queued can wait for a frame that goes for some other reason.
-    patience: Option<Instant>,
+    timeout: Option<Instant>,
     /// Tells this run of frame numbers from earlier ones.
     session: u64,
     number: u64,
@@ -127,7 +127,7 @@ impl Outbox {
         if self.queued_bytes >= MAX_QUEUED_BYTES {
             return Err(SendError::Full);
         }
-        self.patience = None;
+        self.timeout = None;
         let sealed = usize::from(self.cut);
         if self.batches.len() == sealed || self.batches.back().is_some_and(is_full) {
             self.batches.push_back(Writer::default());
@@ -147,10 +147,9 @@ impl Outbox {
 
     /// The same, for one that need not leave until `due`.
     pub(crate) fn push_by(&mut self, item: &Item, due: Instant) {
-        let patience =
-            if self.queued_bytes == 0 { Some(due) } else { self.patience.min(Some(due)) };
+        let timeout = if self.queued_bytes == 0 { Some(due) } else { self.timeout.min(Some(due)) };
         self.push(item);
-        self.patience = patience;
+        self.timeout = timeout;
     }
 
     pub(crate) fn push_express(&mut self, item: &Item) {
@@ -172,7 +171,7 @@ impl Outbox {
     /// When the next frame should go, if there is one and the link can take it.
     pub(crate) fn due(&self, now: Instant, tick: Duration) -> Option<Instant> {
         let ticked = self.sent.filter(|_| !self.overflowed).map_or(now, |sent| sent + tick);
-        let queued = (self.queued_bytes > 0).then(|| self.patience.unwrap_or(ticked));
+        let queued = (self.queued_bytes > 0).then(|| self.timeout.unwrap_or(ticked));
         let due = [self.wanted.then_some(ticked), self.wanted_by, queued].into_iter().flatten();
         due.min().filter(|_| self.state == LinkState::Ready).map(|due| due.max(ticked))
     }
@@ -301,11 +300,11 @@ mod tests {
         let item = ShardItem::Snapshot(Envelope { from, to, term: 1 }, meta, vec![0; size].into());
         let (mut outbox, mut inbox, mut items) = (Outbox::new(1), Inbox::default(), Vec::new());
         outbox.set_state(LinkState::Ready);
-        outbox.offer(&Item::Shard(ShardId(0), item)).unwrap();
+        outbox.offer(&Item::Replica(ShardId(0), item)).unwrap();
         while let Some(frame) = outbox.frame(Instant::now()) {
             items.extend(inbox.open(frame, route).unwrap());
         }
-        let [Item::Shard(_, ShardItem::Snapshot(.., data))] = &items[..] else { panic!() };
+        let [Item::Replica(_, ShardItem::Snapshot(.., data))] = &items[..] else { panic!() };
         assert_eq!(data.len(), size);
     }
 }

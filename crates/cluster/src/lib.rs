@@ -40,6 +40,7 @@
 #[cfg(all(feature = "planted-bugs", not(debug_assertions)))]
 compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
 
+mod adaptive_timeout;
 mod clock;
 mod cluster;
 mod codec;
@@ -56,20 +57,19 @@ mod ids;
 mod lane;
 mod log;
 mod membership;
+mod node_list;
 mod peer;
 mod placement;
+mod replica;
 mod request;
-mod roster;
-mod shard;
+mod restart_marker;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod status;
 mod storage;
-mod strain;
 mod sync_times;
 mod traffic;
 mod wire;
-mod witness;
 
 pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;
@@ -80,8 +80,8 @@ pub use egress::CROWDED;
 pub use event::Event;
 pub use ids::{NodeId, ShardId};
 pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError};
-pub use roster::{Change, ChangeError, Node, Standing};
-pub use shard::{MAX_ENTRY_BYTES, ProposeError};
+pub use node_list::{Change, ChangeError, Node, NodeState};
+pub use replica::{MAX_ENTRY_BYTES, ProposeError};
 pub use status::{ColdStart, NodeStatus, ShardStatus, Status};
 pub use storage::{DiskError, Done, Job, LogReader, Recovered, Write};
 pub use traffic::{PeerTraffic, Sent};

@@ -10,7 +10,7 @@ use raft::eraftpb::{ConfState, Entry, EntryType};
 
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId};
-use crate::roster::Roster;
+use crate::node_list::NodeList;
 
 /// A stored membership begins with a zero and this number. Format 6, which release 0.1.0 wrote,
 /// begins with its count of voters, which is never zero. Both are read, and nothing is rewritten.
@@ -23,7 +23,7 @@ pub(crate) struct Membership {
     /// The former voters, whose majority is needed too while the membership is joint.
     pub(crate) outgoing: BTreeSet<ReplicaId>,
     /// The list of nodes that the leader went by. A leader never goes by an older one.
-    pub(crate) roster: Roster,
+    pub(crate) node_list: NodeList,
     /// Drawn when the shard was founded, to tell its logs from another cluster's. Never zero.
     pub(crate) lineage: u64,
     /// Whether a cold start made this. It then binds its voters as soon as they hold it.
@@ -106,7 +106,7 @@ impl Membership {
                 out.nonce(*id);
             }
         }
-        self.roster.encode(out);
+        self.node_list.encode(out);
         out.varint(self.lineage);
         out.byte(self.cold.into());
         out.millis(self.last_cold_start.unwrap_or_default());
@@ -124,11 +124,11 @@ impl Membership {
             return Err(Malformed("membership"));
         }
         let outgoing = input.list(replica)?;
-        let roster = if is_v6 { Roster::decode_v6(input)? } else { Roster::decode(input)? };
+        let node_list = if is_v6 { NodeList::decode_v6(input)? } else { NodeList::decode(input)? };
         let (lineage, cold) = (input.varint()?, input.flag()?);
         let last_cold_start = (!is_v6).then(|| input.millis()).transpose()?;
         let founded_at = if is_v6 { Duration::ZERO } else { input.millis()? };
-        Ok(Self { voters, outgoing, roster, lineage, cold, last_cold_start, founded_at })
+        Ok(Self { voters, outgoing, node_list, lineage, cold, last_cold_start, founded_at })
     }
 }
 
@@ -141,7 +141,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::roster::Standing::{Active, Draining, Joining, Leaving, Removed};
+    use crate::node_list::NodeState::{Active, Draining, Joining, Leaving, Removed};
 
     /// Release 0.1.0 logged this after it had drained node 1, moved it, and begun to replace it by node 3.
     #[test]
@@ -150,11 +150,12 @@ mod tests {
             Reader(Bytes::from_static(include_bytes!("../tests/stored/membership-6.bin")));
         let old = Membership::decode(&mut input).unwrap();
         assert!(input.is_empty());
-        let standings = |roster: &Roster| Vec::from_iter(roster.nodes.values().map(|it| it.1));
-        assert_eq!((old.voters.len(), old.roster.version), (3, 6));
-        assert_eq!(standings(&old.roster), [Active, Leaving, Active, Joining]);
-        assert_eq!(standings(&old.roster.called_off()), [Active, Draining, Active, Removed]);
-        assert_eq!([0, 1, 3].map(|node| old.roster.last_touched(NodeId(node))), [0, 6, 5]);
+        let standings =
+            |node_list: &NodeList| Vec::from_iter(node_list.nodes.values().map(|it| it.1));
+        assert_eq!((old.voters.len(), old.node_list.version), (3, 6));
+        assert_eq!(standings(&old.node_list), [Active, Leaving, Active, Joining]);
+        assert_eq!(standings(&old.node_list.called_off()), [Active, Draining, Active, Removed]);
+        assert_eq!([0, 1, 3].map(|node| old.node_list.last_touched(NodeId(node))), [0, 6, 5]);
         let new = Membership::from_entry(&old.to_entry());
         assert_eq!(new, Ok(Some(Membership { last_cold_start: Some(Duration::ZERO), ..old })));
     }

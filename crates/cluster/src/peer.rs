@@ -12,15 +12,15 @@ use crate::clock::Reading;
 use crate::config::Timing;
 use crate::egress::Path;
 use crate::lane::{Inbox, Lane, Outbox};
-use crate::wire::Beacon;
+use crate::wire::NodeHeartbeat;
 
 #[derive(Default)]
 pub(crate) struct Peer {
     outboxes: [Outbox; 2],
     inboxes: [Inbox; 2],
-    /// Its latest beacon, and when that came.
-    beacon: Option<(Instant, Beacon)>,
-    /// Its wall clock, by the latest beacon that echoed a stamp of ours.
+    /// Its latest node heartbeat, and when that came.
+    node_heartbeat: Option<(Instant, NodeHeartbeat)>,
+    /// Its wall clock, by the latest node heartbeat that echoed a stamp of ours.
     pub(crate) clock: Option<Reading>,
     /// When we sent the latest stamp that it has echoed.
     echoed: Option<Instant>,
@@ -75,23 +75,27 @@ impl Peer {
 
     pub(crate) fn hear(
         &mut self,
-        beacon: Beacon,
+        node_heartbeat: NodeHeartbeat,
         echoed: Option<Instant>,
         now: Instant,
         awake: Duration,
     ) {
-        self.beacon = Some((now, beacon));
-        self.clock = echoed.and_then(|sent| beacon.clock.reading(sent, now)).or(self.clock.take());
+        self.node_heartbeat = Some((now, node_heartbeat));
+        self.clock =
+            echoed.and_then(|sent| node_heartbeat.clock.reading(sent, now)).or(self.clock.take());
         if let Some(sent) = echoed.filter(|_| echoed > self.echoed) {
             self.round_trips.truncate(Self::ROUND_TRIPS - 1);
-            let held = Duration::from_millis(beacon.held_ms);
+            let held = Duration::from_millis(node_heartbeat.held_ms);
             self.round_trips.push_front((now - sent).saturating_sub(held));
-            self.path.time(beacon.echo, beacon.stamp.saturating_sub(beacon.held_ms));
+            self.path.time(
+                node_heartbeat.echo,
+                node_heartbeat.stamp.saturating_sub(node_heartbeat.held_ms),
+            );
             (self.echoed, self.echo_time, self.echo_came) = (echoed, now - sent, awake);
         }
     }
 
-    /// How long our last beacon that it has answered spent in queues.
+    /// How long our last node heartbeat that it has answered spent in queues.
     pub(crate) fn queued(&self) -> Duration {
         self.path.queued()
     }
@@ -106,9 +110,9 @@ impl Peer {
         self.round_trips.front().copied()
     }
 
-    /// How long ago its latest beacon came.
+    /// How long ago its latest node heartbeat came.
     pub(crate) fn held(&self, now: Instant) -> Duration {
-        self.beacon.map_or(Duration::ZERO, |(at, _)| now - at)
+        self.node_heartbeat.map_or(Duration::ZERO, |(at, _)| now - at)
     }
 
     pub(crate) fn echo_time(&self) -> Duration {
@@ -122,8 +126,8 @@ impl Peer {
         std::mem::take(&mut self.live)
     }
 
-    pub(crate) fn beacon(&self) -> Option<Beacon> {
-        self.beacon.map(|(_, beacon)| beacon)
+    pub(crate) fn node_heartbeat(&self) -> Option<NodeHeartbeat> {
+        self.node_heartbeat.map(|(_, node_heartbeat)| node_heartbeat)
     }
 
     pub(crate) fn in_touch(&self, now: Instant, timing: &Timing) -> bool {
@@ -141,7 +145,8 @@ impl Peer {
         let in_touch = self.in_touch(now, timing);
         let live = in_touch || (self.live && self.is_echoing(now, awake, timing));
         self.live_at = live.then_some(now).or(self.live_at);
-        let fit = in_touch && self.beacon().is_some_and(|beacon| beacon.fit);
+        let fit =
+            in_touch && self.node_heartbeat().is_some_and(|node_heartbeat| node_heartbeat.fit);
         match (fit, self.fit_since) {
             (true, None) => self.fit_since = Some(now),
             (true, Some(since)) if now > since + timing.settle * Self::FORGIVEN_AFTER => {
@@ -157,14 +162,14 @@ impl Peer {
         self.live_at > since
     }
 
-    /// Whether a beacon has come after `since`.
+    /// Whether a node heartbeat has come after `since`.
     pub(crate) fn was_heard_after(&self, since: Option<Instant>) -> bool {
-        self.beacon.map(|(at, _)| at) > since
+        self.node_heartbeat.map(|(at, _)| at) > since
     }
 
     /// Whether it is live, and votes in every shard.
     pub(crate) fn is_current(&self) -> bool {
-        self.live && self.beacon().is_some_and(|beacon| beacon.current)
+        self.live && self.node_heartbeat().is_some_and(|node_heartbeat| node_heartbeat.current)
     }
 
     /// Whether it could lead.
@@ -188,7 +193,7 @@ mod tests {
     fn echoer() -> impl FnMut(u64, u64, u64) -> bool {
         let (start, mut peer, ms) = (Instant::now(), Peer::new(1), Duration::from_millis);
         move |sent, now, awake| {
-            peer.hear(Beacon::default(), Some(start + ms(sent)), start + ms(now), ms(awake));
+            peer.hear(NodeHeartbeat::default(), Some(start + ms(sent)), start + ms(now), ms(awake));
             peer.review(start + ms(now), ms(awake), &Timing::default());
             peer.live
         }

@@ -9,7 +9,7 @@
 use std::num::NonZeroU8;
 
 use crate::ids::{NodeId, ShardId};
-use crate::roster::{Roster, Standing};
+use crate::node_list::{NodeList, NodeState};
 
 pub(crate) struct Placement {
     orders: Vec<Vec<NodeId>>,
@@ -19,15 +19,15 @@ pub(crate) struct Placement {
 impl Placement {
     /// A region's shards take its leading nodes in turn as their first choice. The rest follow in
     /// a scrambled order, home region first, so that a failed node's shards scatter.
-    pub(crate) fn new(roster: &Roster, homes: &[String], nodes_per_leader: NonZeroU8) -> Self {
+    pub(crate) fn new(node_list: &NodeList, homes: &[String], nodes_per_leader: NonZeroU8) -> Self {
         let order = |(shard, home): (usize, &String)| {
             let active =
-                roster.nodes.values().filter(|(_, standing)| *standing == Standing::Active);
+                node_list.nodes.values().filter(|(_, standing)| *standing == NodeState::Active);
             let locals: Vec<_> = active.filter(|(node, _)| node.region == *home).collect();
             let turn = homes[..shard].iter().filter(|other| *other == home).count();
             let leading = &locals[..locals.len().div_ceil(nodes_per_leader.get().into())];
             let first = leading.iter().cycle().nth(turn).map(|(node, _)| node.id);
-            let mut nodes: Vec<_> = roster.nodes.values().collect();
+            let mut nodes: Vec<_> = node_list.nodes.values().collect();
             nodes.sort_by_key(|(node, standing)| {
                 let later = (*standing as u8, Some(node.id) != first, node.region != *home);
                 (later, scramble(shard, node.id))

@@ -5,7 +5,7 @@
 //! on a node that is cut off, for any length of time, and still cannot undo a later one.
 
 use crate::codec::{Malformed, Reader, Writer};
-use crate::roster::{Change, ChangeError, Roster};
+use crate::node_list::{Change, ChangeError, NodeList};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Request {
@@ -18,7 +18,7 @@ pub(crate) struct Request {
 pub(crate) enum Action {
     /// Makes all of these changes in one version, or none.
     Change(Vec<Change>),
-    /// See [`Roster::called_off`]. It is about every node, so any later version makes it void.
+    /// See [`NodeList::called_off`]. It is about every node, so any later version makes it void.
     CallOff,
 }
 
@@ -35,26 +35,27 @@ impl Request {
         matches!(self.changes(), [Change::DeclareDead(_)])
     }
 
-    /// The version after `roster` that records this request, or `None` if there is no more to do.
+    /// The version after `node_list` that records this request, or `None` if there is no more to
+    /// do.
     ///
     /// A change that the list showed already is recorded too, as that voids its opposites.
-    pub(crate) fn apply(&self, roster: &Roster) -> Result<Option<Roster>, ChangeError> {
+    pub(crate) fn apply(&self, node_list: &NodeList) -> Result<Option<NodeList>, ChangeError> {
         if self.action == Action::CallOff {
-            return Ok((roster.version <= self.since).then(|| roster.called_off()));
+            return Ok((node_list.version <= self.since).then(|| node_list.called_off()));
         }
         let mut next = None;
         for change in self.changes() {
             let id = change.subject();
-            let is_touched = roster.last_touched(id) > self.since;
+            let is_touched = node_list.last_touched(id) > self.since;
             let is_due = match change {
-                Change::DeclareDead(_) => !roster.shows(change)?,
-                _ if !is_touched && roster.called_off_in <= self.since => true,
-                _ if is_touched && roster.shows(change)? => false,
-                _ if roster.aborted.contains(&id) => return Err(ChangeError::Aborted(id)),
+                Change::DeclareDead(_) => !node_list.shows(change)?,
+                _ if !is_touched && node_list.called_off_in <= self.since => true,
+                _ if is_touched && node_list.shows(change)? => false,
+                _ if node_list.aborted.contains(&id) => return Err(ChangeError::Aborted(id)),
                 _ => return Err(ChangeError::Conflict(id)),
             };
             if is_due {
-                next.get_or_insert_with(|| roster.successor()).apply(change)?;
+                next.get_or_insert_with(|| node_list.successor()).apply(change)?;
             }
         }
         Ok(next)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::ids::{NodeId, ShardId};
-use crate::roster::{Node, Standing};
+use crate::node_list::{Node, NodeState};
 
 /// How the cluster looks from one node.
 #[derive(Clone, Debug)]
@@ -42,7 +42,7 @@ pub struct NodeStatus {
     /// Who it is.
     pub node: Node,
     /// What the operator has made of it.
-    pub standing: Standing,
+    pub standing: NodeState,
     /// Whether it is in touch with this node, both ways.
     pub live: bool,
     /// Whether it is live and says that it is serving. One that is not active does not tell its peers.

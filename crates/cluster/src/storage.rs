@@ -100,7 +100,8 @@ impl From<Malformed> for DiskError {
 #[derive(Clone, Debug)]
 pub struct Write {
     pub(crate) parts: Vec<(ShardId, ShardWrite)>,
-    /// Every shard's replica id. These are for the [witness](crate::witness), and never for the disk.
+    /// Every shard's replica id. These are for the [restart marker](crate::restart_marker), and
+    /// never for the disk.
     pub(crate) ids: Vec<ReplicaId>,
 }
 
@@ -152,7 +153,7 @@ pub trait LogReader: Send + Sync {
 pub struct Recovered {
     pub(crate) shards: BTreeMap<ShardId, StoredShard>,
     pub(crate) reader: Arc<dyn LogReader>,
-    /// Each shard's replica id, if a [witness](crate::witness) vouches for the log.
+    /// Each shard's replica id, if a [restart marker](crate::restart_marker) vouches for the log.
     pub(crate) ids: Vec<ReplicaId>,
 }
 

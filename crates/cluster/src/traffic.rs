@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::ids::NodeId;
-use crate::roster::Node;
+use crate::node_list::Node;
 
 /// Frames on both lanes since the node started. Each is one write, and so at least one packet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

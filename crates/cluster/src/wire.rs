@@ -13,23 +13,23 @@ use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
+use crate::node_list::NodeList;
 use crate::request::Request;
-use crate::roster::Roster;
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
 pub(crate) const VERSION: u8 = 12;
 
 pub(crate) enum Item {
-    Beacon(Beacon),
+    NodeHeartbeat(NodeHeartbeat),
     Datagram(Bytes),
     /// A committed list of nodes, for a peer that has an older one.
-    Roster(Roster),
+    NodeList(NodeList),
     /// Asks shard 0's leader to change the list of nodes.
     Request(Request),
     /// The removed nodes that still vote, and so may lead, for a peer whose log may not show that.
     Leavers(Vec<NodeId>),
-    Shard(ShardId, ShardItem),
+    Replica(ShardId, ShardItem),
 }
 
 pub(crate) enum ShardItem {
@@ -41,7 +41,7 @@ pub(crate) enum ShardItem {
     Commit(Position),
     Report(Report),
     /// Asks a replica to give up its id and pledge to a cold start.
-    Summons {
+    RecoveryVoteRequest {
         envelope: Envelope,
         /// Whether no log holds anything of the application's.
         founding: bool,
@@ -51,7 +51,7 @@ pub(crate) enum ShardItem {
 
 /// Sent to every peer on every heartbeat.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Beacon {
+pub(crate) struct NodeHeartbeat {
     /// The sender's clock, which means nothing to anyone else.
     pub(crate) stamp: u64,
     /// The last stamp that the sender had from the receiver.
@@ -67,7 +67,7 @@ pub(crate) struct Beacon {
     pub(crate) slow_disk: bool,
     /// How long its log takes to sync, or zero if that is not slow. None unless it votes in every shard.
     pub(crate) sync_time: Option<Duration>,
-    pub(crate) roster_version: u64,
+    pub(crate) node_list_version: u64,
     /// The sender's [`Config::nodes_per_leader`](crate::Config::nodes_per_leader).
     pub(crate) nodes_per_leader: u8,
 }
@@ -141,30 +141,30 @@ const FIRST_RAFT_TAG: u8 = 9;
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
         match self {
-            Self::Beacon(beacon) => {
+            Self::NodeHeartbeat(node_heartbeat) => {
                 out.byte(0);
-                out.varint(beacon.stamp);
-                out.varint(beacon.echo);
-                out.varint(beacon.held_ms);
-                let Telling { time, set_ago, read_ago } = beacon.clock;
+                out.varint(node_heartbeat.stamp);
+                out.varint(node_heartbeat.echo);
+                out.varint(node_heartbeat.held_ms);
+                let Telling { time, set_ago, read_ago } = node_heartbeat.clock;
                 // Rounding must not lengthen the time for which the clock was steady.
                 for span in [time, set_ago, read_ago + Duration::from_micros(999)] {
                     out.varint(span.as_millis() as u64);
                 }
-                out.byte(beacon.current.into());
-                out.byte(beacon.fit.into());
-                out.byte(beacon.slow_disk.into());
-                out.varint(beacon.sync_time.map_or(0, |it| it.as_millis() as u64 + 1));
-                out.varint(beacon.roster_version);
-                out.byte(beacon.nodes_per_leader);
+                out.byte(node_heartbeat.current.into());
+                out.byte(node_heartbeat.fit.into());
+                out.byte(node_heartbeat.slow_disk.into());
+                out.varint(node_heartbeat.sync_time.map_or(0, |it| it.as_millis() as u64 + 1));
+                out.varint(node_heartbeat.node_list_version);
+                out.byte(node_heartbeat.nodes_per_leader);
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
                 out.bytes(bytes);
             }
-            Self::Roster(roster) => {
+            Self::NodeList(node_list) => {
                 out.byte(2);
-                roster.encode(out);
+                node_list.encode(out);
             }
             Self::Leavers(nodes) => {
                 out.byte(8);
@@ -175,7 +175,7 @@ impl Item {
                 out.byte(3);
                 request.encode(out);
             }
-            Self::Shard(shard, item) => {
+            Self::Replica(shard, item) => {
                 out.byte(item.tag());
                 out.varint(shard.0.into());
                 item.encode(out);
@@ -185,7 +185,7 @@ impl Item {
 
     pub(crate) fn decode(input: &mut Reader, route: Route) -> Result<Self, Malformed> {
         Ok(match input.byte()? {
-            0 => Self::Beacon(Beacon {
+            0 => Self::NodeHeartbeat(NodeHeartbeat {
                 stamp: input.varint()?,
                 echo: input.varint()?,
                 held_ms: input.varint()?,
@@ -198,14 +198,14 @@ impl Item {
                 fit: input.flag()?,
                 slow_disk: input.flag()?,
                 sync_time: input.short()?.checked_sub(1).map(|ms| Duration::from_millis(ms.into())),
-                roster_version: input.varint()?,
+                node_list_version: input.varint()?,
                 nodes_per_leader: input.byte()?,
             }),
             1 => Self::Datagram(input.bytes()?),
-            2 => Self::Roster(Roster::decode(input)?),
+            2 => Self::NodeList(NodeList::decode(input)?),
             3 => Self::Request(Request::decode(input)?),
             8 => Self::Leavers(input.list(Reader::node)?),
-            tag => Self::Shard(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
+            tag => Self::Replica(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
     }
 }
@@ -215,7 +215,7 @@ impl ShardItem {
         match self {
             Self::Commit(_) => 4,
             Self::Report(_) => 5,
-            Self::Summons { .. } => 6,
+            Self::RecoveryVoteRequest { .. } => 6,
             Self::Snapshot(..) => 7,
             Self::Raft(message) => {
                 let position = RAFT_TYPES.iter().position(|kind| *kind == message.msg_type);
@@ -228,7 +228,7 @@ impl ShardItem {
         match self {
             Self::Commit(position) => position.encode(out),
             Self::Report(report) => report.encode(out),
-            Self::Summons { envelope, founding } => {
+            Self::RecoveryVoteRequest { envelope, founding } => {
                 envelope.encode(out);
                 out.byte((*founding).into());
             }
@@ -245,9 +245,10 @@ impl ShardItem {
         Ok(match tag {
             4 => Self::Commit(Position::decode(input)?),
             5 => Self::Report(Report::decode(input, route)?),
-            6 => {
-                Self::Summons { envelope: Envelope::decode(input, route)?, founding: input.flag()? }
-            }
+            6 => Self::RecoveryVoteRequest {
+                envelope: Envelope::decode(input, route)?,
+                founding: input.flag()?,
+            },
             7 => {
                 let envelope = Envelope::decode(input, route)?;
                 Self::Snapshot(envelope, SnapshotMeta::decode(input)?, input.bytes()?)

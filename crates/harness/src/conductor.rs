@@ -48,7 +48,7 @@ pub(crate) struct Conductor {
     answers: mpsc::Receiver<Option<Answer>>,
     pub(crate) commits: CommitWatch,
     /// How long a cue may take.
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Conductor {
@@ -76,9 +76,9 @@ impl Conductor {
         let each = process::descriptor_allowance() * PHONES_PER_100_DESCRIPTORS / 100;
         let count = connected.div_ceil(each).max(1) as u32;
         let (answer, answers) = mpsc::channel();
-        let patience = Duration::from_secs(120 + plan.devices().len() as u64 / 200);
+        let timeout = Duration::from_secs(120 + plan.devices().len() as u64 / 200);
         let mut conductor =
-            Self { crowds: Vec::new(), answers, commits: Default::default(), patience };
+            Self { crowds: Vec::new(), answers, commits: Default::default(), timeout };
         for crowd in 0..count {
             let mut command = Command::new("/proc/self/exe");
             command.arg(role).stdin(Stdio::piped()).stdout(Stdio::piped());
@@ -110,9 +110,9 @@ impl Conductor {
     }
 
     fn collect(&self) -> anyhow::Result<Vec<Answer>> {
-        let one = |_| match self.answers.recv_timeout(self.patience) {
+        let one = |_| match self.answers.recv_timeout(self.timeout) {
             Ok(Some(answer)) => Ok(answer),
-            Err(RecvTimeoutError::Timeout) => bail!("not done after {:?}", self.patience),
+            Err(RecvTimeoutError::Timeout) => bail!("not done after {:?}", self.timeout),
             _ => bail!("a process of phones died"),
         };
         self.crowds.iter().map(one).collect()

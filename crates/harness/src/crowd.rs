@@ -25,7 +25,7 @@ use crate::cue::{self, Answer, Casting, Cue, Findings, Word};
 use crate::lag::Lag;
 use crate::past::{self, Round};
 use crate::phone::{
-    Clock, Counters, Directory, Errand, Handle, Input, News, Order, Phone, Poison, Pool, Siege,
+    Clock, Counters, Directory, Handle, Input, News, Operation, Order, Phone, Poison, Pool, Siege,
     Surroundings, Switchboard, drive_attacker,
 };
 use crate::script::Zero;
@@ -284,17 +284,17 @@ impl Crowd {
         let steps = &self.rounds[round].steps;
         for &(group, ref step) in steps {
             let epoch = epochs.iter().find(|(of, _)| *of == group).map_or(0, |&(_, epoch)| epoch);
-            let mut give = |device, errand| {
+            let mut give = |device, operation| {
                 self.begun +=
-                    u64::from(self.seating.give(device, Input::Errand(group, errand, epoch)));
+                    u64::from(self.seating.give(device, Input::Operation(group, operation, epoch)));
             };
             match *step {
                 PastKind::Send { sender, n } => {
-                    give(sender, Errand::Send(Stamp { n, at: Time::PAST }))
+                    give(sender, Operation::Send(Stamp { n, at: Time::PAST }))
                 }
-                PastKind::Ask(id) => give(self.around.plan.request(id).asker, Errand::Ask(id)),
+                PastKind::Ask(id) => give(self.around.plan.request(id).asker, Operation::Ask(id)),
                 PastKind::KeepBack(ref devices) => {
-                    devices.iter().for_each(|&device| give(device, Errand::KeepBack));
+                    devices.iter().for_each(|&device| give(device, Operation::KeepBack));
                 }
             }
         }

@@ -79,7 +79,7 @@ pub(crate) enum Cue {
     /// Starts the plan, whose time 0 is given. Answered at once.
     Play(Moment),
     Count,
-    /// Errands that still wait for a seat are moot. [`Cue::Stop`] says so too.
+    /// Operations that still wait for a seat are moot. [`Cue::Stop`] says so too.
     GiveUp,
     /// The phones hang up, and the record is closed.
     Stop {

@@ -23,7 +23,7 @@ use crate::{past, performance};
 
 /// The past ends this long before the start, for all to catch up with it.
 const REST: Duration = Duration::from_secs(3);
-/// Errands for seats that never came are given up this long before the limit, so that it counts.
+/// Operations for seats that never came are given up this long before the limit, so that it counts.
 const LAST_CALL: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]

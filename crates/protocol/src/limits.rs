@@ -23,7 +23,7 @@ pub const RANGE_BYTES: usize = 1 << 20;
 pub const MESSAGE_BYTES: usize = 128 << 10;
 
 /// The largest ciphertext that counts as a request for missed epochs' secrets, or as an answer.
-pub const RESCUE_BYTES: usize = 12 << 10;
+pub const EPOCH_RECOVERY_BYTES: usize = 12 << 10;
 
 /// The largest Commit. Its record, which also lists whom it adds and removes, fits in a frame.
 pub const COMMIT_BYTES: usize = 12 << 20;

@@ -2,7 +2,7 @@
 
 use hawser_mls::{ContentType, PrivateMessage, SignatureCache, SigningKey, hash};
 
-use crate::limits::RESCUE_BYTES;
+use crate::limits::EPOCH_RECOVERY_BYTES;
 use crate::statement::Statement;
 use crate::wire::Post;
 use crate::{DeviceId, GroupId};
@@ -33,7 +33,7 @@ impl Purpose {
     pub fn of(ciphertext: &[u8]) -> Self {
         let message = PrivateMessage::parse(ciphertext).ok();
         match message.and_then(|it| it.authenticated_data.get(20..)) {
-            _ if ciphertext.len() > RESCUE_BYTES => Self::Message,
+            _ if ciphertext.len() > EPOCH_RECOVERY_BYTES => Self::Message,
             Some([1, ..]) => Self::Want,
             Some([2, ..]) => Self::Answer,
             _ => Self::Message,

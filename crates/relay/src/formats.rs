@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-/// Of `node/capture.rs`, which wraps the sequencer's and the archive's snapshots.
+/// Of `node/shard_snapshot.rs`, which wraps the sequencer's and the archive's snapshots.
 pub(crate) const SNAPSHOT_VERSION: u8 = 3;
 /// Of the kinds of entry in `node/log.rs`, and their batches. Entries do not repeat it.
 const LOG_ENTRY_VERSION: u32 = 1;

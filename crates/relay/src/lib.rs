@@ -31,13 +31,13 @@ pub mod link;
 pub mod node;
 mod overload;
 mod push;
+mod queue_quota;
 mod runtime;
-mod shares;
 pub mod sizing;
 
 pub use config::Config;
 pub use file::FileError;
 pub use hawser_sequencer::{DAILY_BYTES, GROUP_BYTES_PER_S, Layout, Now, StampKey};
 pub use overload::Refusals;
+pub use queue_quota::Charge;
 pub use runtime::{Relay, RelayError, Remote, check};
-pub use shares::Charge;

@@ -72,7 +72,7 @@ pub enum Command {
         /// The first record wanted, which has been published.
         from: u64,
     },
-    /// The answer to an [`Update::Canvass`].
+    /// The answer to an [`Update::PresenceQuery`].
     Present {
         /// The node that asked.
         asker: u32,
@@ -95,7 +95,7 @@ pub enum Update {
     /// The answer to this gateway's [`Command::Read`].
     Page(u8, Page),
     /// Asks for a random few of a group's members that could take a turn now.
-    Canvass {
+    PresenceQuery {
         /// The node that asks.
         asker: u32,
         /// The group that it leads.
@@ -142,7 +142,7 @@ impl Update {
             }
             Self::Page(gateway, _) | Self::Refer { gateway, .. } => Some(*gateway),
             Self::Publish(_)
-            | Self::Canvass { .. }
+            | Self::PresenceQuery { .. }
             | Self::Push(..)
             | Self::Revoked(..)
             | Self::Relays(_)

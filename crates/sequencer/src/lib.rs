@@ -7,19 +7,17 @@
 //! | Module | What it holds | Where |
 //! |---|---|---|
 //! | `state` | Seats, epochs and the directory: what the logs add up to | every node |
-//! | `desk` | A group's uncommitted tip, whose turn it is, and repair | the leader |
+//! | `scheduler` | A group's uncommitted tip, whose turn it is, and repair | the leader |
 //! | `push` | Which devices to wake, and which are awake | the leader |
 //! | `trees` | Public ratchet trees, loaded from history when needed | any node |
 //! | `job` | Signature checks and other slow work | worker threads |
 
 mod continuity;
-mod desk;
 mod ending_mark;
 mod entry;
 mod format;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
-mod grant;
 mod history;
 mod job;
 mod layout;
@@ -31,15 +29,16 @@ mod push;
 mod range_read;
 mod reseats;
 mod room;
+mod scheduler;
 mod sequencer;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod state;
 mod steps;
 mod trees;
+mod turn_terms;
 
 pub use continuity::{Rollback, StampKey, StampVerdict};
-pub use desk::GROUP_BYTES_PER_S;
 pub use format::{Unreadable, VERSION as FORMAT_VERSION};
 pub use history::Stream;
 pub use job::{DirectoryKeys, Done, Job};
@@ -48,9 +47,10 @@ pub use origin::{Now, Origin};
 pub use output::{Fence, Output, Published, Ticket};
 pub use push::{Push, PushOutcome};
 pub use range_read::RangeRead;
+pub use scheduler::GROUP_BYTES_PER_S;
 pub use sequencer::{
-    AccountQuery, AccountReport, ApplyError, CANVASS_SAMPLE, DAILY_BYTES, DepartureReport,
-    DeviceReport, FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport,
-    NamedDevice, OfferScan, Sequencer, TreeReport,
+    AccountQuery, AccountReport, ApplyError, DAILY_BYTES, DepartureReport, DeviceReport,
+    FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport, NamedDevice,
+    OfferScan, PRESENCE_QUERY_SAMPLE, Sequencer, TreeReport,
 };
 pub use state::{Snapshot, Span};

@@ -24,11 +24,11 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use self::agenda::{Agenda, Task};
 pub use self::delivery::{Push, PushOutcome};
 use self::presence::Presence;
-use crate::desk::Buckets;
 use crate::entry::PushAction;
 use crate::layout::{Layout, ShardId};
 use crate::origin::{Now, Origin};
 use crate::owner::Owner;
+use crate::scheduler::Buckets;
 use crate::state::{State, Subscriber, find_cursor};
 
 /// About how many groups are checked before the node's thread is given back.

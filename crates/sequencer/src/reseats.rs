@@ -1,4 +1,4 @@
-//! What a group remembers of its reseats, so that a change of leader renews nobody's ration.
+//! What a group remembers of its reseats, so that a change of leader renews nobody's quota.
 
 use std::collections::BTreeMap;
 

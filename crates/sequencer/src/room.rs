@@ -3,7 +3,7 @@
 use hawser_mls::PublicGroup;
 use hawser_protocol::limits::{CREDENTIAL_BYTES, GROUP_MEMBERS, LEAF_OVERHEAD_BYTES, TREE_BYTES};
 
-use crate::grant::ForeignAdd;
+use crate::turn_terms::ForeignAdd;
 
 /// A member's share of a tree's parents: one node, and a place in the unmerged leaves of each level.
 /// The epoch in which it joined is counted here too.

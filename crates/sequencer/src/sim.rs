@@ -37,10 +37,10 @@ pub struct Host {
 
 /// The [`Output`]s that are left to the test's own gateway.
 #[expect(missing_docs, reason = "each is the output of the same name")]
-pub enum Errand {
+pub enum Operation {
     Publish(Published),
     Notify(Origin, Box<Notice>),
-    Canvass(GroupId),
+    PresenceQuery(GroupId),
     Push(DeviceId, Box<Notice>),
     Revoked(DeviceId),
 }
@@ -89,24 +89,24 @@ impl Host {
         self.stuck_reads.take().into_iter().flatten().for_each(|read| _ = self.act(read));
     }
 
-    /// Works until there is an errand, or nothing left to do.
-    pub fn poll(&mut self) -> Option<Errand> {
+    /// Works until there is an operation, or nothing left to do.
+    pub fn poll(&mut self) -> Option<Operation> {
         loop {
             match self.sequencer.poll().map(|output| self.act(output)) {
-                Some(Some(errand)) => return Some(errand),
+                Some(Some(operation)) => return Some(operation),
                 None if self.stalled || !self.commit_one() => return None,
                 _ => {}
             }
         }
     }
 
-    fn act(&mut self, output: Output) -> Option<Errand> {
+    fn act(&mut self, output: Output) -> Option<Operation> {
         match output {
-            Output::Publish(published) => return Some(Errand::Publish(published)),
-            Output::Notify { to, notice } => return Some(Errand::Notify(to, notice)),
-            Output::Canvass(group) => return Some(Errand::Canvass(group)),
-            Output::Push { to, notice } => return Some(Errand::Push(to, notice)),
-            Output::Revoked(device, _) => return Some(Errand::Revoked(device)),
+            Output::Publish(published) => return Some(Operation::Publish(published)),
+            Output::Notify { to, notice } => return Some(Operation::Notify(to, notice)),
+            Output::PresenceQuery(group) => return Some(Operation::PresenceQuery(group)),
+            Output::Push { to, notice } => return Some(Operation::Push(to, notice)),
+            Output::Revoked(device, _) => return Some(Operation::Revoked(device)),
             Output::TreeUnreadable(group) => self.unreadable_trees.push(group),
             Output::Propose { entry, .. } => self.uncommitted.push_back(entry),
             Output::Append { stream, number, time_ms, bytes, .. } => {

@@ -96,7 +96,7 @@ fn snapshots_do_not_pile_up_behind_a_slow_disk_and_the_next_needs_no_new_entry()
 
 /// Such a leader waits for its log to be idle, so the marks of lookups must not keep it busy.
 #[test]
-fn a_leader_elected_before_the_time_is_known_begins_its_reign_under_constant_lookups() {
+fn a_leader_elected_before_the_time_is_known_begins_its_leadership_under_constant_lookups() {
     let mut hardware = Hardware::new(1, |_, _| Duration::from_millis(75));
     let start = Now { instant: hardware.now(), wall_ms: 0 };
     let mut nodes = [0, 1, 2].map(|id| boot(&mut hardware, id, 3, start));
@@ -116,7 +116,7 @@ fn a_leader_elected_before_the_time_is_known_begins_its_reign_under_constant_loo
         node.advance().unwrap();
         hardware.collect(node.cluster_mut());
     }
-    // A reign begins with a sweep.
+    // A leadership begins with a sweep.
     assert!(nodes.iter().all(|node| node.stats().entries > 0));
 }
 

@@ -231,7 +231,7 @@ fn answer(result: Result<Value, Error>) -> Result<String, JsError> {
 fn config(region: u32) -> Config {
     // A browser checks the host in a relay's address, and cannot learn the relay's name.
     // A page stays open for days, and its user goes on writing while a change is under way.
-    Config { any_relay: true, reads_pages: true, awaits_wishes: false, ..Config::watchful(region) }
+    Config { any_relay: true, reads_pages: true, awaits_intents: false, ..Config::watchful(region) }
 }
 
 fn bytes(bytes: &[u8]) -> JsValue {

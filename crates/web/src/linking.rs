@@ -1,7 +1,7 @@
 //! Waiting for a person's new device to enrol, and then adding it to their groups.
 
-use hawser_client::timeline::Errands;
-use hawser_client::{Device, GroupView, Wish};
+use hawser_client::timeline::Operations;
+use hawser_client::{Device, GroupView, Intent};
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +36,8 @@ impl Links {
         self.0.iter().filter(|link| link.device(me).is_some()).map(|link| link.wake_ms).min()
     }
 
-    pub(crate) fn advance(&mut self, me: &mut Device, errands: &mut Errands, now_ms: u64) {
-        self.0.retain_mut(|link| link.advance(me, errands, now_ms));
+    pub(crate) fn advance(&mut self, me: &mut Device, operations: &mut Operations, now_ms: u64) {
+        self.0.retain_mut(|link| link.advance(me, operations, now_ms));
     }
 }
 
@@ -47,18 +47,18 @@ impl Link {
     }
 
     /// Takes the next step, if it is due. Returns whether there may be more.
-    fn advance(&mut self, me: &mut Device, errands: &mut Errands, now_ms: u64) -> bool {
+    fn advance(&mut self, me: &mut Device, operations: &mut Operations, now_ms: u64) -> bool {
         let Some(device) = self.device(me).filter(|_| self.wake_ms <= now_ms) else { return true };
         if me.device_list().valid_devices().all(|it| it.id != device) {
             return false;
         }
         self.wake_ms = now_ms + RETRY_MS;
         let lacking: Vec<_> = me.groups_without(device).collect();
-        let idle = lacking.iter().filter(|group| group.wishes().next().is_none());
+        let idle = lacking.iter().filter(|group| group.intents().next().is_none());
         let (idle, done) = (idle.map(GroupView::id).collect::<Vec<_>>(), lacking.is_empty());
         for group in &idle {
             // If this is turned down, the list of devices still offers to add it.
-            drop(errands.wish(me, *group, Wish::Add(vec![device]), now_ms));
+            drop(operations.request_change(me, *group, Intent::Add(vec![device]), now_ms));
         }
         self.tries += u8::from(!idle.is_empty());
         !done && self.tries < TRIES

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use hawser_client::DisplayNames;
-use hawser_client::habits::Habits;
-use hawser_client::timeline::{Errands, Position};
+use hawser_client::preferences::GroupPreferences;
+use hawser_client::timeline::{Operations, Position};
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +31,9 @@ pub(crate) struct Notes {
     pub(crate) display_names: DisplayNames,
     /// What the user calls each of their devices.
     pub(crate) device_names: BTreeMap<String, String>,
-    pub(crate) errands: Errands,
-    pub(crate) groups: BTreeMap<String, Habits>,
+    #[serde(rename = "errands")]
+    pub(crate) operations: Operations,
+    pub(crate) groups: BTreeMap<String, GroupPreferences>,
 }
 
 impl Notes {
@@ -48,11 +49,11 @@ impl Notes {
         Ok(notes)
     }
 
-    pub(crate) fn habits(&self, group: GroupId) -> Habits {
+    pub(crate) fn preferences(&self, group: GroupId) -> GroupPreferences {
         self.groups.get(&group.to_string()).copied().unwrap_or_default()
     }
 
-    pub(crate) fn habits_mut(&mut self, group: GroupId) -> &mut Habits {
+    pub(crate) fn preferences_mut(&mut self, group: GroupId) -> &mut GroupPreferences {
         self.groups.entry(group.to_string()).or_default()
     }
 }

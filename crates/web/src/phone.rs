@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hawser_client::conversation::{Body, Clock};
 use hawser_client::history::{Changes, History, Missing, Search};
-use hawser_client::timeline::{Kind, Position, Scribe};
+use hawser_client::timeline::{Kind, Position, TimelineWriter};
 use hawser_client::{CommandError, Device, Event, GroupEvent, MessageId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
@@ -31,7 +31,7 @@ pub(crate) struct Phone {
     /// How many entries have been erased since the start.
     pub(crate) erasures: usize,
     pub(crate) files: Files,
-    pub(crate) scribe: Scribe,
+    pub(crate) timeline_writer: TimelineWriter,
     /// The last position that was applied before the batch that is being gathered.
     told: Option<Position>,
     saved_notes: String,
@@ -63,7 +63,7 @@ impl Phone {
     pub(crate) fn new(mut device: Device, notes: Notes, now_ms: u64) -> Self {
         device.handle_timeout(now_ms);
         Self {
-            scribe: Scribe::new(&device),
+            timeline_writer: TimelineWriter::new(&device),
             history: History::new(device.person()),
             files: Files::new(&device),
             device,
@@ -88,14 +88,14 @@ impl Phone {
     ) -> Result<MessageId, CommandError> {
         let bytes = payload.to_bytes();
         let id = self.device.send(group, bytes.clone(), now_ms)?;
-        self.scribe.queued(group, id, bytes);
+        self.timeline_writer.queued(group, id, bytes);
         Ok(id)
     }
 
     /// The lifetime of a new message. One that is sent again lasts no longer than it was to, nor
     /// than the user now wants.
     pub(crate) fn lifetime_s(&self, group: GroupId, earlier_s: Option<u32>) -> u32 {
-        let lifetimes = earlier_s.into_iter().chain([self.notes.habits(group).lifetime_s]);
+        let lifetimes = earlier_s.into_iter().chain([self.notes.preferences(group).lifetime_s]);
         lifetimes.filter(|it| *it != 0).min().unwrap_or(0)
     }
 
@@ -126,7 +126,7 @@ impl Phone {
 
     pub(crate) fn handle_timeout(&mut self, now_ms: u64) {
         self.device.handle_timeout(now_ms);
-        self.notes.links.advance(&mut self.device, &mut self.notes.errands, now_ms);
+        self.notes.links.advance(&mut self.device, &mut self.notes.operations, now_ms);
     }
 
     /// Gathers the next batch, as far as the segments in memory allow.
@@ -143,8 +143,8 @@ impl Phone {
                     self.notes.name_refusal = result.as_ref().err().map(|it| it.detail.clone());
                 }
             }
-            for mut entry in self.scribe.write(&self.device, &batch.events, wall_ms) {
-                self.notes.errands.explain(&mut entry);
+            for mut entry in self.timeline_writer.write(&self.device, &batch.events, wall_ms) {
+                self.notes.operations.explain(&mut entry);
                 let position = self.history.push(entry.clone());
                 self.note_file(position, &entry);
             }
@@ -202,7 +202,7 @@ impl Phone {
     fn alert(&mut self) {
         let (Some(after), me) = (self.told.take(), self.device.person()) else { return };
         for (id, segment) in self.history.changed() {
-            let alerts = self.notes.habits(id).alerts(segment, after, me);
+            let alerts = self.notes.preferences(id).alerts(segment, after, me);
             for alert in alerts.filter(|_| self.device.group(id).is_some()) {
                 *self.alerts.entry(id).or_default() |= alert.mention;
             }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
-use hawser_client::{Doubt, GroupView, HandleSet, Hold, Status, Task, agreement_code};
+use hawser_client::{GroupView, HandleSet, Hold, Status, Task, UnverifiedRejoin, agreement_code};
 use hawser_protocol::text::search_key;
 use hawser_protocol::wire::Payload;
 use hawser_protocol::wire::payload::Kind;
@@ -58,7 +58,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
 }
 
 fn summary(phone: &Phone, group: GroupView) -> Value {
-    let (me, habits) = (phone.device.person(), phone.notes.habits(group.id()));
+    let (me, preferences) = (phone.device.person(), phone.notes.preferences(group.id()));
     let unread = phone.history.unread(group.id());
     let queued = Queued::of(&phone.device, group.id());
     let days = phone.device.retention().target_days();
@@ -70,7 +70,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
         "request": group.request().map(|it| json!({ "from": it.adder.person, "paused": it.paused, "days": days })),
         "delayed": group.delayed(),
         "trouble": group.trouble().map(ToString::to_string),
-        "muted": habits.muted,
+        "muted": preferences.muted,
         "unread": unread.count,
         "mentioned": unread.mentioned,
         "unsent": group.unsent().filter(|(id, _)| group.means_to_send(*id)).count(),
@@ -81,7 +81,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
 
 pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
     let Some(group) = phone.device.group(id) else { return Value::Null };
-    let (mut about, habits) = (summary(phone, group), phone.notes.habits(id));
+    let (mut about, preferences) = (summary(phone, group), phone.notes.preferences(id));
     about["topic"] = group.topic().into();
     let people = people(group);
     let admins = Vec::from_iter(people.iter().filter(|it| it.1.is_admin).map(|it| it.0.clone()));
@@ -91,13 +91,13 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
     about["code"] = group.agreement().as_ref().map(agreement_code).into();
     about["policy"] = group.policy().map(|it| rows::policy(it, &admins)).into();
     about["rejected"] = phone.device.rejection().is_some().into();
-    about["changing"] = (group.wishes().count() > group.renames().count()).into();
+    about["changing"] = (group.intents().count() > group.renames().count()).into();
     about["renaming"] = group.is_renaming().into();
     about["removalFailed"] = group.has_failed_removal().into();
     about["leaving"] = group.is_leaving(phone.device.id()).into();
     about["departed"] = group.is_departing(phone.device.id()).into();
-    about["read"] = habits.read.into();
-    about["lifetimeS"] = habits.lifetime_s.into();
+    about["read"] = preferences.read.into();
+    about["lifetimeS"] = preferences.lifetime_s.into();
     about
 }
 
@@ -127,7 +127,7 @@ pub(crate) fn timeline(
     });
     let unsent = phone.device.group(group).into_iter().flat_map(|view| {
         view.unsent().filter_map(move |(id, bytes)| {
-            let is_wanted = !phone.notes.errands.is_retracted(group, id);
+            let is_wanted = !phone.notes.operations.is_retracted(group, id);
             let payload = Payload::parse(bytes).filter(|_| is_wanted)?;
             let reply_to = if let Some(Kind::Text(it)) = &payload.kind { it.reply_to } else { 0 };
             Some(json!({
@@ -221,8 +221,9 @@ pub(crate) fn groups_named(phone: &Phone, words: &str) -> Value {
 }
 
 /// What the user is to judge of an unconfirmed group.
-pub(crate) fn doubt(phone: &Phone, group: GroupId, limit: usize) -> Value {
-    let Some(Doubt { number, strangers }) = phone.device.group(group).and_then(|it| it.doubt())
+pub(crate) fn unverified_rejoin(phone: &Phone, group: GroupId, limit: usize) -> Value {
+    let Some(UnverifiedRejoin { number, strangers }) =
+        phone.device.group(group).and_then(|it| it.unverified_rejoin())
     else {
         return Value::Null;
     };

@@ -41,7 +41,7 @@ impl<'a> Queued<'a> {
         let changes = item.said().and_then(|said| self.changes.get(&said.record?));
         let mut item = Cow::Borrowed(item);
         for change in changes.into_iter().flatten() {
-            let Body::Said(said) = &mut item.to_mut().body else { break };
+            let Body::MessageView(said) = &mut item.to_mut().body else { break };
             match change {
                 _ if said.text().is_none() => break,
                 Kind::Text(_) => {}

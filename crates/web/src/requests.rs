@@ -1,8 +1,8 @@
 //! All that the page can ask for.
 
 use hawser_client::people_list::PeopleList;
-use hawser_client::timeline::{Errand, Position};
-use hawser_client::{CommandError, GroupView, HandleSet, Label, NotMembers, PolicyEdit, Wish};
+use hawser_client::timeline::{Operation, Position};
+use hawser_client::{CommandError, GroupView, HandleSet, Intent, Label, NotMembers, PolicyEdit};
 use hawser_protocol::wire::{Payload, Policy, PushSubscription, Text, Who};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -18,62 +18,201 @@ const LINK_MS: u64 = 10 * 60 * 1000;
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub(crate) enum Request {
     Overview {},
-    Group { group: String },
-    Timeline { group: String, around: Option<Position> },
-    Members { group: String, filter: String, limit: usize, also: Option<Vec<String>> },
-    Doubt { group: String, limit: usize },
-    Presence { group: String, people: Vec<String> },
-    Search { words: String, limit: usize, group: Option<String> },
-    Mention { group: String, after: Position },
-    Locate { group: String, record: u64 },
-    Reactors { group: String, position: Position },
-    Names { people: Vec<String>, max_age_ms: u64 },
-    GroupsNamed { words: String },
-    ReadList { text: String },
-    Lacking { device: String },
+    Group {
+        group: String,
+    },
+    Timeline {
+        group: String,
+        around: Option<Position>,
+    },
+    Members {
+        group: String,
+        filter: String,
+        limit: usize,
+        also: Option<Vec<String>>,
+    },
+    #[serde(rename = "doubt")]
+    UnverifiedRejoin {
+        group: String,
+        limit: usize,
+    },
+    Presence {
+        group: String,
+        people: Vec<String>,
+    },
+    Search {
+        words: String,
+        limit: usize,
+        group: Option<String>,
+    },
+    Mention {
+        group: String,
+        after: Position,
+    },
+    Locate {
+        group: String,
+        record: u64,
+    },
+    Reactors {
+        group: String,
+        position: Position,
+    },
+    Names {
+        people: Vec<String>,
+        max_age_ms: u64,
+    },
+    GroupsNamed {
+        words: String,
+    },
+    ReadList {
+        text: String,
+    },
+    Lacking {
+        device: String,
+    },
 
-    Create { name: String, people: Vec<String>, announcements: bool },
+    Create {
+        name: String,
+        people: Vec<String>,
+        announcements: bool,
+    },
     Send(Sending),
-    Discard { group: String, position: Position },
-    React { group: String, record: u64, emoji: String },
-    Edit { group: String, record: u64, text: String, replaces: Option<Position> },
-    Delete { group: String, record: u64 },
-    Cancel { group: String, id: u64 },
-    Retract { group: String, id: u64 },
-    CancelFetch { position: Position },
-    Label { group: String, name: Option<String>, topic: Option<String> },
-    Add { group: String, people: Vec<String> },
-    Remove { group: String, people: Vec<String> },
-    DismissFailure { group: String },
-    Leave { group: String },
-    Clear { group: String },
-    Confirm { group: String, number: u32 },
-    Accept { group: String },
-    Decline { group: String },
-    Retry { group: String },
-    Rotate { group: String },
-    Rule { group: String, rule: Rule, admins_only: bool },
-    Admins { group: String, people: Vec<String>, admin: bool },
-    Read { group: String, position: Position },
-    Shown { group: String, position: Position },
-    Mute { group: String, muted: bool },
-    Lifetime { group: String, seconds: u32 },
-    Notify { wanted: bool },
-    SubscribePush { endpoint: String, p256dh: Vec<u8>, auth: Vec<u8>, app_url: String },
+    Discard {
+        group: String,
+        position: Position,
+    },
+    React {
+        group: String,
+        record: u64,
+        emoji: String,
+    },
+    Edit {
+        group: String,
+        record: u64,
+        text: String,
+        replaces: Option<Position>,
+    },
+    Delete {
+        group: String,
+        record: u64,
+    },
+    Cancel {
+        group: String,
+        id: u64,
+    },
+    Retract {
+        group: String,
+        id: u64,
+    },
+    CancelFetch {
+        position: Position,
+    },
+    Label {
+        group: String,
+        name: Option<String>,
+        topic: Option<String>,
+    },
+    Add {
+        group: String,
+        people: Vec<String>,
+    },
+    Remove {
+        group: String,
+        people: Vec<String>,
+    },
+    DismissFailure {
+        group: String,
+    },
+    Leave {
+        group: String,
+    },
+    Clear {
+        group: String,
+    },
+    Confirm {
+        group: String,
+        number: u32,
+    },
+    Accept {
+        group: String,
+    },
+    Decline {
+        group: String,
+    },
+    Retry {
+        group: String,
+    },
+    Rotate {
+        group: String,
+    },
+    Rule {
+        group: String,
+        rule: Rule,
+        admins_only: bool,
+    },
+    Admins {
+        group: String,
+        people: Vec<String>,
+        admin: bool,
+    },
+    Read {
+        group: String,
+        position: Position,
+    },
+    Shown {
+        group: String,
+        position: Position,
+    },
+    Mute {
+        group: String,
+        muted: bool,
+    },
+    Lifetime {
+        group: String,
+        seconds: u32,
+    },
+    Notify {
+        wanted: bool,
+    },
+    SubscribePush {
+        endpoint: String,
+        p256dh: Vec<u8>,
+        auth: Vec<u8>,
+        app_url: String,
+    },
     UnsubscribePush {},
-    Awake { awake: bool },
+    Awake {
+        awake: bool,
+    },
     Link {},
     Erase {},
-    Share { device: String },
-    Dismiss { device: Option<String> },
+    Share {
+        device: String,
+    },
+    Dismiss {
+        device: Option<String>,
+    },
     DismissName {},
-    NameDevice { device: String, name: String },
+    NameDevice {
+        device: String,
+        name: String,
+    },
 
     // These answer with a ticket, and the news brings the rest.
-    Lookup { person: String, prefix: bool },
-    Revoke { device: String },
-    Name { name: String },
-    Fetch { group: String, position: Position },
+    Lookup {
+        person: String,
+        prefix: bool,
+    },
+    Revoke {
+        device: String,
+    },
+    Name {
+        name: String,
+    },
+    Fetch {
+        group: String,
+        position: Position,
+    },
 }
 
 #[derive(Deserialize)]
@@ -96,14 +235,18 @@ pub(crate) enum Rule {
 }
 
 pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<Value, Error> {
-    let wish = |phone: &mut Phone, group: &str, wish| -> Result<Value, Error> {
-        Ok(phone.notes.errands.wish(&mut phone.device, group.parse()?, wish, now_ms)?.into())
+    let request_change = |phone: &mut Phone, group: &str, intent| -> Result<Value, Error> {
+        Ok(phone
+            .notes
+            .operations
+            .request_change(&mut phone.device, group.parse()?, intent, now_ms)?
+            .into())
     };
     let amend =
         |phone: &mut Phone, group: &str, payload, replaces, purpose| -> Result<Value, Error> {
             let group = group.parse()?;
             let id = phone.replacing(group, replaces, |it| it.send(group, &payload, now_ms))?;
-            phone.notes.errands.note(group, Errand::Message(id), purpose);
+            phone.notes.operations.note(group, Operation::Message(id), purpose);
             Ok(Value::Null)
         };
     Ok(match request {
@@ -113,7 +256,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Members { group, filter, limit, also } => {
             queries::members(phone, group.parse()?, &filter, &also.unwrap_or_default(), limit)
         }
-        Request::Doubt { group, limit } => queries::doubt(phone, group.parse()?, limit),
+        Request::UnverifiedRejoin { group, limit } => {
+            queries::unverified_rejoin(phone, group.parse()?, limit)
+        }
         Request::Presence { group, people } => queries::presence(phone, group.parse()?, people),
         Request::Search { words, limit, group } => {
             queries::search(phone, &words, group.map(|it| it.parse()).transpose()?, limit)?
@@ -146,10 +291,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let (add, post) = (who(announcements).into(), who(announcements).into());
             let policy = Policy { add, remove: Who::Admins.into(), post, admins };
             let group = phone.device.create_group(&name, policy, now_ms)?;
-            phone.notes.errands.note(group, Errand::Creation, "make this group");
+            phone.notes.operations.note(group, Operation::Creation, "make this group");
             let group = group.to_string();
             if !people.is_empty() {
-                wish(phone, &group, Wish::AddPeople(people))?;
+                request_change(phone, &group, Intent::AddPeople(people))?;
             }
             group.into()
         }
@@ -180,7 +325,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             if !phone.device.group(group).is_some_and(|it| it.can_cancel(id)) {
                 return Err(Error::Posted);
             }
-            phone.notes.errands.retract(group, id);
+            phone.notes.operations.retract(group, id);
             phone.device.cancel_message(group, id, now_ms).into()
         }
         Request::CancelFetch { position } => {
@@ -191,20 +336,20 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             // Beside a topic, an empty name would be taken to mean that the name stays.
             name.as_deref().map_or(Ok(()), Label::check_edit).map_err(CommandError::from)?;
             let label = Label::edit(name.as_deref(), topic.as_deref());
-            phone.notes.errands.rename(&mut phone.device, group.parse()?, &label, now_ms)?.into()
+            phone.notes.operations.rename(&mut phone.device, group.parse()?, &label, now_ms)?.into()
         }
-        Request::Add { group, people } => wish(phone, &group, Wish::AddPeople(people))?,
+        Request::Add { group, people } => request_change(phone, &group, Intent::AddPeople(people))?,
         Request::Remove { group, people } => {
             let view = phone.device.group(group.parse()?).ok_or(CommandError::UnknownGroup)?;
             // A removal calls off an addition that is still queued.
             check_members(view, people.iter().filter(|person| !view.is_adding(person)))?;
-            wish(phone, &group, Wish::RemovePeople(people))?
+            request_change(phone, &group, Intent::RemovePeople(people))?
         }
         Request::DismissFailure { group } => {
             phone.device.dismiss_failed_removal(group.parse()?);
             Value::Null
         }
-        Request::Leave { group } => wish(phone, &group, Wish::Leave)?,
+        Request::Leave { group } => request_change(phone, &group, Intent::Leave)?,
         Request::Clear { group } => {
             phone.history.clear(group.parse()?);
             phone.forget_failed_files(group.parse()?);
@@ -225,7 +370,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.device.retry_group(group.parse()?, now_ms)?;
             Value::Null
         }
-        Request::Rotate { group } => wish(phone, &group, Wish::Rotate)?,
+        Request::Rotate { group } => request_change(phone, &group, Intent::Rotate)?,
         Request::Rule { group, rule, admins_only } => {
             let mut edit = PolicyEdit::default();
             *match rule {
@@ -233,7 +378,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
                 Rule::Remove => &mut edit.remove,
                 Rule::Post => &mut edit.post,
             } = Some(who(admins_only));
-            wish(phone, &group, Wish::EditPolicy(edit))?
+            request_change(phone, &group, Intent::EditPolicy(edit))?
         }
         Request::Admins { group, people, admin } => {
             let view = phone.device.group(group.parse()?).ok_or(CommandError::UnknownGroup)?;
@@ -244,11 +389,11 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             }
             let (promote, demote) = if admin { (people, vec![]) } else { (vec![], people) };
             let edit = PolicyEdit { promote, demote, ..PolicyEdit::default() };
-            wish(phone, &group, Wish::EditPolicy(edit))?
+            request_change(phone, &group, Intent::EditPolicy(edit))?
         }
         Request::Read { group, position } => {
             phone.history.mark_read(group.parse()?, position)?;
-            let read = &mut phone.notes.habits_mut(group.parse()?).read;
+            let read = &mut phone.notes.preferences_mut(group.parse()?).read;
             *read = position.max(*read);
             Value::Null
         }
@@ -257,7 +402,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::Mute { group, muted } => {
-            phone.notes.habits_mut(group.parse()?).muted = muted;
+            phone.notes.preferences_mut(group.parse()?).muted = muted;
             phone.device.set_push_muted(group.parse()?, muted, now_ms);
             Value::Null
         }
@@ -267,8 +412,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::SubscribePush { endpoint, p256dh, auth, app_url } => {
             // Release 0.1.0 kept mutes only in the notes.
-            for (group, habits) in &phone.notes.groups {
-                phone.device.set_push_muted(group.parse()?, habits.muted, now_ms);
+            for (group, preferences) in &phone.notes.groups {
+                phone.device.set_push_muted(group.parse()?, preferences.muted, now_ms);
             }
             let (p256dh, auth) = (p256dh.into(), auth.into());
             phone
@@ -285,7 +430,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::Lifetime { group, seconds } => {
-            phone.notes.habits_mut(group.parse()?).lifetime_s = seconds;
+            phone.notes.preferences_mut(group.parse()?).lifetime_s = seconds;
             Value::Null
         }
         Request::Erase {} => {
@@ -318,10 +463,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let device = device.parse()?;
             let groups = phone.device.groups_without(device).map(|group| group.id());
             for group in groups.collect::<Vec<_>>() {
-                phone.notes.errands.wish(
+                phone.notes.operations.request_change(
                     &mut phone.device,
                     group,
-                    Wish::Add(vec![device]),
+                    Intent::Add(vec![device]),
                     now_ms,
                 )?;
             }

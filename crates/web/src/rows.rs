@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use hawser_client::conversation::{Body, Item, Said, Words};
+use hawser_client::conversation::{Body, Item, MessageView, Words};
 use hawser_client::timeline::{Cause, Kind};
 use hawser_client::{Announcement, Device, Label, Listing, Peer, PushStatus};
 use hawser_protocol::ListedDevice;
@@ -21,7 +21,7 @@ const NAMES: usize = 4;
 pub(crate) fn row(item: &Item, quoted: Option<&Item>, queued: &Queued, me: &str) -> Value {
     let (item, quoted) = (queued.apply(item), quoted.map(|it| queued.apply(it)));
     let mut row = match &item.body {
-        Body::Said(said) => message(said, quoted.as_deref(), me),
+        Body::MessageView(said) => message(said, quoted.as_deref(), me),
         Body::Notice(kind) => notice(kind),
     };
     row["changing"] = matches!(item, Cow::Owned(_)).into();
@@ -79,7 +79,7 @@ pub(crate) fn announcement(announcement: &Announcement) -> Value {
     }
 }
 
-fn message(said: &Said, quoted: Option<&Item>, me: &str) -> Value {
+fn message(said: &MessageView, quoted: Option<&Item>, me: &str) -> Value {
     let quote = |item: &Item| {
         let (position, said) = (item.position, item.said()?);
         Some(json!({ "position": position, "from": said.sender.person, "text": said.excerpt()? }))

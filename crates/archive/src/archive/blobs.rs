@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::Archive;
 use crate::{
     blob::{Blob, BlobName},
-    fetch::Errand,
+    fetch::Operation,
     fragment::Content,
     ids::{Extent, SegmentId, ShardId},
     output::Output,
@@ -22,7 +22,7 @@ impl Archive {
             "a blob has bytes, and is not stale"
         );
         self.deposits.insert(shard.annex(), blob, since_ms, bytes, self.context.now);
-        self.deposits.advance(&mut self.steward, &mut self.context);
+        self.deposits.advance(&mut self.coordinator, &mut self.context);
     }
 
     /// Each time that a blob of this name was stored and has not expired, the earliest first.
@@ -40,7 +40,7 @@ impl Archive {
         match self.stored(shard, name).last() {
             Some((segment, _, content)) => {
                 self.blob_reads.insert(content.whole(segment), name);
-                self.fetches.want(content.whole(segment), Errand::Long);
+                self.fetches.want(content.whole(segment), Operation::Long);
             }
             None => self.context.outbox.push(Output::BlobRead { name, result: Err(Unavailable) }),
         }

@@ -2,9 +2,9 @@
 //!
 //! The plan gives and takes seats whatever the system answers, so it may have a device act that has
 //! no seat and that nobody is adding: its adder had lost a seat too, say. The load generator holds
-//! such an errand until the plan happens to add the device again. That time is reported apart. The
-//! time from any request that could still have given it the seat is the system's, however long, and
-//! so is the time for which an earlier request went unanswered.
+//! such an operation until the plan happens to add the device again. That time is reported apart.
+//! The time from any request that could still have given it the seat is the system's, however long,
+//! and so is the time for which an earlier request went unanswered.
 
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::thread::sleep;
 
 use anyhow::{Result, ensure};
-use hawser_relay::admin::{NodeStatus, Order, Standing, Status, Withdrawn};
+use hawser_relay::admin::{NodeState, NodeStatus, Order, Status, Withdrawn};
 use hawser_relay::federation::Member;
 use serde_json::json;
 
@@ -76,8 +76,8 @@ fn revert(change: &Withdrawn, was: &NodeStatus, after: &Status, saved: &[Member]
         (Some(moved), ..) if is_at(moved) && !is_at(&was.entry) && !saved.iter().any(is_at) => {
             Some(Order::Move(was.entry.clone()))
         }
-        (None, Standing::Active, Standing::Draining) => Some(Order::Add(node.entry.clone())),
-        (None, Standing::Draining, Standing::Active) => Some(Order::Drain(node.entry.uid)),
+        (None, NodeState::Active, NodeState::Draining) => Some(Order::Add(node.entry.clone())),
+        (None, NodeState::Draining, NodeState::Active) => Some(Order::Drain(node.entry.uid)),
         _ => None,
     }
 }
@@ -105,7 +105,7 @@ fn report(
     after: &Status,
     withdrawn: usize,
 ) -> Result<()> {
-    use Standing::{Active, Dead, Draining, Joining, Leaving, Removed};
+    use NodeState::{Active, Dead, Draining, Joining, Leaving, Removed};
     let (mut missed, mut undone) = (Vec::new(), 0);
     for was in before {
         let Some(node) = after.node(&was.name) else { continue };

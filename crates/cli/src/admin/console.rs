@@ -3,7 +3,7 @@
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use hawser_relay::admin::{Operator, Order, OrderError, Standing, Status};
+use hawser_relay::admin::{NodeState, Operator, Order, OrderError, Status};
 use hawser_relay::federation::{Directory, Federation, Member};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -166,7 +166,7 @@ pub(super) fn joiners<'a>(
     federation: &'a Federation,
     view: &Status,
 ) -> impl Iterator<Item = &'a Member> {
-    let joining = || view.nodes.iter().filter(|node| node.standing == Standing::Joining);
+    let joining = || view.nodes.iter().filter(|node| node.standing == NodeState::Joining);
     federation.nodes.iter().filter(move |it| !it.listed && joining().any(|n| n.entry.uid == it.uid))
 }
 

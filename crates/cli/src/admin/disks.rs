@@ -1,6 +1,6 @@
 //! What `hawser admin status` says about free space.
 
-use hawser_relay::admin::{DiskSpace, NodeStatus, SpaceLevel, Standing, Status};
+use hawser_relay::admin::{DiskSpace, NodeState, NodeStatus, SpaceLevel, Status};
 use indicatif::DecimalBytes;
 
 const INDENT: &str = "\n         ";
@@ -47,7 +47,7 @@ pub(super) fn describe(view: &Status) -> String {
 
 /// What to do if the disks are short of room while nodes are down.
 pub(super) fn remedy_for_absence(view: &Status) -> Option<String> {
-    let votes = |it: &&NodeStatus| it.standing.is_member() && it.standing != Standing::Joining;
+    let votes = |it: &&NodeStatus| it.standing.is_member() && it.standing != NodeState::Joining;
     let (up, down): (Vec<_>, Vec<_>) = view.nodes.iter().filter(votes).partition(|it| it.live);
     let is_short = view.space > SpaceLevel::Ample || view.archive.short_of_space;
     // A node that hears from no majority may be the one that is cut off.

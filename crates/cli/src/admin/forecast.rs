@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use hawser_relay::admin::{Forecast, Obstacle, Standing, Status};
+use hawser_relay::admin::{Forecast, NodeState, Obstacle, Status};
 use hawser_relay::federation::Member;
 use indicatif::{DecimalBytes, HumanDuration};
 use serde_json::{Value, json};
@@ -32,7 +32,7 @@ impl Estimate {
 
         let votes = |it: &&Member| {
             view.node(&it.name)
-                .is_some_and(|it| it.standing.is_member() && it.standing != Standing::Joining)
+                .is_some_and(|it| it.standing.is_member() && it.standing != NodeState::Joining)
         };
         let helpers = view.nodes.iter().filter(|it| it.live && it.votes > 0).count();
         let leaders = BTreeSet::from_iter(view.shards.iter().map(|it| &it.leader)).len();

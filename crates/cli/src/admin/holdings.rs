@@ -7,12 +7,12 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use hawser_relay::admin::{Readability, Standing, Status};
+use hawser_relay::admin::{NodeState, Readability, Status};
 
 use super::console::{Console, Survey};
 
 /// How long to wait for a verdict on history that is newer than the question, and between looks.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(200);
 
 const ADVICE: &str = "bring some nodes back, or give --accept-loss";
@@ -32,7 +32,7 @@ pub(super) fn check_readable_without(console: &Console, dying: &[String]) -> Res
             ensure!(!is_heard, "{} is running, as a leader hears it; stop it for good", node.name);
         }
         // Only leaders give verdicts, and a cluster that has lost its majority has none.
-        let is_last_look = waited >= PATIENCE
+        let is_last_look = waited >= TIMEOUT
             || view.spare_nodes < 0 && survey.statuses().all(has_checked_its_disk);
         match view.history().filter(|_| is_fresh).map(|it| it.readability) {
             Some(Readability::Readable) => return Ok(()),
@@ -61,7 +61,7 @@ fn has_checked_its_disk(node: &Status) -> bool {
 fn check_own_audits(survey: &Survey, view: &Status, dying: &[String]) -> Result<()> {
     let votes = |it: &&Status| {
         let standing = view.node(&it.name).map(|it| it.standing);
-        standing.is_some_and(|it| it.is_member() && it != Standing::Joining)
+        standing.is_some_and(|it| it.is_member() && it != NodeState::Joining)
     };
     let voters = || survey.statuses().filter(votes);
     let inventories = voters().map(|it| &it.archive.inventory).filter(|it| it.bytes() > 0);

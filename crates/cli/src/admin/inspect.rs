@@ -14,7 +14,7 @@ use super::console::Console;
 use super::halts;
 use crate::exit::usage;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(200);
 
 pub(super) fn group(console: &Console, id: GroupId) -> Result<()> {
@@ -45,7 +45,7 @@ pub(super) fn group(console: &Console, id: GroupId) -> Result<()> {
     console.say(json!(report), text)
 }
 
-/// Repeats an order until its answer will do, or patience runs out. Returns the last answer.
+/// Repeats an order until its answer will do, or the time runs out. Returns the last answer.
 fn repeat<T: DeserializeOwned>(
     console: &Console,
     node: &Member,
@@ -55,7 +55,7 @@ fn repeat<T: DeserializeOwned>(
     let began = Instant::now();
     loop {
         let answer = console.order(node, order)?;
-        if will_do(&answer) || began.elapsed() > PATIENCE {
+        if will_do(&answer) || began.elapsed() > TIMEOUT {
             return Ok(answer);
         }
         sleep(PAUSE);

@@ -8,7 +8,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use hawser_relay::admin::{NodeStatus, Order, OrderError, Standing, Status};
+use hawser_relay::admin::{NodeState, NodeStatus, Order, OrderError, Status};
 use hawser_relay::federation::Member;
 use indicatif::DecimalBytes;
 use serde_json::json;
@@ -71,7 +71,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     console.directory.reload()?;
     let find = |(name, goal): (String, Goal)| {
         let leaves =
-            view.node(&name).is_some_and(|it| it.standing == Standing::Leaving && !it.live);
+            view.node(&name).is_some_and(|it| it.standing == NodeState::Leaving && !it.live);
         let goal = if goal == Goal::Active && leaves { Goal::Kept } else { goal };
         Ok((member(&console.directory.federation, &name)?.clone(), goal))
     };
@@ -95,7 +95,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     // Nodes that are down may lose their votes before history has been recoded without them.
     let removes_votes = goals.iter().any(|(node, goal)| {
         *goal == Goal::Removed
-            && view.node(&node.name).is_some_and(|it| it.standing != Standing::Joining)
+            && view.node(&node.name).is_some_and(|it| it.standing != NodeState::Joining)
     });
 
     let mut orders = Vec::from_iter(goals.iter().map(|(node, goal)| goal.order(node)));
@@ -151,7 +151,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
 fn check_drain(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
     let (_, view) = survey.best()?;
     let takes_over = |node: &NodeStatus| {
-        node.standing == Standing::Active
+        node.standing == NodeState::Active
             && goals.iter().all(|(named, _)| named.name != node.name)
             && survey.of(&node.name).map_or(node.serving, |it| it.ready)
     };
@@ -175,8 +175,8 @@ fn estimate(survey: &Survey, goals: &[(Member, Goal)]) -> Result<Option<Estimate
     let begins = |(node, goal): &(Member, Goal)| {
         let standing = view.node(&node.name).map(|it| it.standing);
         match goal {
-            Goal::Active => !standing.is_some_and(Standing::is_member),
-            Goal::Removed => matches!(standing, Some(Standing::Active | Standing::Draining)),
+            Goal::Active => !standing.is_some_and(NodeState::is_member),
+            Goal::Removed => matches!(standing, Some(NodeState::Active | NodeState::Draining)),
             _ => false,
         }
     };
@@ -212,7 +212,7 @@ pub(super) fn describe_delay(seconds: u64) -> String {
 
 /// What a change is waiting for.
 fn obstacle(view: &Status, is_recorded: bool) -> String {
-    let absent = view.nodes.iter().find(|it| it.standing == Standing::Joining && !it.live);
+    let absent = view.nodes.iter().find(|it| it.standing == NodeState::Joining && !it.live);
     let safe =
         view.shards.iter().filter(|it| it.history.is_some_and(|it| it.allows_change)).count();
     match (absent, view.nodes.iter().find(|it| it.standing.is_changing())) {
@@ -246,7 +246,7 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
                     "start {name} first: nothing answers at {admin_address}"
                 );
                 // Adding a removed node sets its addresses, which must not undo a `move`.
-                let removed = view.node(name).filter(|it| it.standing == Standing::Removed);
+                let removed = view.node(name).filter(|it| it.standing == NodeState::Removed);
                 if let Some(listed) = removed.filter(|it| it.entry.address != node.address) {
                     bail!(
                         "{name} runs at {}, but is listed at {}: start it there, or `move` it first",
@@ -260,7 +260,7 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
                     !running,
                     "{name} is running; remove it instead, or stop it for good first"
                 );
-                let voters = members.iter().filter(|node| node.standing != Standing::Joining);
+                let voters = members.iter().filter(|node| node.standing != NodeState::Joining);
                 let dying = voters.clone().filter(|node| goal_of(&node.name).is_some()).count();
                 // A cold start cannot have recorded earlier deaths, so all whom it lacks count.
                 // One that has just answered us is not gone, whatever its peers have yet heard.
@@ -280,7 +280,7 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
     let is_ready = |node: &NodeStatus| survey.of(&node.name).map_or(node.serving, |it| it.ready);
     let begins_to_leave = |node: &&NodeStatus| {
         goal_of(&node.name) == Some(Goal::Removed)
-            && matches!(node.standing, Standing::Active | Standing::Draining)
+            && matches!(node.standing, NodeState::Active | NodeState::Draining)
     };
     if goals.iter().all(|(_, goal)| matches!(goal, Goal::Drained | Goal::Removed)) {
         let staying = members.iter().filter(|node| goal_of(&node.name).is_none_or(Goal::stays));
@@ -295,8 +295,8 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
         let serves = |node: &&NodeStatus| {
             let is_up = node.live || survey.of(&node.name).is_some();
             match (node.standing, goal_of(&node.name)) {
-                (_, Some(Goal::Removed)) | (Standing::Joining, _) => false,
-                (Standing::Active, _) => is_ready(node) || is_outage && is_up,
+                (_, Some(Goal::Removed)) | (NodeState::Joining, _) => false,
+                (NodeState::Active, _) => is_ready(node) || is_outage && is_up,
                 // Named as a new node, it comes back from draining or leaving at once. Otherwise
                 // it is ready only while no active node is, and then it stays so.
                 (_, goal) => goal.is_some() && is_up || is_ready(node),
@@ -326,7 +326,7 @@ impl Goal {
     }
 
     fn is_under_way(self, node: Option<&NodeStatus>) -> bool {
-        use Standing::{Active, Dead, Draining, Joining, Leaving, Removed};
+        use NodeState::{Active, Dead, Draining, Joining, Leaving, Removed};
         matches!(
             (self, node.map(|node| node.standing)),
             (Self::Active, Some(Active | Joining))

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 
 use anyhow::{Result, bail, ensure};
-use hawser_relay::admin::{Order, Standing, Status};
+use hawser_relay::admin::{NodeState, Order, Status};
 use hawser_relay::federation::{Federation, Member, load_authority};
 use serde_json::json;
 
@@ -92,7 +92,7 @@ fn check_is_latest(
         !not_members.contains(&node.name)
             && waiting
                 .node(&node.name)
-                .is_none_or(|it| it.standing == Standing::Removed && node.listed)
+                .is_none_or(|it| it.standing == NodeState::Removed && node.listed)
     };
     let names =
         Vec::from_iter(federation.nodes.iter().filter(is_in_doubt).map(|it| it.name.as_str()));

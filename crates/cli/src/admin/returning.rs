@@ -7,13 +7,13 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use hawser_relay::admin::{NodeStatus, Order, Standing, Status};
+use hawser_relay::admin::{NodeState, NodeStatus, Order, Status};
 use hawser_relay::federation::Member;
 
 use super::console::{Console, Survey};
 
 /// How long a node that has just started may take to believe a stranger's list, and between looks.
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// Fails if none of the members that are up is a member on this node's own list. It would then stay
@@ -22,7 +22,7 @@ pub(super) fn check_can_link(console: &Console, survey: &Survey, node: &Member) 
     let ((_, view), name) = (survey.best()?, &node.name);
     let has_no_vote = view
         .node(name)
-        .is_some_and(|it| matches!(it.standing, Standing::Removed | Standing::Joining));
+        .is_some_and(|it| matches!(it.standing, NodeState::Removed | NodeState::Joining));
     let Some(mut own) = survey.of(name).filter(|_| has_no_vote).cloned() else { return Ok(()) };
     let members = view.nodes.iter().filter(|it| it.standing.is_member() && it.name != *name);
     let up = Vec::from_iter(members.filter(|it| it.live || survey.of(&it.name).is_some()));
@@ -35,7 +35,7 @@ pub(super) fn check_can_link(console: &Console, survey: &Survey, node: &Member) 
             return Ok(());
         }
         ensure!(
-            known.contains(&None) && began.elapsed() < PATIENCE,
+            known.contains(&None) && began.elapsed() < TIMEOUT,
             "{name} could not link with the cluster, as its own list of nodes is too old to show any \
              member that is up. Stop it, empty its `data_dir`, start it with the present \
              federation.toml, and repeat this command"
@@ -46,7 +46,7 @@ pub(super) fn check_can_link(console: &Console, survey: &Survey, node: &Member) 
 }
 
 /// What a node's own list makes of a member. One that it would dial at an old address is a stranger.
-fn standing_seen_by(own: &Status, node: &Member, member: &NodeStatus) -> Option<Standing> {
+fn standing_seen_by(own: &Status, node: &Member, member: &NodeStatus) -> Option<NodeState> {
     let seen = own.node(&member.name)?;
     // The node with the lower id dials.
     let has_moved = node.id < member.id && seen.entry.peer_address != member.entry.peer_address;

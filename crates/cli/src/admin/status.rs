@@ -17,7 +17,7 @@ const HEADINGS: [&str; 9] =
     ["NODE", "ID", "REGION", "STANDING", "LEADS", "LAG", "DEVICES", "CERTIFICATE", "STATE"];
 
 /// How long to wait for a verdict on history that is newer than the question, and between looks.
-const PATIENCE: Duration = Duration::from_secs(6);
+const TIMEOUT: Duration = Duration::from_secs(6);
 const PAUSE: Duration = Duration::from_millis(100);
 /// How long writes must stay stopped to be reported so. An election is no outage, and nodes that
 /// have just started must not be offered for declaring dead.
@@ -92,7 +92,7 @@ pub(super) fn wait(console: &mut Console) -> Result<()> {
 fn check_one_list(console: &Console, survey: &Survey) -> Result<()> {
     let Some([older, newer]) = survey.disagreement() else { return Ok(()) };
     let began = Instant::now();
-    while began.elapsed() < PATIENCE {
+    while began.elapsed() < TIMEOUT {
         thread::sleep(PAUSE);
         let later = console.survey(&[]);
         if later.disagreement().is_none_or(|[it, _]| it.list_version != older.list_version) {
@@ -153,7 +153,7 @@ fn look(console: &mut Console) -> Result<(Survey, Status)> {
 /// An operator empties a disk on hearing that history is safe. So a view says so only on the word
 /// of nodes that spoke after the question was asked.
 fn confirm(mut view: Status, asked: Instant, look: impl Fn() -> Option<Status>) -> Status {
-    let (until, mut waited) = (Instant::now() + PATIENCE, Duration::ZERO);
+    let (until, mut waited) = (Instant::now() + TIMEOUT, Duration::ZERO);
     while view.history().is_some_and(|it| it.settled) && view.history_age() > Some(waited) {
         thread::sleep(PAUSE);
         waited = asked.elapsed();

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_client::native::{CatchUp, Error, Ticket};
-use hawser_client::timeline::Errand;
-use hawser_client::{CommandError, Device, GroupView, HandleSet, Label, NotMembers, Wish};
+use hawser_client::timeline::Operation;
+use hawser_client::{CommandError, Device, GroupView, HandleSet, Intent, Label, NotMembers};
 use hawser_protocol::{GroupId, handle};
 use serde_json::json;
 
@@ -22,7 +22,7 @@ pub(super) async fn add(which: Which, people: Vec<String>, session: &Session) ->
     let group = which.find_seat(session).await?;
     session.connect().await;
     let done = format!("Added {}", names(&people));
-    let ticket = session.client.wish(group, Wish::AddPeople(people)).await?;
+    let ticket = session.client.request_change(group, Intent::AddPeople(people)).await?;
     session.announce(ticket, &done, "They are in the group already.").await
 }
 
@@ -36,7 +36,7 @@ pub(super) async fn remove(which: Which, people: Vec<String>, session: &Session)
         eprintln!("hawser: a removal waits for nothing, so they may not get your {unsent}");
     }
     let done = format!("Removed {}", names(&people));
-    let ticket = session.client.wish(group, Wish::RemovePeople(people)).await?;
+    let ticket = session.client.request_change(group, Intent::RemovePeople(people)).await?;
     let first = async {
         tokio::select! {
             ended = session.outcome(ticket) => ended.map(|_| Progress::Ended),
@@ -62,8 +62,8 @@ enum Progress {
 /// backlog.
 async fn confirmation(ticket: Ticket, session: &Session) -> Result<Progress, Error> {
     let confirmed = move |device: &Device| {
-        let Errand::Wish(wish) = ticket.errand else { return None };
-        device.group(ticket.group).filter(|it| !it.is_caught_up())?.confirmed_removal(wish)
+        let Operation::Intent(intent) = ticket.operation else { return None };
+        device.group(ticket.group).filter(|it| !it.is_caught_up())?.confirmed_removal(intent)
     };
     tokio::time::sleep(SHORT_BACKLOG).await;
     loop {
@@ -173,7 +173,7 @@ pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
     if client.inspect(departing).await? {
         session.catch_up().await?;
     }
-    let ticket = client.wish(group, Wish::Leave).await?;
+    let ticket = client.request_change(group, Intent::Leave).await?;
     let logged = async {
         client.catch_up_on(CatchUp::Group(group)).await?;
         while !client.inspect(departing).await? {
@@ -193,7 +193,7 @@ pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
 }
 
 pub(super) async fn rotate(group: GroupId, session: &Session) -> Result<()> {
-    let ticket = session.client.wish(group, Wish::Rotate).await?;
+    let ticket = session.client.request_change(group, Intent::Rotate).await?;
     session.announce(ticket, "This device has a new key", "").await
 }
 

@@ -5,9 +5,9 @@
 use std::io::{IsTerminal, Write, stdin, stdout};
 
 use anyhow::Result;
-use hawser_client::native::{Error, Habit, State};
-use hawser_client::timeline::{Entry, Errand, Kind};
-use hawser_client::{CommandError, Wish};
+use hawser_client::native::{Error, Preference, State};
+use hawser_client::timeline::{Entry, Kind, Operation};
+use hawser_client::{CommandError, Intent};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Text;
 use rustyline_async::{Readline, ReadlineEvent, SharedWriter};
@@ -16,7 +16,7 @@ use super::follow::Follower;
 use super::groups::{Which, describe};
 use super::session::{Session, progress};
 use super::text::{self, ALERT, BOLD, DIM};
-use super::{changes, devices, habits, read, verify};
+use super::{changes, devices, preferences, read, verify};
 use crate::exit::usage;
 
 const HISTORY: usize = 30;
@@ -46,7 +46,7 @@ struct Chat<'a> {
     group: GroupId,
     screen: SharedWriter,
     /// What was asked for here and has not ended, each with what to say when it is done.
-    pending: Vec<(Errand, &'static str)>,
+    pending: Vec<(Operation, &'static str)>,
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
@@ -55,13 +55,13 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     }
     let (group, client) = (args.which.find(session).await?, &session.client);
     let look = |it: hawser_client::GroupView| {
-        (text::title(it), it.unsent().map(|(id, _)| (Errand::Message(id), "")).collect())
+        (text::title(it), it.unsent().map(|(id, _)| (Operation::Message(id), "")).collect())
     };
     client.conversation(group).await?;
     let end = client.newest().await?;
     // It marks all as read, so it leaves out nothing that is unread.
     let start =
-        read::back(client, group, end, HISTORY).await?.min(client.habits(group).await?.read);
+        read::back(client, group, end, HISTORY).await?.min(client.preferences(group).await?.read);
     let mut reader = Follower::new(session, group, start);
     let mut alerts = client.alerts(end).await?;
     let (name, pending) = session.view(group, look).await?;
@@ -89,21 +89,21 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                 let (position, entry) = next?;
                 chat.hear(&entry)?;
                 let has_failed = !matches!(entry.kind, Kind::Done { .. });
-                if has_failed && matches!(entry.ends, Some(Errand::Wish(_))) {
+                if has_failed && matches!(entry.ends, Some(Operation::Intent(_))) {
                     client.dismiss_failed_removal(group).await?;
                 }
                 if !reader.has_more() {
-                    client.set_habit(group, Habit::Read(position)).await?;
+                    client.set_preference(group, Preference::Read(position)).await?;
                 }
             }
             next = alerts.next() => {
                 let (there, alert) = next?;
                 if there != group {
                     let name = session.view(there, text::title).await?;
-                    chat.show(format!("      {}", habits::line(&name, &alert)))?;
+                    chat.show(format!("      {}", preferences::line(&name, &alert)))?;
                 }
                 if there != group || alert.mention {
-                    habits::ring();
+                    preferences::ring();
                 }
             }
             never = &mut outages => match never {},
@@ -133,11 +133,11 @@ impl Chat<'_> {
         let Some(command) = line.strip_prefix('/').filter(|rest| !rest.starts_with('/')) else {
             let words = line.strip_prefix('/').unwrap_or(line);
             if !words.is_empty() {
-                let lifetime_s = client.habits(group).await?.lifetime_s;
+                let lifetime_s = client.preferences(group).await?.lifetime_s;
                 let text = Text { body: words.into(), lifetime_s, ..Text::default() };
-                let errand = client.send(group, &text.into()).await?.errand;
-                self.pending.push((errand, ""));
-                if let Errand::Message(id) = errand
+                let operation = client.send(group, &text.into()).await?.operation;
+                self.pending.push((operation, ""));
+                if let Operation::Message(id) = operation
                     && let Some(hold) = session.view(group, move |it| it.hold(id)).await?
                 {
                     self.show(format!("{DIM}      * Not sent yet: {}{DIM:#}", text::hold(hold)))?;
@@ -156,31 +156,32 @@ impl Chat<'_> {
                 return self.show(format!("The code for {}\n", verify::display(epoch, &agreement)));
             }
             ("mute" | "unmute", true) => {
-                client.set_habit(group, Habit::Muted(verb == "mute")).await?;
-                return self.show(habits::muting(verb == "mute"));
+                client.set_preference(group, Preference::Muted(verb == "mute")).await?;
+                return self.show(preferences::muting(verb == "mute"));
             }
-            ("add", false) => (client.wish(group, Wish::AddPeople(people)).await?, ""),
+            ("add", false) => (client.request_change(group, Intent::AddPeople(people)).await?, ""),
             ("remove", false) => {
                 changes::check_others(&people, session).await?;
                 let members = changes::not_being_added(group, &people, session).await?;
                 changes::check_members(group, &members, session).await?;
-                (client.wish(group, Wish::RemovePeople(people)).await?, "")
+                (client.request_change(group, Intent::RemovePeople(people)).await?, "")
             }
-            ("leave", true) => (client.wish(group, Wish::Leave).await?, ""),
+            ("leave", true) => (client.request_change(group, Intent::Leave).await?, ""),
             ("rotate", true) => {
-                (client.wish(group, Wish::Rotate).await?, "This device has a new key")
+                (client.request_change(group, Intent::Rotate).await?, "This device has a new key")
             }
             ("rename", false) => {
                 (changes::relabel(group, Some(rest.trim()), None, session).await?, "")
             }
             _ => return Err(usage("that is not a command; /help lists them")),
         };
-        self.pending.push((ticket.errand, done));
+        self.pending.push((ticket.operation, done));
         Ok(())
     }
 
     fn hear(&mut self, entry: &Entry) -> Result<()> {
-        let ended = self.pending.extract_if(.., |(errand, _)| entry.ends == Some(*errand)).next();
+        let ended =
+            self.pending.extract_if(.., |(operation, _)| entry.ends == Some(*operation)).next();
         let remark = match (&entry.kind, ended) {
             (Kind::Done { epoch: None }, Some(_)) => "There was nothing to do",
             (Kind::Done { .. }, Some((_, done))) => done,

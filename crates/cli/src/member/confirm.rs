@@ -26,17 +26,22 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         session.client.confirm(group, number).await?;
     }
     session.freshen().await?;
-    let (name, doubt) = session.view(group, |it| (line(it.name()), it.doubt())).await?;
-    let text = match &doubt {
+    let (name, unverified_rejoin) =
+        session.view(group, |it| (line(it.name()), it.unverified_rejoin())).await?;
+    let text = match &unverified_rejoin {
         None => format!("{name} needs no confirming."),
-        Some(doubt) => format!(
+        Some(unverified_rejoin) => format!(
             "Nobody you knew in {name} has vouched for it. New to you: {}.\n\
              If they belong, run: hawser confirm {group} {}",
-            strangers(&doubt.strangers),
-            doubt.number
+            strangers(&unverified_rejoin.strangers),
+            unverified_rejoin.number
         ),
     };
-    let new = doubt.iter().flat_map(|doubt| &doubt.strangers).map(super::json::peer);
-    let (new, number) = (Vec::from_iter(new), doubt.map(|doubt| doubt.number));
+    let new = unverified_rejoin
+        .iter()
+        .flat_map(|unverified_rejoin| &unverified_rejoin.strangers)
+        .map(super::json::peer);
+    let (new, number) =
+        (Vec::from_iter(new), unverified_rejoin.map(|unverified_rejoin| unverified_rejoin.number));
     session.say(json!({ "group": group.to_string(), "number": number, "strangers": new }), text)
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use hawser_client::native::{Client, Error};
-use hawser_client::{Announcement, Device, Peer, Status, Wish};
+use hawser_client::{Announcement, Device, Intent, Peer, Status};
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{DeviceId, GroupId};
 use serde_json::json;
@@ -185,8 +185,9 @@ async fn link(
         }
         if began.elapsed() > within {
             // This device may have been cut off, and is never told later of one that it has linked.
-            let doubt = "the invitation has expired, but may have been used; see `hawser devices`";
-            let peers = own(me, session).await.context(doubt)?;
+            let unverified_rejoin =
+                "the invitation has expired, but may have been used; see `hawser devices`";
+            let peers = own(me, session).await.context(unverified_rejoin)?;
             let has_all = move |it: &Device| {
                 peers.iter().all(|peer| it.device_list().device(peer.device).is_some())
             };
@@ -223,7 +224,8 @@ async fn share(device: DeviceId, session: &Session) -> Result<()> {
 async fn add_to_all(device: DeviceId, groups: &mut Vec<GroupId>, session: &Session) -> Result<()> {
     let (mut tickets, mut refusal, mut queued) = (Vec::new(), None, None);
     for group in std::mem::take(groups) {
-        tickets.push((group, session.client.wish(group, Wish::Add(vec![device])).await));
+        tickets
+            .push((group, session.client.request_change(group, Intent::Add(vec![device])).await));
     }
     for (group, ticket) in tickets {
         let outcome = match ticket {
@@ -345,7 +347,7 @@ pub(super) async fn status(session: &Session) -> Result<()> {
     let look = move |it: &Device| {
         let relay = it.serving_relay().map(|relay| relay.name.clone());
         let unmade = it.groups().filter(|group| group.status() == Status::Creating).count();
-        let queued = queued(it).len() + unmade + it.account_errands();
+        let queued = queued(it).len() + unmade + it.account_operations();
         (identify(it), it.federation().name.clone(), relay, queued)
     };
     let (me, federation, relay, queued) = client.inspect(look).await?;

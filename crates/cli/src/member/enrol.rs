@@ -11,7 +11,7 @@ use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 
 use super::options::{Options, passphrase};
-use super::session::PATIENCE;
+use super::session::TIMEOUT;
 use super::text::{line, names, short};
 use crate::exit::{Stop, usage};
 
@@ -62,7 +62,7 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     let (_, mut state) = tokio::sync::watch::channel(Default::default());
     let enrolling =
         Client::enrol_watched(&home, secret, &invitation, region.try_into()?, |it| state = it);
-    let client = tokio::time::timeout(options.timeout.unwrap_or(PATIENCE), enrolling).await;
+    let client = tokio::time::timeout(options.timeout.unwrap_or(TIMEOUT), enrolling).await;
     drop(spinner);
     let client = client.map_err(|_| super::offline::explained(Stop::Offline, &state.borrow()));
     let client = client.context("not enrolled yet; the same code will still do")??;

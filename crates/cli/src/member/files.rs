@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use hawser_client::Task;
 use hawser_client::native::{Error, Ticket};
-use hawser_client::timeline::Errand;
+use hawser_client::timeline::Operation;
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::FILE_BYTES;
 use hawser_protocol::wire::{Attachment, Text};
@@ -93,7 +93,7 @@ pub(super) async fn cancel(group: GroupId, session: &Session) -> Result<()> {
     let queued = session.client.inspect(move |device| {
         let here = device.transfers().filter(|transfer| transfer.group == group);
         let ticket = |task| match task {
-            Task::Sending(id) => Some(Ticket { group, errand: Errand::Message(id) }),
+            Task::Sending(id) => Some(Ticket { group, operation: Operation::Message(id) }),
             Task::Fetching(_) => None,
         };
         Vec::from_iter(here.filter_map(|transfer| ticket(transfer.task)))
@@ -101,9 +101,9 @@ pub(super) async fn cancel(group: GroupId, session: &Session) -> Result<()> {
     let (tickets, mut cancelled) = (queued.await?, 0);
     let mut doubtful = Vec::new();
     for ticket in &tickets {
-        match (session.client.cancel_file(*ticket).await?, ticket.errand) {
+        match (session.client.cancel_file(*ticket).await?, ticket.operation) {
             (true, _) => cancelled += 1,
-            (false, Errand::Message(id))
+            (false, Operation::Message(id))
                 if !session.view(group, move |it| it.means_to_send(id)).await? =>
             {
                 doubtful.push(*ticket)

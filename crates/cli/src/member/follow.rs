@@ -13,7 +13,7 @@ use hawser_protocol::wire::Payload;
 use hawser_protocol::wire::payload::Kind as Says;
 use tokio::time::timeout;
 
-use super::session::{SHORT_PATIENCE, Session};
+use super::session::{SHORT_TIMEOUT, Session};
 
 const PAGE: usize = 256;
 
@@ -70,8 +70,8 @@ impl Follower {
 /// Gives a relay time to begin a backlog, which may delete what the device already has. With no relay,
 /// that is shown. A lasting failure is met again by whatever reads next.
 pub(super) fn connect(session: &Session, on: CatchUp) -> impl Future<Output = ()> + use<> {
-    let (client, patience) = (session.client.clone(), session.options.timeout);
-    async move { drop(timeout(patience.unwrap_or(SHORT_PATIENCE), client.catch_up_on(on)).await) }
+    let (client, time_limit) = (session.client.clone(), session.options.timeout);
+    async move { drop(timeout(time_limit.unwrap_or(SHORT_TIMEOUT), client.catch_up_on(on)).await) }
 }
 
 impl Cursor {

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use hawser_client::habits::Unread;
 use hawser_client::native::CatchUp;
-use hawser_client::{Device, GroupView, Status, Wish};
+use hawser_client::preferences::Unread;
+use hawser_client::{Device, GroupView, Intent, Status};
 use hawser_protocol::text::fold;
 use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{DeviceId, GroupId};
@@ -115,7 +115,7 @@ pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
     let group = creation.group;
     let addition = match args.people.is_empty() {
         true => None,
-        false => Some(client.wish(group, Wish::AddPeople(args.people.clone())).await?),
+        false => Some(client.request_change(group, Intent::AddPeople(args.people.clone())).await?),
     };
     session.finish(session.outcome(creation)).await?;
     let mut company = String::new();
@@ -148,7 +148,7 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     let mut rows = Vec::new();
     for ([name, id, status, devices, epoch], group, mut object) in groups {
         let Unread { count, mentioned } = session.client.unread(group).await?;
-        let muted = session.client.habits(group).await?.muted;
+        let muted = session.client.preferences(group).await?.muted;
         (object["unread"], object["mentioned"]) = (json!(count), json!(mentioned));
         object["muted"] = json!(muted);
         session.say(object, "")?;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use hawser_client::native::Error;
-use hawser_client::{CommandError, PolicyEdit, Wish};
+use hawser_client::{CommandError, Intent, PolicyEdit};
 use hawser_protocol::GroupId;
 use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{Policy, Who};
@@ -76,7 +76,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         })
     });
     let edit = PolicyEdit { add, remove, post, promote: args.promote, demote: args.demote };
-    let ticket = session.client.wish(group, Wish::EditPolicy(edit)).await?;
+    let ticket = session.client.request_change(group, Intent::EditPolicy(edit)).await?;
     session.finish(session.outcome(ticket)).await?;
     // Others may have changed the rest of it meanwhile, or removed this device.
     let done = match shown(group, session).await {

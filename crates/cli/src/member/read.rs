@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use hawser_client::GroupView;
-use hawser_client::native::{Client, Error, Habit};
+use hawser_client::native::{Client, Error, Preference};
 use hawser_client::timeline::{Entry, Kind, Position};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, payload};
@@ -51,7 +51,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     // What was deleted or has disappeared must not be printed.
     let end = client.newest().await?;
     let conversation = client.conversation(group).await?;
-    let read = client.habits(group).await?.read;
+    let read = client.preferences(group).await?.read;
     let position = match args {
         Args { all: true, .. } => 0,
         Args { new: true, .. } => read,
@@ -133,7 +133,7 @@ impl Printer<'_> {
         let (client, last) = (&self.session.client, self.printed);
         let first = std::mem::replace(&mut self.marked, last) + 1;
         match self.moves_mark {
-            true => client.set_habit(self.group, Habit::Read(last)).await,
+            true => client.set_preference(self.group, Preference::Read(last)).await,
             false => client.mark_shown(self.group, [first..=last]).await,
         }
     }

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::groups::Which;
-use super::habits::lifetime_s;
+use super::preferences::lifetime_s;
 use super::session::Session;
 use super::text::{count, line};
 use crate::exit::{Stop, if_unsaved, is_queued};
@@ -62,7 +62,8 @@ pub(super) struct Manner {
 impl Manner {
     /// A message with no words yet.
     pub(super) async fn blank(&self, group: GroupId, session: &Session) -> Result<Text> {
-        let lifetime_s = self.disappear.unwrap_or(session.client.habits(group).await?.lifetime_s);
+        let lifetime_s =
+            self.disappear.unwrap_or(session.client.preferences(group).await?.lifetime_s);
         Ok(Text { reply_to: self.reply_to.unwrap_or(0), lifetime_s, ..Text::default() })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hawser_client::native::{CatchUp, Client, Error, Secret, State, Ticket};
-use hawser_client::timeline::{Entry, Errand, Kind};
+use hawser_client::timeline::{Entry, Kind, Operation};
 use hawser_client::{CommandError, Device, GroupView, Status};
 use hawser_protocol::GroupId;
 use indicatif::{HumanBytes, ProgressBar};
@@ -16,9 +16,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::options::{Options, passphrase};
 use crate::exit::{Stop, is_queued};
 
-pub(super) const PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(30);
 /// How long to look for a relay when what the device already has would do.
-pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const SHORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a command that names one group stays for what is queued in the others.
 const OTHER_GROUPS: Duration = Duration::from_secs(2);
 /// Quicker work than this shows no spinner.
@@ -39,9 +39,9 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub(super) async fn open(options: Options, awaits_wishes: bool) -> Result<Self> {
+    pub(super) async fn open(options: Options, awaits_intents: bool) -> Result<Self> {
         let home = options.home()?;
-        let open = |secret| Client::open_for(&home, secret, awaits_wishes);
+        let open = |secret| Client::open_for(&home, secret, awaits_intents);
         let client = match open(Secret::KeyFile(options.key_file()?)).await {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
@@ -49,7 +49,7 @@ impl Session {
         let (failed, named, waited) = Default::default();
         let session = Self { client: client?, options, failed, named, waited };
         // Another process may have the device, and a person should see why nothing happens.
-        if session.wait(PATIENCE, session.client.inspect(|_| ())).await.transpose()?.is_none() {
+        if session.wait(TIMEOUT, session.client.inspect(|_| ())).await.transpose()?.is_none() {
             session.client.inspect(|_| ()).await?;
         }
         session.waited.take();
@@ -71,7 +71,7 @@ impl Session {
 
     /// Waits for an answer from the relays.
     pub(super) async fn ask<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T> {
-        let answer = self.wait(PATIENCE, work).await.ok_or_else(|| self.give_up(Stop::Offline))?;
+        let answer = self.wait(TIMEOUT, work).await.ok_or_else(|| self.give_up(Stop::Offline))?;
         self.waited.take();
         Ok(answer?)
     }
@@ -83,7 +83,7 @@ impl Session {
     ) -> Result<T> {
         let queued =
             || if self.client.state().borrow().relays_full { Stop::Full } else { Stop::Queued };
-        let ended = self.wait(PATIENCE, work).await.ok_or_else(|| self.give_up(queued()))?;
+        let ended = self.wait(TIMEOUT, work).await.ok_or_else(|| self.give_up(queued()))?;
         self.waited.take();
         ended.map_err(crate::exit::after_queuing)
     }
@@ -129,7 +129,7 @@ impl Session {
 
     /// Tells the user why a message will not go at once, if it waits for an earlier change.
     pub(super) async fn explain_hold(&self, ticket: Ticket) -> Result<()> {
-        if let Errand::Message(id) = ticket.errand
+        if let Operation::Message(id) = ticket.operation
             && let Some(hold) = self.view(ticket.group, move |group| group.hold(id)).await?
         {
             eprintln!("hawser: the message is queued; {}", super::text::hold(hold));
@@ -142,12 +142,12 @@ impl Session {
     pub(super) async fn connect(&self) {
         let mut state = self.client.state();
         let connected = state.wait_for(|it| it.relay.is_some() || it.failure.is_some());
-        drop(self.wait(SHORT_PATIENCE, connected).await);
+        drop(self.wait(SHORT_TIMEOUT, connected).await);
     }
 
     /// Catches up on the group that the command names, or else on all.
     pub(super) async fn catch_up(&self) -> Result<()> {
-        self.catch_up_on(self.scope(), PATIENCE).await
+        self.catch_up_on(self.scope(), TIMEOUT).await
     }
 
     /// Catches up if it can, and otherwise warns that what follows may be old.
@@ -157,7 +157,7 @@ impl Session {
 
     /// Returns whether it has caught up, and warns if not.
     pub(super) async fn try_catch_up(&self, on: CatchUp) -> Result<bool> {
-        let Err(error) = self.catch_up_on(on, SHORT_PATIENCE).await else { return Ok(true) };
+        let Err(error) = self.catch_up_on(on, SHORT_TIMEOUT).await else { return Ok(true) };
         if error.downcast_ref().is_some_and(|it| !matches!(it, Error::Rejected(_))) {
             return Err(error).context("cannot catch up");
         }
@@ -167,8 +167,8 @@ impl Session {
         Ok(false)
     }
 
-    async fn catch_up_on(&self, on: CatchUp, patience: Duration) -> Result<()> {
-        match self.wait(patience, self.client.catch_up_on(on)).await {
+    async fn catch_up_on(&self, on: CatchUp, time_limit: Duration) -> Result<()> {
+        match self.wait(time_limit, self.client.catch_up_on(on)).await {
             Some(result) => Ok(result?),
             None => {
                 let behind = self.client.inspect(move |device| behind(device, on)).await?;
@@ -193,7 +193,7 @@ impl Session {
             if self.view(ticket.group, |it| it.is_rolled_back() || it.is_set_aside()).await? {
                 continue;
             }
-            match self.wait(SHORT_PATIENCE, self.client.outcome(ticket)).await {
+            match self.wait(SHORT_TIMEOUT, self.client.outcome(ticket)).await {
                 // The user is told of a failure when the command ends.
                 Some(Ok(_) | Err(Error::Refused(_) | Error::Partial(_) | Error::Unknown(_))) => {}
                 Some(Err(error)) => return Err(error.into()),
@@ -204,12 +204,12 @@ impl Session {
         let is_posting = move |it: GroupView| {
             is_own(it.id()) && it.status() == Status::Member && it.is_posting()
         };
-        self.stay_while(SHORT_PATIENCE, is_posting).await?;
+        self.stay_while(SHORT_TIMEOUT, is_posting).await?;
         let has_work = move |it: GroupView| match it.status() {
             _ if is_own(it.id()) => false,
             Status::Unconfirmed => false,
             Status::Creating | Status::Rejoining => it.request().is_none(),
-            _ => it.is_posting() || it.wishes().next().is_some(),
+            _ => it.is_posting() || it.intents().next().is_some(),
         };
         self.stay_while(OTHER_GROUPS, has_work).await
     }
@@ -254,16 +254,17 @@ impl Session {
                 Kind::Unknown { reason, .. } => ("may have failed", reason),
                 _ => continue,
             };
-            let what = if let Some(Errand::Message(_)) = ends { "message" } else { "change" };
+            let what = if let Some(Operation::Message(_)) = ends { "message" } else { "change" };
             let name = self.view(group, |it| it.name().to_owned()).await.unwrap_or_default();
             let notice = format!("a {what} that was queued for \"{name}\" {fate}: {reason}");
-            let is_own =
-                ends.is_some_and(|errand| self.failed.borrow().contains(&Ticket { group, errand }));
+            let is_own = ends.is_some_and(|operation| {
+                self.failed.borrow().contains(&Ticket { group, operation })
+            });
             let is_given = matches!(gives, Some(Error::Refused(it) | Error::Partial(it) | Error::Unknown(it)) if *it == reason);
             if !(is_own && is_given) {
                 eprintln!("hawser: {}", super::text::line(&notice));
             }
-            if let Some(Errand::Wish(_)) = ends {
+            if let Some(Operation::Intent(_)) = ends {
                 self.client.dismiss_failed_removal(group).await?;
             }
         }
@@ -275,12 +276,12 @@ impl Session {
 
     /// Shows progress, and gives up once `--timeout` has gone. Without that, it gives up when there
     /// has been no progress for this long.
-    async fn wait<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+    async fn wait<T>(&self, time_limit: Duration, work: impl Future<Output = T>) -> Option<T> {
         let began = Instant::now();
         let done = match self.time_left() {
             // An answer that the device already has takes a moment too.
             Some(left) => timeout(left.max(SPIN), self.watch(None, work)).await.ok().flatten(),
-            None => self.watch(Some(patience), work).await,
+            None => self.watch(Some(time_limit), work).await,
         };
         self.waited.update(|waited| waited + began.elapsed());
         done
@@ -288,7 +289,7 @@ impl Session {
 
     async fn watch<T>(
         &self,
-        patience: Option<Duration>,
+        time_limit: Option<Duration>,
         work: impl Future<Output = T>,
     ) -> Option<T> {
         let (mut work, began, state) = (std::pin::pin!(work), Instant::now(), self.client.state());
@@ -306,8 +307,9 @@ impl Session {
                 since = Instant::now();
             }
             // Room will hardly come soon, but a removal needs none, and may still be on its way.
-            let patience = patience.map(|it| if state.relays_full { SHORT_PATIENCE } else { it });
-            if patience.is_some_and(|patience| since.elapsed() >= patience) {
+            let time_limit =
+                time_limit.map(|it| if state.relays_full { SHORT_TIMEOUT } else { it });
+            if time_limit.is_some_and(|time_limit| since.elapsed() >= time_limit) {
                 return None;
             }
             if began.elapsed() > QUIET {
@@ -322,9 +324,9 @@ impl Session {
 pub(super) fn queued(device: &Device) -> Vec<Ticket> {
     let groups = device.groups().filter(|group| !group.is_departing(device.id()));
     let tickets = groups.flat_map(|view| {
-        let messages = view.unsent().map(|(id, _)| id).map(Errand::Message);
-        let errands = messages.chain(view.wishes().map(Errand::Wish));
-        errands.map(move |errand| Ticket { group: view.id(), errand })
+        let messages = view.unsent().map(|(id, _)| id).map(Operation::Message);
+        let operations = messages.chain(view.intents().map(Operation::Intent));
+        operations.map(move |operation| Ticket { group: view.id(), operation })
     });
     tickets.collect()
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anstyle::{AnsiColor, Style};
 use hawser_client::Hold;
-use hawser_client::conversation::{Said, Words};
+use hawser_client::conversation::{MessageView, Words};
 use hawser_client::timeline::{Cause, Entry, Kind};
 use hawser_client::{GroupRequest, GroupView, Label, Peer};
 use hawser_protocol::wire::payload::Kind as Says;
@@ -154,7 +154,7 @@ pub(super) fn payload(bytes: &[u8]) -> String {
 }
 
 /// A message as it now reads, with its number and its reactions.
-pub(super) fn said(time_ms: u64, said: &Said) -> String {
+pub(super) fn said(time_ms: u64, said: &MessageView) -> String {
     let words = match &said.words {
         Words::Text(text) => captioned(said.file.as_deref(), text),
         Words::Deleted => "[deleted]".into(),

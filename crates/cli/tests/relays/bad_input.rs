@@ -8,7 +8,7 @@ use hawser_protocol::limits::{FRAME_BYTES, MESSAGE_BYTES};
 use hawser_protocol::wire::{Commit, Enter, Follow, Hello, Post, Reason};
 use tungstenite::Message;
 
-use crate::fleet::{Fleet, PATIENCE, eventually};
+use crate::fleet::{Fleet, TIMEOUT, eventually};
 use crate::line::{Line, hello};
 use crate::phone::{GROUP, Phone, identity};
 
@@ -39,7 +39,7 @@ fn malformed_and_oversized_frames() {
     assert_eq!(stranger.dismissal(), Reason::TooLarge);
 
     let mut plain = TcpStream::connect(&fleet.federation.nodes[0].address).unwrap();
-    plain.set_read_timeout(Some(PATIENCE)).unwrap();
+    plain.set_read_timeout(Some(TIMEOUT)).unwrap();
     plain.write_all(b"GET /v1 HTTP/1.1\r\n\r\n").unwrap();
     let mut alert = Vec::new();
     plain.read_to_end(&mut alert).unwrap();

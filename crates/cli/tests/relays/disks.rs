@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use crate::fleet::{FORGETFUL, Fleet, PATIENCE, eventually};
+use crate::fleet::{FORGETFUL, Fleet, TIMEOUT, eventually};
 use crate::member::{Member, said, text};
 
 const MIB: u64 = 1 << 20;
@@ -263,7 +263,7 @@ fn a_node_that_cannot_write_fragments_is_not_counted_as_spare() {
     // The figure is also 0 while a busy node is out of touch, so one answer of 0 proves nothing.
     let began = Instant::now();
     std::thread::sleep(Duration::from_secs(5));
-    while began.elapsed() < PATIENCE {
+    while began.elapsed() < TIMEOUT {
         assert_eq!(fleet.metric(0, "spare_nodes"), 0, "it is counted as spare");
         std::thread::sleep(Duration::from_millis(100));
     }

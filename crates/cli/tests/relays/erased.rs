@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::fleet::{Fleet, HAWSER, PATIENCE};
+use crate::fleet::{Fleet, HAWSER, TIMEOUT};
 use crate::member::{Member, Running, said};
 
 /// Bram has seen a message whose time is now up. He has yet to fetch one that is deleted far later in
@@ -86,7 +86,7 @@ fn chat_shows_nothing_that_was_gone_before_it_began() {
     std::thread::spawn(move || {
         screen.lines().map_while(Result::ok).try_for_each(|it| sender.send(it))
     });
-    let lines = std::iter::repeat_with(|| shown.recv_timeout(PATIENCE).expect("another line"));
+    let lines = std::iter::repeat_with(|| shown.recv_timeout(TIMEOUT).expect("another line"));
     let lines = lines.take_while(|it| !it.contains("the end"));
     let secrets = Vec::from_iter(lines.filter(|it| it.contains("secret")));
     chat.stdin.as_mut().unwrap().write_all(b"/quit\r").unwrap();

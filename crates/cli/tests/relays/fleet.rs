@@ -20,7 +20,7 @@ use tempfile::TempDir;
 
 pub(crate) const HAWSER: &str = env!("CARGO_BIN_EXE_hawser");
 /// Far longer than anything should take, even on a busy machine.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Settings under which history is soon nowhere but in the archive's fragments.
 pub(crate) const FORGETFUL: &str = "[limits]\npage_cache_mib = 0\nrequest_kib_per_s = 999999
@@ -165,7 +165,7 @@ impl Fleet {
     /// Runs `hawser admin`, which would otherwise wait for ever for a change that cannot finish.
     fn run_admin(&self, args: &[&str]) -> Output {
         let mut command = Command::new("timeout");
-        command.args([&(3 * PATIENCE).as_secs().to_string(), HAWSER, "admin"]).args(args);
+        command.args([&(3 * TIMEOUT).as_secs().to_string(), HAWSER, "admin"]).args(args);
         command.env_remove("HAWSER_FEDERATION").current_dir(&self.dir).output().unwrap()
     }
 
@@ -233,7 +233,7 @@ impl Fleet {
     /// The status code and body of an administrative request.
     pub(crate) fn get(&self, node: usize, path: &str) -> Option<(u16, String)> {
         let mut socket = TcpStream::connect(self.admin_address(node)).ok()?;
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).ok()?;
         let mut response = String::new();
         socket.read_to_string(&mut response).ok()?;
@@ -316,7 +316,7 @@ pub(crate) fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) 
         if let Some(outcome) = attempt() {
             return outcome;
         }
-        assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+        assert!(began.elapsed() < TIMEOUT, "gave up waiting for {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
 }

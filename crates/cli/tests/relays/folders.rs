@@ -11,7 +11,7 @@ use hawser_relay::admin::{Operator, Order, OrderError};
 use hawser_relay::federation::{Directory, Federation};
 use tempfile::TempDir;
 
-use crate::fleet::{Fleet, HAWSER, PATIENCE, eventually};
+use crate::fleet::{Fleet, HAWSER, TIMEOUT, eventually};
 use crate::member::Member;
 
 /// A copy of a fleet's folder, as a second operator would have.
@@ -34,7 +34,7 @@ impl Copy {
 
     fn admin(&self, args: &[&str]) -> Output {
         let mut command = Command::new("timeout");
-        command.args([&PATIENCE.as_secs().to_string(), HAWSER, "admin", "--federation"]);
+        command.args([&TIMEOUT.as_secs().to_string(), HAWSER, "admin", "--federation"]);
         command.arg(self.path()).args(args).output().unwrap()
     }
 
@@ -321,7 +321,7 @@ fn a_command_that_has_waited_keeps_what_others_wrote_in_the_folder_meanwhile() {
     let mut fleet = Fleet::start(3, "");
     fleet.admin(&["certify", "mistake,r0,127.0.0.1:1"]);
     let mut command = Command::new("timeout");
-    command.args([&(3 * PATIENCE).as_secs().to_string(), HAWSER, "admin", "move"]);
+    command.args([&(3 * TIMEOUT).as_secs().to_string(), HAWSER, "admin", "move"]);
     command.arg(format!("n0,{}", fleet.address(0))).arg("--federation").arg(fleet.dir.path());
     [1, 2].into_iter().for_each(|node| _ = fleet.end(node, "KILL"));
     let mut waiting = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();

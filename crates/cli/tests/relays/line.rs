@@ -13,7 +13,7 @@ use hawser_protocol::{Identity, PATH};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tungstenite::WebSocket;
 
-use crate::fleet::{Fleet, PATIENCE};
+use crate::fleet::{Fleet, TIMEOUT};
 
 pub(crate) struct Line {
     pub(crate) socket: WebSocket<StreamOwned<ClientConnection, TcpStream>>,
@@ -40,7 +40,7 @@ impl Line {
         let tls = ClientConnection::new(config.with_no_client_auth().into(), name).unwrap();
         let tcp = TcpStream::connect(&member.address).ok()?;
         tcp.set_nodelay(true).unwrap();
-        tcp.set_read_timeout(Some(PATIENCE)).unwrap();
+        tcp.set_read_timeout(Some(TIMEOUT)).unwrap();
         let url = format!("wss://{}{PATH}", member.address);
         let (socket, _) = tungstenite::client(url, StreamOwned::new(tls, tcp)).ok()?;
         socket.get_ref().sock.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
@@ -100,7 +100,7 @@ impl Line {
         let began = Instant::now();
         loop {
             match self.next() {
-                Err(Silence::Quiet) => assert!(began.elapsed() < PATIENCE, "the relay is silent"),
+                Err(Silence::Quiet) => assert!(began.elapsed() < TIMEOUT, "the relay is silent"),
                 outcome => return outcome.ok(),
             }
         }

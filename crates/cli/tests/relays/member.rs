@@ -7,7 +7,7 @@ use std::sync::mpsc;
 
 use serde_json::Value;
 
-use crate::fleet::{Fleet, HAWSER, PATIENCE, eventually};
+use crate::fleet::{Fleet, HAWSER, TIMEOUT, eventually};
 
 pub(crate) struct Member {
     pub(crate) home: PathBuf,
@@ -42,7 +42,7 @@ impl Member {
         command.args(args).env_clear().stdin(Stdio::null());
         command.env("HAWSER_HOME", &self.home).env("HAWSER_KEY_FILE", &self.key_file);
         command.envs(self.environment.clone());
-        command.env("HAWSER_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
+        command.env("HAWSER_TIMEOUT", format!("{}s", TIMEOUT.as_secs()));
         command
     }
 
@@ -122,7 +122,7 @@ pub(crate) struct Running {
 impl Running {
     #[track_caller]
     pub(crate) fn next(&self) -> Value {
-        self.lines.recv_timeout(PATIENCE).expect("another line")
+        self.lines.recv_timeout(TIMEOUT).expect("another line")
     }
 
     #[track_caller]

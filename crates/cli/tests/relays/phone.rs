@@ -13,7 +13,7 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, Trust, sequence_data};
 
-use crate::fleet::{Fleet, PATIENCE, eventually};
+use crate::fleet::{Fleet, TIMEOUT, eventually};
 use crate::line::{Line, Silence};
 
 /// Its home is region 0.
@@ -94,7 +94,7 @@ impl Phone {
         self.line.send(requests.into());
         let mut last = None;
         loop {
-            assert!(began.elapsed() < PATIENCE, "gave up; the last notice was {last:?}");
+            assert!(began.elapsed() < TIMEOUT, "gave up; the last notice was {last:?}");
             match self.line.next() {
                 Ok(Kind::Retry(_)) | Err(Silence::Quiet) => {
                     self.line.send([&self.outbox, requests].concat())

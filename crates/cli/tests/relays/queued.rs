@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 
-use crate::fleet::{Fleet, HAWSER, PATIENCE, eventually};
+use crate::fleet::{Fleet, HAWSER, TIMEOUT, eventually};
 use crate::member::{Member, text};
 
 /// Ana and Ben are the admins of a group with Cho, and Ben's device knows that.
@@ -142,7 +142,7 @@ fn a_line_that_is_typed_before_chat_has_shown_a_refused_removal_is_not_sent() {
         keys.write_all(typed.as_bytes()).unwrap();
         let mut text = String::new();
         while !text.contains(words) {
-            text += &shown.recv_timeout(PATIENCE).unwrap_or_else(|_| panic!("{words}: {text}"));
+            text += &shown.recv_timeout(TIMEOUT).unwrap_or_else(|_| panic!("{words}: {text}"));
         }
     };
     type_until("", "> ");

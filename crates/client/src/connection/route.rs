@@ -9,7 +9,7 @@
 
 use hawser_protocol::wire::Relay;
 
-use crate::chance::Chance;
+use crate::rng::DeviceRng;
 
 /// How long a failure counts against a relay.
 const SHUN_MS: u64 = 30_000;
@@ -53,7 +53,7 @@ impl Routes {
         relays: &[Relay],
         candidates: impl Iterator<Item = usize>,
         tried: &[usize],
-        chance: &mut Chance,
+        rng: &mut DeviceRng,
         now_ms: u64,
     ) -> Option<usize> {
         let run = tried.iter().rev().take_while(|&&other| !relays[other].retired).count();
@@ -65,7 +65,7 @@ impl Routes {
             let rank = 2 * in_region.count() + if self.is_home(relay) { 0 } else { 3 };
             let last_try = tried.iter().rposition(|&other| other == index);
             let is_put_back = relay.retired != wants_retired;
-            (last_try, self.is_shunned(index, now_ms), is_put_back, rank, chance.number())
+            (last_try, self.is_shunned(index, now_ms), is_put_back, rank, rng.number())
         })
     }
 }

@@ -3,7 +3,7 @@
 //! The link still works, and the relay may recover at any moment. When every relay is stalled, all
 //! devices are looking at once, so each must look rarely and at a time of its own.
 
-use crate::chance::Chance;
+use crate::rng::DeviceRng;
 
 /// How many times faster a device looks while its user waits.
 const URGENT_SPEEDUP: u64 = 8;
@@ -19,9 +19,9 @@ pub(super) struct Stall {
 }
 
 impl Stall {
-    pub(super) fn new(dial_every_ms: u32, chance: &mut Chance, now_ms: u64) -> Self {
+    pub(super) fn new(dial_every_ms: u32, rng: &mut DeviceRng, now_ms: u64) -> Self {
         let dial_every_ms = LONGEST_MS.min(dial_every_ms.into());
-        Self { dial_every_ms, since_ms: now_ms, share: chance.below(1000) }
+        Self { dial_every_ms, since_ms: now_ms, share: rng.below(1000) }
     }
 
     /// No dial should begin before this.
@@ -30,7 +30,7 @@ impl Stall {
         self.since_ms + pace_ms * self.share / 1000
     }
 
-    pub(super) fn dialled(&mut self, chance: &mut Chance, now_ms: u64) {
-        (self.since_ms, self.share) = (now_ms, chance.around(1000));
+    pub(super) fn dialled(&mut self, rng: &mut DeviceRng, now_ms: u64) {
+        (self.since_ms, self.share) = (now_ms, rng.around(1000));
     }
 }

@@ -43,7 +43,7 @@ fn read_up_to(entries: &mut [Entry], read: Position, now_ms: u64) -> Conversatio
 }
 
 fn words(conversation: &Conversation) -> Vec<Option<&str>> {
-    conversation.items().iter().filter_map(Item::said).map(Said::text).collect()
+    conversation.items().iter().filter_map(Item::said).map(MessageView::text).collect()
 }
 
 fn holds(entries: &[Entry], word: &str) -> bool {
@@ -112,7 +112,7 @@ fn only_anothers_message_that_disappears_unread_leaves_a_gap_and_that_has_none_o
         ("ada", Payload::edit(2, "secret two")),
         ("bram", text()),
     ]);
-    entries[3].ends = Some(crate::timeline::Errand::Message(1));
+    entries[3].ends = Some(crate::timeline::Operation::Message(1));
     let due_ms = 62_000 + 30 * 24 * 3_600_000;
     assert_eq!(words(&read_up_to(&mut entries, 1, due_ms - 1)), [Some("secret two")]);
     let conversation = read_up_to(&mut entries, 1, due_ms);
@@ -129,8 +129,10 @@ fn only_anothers_message_that_disappears_unread_leaves_a_gap_and_that_has_none_o
 fn a_disappearing_message_that_was_not_sent_leaves_only_its_failure() {
     let text = Text { body: "secret".into(), reply_to: 0, lifetime_s: 60, file: None };
     let failed = |payload| Kind::Failed { reason: "refused".into(), payload };
-    let (ends, kind) =
-        (Some(crate::timeline::Errand::Message(1)), failed(Some(Payload::from(text).to_bytes())));
+    let (ends, kind) = (
+        Some(crate::timeline::Operation::Message(1)),
+        failed(Some(Payload::from(text).to_bytes())),
+    );
     let mut entries = [Entry { group: GROUP, time_ms: 1000, ends, kind }];
     read(&mut entries, 60_999);
     assert!(holds(&entries, "secret"));
@@ -147,7 +149,7 @@ fn an_edit_that_failed_does_not_outlast_its_message() {
     ] {
         let text = Text { body: "secret one".into(), reply_to: 0, lifetime_s: 60, file: None };
         let mut entries = timeline([("ada", text.into())]);
-        let ends = Some(crate::timeline::Errand::Message(2));
+        let ends = Some(crate::timeline::Operation::Message(2));
         entries.push(Entry { group: GROUP, time_ms: 2000, ends, kind });
         let items = read(&mut entries, 61_000).into_items();
         assert_eq!((items.len(), entries[1].ends), (1, ends));

@@ -15,7 +15,7 @@ impl Device {
     }
 
     /// Fails if it has been told that it is revoked or has expired, so that nothing which it
-    /// queued would ever go. Messages, wishes and new groups are turned down by this.
+    /// queued would ever go. Messages, intents and new groups are turned down by this.
     pub fn check_valid(&self) -> Result<(), CommandError> {
         self.ending().map_or(Ok(()), |it| Err(it.clone().into()))
     }

@@ -18,9 +18,9 @@ use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{LookupId, MessageId, Peer};
 use crate::group::{Content, Group, GroupView, salt_label};
+use crate::intent::{Intent, IntentId};
 use crate::label::Label;
 use crate::roster::Roster;
-use crate::wish::{Wish, WishId};
 
 /// The longest payload. The rest of the relay's limit is for the envelope.
 pub const PAYLOAD_BYTES: usize = MESSAGE_BYTES - 512;
@@ -45,14 +45,13 @@ impl Device {
         if policy.lacks_admin() {
             policy.admins.push(cx.identity.account());
         }
-        let id =
-            GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.chance.rng());
+        let id = GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.rng.rng());
         let Label { name, topic } = Label::parse(name);
         let texts = salt_label(Some(name), Some(topic), cx);
         let extensions = LabelDigests::default().with(&texts).to_extensions(&policy);
         let me = cx.identity.mls();
         let keys =
-            hawser_mls::Group::create(&id.to_bytes(), extensions, &me, &cx.trust, cx.chance.rng());
+            hawser_mls::Group::create(&id.to_bytes(), extensions, &me, &cx.trust, cx.rng.rng());
         self.take_group(&texts, keys.map_err(Denial::from)?, true, now_ms)
     }
 
@@ -80,29 +79,29 @@ impl Device {
     }
 
     /// Queues a new name for the group, a new topic, or both, as [`Label::edit`](crate::Label::edit)
-    /// writes them. It is a wish, and ends in [`Ended`](crate::GroupEvent::Ended).
+    /// writes them. It is an intent, and ends in [`Ended`](crate::GroupEvent::Ended).
     /// Only an admin may, if the group has any.
     pub fn rename(
         &mut self,
         group: GroupId,
         name: &str,
         now_ms: u64,
-    ) -> Result<WishId, CommandError> {
+    ) -> Result<IntentId, CommandError> {
         check_length(name.len(), NAME_BYTES)?;
         Label::check_edit(name)?;
         self.write_in(group, now_ms, |group, cx| group.rename(name, cx))
     }
 
     /// Asks for a change. It ends in [`Ended`](crate::GroupEvent::Ended).
-    pub fn wish(
+    pub fn request_change(
         &mut self,
         group: GroupId,
-        wish: Wish,
+        intent: Intent,
         now_ms: u64,
-    ) -> Result<WishId, CommandError> {
-        match &wish {
-            Wish::SetPolicy(policy) => drop(Policy::of(&policy.to_extensions())?),
-            Wish::Remove(devices) if devices.contains(&self.cx.id) => {
+    ) -> Result<IntentId, CommandError> {
+        match &intent {
+            Intent::SetPolicy(policy) => drop(Policy::of(&policy.to_extensions())?),
+            Intent::Remove(devices) if devices.contains(&self.cx.id) => {
                 return Err(Reason::Invalid
                     .because("a device cannot remove itself, but it can leave")
                     .into());
@@ -113,7 +112,7 @@ impl Device {
         if self.group(group).and_then(|it| it.request()).is_some_and(|it| it.paused) {
             return Err(CommandError::Unaccepted);
         }
-        self.command(group, now_ms, |group, cx| group.wish(wish, cx))
+        self.command(group, now_ms, |group, cx| group.request_change(intent, cx))
     }
 
     /// Asks the relay whether these people are members, if the device has a backlog in the group.
@@ -138,9 +137,15 @@ impl Device {
     }
 
     /// Accepts an [unconfirmed](crate::Status::Unconfirmed) group as the one that the device knew,
-    /// given its [`Doubt`](crate::Doubt)'s number. Only a person who has looked should decide so.
-    pub fn confirm(&mut self, group: GroupId, doubt: u32, now_ms: u64) -> Result<(), CommandError> {
-        self.command(group, now_ms, |group, cx| group.confirm(doubt, cx))
+    /// given its [`UnverifiedRejoin`](crate::UnverifiedRejoin)'s number. Only a person who has
+    /// looked should decide so.
+    pub fn confirm(
+        &mut self,
+        group: GroupId,
+        unverified_rejoin: u32,
+        now_ms: u64,
+    ) -> Result<(), CommandError> {
+        self.command(group, now_ms, |group, cx| group.confirm(unverified_rejoin, cx))
     }
 
     /// Tries a group that was [set aside](GroupView::is_set_aside) for trouble again at once.
@@ -195,7 +200,7 @@ impl Device {
         let (federation, seen) = ((*self.federation).clone(), self.account.list().head());
         let issued_ms = self.cx.log_ms();
         let by_ms = issued_ms.saturating_add(valid_for_ms);
-        self.cx.identity.sponsor_at(issued_ms, federation, by_ms, seen, self.cx.chance.rng())
+        self.cx.identity.sponsor_at(issued_ms, federation, by_ms, seen, self.cx.rng.rng())
     }
 
     /// Its account's device list, as far as it has been told. That is empty until it first connects.
@@ -213,8 +218,8 @@ impl Device {
     }
 
     /// How many revocations and display names are waiting for the relays.
-    pub fn account_errands(&self) -> usize {
-        self.account.errands()
+    pub fn account_operations(&self) -> usize {
+        self.account.operations()
     }
 
     /// What the user must be told about their account, and has not dismissed.
@@ -289,7 +294,7 @@ impl Device {
             && self.account.is_settled()
             && self.push.is_settled()
             && !self.directory.is_waiting()
-            && self.cx.outlet.is_saved()
+            && self.cx.output.is_saved()
     }
 
     /// Every group that it knows, including those that it is no longer in, but for declined requests.

@@ -43,7 +43,7 @@ impl Device {
         {
             return Err(CommandError::OutboxFull);
         }
-        let parts = attachment.seal(file, self.cx.chance.rng());
+        let parts = attachment.seal(file, self.cx.rng.rng());
         let parts: Vec<_> = attachment.parts().zip(parts).collect();
         let payload = Payload::from(text).to_bytes();
         check_length(payload.len(), PAYLOAD_BYTES)?;
@@ -51,7 +51,7 @@ impl Device {
             let id = state.send(Content::Payload(payload.clone()), cx)?;
             for (index, ((digest, _), part)) in parts.into_iter().enumerate() {
                 cx.device.uploads.push(group, id, digest, part, true);
-                cx.device.outlet.touch(Key::FilePart(group, id, index));
+                cx.device.output.touch(Key::FilePart(group, id, index));
             }
             Ok((id, payload))
         })
@@ -129,9 +129,9 @@ impl Device {
     }
 
     pub(super) fn advance_files(&mut self) {
-        let Context { uploads, outlet, chance, now_ms, .. } = &mut self.cx;
+        let Context { uploads, output, rng, now_ms, .. } = &mut self.cx;
         let ready = |id| self.groups.get(&id).is_some_and(|group| group.view(id).is_caught_up());
-        uploads.advance(ready, outlet, chance, *now_ms);
+        uploads.advance(ready, output, rng, *now_ms);
         self.downloads.advance(&mut self.cx);
         self.repeat_by(self.cx.uploads.repeat.deadline());
         self.repeat_by(self.downloads.repeat.deadline());
@@ -153,7 +153,7 @@ impl Device {
     }
 
     pub(super) fn handle_receipt(&mut self, receipt: &Receipt) {
-        self.cx.uploads.handle_receipt(receipt, &mut self.cx.outlet, self.cx.now_ms);
+        self.cx.uploads.handle_receipt(receipt, &mut self.cx.output, self.cx.now_ms);
         if receipt.until_ms > 0 {
             self.stir(receipt.group);
         }
@@ -161,19 +161,19 @@ impl Device {
 
     pub(super) fn handle_slice(&mut self, slice: &Slice) {
         if !self.downloads.handle_slice(slice, &mut self.cx) {
-            self.connection.move_on(&mut self.cx.chance, self.cx.now_ms);
+            self.connection.move_on(&mut self.cx.rng, self.cx.now_ms);
         }
     }
 
     pub(super) fn handle_upload_refusal(&mut self, refusal: &Refusal) {
-        let Context { uploads, chance, now_ms, .. } = &mut self.cx;
+        let Context { uploads, rng, now_ms, .. } = &mut self.cx;
         let Some(id) = uploads.message_of(refusal.group, refusal.number) else { return };
         match refusal.reason() {
             // If the policy forbids it, the commit that says so will fail the message.
             reason if reason.is_final() && reason != Reason::Forbidden => {
                 self.withdraw(refusal.group, id, reason.because(&refusal.detail));
             }
-            _ => uploads.repeat.refused(refusal, chance, *now_ms),
+            _ => uploads.repeat.refused(refusal, rng, *now_ms),
         }
     }
 

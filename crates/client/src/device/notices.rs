@@ -19,7 +19,7 @@ use crate::group::Group;
 use crate::shelf::Shelf;
 use crate::store::Key;
 
-/// The most extra patience that a relay can ask for.
+/// The most extra time that a relay can ask for.
 const BUSY_MS: u64 = 8192;
 /// The most that is kept of a relay's words for people, which are stored and shown.
 const DETAIL_BYTES: usize = 500;
@@ -132,15 +132,15 @@ impl Device {
             Kind::PushSaved(saved) => self.push.handle_saved(saved.id, &mut self.cx),
             Kind::Retry(_) => self.retry(),
             Kind::Stalled(stall) => {
-                self.connection.stalled(stall.dial_every_ms, &mut self.cx.chance, self.cx.now_ms);
-                self.cx.outlet.event(Event::Stalled(true));
+                self.connection.stalled(stall.dial_every_ms, &mut self.cx.rng, self.cx.now_ms);
+                self.cx.output.event(Event::Stalled(true));
             }
             Kind::Resumed(_) => {
                 if self.connection.is_stalled() {
                     self.groups.values_mut().for_each(|group| group.excuse_silence());
                 }
                 self.connection.resumed();
-                self.cx.outlet.event(Event::Stalled(false));
+                self.cx.output.event(Event::Stalled(false));
                 self.retry();
             }
             Kind::Busy(busy) => self.set_busy_ms(busy.delay_ms.into()),
@@ -189,7 +189,7 @@ impl Device {
         let Some(relay) = self.connection.dialling(link) else { return };
         // A proof for another node's name would let this one pose as the device there.
         if !self.cx.config.any_relay && challenge.node != self.federation.relays[relay].name {
-            return self.connection.abandon(link, 0, &mut self.cx.chance, self.cx.now_ms);
+            return self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
         }
         self.connection.challenged(link, self.cx.now_ms);
         self.notice_disconnection();
@@ -218,14 +218,14 @@ impl Device {
 
     fn handle_ready(&mut self, ready: Ready) {
         if self.rejection.take().is_some() {
-            self.cx.outlet.touch(Key::Rejection);
+            self.cx.output.touch(Key::Rejection);
         }
-        self.connection.accepted(&mut self.cx.chance, self.cx.now_ms);
+        self.connection.accepted(&mut self.cx.rng, self.cx.now_ms);
         self.cx.connected = true;
         self.cx.clock_trusted_ms = 0;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
         if let Some(relay) = self.connection.relay() {
-            self.cx.outlet.event(Event::Connected { relay });
+            self.cx.output.event(Event::Connected { relay });
         }
         self.cx.learn_retention(ready.retention);
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
@@ -239,10 +239,10 @@ impl Device {
             Arc::make_mut(&mut self.federation).learn_relays(listed);
             self.connection.set_federation(
                 Arc::clone(&self.federation),
-                &mut self.cx.chance,
+                &mut self.cx.rng,
                 self.cx.now_ms,
             );
-            self.cx.outlet.touch(Key::Identity);
+            self.cx.output.touch(Key::Identity);
         }
     }
 
@@ -255,13 +255,13 @@ impl Device {
             self.online = false;
             self.connection.stop();
             self.notice_disconnection();
-            self.cx.outlet.touch(Key::Rejection);
+            self.cx.output.touch(Key::Rejection);
             let denial = self.rejection.insert(reason.because(&refusal.detail));
-            self.cx.outlet.event(Event::Rejected(denial.clone()));
+            self.cx.output.event(Event::Rejected(denial.clone()));
         } else {
             // One node's being cut off is no reason to keep away from the others.
             let wait_ms = if reason == Reason::Overloaded { refusal.retry_after_ms } else { 0 };
-            self.connection.rebuffed(link, wait_ms.into(), &mut self.cx.chance, self.cx.now_ms);
+            self.connection.rebuffed(link, wait_ms.into(), &mut self.cx.rng, self.cx.now_ms);
         }
     }
 
@@ -291,7 +291,7 @@ impl Device {
     fn asker(&self, id: u64) -> Option<GroupId> {
         let asked =
             |group: &GroupId| self.groups.get(group).is_some_and(|group| group.is_asking(id));
-        self.errands.iter().copied().find(asked)
+        self.operations.iter().copied().find(asked)
     }
 }
 

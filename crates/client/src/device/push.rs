@@ -65,7 +65,7 @@ impl Device {
     pub(super) fn advance_push(&mut self) {
         if self.push.due_ms().is_some_and(|due_ms| due_ms <= self.cx.now_ms) {
             let report = self.push_report();
-            self.cx.outlet.request(report.into());
+            self.cx.output.request(report.into());
         }
         self.wake_by(self.push.due_ms());
         self.repeat_by(self.push.repeat.deadline());
@@ -73,7 +73,7 @@ impl Device {
 
     /// Tells the relays, just before the link closes, of what was read since the last report.
     pub(super) fn report_going_offline(&mut self) {
-        if self.cx.connected && self.push.is_in_use() && self.cx.outlet.is_saved() {
+        if self.cx.connected && self.push.is_in_use() && self.cx.output.is_saved() {
             let report = PushReport { awake: false, ..self.push_report() };
             self.connection.send([report.into()]);
         }

@@ -34,7 +34,7 @@ impl Device {
     }
 
     /// Leaves a group at once, without reading on or waiting for any other member, as
-    /// [`Wish::Leave`](crate::Wish::Leave) does. What is queued there fails. A
+    /// [`Intent::Leave`](crate::Intent::Leave) does. What is queued there fails. A
     /// [request](crate::GroupRequest) is also forgotten, which makes room for another. What the
     /// device has from an earlier membership, which was not a request, is kept.
     pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
@@ -188,7 +188,7 @@ impl Device {
         cursors.truncate(FOLLOWED + LISTED);
         let accepted = cursors.partition_point(|(Reverse((accepted, _)), _)| *accepted) as u32;
         let cursors = cursors.into_iter().map(|(_, cursor)| cursor).collect();
-        self.cx.outlet.request(Offers { cursors, accepted, id }.into());
+        self.cx.output.request(Offers { cursors, accepted, id }.into());
         self.inbox.backlog.note_asked(self.cx.now_ms);
     }
 }

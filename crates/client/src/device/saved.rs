@@ -9,10 +9,10 @@ use hawser_protocol::wire::{Enrolment, Federation, Message, Reason};
 use hawser_protocol::{GroupId, Identity};
 
 use super::Device;
-use crate::chance::Chance;
 use crate::config::Config;
 use crate::group::Group;
 use crate::migration;
+use crate::rng::DeviceRng;
 use crate::store::{Batch, FORMAT, Key, LoadError, Part, decode, encode};
 
 impl Device {
@@ -43,9 +43,10 @@ impl Device {
         let (values, migrated) = migration::read(pairs)?;
         let (identity, federation) =
             load_identity(values.get(&Key::Identity).ok_or(LoadError::Damaged)?)?;
-        let mut device = Self::assemble(identity, Arc::new(federation), config, Chance::new(seed));
+        let mut device =
+            Self::assemble(identity, Arc::new(federation), config, DeviceRng::new(seed));
         let mut groups: BTreeMap<GroupId, Vec<(Part, &[u8])>> = BTreeMap::new();
-        device.cx.outlet.stage_migration(migrated);
+        device.cx.output.stage_migration(migrated);
         for (key, value) in &values {
             match key.clone() {
                 Key::Format | Key::Identity | Key::CommitPage(..) => {}
@@ -86,8 +87,8 @@ impl Device {
     /// All that has changed since the last batch, unless that one is still being saved. The later
     /// this is called, the more it covers for the same cost.
     pub fn poll_batch(&mut self) -> Option<Batch> {
-        let (keys, events) = self.cx.outlet.begin_batch()?;
-        let migrated = self.cx.outlet.take_migration().into_iter();
+        let (keys, events) = self.cx.output.begin_batch()?;
+        let migrated = self.cx.output.take_migration().into_iter();
         let mut changes = Vec::from_iter(
             migrated.map(|(key, value)| (encode(&key), value.map(|it| it.to_vec()))),
         );
@@ -109,7 +110,7 @@ impl Device {
 
     /// The last batch is durable.
     pub fn handle_saved(&mut self) {
-        if self.cx.outlet.end_batch()
+        if self.cx.output.end_batch()
             && !std::mem::replace(&mut self.identity_saved, true)
             && self.online
         {
@@ -123,7 +124,7 @@ impl Device {
     pub fn poll_read(&self) -> Option<Vec<u8>> {
         let wanted = |id: &GroupId| Some(Key::CommitPage(*id, self.groups.get(id)?.wanted_page()?));
         // The page may be in the batch that is being saved.
-        let key = self.unsettled.iter().find_map(wanted).filter(|_| self.cx.outlet.is_saved());
+        let key = self.unsettled.iter().find_map(wanted).filter(|_| self.cx.output.is_saved());
         key.as_ref().map(encode)
     }
 

@@ -9,8 +9,8 @@ use hawser_protocol::wire::{LabelTexts, Need, Policy};
 
 use super::claims::Claims;
 use super::edit::Edit;
-use super::wishes::{Aim, Pending, Wishes};
-use crate::wish::WishId;
+use super::intents::{Aim, Intents, Pending};
+use crate::intent::IntentId;
 
 #[derive(Debug, Default)]
 pub(super) struct Agenda<'a> {
@@ -24,9 +24,9 @@ pub(super) struct Agenda<'a> {
     pub(super) remove_owners: BTreeSet<DeviceId>,
     pub(super) policy: Option<&'a Policy>,
     pub(super) rename: Option<&'a LabelTexts>,
-    /// The wishes behind all this, and those behind the removals alone.
-    pub(super) wishes: Vec<WishId>,
-    pub(super) removals: Vec<WishId>,
+    /// The intents behind all this, and those behind the removals alone.
+    pub(super) intents: Vec<IntentId>,
+    pub(super) removals: Vec<IntentId>,
     /// A commit that carried one of them was refused, so the next carries nothing else.
     pub(super) alone: bool,
     /// For a device that is rejoining: the epoch that it could not enter.
@@ -34,17 +34,22 @@ pub(super) struct Agenda<'a> {
 }
 
 impl<'a> Agenda<'a> {
-    pub(super) fn new(me: DeviceId, wishes: &'a Wishes, claims: &'a Claims, rotate: bool) -> Self {
+    pub(super) fn new(
+        me: DeviceId,
+        intents: &'a Intents,
+        claims: &'a Claims,
+        rotate: bool,
+    ) -> Self {
         let mut agenda = Self { rotate, ..Self::default() };
         // A suspect goes alone, but not ahead of a removal, as the relay may put it off.
-        let is_removing = wishes.begun().any(Pending::is_removing);
-        let may_lead = |wish: &&Pending| wish.is_removing() || !is_removing;
-        for wish in wishes.begun().filter(|wish| wish.is_suspect()).filter(may_lead) {
-            agenda.alone = agenda.alone || agenda.take_on(me, wish, claims);
+        let is_removing = intents.begun().any(Pending::is_removing);
+        let may_lead = |intent: &&Pending| intent.is_removing() || !is_removing;
+        for intent in intents.begun().filter(|intent| intent.is_suspect()).filter(may_lead) {
+            agenda.alone = agenda.alone || agenda.take_on(me, intent, claims);
         }
         if !agenda.alone {
-            for wish in wishes.begun().filter(|wish| !wish.is_suspect()) {
-                agenda.take_on(me, wish, claims);
+            for intent in intents.begun().filter(|intent| !intent.is_suspect()) {
+                agenda.take_on(me, intent, claims);
             }
         }
         agenda
@@ -54,17 +59,17 @@ impl<'a> Agenda<'a> {
     pub(super) fn take_on_removals(
         &mut self,
         me: DeviceId,
-        wishes: &'a Wishes,
+        intents: &'a Intents,
         claims: &'a Claims,
     ) {
-        for wish in wishes.begun().filter(|wish| matches!(wish.aim, Aim::Remove(_))) {
-            self.take_on(me, wish, claims);
+        for intent in intents.begun().filter(|intent| matches!(intent.aim, Aim::Remove(_))) {
+            self.take_on(me, intent, claims);
         }
     }
 
-    /// Returns whether the wish is ready.
-    fn take_on(&mut self, me: DeviceId, wish: &'a Pending, claims: &'a Claims) -> bool {
-        match &wish.aim {
+    /// Returns whether the intent is ready.
+    fn take_on(&mut self, me: DeviceId, intent: &'a Pending, claims: &'a Claims) -> bool {
+        match &intent.aim {
             Aim::Add(targets) => match claims.packages(targets) {
                 Some(packages) => {
                     self.add.extend(packages);
@@ -81,12 +86,12 @@ impl<'a> Agenda<'a> {
             Aim::Leave => self.remove.extend([me]),
             Aim::Rotate => self.rotate = true,
             Aim::Policy(Edit::Label(texts)) => self.rename = Some(texts),
-            Aim::Policy(_) => self.policy = wish.draft.as_ref(),
+            Aim::Policy(_) => self.policy = intent.draft.as_ref(),
         }
-        if matches!(wish.aim, Aim::Remove(_) | Aim::Leave) {
-            self.removals.push(wish.id);
+        if matches!(intent.aim, Aim::Remove(_) | Aim::Leave) {
+            self.removals.push(intent.id);
         }
-        self.wishes.push(wish.id);
+        self.intents.push(intent.id);
         true
     }
 

@@ -66,7 +66,7 @@ impl Breaker {
         let earlier = self.failures.take().filter(|failures| failures.cursor == cursor);
         let count = earlier.as_ref().map_or(0, |failures| failures.count);
         let is_new = earlier.is_none_or(|it| discriminant(&it.trouble) != discriminant(&trouble));
-        let wait_ms = cx.device.chance.around(1000 * BACKOFF_S[count.min(BACKOFF_S.len() - 1)]);
+        let wait_ms = cx.device.rng.around(1000 * BACKOFF_S[count.min(BACKOFF_S.len() - 1)]);
         let retry_ms = Some(cx.device.now_ms + wait_ms);
         self.failures = Some(Box::new(Failures { trouble, cursor, count: count + 1, retry_ms }));
         // After a broken connection the device is on another relay already.

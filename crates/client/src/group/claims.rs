@@ -4,7 +4,7 @@
 //!
 //! With a claim goes a signed Addition, by which another member can finish if this device goes
 //! away. Only a new leaf key takes that back, so a device that cannot be added is first *denied*,
-//! and its wish is refused once the key has been replaced.
+//! and its intent is refused once the key has been replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,10 +14,10 @@ use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Addition, Claim, Lookup};
 use hawser_protocol::{Denial, DeviceId};
 
+use super::intents::Intents;
 use super::targets::Entrants;
-use super::wishes::Wishes;
 use crate::context::Scope;
-use crate::repeat::Repeat;
+use crate::retry_timer::RetryTimer;
 use crate::roster::Roster;
 
 /// The most questions that are unanswered at once.
@@ -40,19 +40,19 @@ pub(super) struct Claims {
     /// Devices of which an expired package has come.
     excused: BTreeSet<DeviceId>,
     /// The first few claims' ids, and whether the relay has their Additions.
-    standing: BTreeMap<DeviceId, (u64, bool)>,
+    membership: BTreeMap<DeviceId, (u64, bool)>,
     denied: BTreeMap<DeviceId, Denial>,
     /// For each person, the latest revocation that was known when they were last looked up.
     pub(super) revocations_known: BTreeMap<String, u64>,
     /// Whether the open questions have been put on this connection.
     sent: bool,
-    pub(super) repeat: Repeat,
+    pub(super) repeat: RetryTimer,
 }
 
 impl Claims {
-    /// Asks for what the wishes lack.
-    pub(super) fn advance(&mut self, wishes: &Wishes, cx: &mut Scope) {
-        if wishes.additions().next().is_none() {
+    /// Asks for what the intents lack.
+    pub(super) fn advance(&mut self, intents: &Intents, cx: &mut Scope) {
+        if intents.additions().next().is_none() {
             *self = Self::default();
             return;
         }
@@ -67,7 +67,7 @@ impl Claims {
             return;
         }
         let asked: BTreeSet<&Question> = self.open.values().collect();
-        let lacking = wishes.additions().flat_map(|Entrants { devices, people, .. }| {
+        let lacking = intents.additions().flat_map(|Entrants { devices, people, .. }| {
             let unclaimed = devices.iter().filter(|device| !self.is_settled(device));
             let people = people.iter().cloned().map(Question::Devices);
             people.chain(unclaimed.copied().map(Question::Package))
@@ -78,7 +78,7 @@ impl Claims {
             self.open.iter().for_each(|(id, question)| put(*id, question, cx));
         }
         for question in fresh {
-            let id = cx.device.chance.number();
+            let id = cx.device.rng.number();
             put(id, &question, cx);
             match &question {
                 Question::Package(device) => self.claimed_ms.insert(*device, cx.device.log_ms()),
@@ -87,9 +87,9 @@ impl Claims {
                 }
             };
             if let Question::Package(device) = question
-                && (self.standing.len() < ASK_ADDITIONS || self.standing.contains_key(&device))
+                && (self.membership.len() < ASK_ADDITIONS || self.membership.contains_key(&device))
             {
-                self.standing.insert(device, (id, false));
+                self.membership.insert(device, (id, false));
             }
             self.open.insert(id, question);
         }
@@ -100,25 +100,25 @@ impl Claims {
 
     pub(super) fn rewind(&mut self) {
         self.sent = false;
-        self.standing.values_mut().for_each(|(_, told)| *told = false);
+        self.membership.values_mut().for_each(|(_, told)| *told = false);
     }
 
     /// Signs the Additions that the relay should have, and has not.
     pub(super) fn additions(
         &mut self,
-        wishes: &Wishes,
+        intents: &Intents,
         roster: &Roster,
         keys: &hawser_mls::Group,
         cx: &Scope,
     ) -> Vec<Addition> {
         let identity = &cx.device.identity;
-        self.standing.retain(|device, _| {
+        self.membership.retain(|device, _| {
             roster.policy().may_add_others(identity.account())
-                && wishes.additions().any(|targets| targets.devices.contains(device))
+                && intents.additions().any(|targets| targets.devices.contains(device))
         });
-        let may_be_barred = |device| wishes.additions().any(|it| it.may_be_barred(&device));
+        let may_be_barred = |device| intents.additions().any(|it| it.may_be_barred(&device));
         let untold =
-            self.standing.iter_mut().filter(|(it, (_, told))| !told && !may_be_barred(**it));
+            self.membership.iter_mut().filter(|(it, (_, told))| !told && !may_be_barred(**it));
         let sign = |(device, (claim, told)): (&DeviceId, &mut (u64, bool))| {
             *told = true;
             let leaf_key = keys.own_member().encryption_key();
@@ -136,8 +136,8 @@ impl Claims {
     }
 
     /// Forgets the denials that no addition waits on, so that they do not refuse a later one.
-    pub(super) fn forget_denials(&mut self, wishes: &Wishes) {
-        self.denied.retain(|device, _| wishes.additions().any(|it| it.devices.contains(device)));
+    pub(super) fn forget_denials(&mut self, intents: &Intents) {
+        self.denied.retain(|device, _| intents.additions().any(|it| it.devices.contains(device)));
     }
 
     pub(super) fn is_denied(&self, device: &DeviceId) -> bool {
@@ -146,7 +146,7 @@ impl Claims {
 
     /// The leaf key has been replaced, which voids every Addition. Returns the devices that were denied.
     pub(super) fn rekeyed(&mut self) -> BTreeMap<DeviceId, Denial> {
-        self.standing.values_mut().for_each(|(_, told)| *told = false);
+        self.membership.values_mut().for_each(|(_, told)| *told = false);
         std::mem::take(&mut self.denied)
     }
 
@@ -175,7 +175,7 @@ impl Claims {
         for device in devices {
             self.packages.remove(device);
             self.claimed_ms.remove(device);
-            self.standing.remove(device);
+            self.membership.remove(device);
             self.denied.remove(device);
         }
     }
@@ -201,7 +201,7 @@ pub(super) fn has_expired(package: &KeyPackage, cx: &Scope) -> bool {
 }
 
 fn put(id: u64, question: &Question, cx: &mut Scope) {
-    cx.device.outlet.request(match question {
+    cx.device.output.request(match question {
         Question::Package(device) => Claim { id, device: *device }.into(),
         Question::Devices(person) => Lookup { id, handle: person.clone(), prefix: false }.into(),
     });

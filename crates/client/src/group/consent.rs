@@ -5,7 +5,7 @@ use hawser_mls::{Extensions, Proposal};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Ask, Follow, Message, Seat, Turn, notice::Kind};
 
-use super::{Group, Standing};
+use super::{Group, Membership};
 use crate::consent::Consent;
 use crate::context::Scope;
 use crate::event::{Failure, GroupEvent};
@@ -43,7 +43,7 @@ impl Group {
 
     /// Whether the device has left or been removed, and has not been added again.
     pub(crate) fn is_over(&self) -> bool {
-        matches!(self.standing, Standing::Removed) && self.seats.is_empty()
+        matches!(self.membership, Membership::Removed) && self.seats.is_empty()
     }
 
     /// Whether it is a request of which nothing has been fetched or saved.
@@ -53,21 +53,21 @@ impl Group {
 
     /// Whether the next thing that it needs is an Entry, and that is not in trouble.
     pub(crate) fn is_fetching_tree(&self) -> bool {
-        let needs_tree = match self.standing {
-            Standing::Invited | Standing::Removed => !self.seats.is_empty(),
-            Standing::Lost { .. } => true,
-            Standing::Member(_) | Standing::Watching { .. } => self.needs_current_epoch(),
+        let needs_tree = match self.membership {
+            Membership::Invited | Membership::Removed => !self.seats.is_empty(),
+            Membership::Lost { .. } => true,
+            Membership::Member(_) | Membership::Watching { .. } => self.needs_current_epoch(),
         };
         needs_tree && !self.breaker.is_open() && self.breaker.trouble().is_none()
     }
 
     /// Whether this offer begins something that the user has not consented to yet.
     pub(crate) fn needs_consent_for(&self, seat: &Seat) -> bool {
-        let is_outside = matches!(self.standing, Standing::Invited | Standing::Removed);
+        let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
         let is_first = self.seats.is_empty() && seat.record >= self.feed.cursor;
         is_outside
             && is_first
-            && !self.has_errands()
+            && !self.has_operations()
             && !matches!(self.consent, Consent::Pending(_))
     }
 
@@ -153,7 +153,7 @@ impl Group {
         self.feed.cursor = self.feed.cursor.max(offered.map_or(0, |it| it.0).saturating_add(1));
         self.seats.clear();
         let next_epoch = epoch.map_or(0, |epoch| epoch.saturating_add(1));
-        self.end_rescue(cx);
+        self.end_epoch_recovery(cx);
         if is_request {
             self.past.ended = self.past.kept;
             cx.event(GroupEvent::Declined { kept: self.past.kept });
@@ -212,6 +212,6 @@ impl Group {
 fn ask_to_leave(epoch: u64, cx: &mut Scope) {
     if cx.device.connected {
         let removals = vec![cx.device.identity.removal(cx.group, epoch, vec![cx.device.id])];
-        cx.device.outlet.request(Ask { group: cx.group, removals, ..Ask::default() }.into());
+        cx.device.output.request(Ask { group: cx.group, removals, ..Ask::default() }.into());
     }
 }

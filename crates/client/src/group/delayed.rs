@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_mls::rescue::{self, Head};
+use hawser_mls::epoch_recovery::{self, Head};
 use hawser_mls::{Member, SecretBytes};
 use hawser_protocol::{AccountId, DeviceId, Window};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -264,7 +264,7 @@ impl Delayed {
         let mut awaited = self.senders();
         awaited.sort_by_cached_key(|sender| !self.holds_up(*sender));
         let request = self.request.get_or_insert_with(|| {
-            let (private_key, key) = rescue::key_pair(cx.device.chance.rng());
+            let (private_key, key) = epoch_recovery::key_pair(cx.device.rng.rng());
             let (private_key, want) = (Key(private_key), Want { key, ..Want::default() });
             Request { private_key, want, due_ms: 0, repeats: 0, exhausted: BTreeSet::new() }
         });
@@ -279,8 +279,8 @@ impl Delayed {
         awaited.retain(|sender| !request.exhausted.contains(sender));
         awaited.truncate(AWAITED);
         request.due_ms =
-            cx.device.now_ms + cx.device.chance.around(REPEAT_MS << request.repeats.min(10));
-        let round = cx.device.chance.number();
+            cx.device.now_ms + cx.device.rng.around(REPEAT_MS << request.repeats.min(10));
+        let round = cx.device.rng.number();
         (request.want.round, request.want.epochs, request.want.awaited) = (round, epochs, awaited);
         cx.touch(Part::Delayed);
         request.want.clone()

@@ -1,7 +1,7 @@
 //! Making proposals and commits.
 //!
-//! A commit is judged here by the same rules as in the log, so that a wish that cannot be carried
-//! out costs the group nothing. An invitation that is repeated gets the same bytes again.
+//! A commit is judged here by the same rules as in the log, so that an intent that cannot be
+//! carried out costs the group nothing. An invitation that is repeated gets the same bytes again.
 
 use std::collections::BTreeSet;
 
@@ -19,12 +19,12 @@ use hawser_protocol::{Denial, DeviceId};
 use super::agenda::Agenda;
 use super::escrow::Escrow;
 use super::name::Name;
-use super::offers::{Offer, Offers};
+use super::pending_commits::{PendingCommits, SentCommit};
 use super::{Member, parting};
 use crate::context::Scope;
 use crate::event::Upload;
+use crate::intent::IntentId;
 use crate::roster::Roster;
-use crate::wish::WishId;
 
 /// Why a Turn yielded no commit.
 pub(super) enum Pass {
@@ -42,12 +42,12 @@ impl Member {
     pub(super) fn propose(
         &self,
         agenda: &Agenda,
-        offers: &mut Offers,
+        pending_commits: &mut PendingCommits,
         cx: &mut Scope,
     ) -> Result<(), Vec<(DeviceId, Error)>> {
         let (group, epoch) = (cx.group, self.roster.epoch());
         let basis = basis(agenda, None);
-        if offers.proposals.as_ref().is_none_or(|offer| offer.basis != basis) {
+        if pending_commits.proposals.as_ref().is_none_or(|offer| offer.basis != basis) {
             let (now, trust) = (unix_time(cx.device.log_ms()), &cx.device.trust);
             let unfit: Vec<_> = (agenda.add.iter())
                 .filter_map(|(device, package)| {
@@ -61,17 +61,17 @@ impl Member {
             let additions = agenda.add.values().map(|package| self.keys.propose(add(package), &[]));
             let mut proposals: Vec<Bytes> = additions.map(Bytes::from).collect();
             if agenda.rotate {
-                let (update, secret) = self.keys.propose_update(None, &[], cx.device.chance.rng());
-                offers.hold_update(secret, cx);
+                let (update, secret) = self.keys.propose_update(None, &[], cx.device.rng.rng());
+                pending_commits.hold_update(secret, cx);
                 proposals.push(update.into());
             }
-            let wishes = agenda.wishes.iter().filter(|wish| !agenda.removals.contains(wish));
-            let wishes = wishes.copied().collect();
-            let upload = Upload { epoch: epoch + 1, commit: None, wishes, repair: false };
+            let intents = agenda.intents.iter().filter(|intent| !agenda.removals.contains(intent));
+            let intents = intents.copied().collect();
+            let upload = Upload { epoch: epoch + 1, commit: None, intents, repair: false };
             let request = Propose { group, epoch, proposals }.into();
-            offers.proposals = Some(Box::new(Offer { basis, request, upload }));
+            pending_commits.proposals = Some(Box::new(SentCommit { basis, request, upload }));
         }
-        offers.proposals.iter().for_each(|offer| offer.send(cx));
+        pending_commits.proposals.iter().for_each(|offer| offer.send(cx));
         Ok(())
     }
 
@@ -81,7 +81,7 @@ impl Member {
         gifts: (&Extensions, &Name, &Escrow),
         agenda: &Agenda,
         turn: &Turn,
-        offers: &mut Offers,
+        pending_commits: &mut PendingCommits,
         cx: &mut Scope,
     ) -> Result<(), Pass> {
         let me = cx.device.id;
@@ -95,7 +95,7 @@ impl Member {
             return Err(Pass::Idle);
         }
         let basis = basis(agenda, Some(turn));
-        if offers.commit.as_ref().is_none_or(|offer| offer.basis != basis) {
+        if pending_commits.commit.as_ref().is_none_or(|offer| offer.basis != basis) {
             let cited = if agenda.alone { &[][..] } else { &turn.proposals };
             let built = match self.build(gifts, agenda, turn, cited, &newcomers, cx) {
                 // The engine leaves out what breaks MLS. Only now is the policy worth checking too.
@@ -113,9 +113,9 @@ impl Member {
                 }
                 built => built,
             };
-            built?.offer(basis, agenda.wishes.clone(), turn, offers, cx);
+            built?.offer(basis, agenda.intents.clone(), turn, pending_commits, cx);
         }
-        offers.commit.iter().for_each(|offer| offer.send(cx));
+        pending_commits.commit.iter().for_each(|offer| offer.send(cx));
         Ok(())
     }
 
@@ -175,7 +175,7 @@ impl Member {
             ..request
         };
         let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
-        let built = self.keys.commit(request, now, &device.trust, device.chance.rng());
+        let built = self.keys.commit(request, now, &device.trust, device.rng.rng());
         let mut built = built.map_err(|error| Pass::Failed(error.into()))?;
         built.refused.retain(|(at, _)| *at < needed);
         if let Some((_, error)) = built.refused.iter().find(|(at, _)| *at >= agenda.add.len()) {
@@ -203,11 +203,12 @@ impl Member {
     ) -> (Option<Policy>, Vec<Bytes>, Vec<Proposal>) {
         let (public, going) = (self.roster.public(), Vec::from_iter(going.iter().copied()));
         // A policy that counts on an admin who goes is judged again after this commit.
-        let wished = agenda.policy.filter(|it| it.admins_among(public, &going).is_empty()).cloned();
+        let requested =
+            agenda.policy.filter(|it| it.admins_among(public, &going).is_empty()).cloned();
         let (mut cited, mut newcomers) = (cited.to_vec(), newcomers.to_vec());
-        let policy = wished.as_ref().unwrap_or(self.roster.policy());
+        let policy = requested.as_ref().unwrap_or(self.roster.policy());
         if policy.admins_among(public, &going).is_empty() {
-            return (wished, cited, newcomers);
+            return (requested, cited, newcomers);
         }
         let of_people = turn.warrants.removals.iter().filter(|removal| removal.whole_accounts);
         let dismissed = of_people.flat_map(|removal| {
@@ -230,7 +231,7 @@ impl Member {
                 _ => true,
             })
         });
-        (policy.after_removing(public, &going, &added).or(wished), cited, newcomers)
+        (policy.after_removing(public, &going, &added).or(requested), cited, newcomers)
     }
 }
 
@@ -260,9 +261,9 @@ impl Draft {
     pub(super) fn offer(
         self,
         basis: [u8; 32],
-        wishes: Vec<WishId>,
+        intents: Vec<IntentId>,
         turn: &Turn,
-        offers: &mut Offers,
+        pending_commits: &mut PendingCommits,
         cx: &mut Scope,
     ) {
         let Self { built, body, name } = self;
@@ -276,9 +277,10 @@ impl Draft {
             signature: body.signature,
         };
         let upload =
-            Upload { epoch: turn.epoch + 1, commit: Some(name), wishes, repair: turn.repair };
-        offers.hold_commit(built.pending, cx);
-        offers.commit = Some(Box::new(Offer { basis, request: request.into(), upload }));
+            Upload { epoch: turn.epoch + 1, commit: Some(name), intents, repair: turn.repair };
+        pending_commits.hold_commit(built.pending, cx);
+        pending_commits.commit =
+            Some(Box::new(SentCommit { basis, request: request.into(), upload }));
     }
 }
 
@@ -287,25 +289,25 @@ pub(super) fn external_commit(
     roster: &Roster,
     name: &Name,
     turn: &Turn,
-    offers: &mut Offers,
+    pending_commits: &mut PendingCommits,
     cx: &mut Scope,
 ) -> Result<(), Denial> {
     let basis = hash(&[&turn.group_info]);
-    if offers.commit.as_ref().is_none_or(|offer| offer.basis != basis) {
+    if pending_commits.commit.as_ref().is_none_or(|offer| offer.basis != basis) {
         let info = GroupInfo::from_bytes(&turn.group_info)?;
         let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
-        let (me, trust, rng) = (device.identity.mls(), &device.trust, device.chance.rng());
+        let (me, trust, rng) = (device.identity.mls(), &device.trust, device.rng.rng());
         let (public, data) = (roster.public(), name.commit_data(None));
         let built = hawser_mls::Group::external_commit(public, &info, &me, &data, now, trust, rng)?;
         Draft::check(built, Vec::new(), false, roster, cx)?.offer(
             basis,
             Vec::new(),
             turn,
-            offers,
+            pending_commits,
             cx,
         );
     }
-    offers.commit.iter().for_each(|offer| offer.send(cx));
+    pending_commits.commit.iter().for_each(|offer| offer.send(cx));
     Ok(())
 }
 
@@ -317,7 +319,7 @@ fn basis(agenda: &Agenda, turn: Option<&Turn>) -> [u8; 32] {
         agenda.add.len() as u64,
         agenda.remove.len() as u64,
     ];
-    let own: Vec<u8> = counts.iter().chain(&agenda.wishes).flat_map(|n| n.to_be_bytes()).collect();
+    let own: Vec<u8> = counts.iter().chain(&agenda.intents).flat_map(|n| n.to_be_bytes()).collect();
     let turn = turn.map(|turn| Turn { lease_ms: 0, ..turn.clone() }.encode_to_vec());
     // A package that was claimed again must take the place of the old one, whose secret may be gone.
     let packages = Vec::from_iter(agenda.add.values().map(|package| &package.signature[..]));

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::targets::Loss;
 use crate::event::Peer;
 use crate::handle_set::HandleSet;
+use crate::intent::PolicyEdit;
 use crate::roster::Roster;
-use crate::wish::PolicyEdit;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Edit {
@@ -37,15 +37,15 @@ impl From<PolicyEdit> for Edit {
 }
 
 impl Edit {
-    /// Whether the group is as wished.
+    /// Whether the group is as requested.
     pub(super) fn holds_in(&self, roster: &Roster) -> bool {
         match self {
             Self::Whole(policy) => policy == roster.policy(),
             Self::Label(texts) => roster.label_digests().with(texts) == roster.label_digests(),
-            Self::Parts { rules: wished, promote, demote } => {
+            Self::Parts { rules: requested, promote, demote } => {
                 let admins = HandleSet::from_iter(admins(roster));
-                let mut rules = wished.iter().zip(rules(roster));
-                rules.all(|(wished, rule)| wished.is_none_or(|it| it == rule))
+                let mut rules = requested.iter().zip(rules(roster));
+                rules.all(|(requested, rule)| requested.is_none_or(|it| it == rule))
                     && promote.iter().all(|it| admins.contains(it))
                     && !demote.iter().any(|it| admins.contains(it))
                     && unseen_admin(demote, roster).is_none()
@@ -59,16 +59,16 @@ impl Edit {
         roster: &Roster,
         departing: &BTreeSet<DeviceId>,
     ) -> Result<Policy, Denial> {
-        let (wished, promote, demote) = match self {
+        let (requested, promote, demote) = match self {
             Self::Whole(policy) => return Ok(policy.clone()),
             Self::Label(_) => return Ok(roster.policy().clone()),
             Self::Parts { rules, promote, demote } => (rules, promote, demote),
         };
         let mut policy = roster.policy().clone();
-        for (rule, wished) in
-            [&mut policy.add, &mut policy.remove, &mut policy.post].into_iter().zip(wished)
+        for (rule, requested) in
+            [&mut policy.add, &mut policy.remove, &mut policy.post].into_iter().zip(requested)
         {
-            *rule = wished.unwrap_or(*rule);
+            *rule = requested.unwrap_or(*rule);
         }
         let is_named = |it: &Peer| policy.is_admin(it.account) || promote.contains(&it.person);
         let staying = roster.peers().filter(|it| is_named(it) && !departing.contains(&it.device));
@@ -110,10 +110,10 @@ impl Edit {
                     .any(|((text, old), new)| old != new && text.is_some_and(|it| !it.matches(new)))
             }
             Self::Whole(policy) => policy != after.policy(),
-            Self::Parts { rules: wished, promote, demote } => {
-                let mut rules = wished.iter().zip(rules(before).into_iter().zip(rules(after)));
+            Self::Parts { rules: requested, promote, demote } => {
+                let mut rules = requested.iter().zip(rules(before).into_iter().zip(rules(after)));
                 let (old, new) = (admins(before), admins(after));
-                rules.any(|(wished, (old, new))| old != new && *wished == Some(old))
+                rules.any(|(requested, (old, new))| old != new && *requested == Some(old))
                     || old.difference(&new).any(|it| promote.contains(it))
                     || new.difference(&old).any(|it| demote.contains(it))
             }

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hawser_mls::rescue::{self, Head};
+use hawser_mls::epoch_recovery::{self, Head};
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,7 @@ const JITTER_PER_MEMBER_MS: u64 = 10;
 const JITTER_REQUESTS: usize = 20;
 /// One that has nothing to give lets the others go first by this much. An answer that does not reach
 /// the log is made again after as long.
-const PATIENCE_MS: u64 = 10_000;
+const TIMEOUT_MS: u64 = 10_000;
 /// A person's requests are served so many at once, and then one in each interval. However many
 /// they make, the last is served within a day.
 const BURST: u64 = 32;
@@ -114,7 +114,7 @@ impl Escrow {
         devices.retain(|device| *device != me);
         let seal = head.seal(secret);
         for member in devices.into_iter().filter_map(|device| roster.member(device)) {
-            let Some(sealed) = seal(member.encryption_key(), cx.device.chance.rng()) else {
+            let Some(sealed) = seal(member.encryption_key(), cx.device.rng.rng()) else {
                 continue;
             };
             let seals = &mut self.debt(member.id().into(), cx).seals;
@@ -256,8 +256,8 @@ impl Escrow {
         let suppliers = members.min(cx.device.config.suppliers.unwrap_or(members));
         let requests = JITTER_REQUESTS.min(self.pending.len() + 1);
         let most_ms = JITTER_PER_MEMBER_MS * (suppliers * requests) as u64;
-        let jitter_ms = cx.device.chance.number() % most_ms;
-        let due_ms = earliest_ms + if has_nothing { most_ms + PATIENCE_MS } else { 1 + jitter_ms };
+        let jitter_ms = cx.device.rng.number() % most_ms;
+        let due_ms = earliest_ms + if has_nothing { most_ms + TIMEOUT_MS } else { 1 + jitter_ms };
         self.pending.insert(asker, Pending { want, record, due_ms, is_served: false });
     }
 
@@ -290,14 +290,15 @@ impl Escrow {
     /// The answer to a request, which stays open until the log has that.
     pub(super) fn answer(&mut self, asker: DeviceId, cx: &mut Scope) -> Option<Answer> {
         let pending = self.pending.get_mut(&asker)?;
-        (pending.due_ms, pending.is_served) = (cx.device.now_ms + PATIENCE_MS, true);
+        (pending.due_ms, pending.is_served) = (cx.device.now_ms + TIMEOUT_MS, true);
         let (want, mut bytes) = (pending.want.clone(), 0);
         let fits = |share: &Share| {
             bytes += encode(share).len();
             bytes <= ANSWER_BYTES
         };
         let shares = Vec::from_iter(self.shares(asker, &want).take_while(fits));
-        let Some(sealed) = rescue::seal_answer(&want.key, &encode(&shares), cx.device.chance.rng())
+        let Some(sealed) =
+            epoch_recovery::seal_answer(&want.key, &encode(&shares), cx.device.rng.rng())
         else {
             self.end_request(asker, cx);
             return None;

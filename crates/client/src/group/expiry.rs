@@ -11,11 +11,11 @@
 use hawser_protocol::limits::CURRENT_EPOCH;
 use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Retention};
 
-use super::{Group, Standing};
+use super::{Group, Membership};
 use crate::config::Config;
 use crate::consent::Consent;
 use crate::context::Scope;
-use crate::event::{GapCause, GroupEvent, Lie};
+use crate::event::{GapCause, GroupEvent, RelayMisbehaviour};
 use crate::roster::Roster;
 use crate::shelf::Shelf;
 use crate::store::Part;
@@ -71,14 +71,14 @@ impl Group {
         if self.was_current(cx) {
             // The device's clock may be wrong, but not if the relay's own agrees with it.
             if is_recent(cx.device.log_ms(), self.read_ms, &cx.device.retention.presented) {
-                return self.reject(from, Lie::EarlyGap, cx);
+                return self.reject(from, RelayMisbehaviour::EarlyGap, cx);
             }
-            cx.alarm(from, Lie::EarlyGap);
+            cx.alarm(from, RelayMisbehaviour::EarlyGap);
         }
         if first_kept > from && self.prefetch.saved.last_page().is_some() {
             self.prefetch.replays_until = Some(first_kept);
             self.feed.fetch_again(None, cx);
-        } else if first_kept > from && self.keys_mut().is_some_and(|it| !it.footing.creating) {
+        } else if first_kept > from && self.keys_mut().is_some_and(|it| !it.metadata.creating) {
             self.skip_to(first_kept, cx);
         } else {
             self.report_gap(cx);
@@ -149,7 +149,7 @@ impl Group {
         self.report_gap(cx);
         self.keys_mut().into_iter().for_each(|member| member.note_skipped(records));
         self.senders.lose_count(cx);
-        self.stand(Standing::Watching { roster, blind: true, unreadable: false }, cx);
+        self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
         self.skipped = Some(next);
         self.restart_at(next);
     }
@@ -158,7 +158,7 @@ impl Group {
     /// epoch may have lost the race to both, so it reads others' messages until that epoch leaves
     /// the window. It takes the log up again from before the commit.
     pub(super) fn is_reading_ahead(&self) -> bool {
-        let reached = self.reader.as_ref().map(|reader| reader.footing.window.epoch());
+        let reached = self.reader.as_ref().map(|reader| reader.metadata.window.epoch());
         self.skipped.is_some() && reached > self.roster().map(Roster::epoch)
     }
 
@@ -198,7 +198,9 @@ impl Group {
         }
         let stale = Reason::Invalid.because("it is older than what this device has seen");
         let checked = if entry.epoch < roster.epoch() { Err(stale) } else { cx.import(entry) };
-        let later = checked.map_err(|it| self.reject(entry.record, Lie::BadEntry(it), cx)).ok()?;
+        let later = checked
+            .map_err(|it| self.reject(entry.record, RelayMisbehaviour::BadEntry(it), cx))
+            .ok()?;
         self.break_off(cx);
         Some(later)
     }
@@ -215,14 +217,14 @@ impl Group {
     }
 
     pub(super) fn stand_lost(&mut self, epoch: u64, cursor: u64, cx: &mut Scope) {
-        self.wishes.suspend(cx);
+        self.intents.suspend(cx);
         self.remember(cx);
         self.delving = false;
         // Otherwise it could take a Removal from before its seat for its own departure.
         let seated = self.senders.seated(cx.device.id);
-        self.stand(Standing::Lost { epoch }, cx);
+        self.stand(Membership::Lost { epoch }, cx);
         self.senders.seat(cx.device.id, seated, 0, cx);
-        self.offers.clear(cx);
+        self.pending_commits.clear(cx);
         self.departing.clear();
         self.restart_at(cursor);
     }

@@ -3,8 +3,8 @@
 use hawser_protocol::wire::{Follow, Message, Record, Stamp, Unfollow};
 
 use crate::context::Scope;
-use crate::event::{GroupEvent, Lie};
-use crate::repeat::Repeat;
+use crate::event::{GroupEvent, RelayMisbehaviour};
+use crate::retry_timer::RetryTimer;
 
 /// About the size of a short message's record.
 const TYPICAL_RECORD_BYTES: u64 = 512;
@@ -36,7 +36,7 @@ pub(super) struct Feed {
     read_bytes: u64,
     /// Whether the relay has been told to send no records while commits are fetched.
     is_suspended: bool,
-    pub(super) repeat: Repeat,
+    pub(super) repeat: RetryTimer,
 }
 
 impl Feed {
@@ -81,7 +81,7 @@ impl Feed {
     /// Has the relay stop sending records, or start again. Those on their way are still taken.
     pub(super) fn set_suspended(&mut self, is_suspended: bool, cx: &mut Scope) {
         match (std::mem::replace(&mut self.is_suspended, is_suspended), is_suspended) {
-            (false, true) => cx.device.outlet.request(Unfollow { group: cx.group }.into()),
+            (false, true) => cx.device.output.request(Unfollow { group: cx.group }.into()),
             (true, false) => self.restart(),
             _ => {}
         }
@@ -103,7 +103,7 @@ impl Feed {
                 (self.has_turned_back, self.again, self.head) = (true, Some(next), None);
                 self.is_suspended = false;
                 let follow = Follow { group: cx.group, next, last: Stamp::default() };
-                cx.device.outlet.request(follow.into());
+                cx.device.output.request(follow.into());
             }
             _ => {}
         }
@@ -119,7 +119,7 @@ impl Feed {
     pub(super) fn send_cursor(&mut self, cx: &mut Scope) {
         if !self.following {
             let follow = self.follow(cx);
-            cx.device.outlet.request(follow.into());
+            cx.device.output.request(follow.into());
         }
     }
 
@@ -137,7 +137,7 @@ impl Feed {
     pub(super) fn handle_rollback(&mut self, cx: &mut Scope) {
         (self.refused, self.head, self.backlog) = (true, None, None);
         if !std::mem::replace(&mut self.rolled_back, true) {
-            cx.alarm(self.cursor, Lie::RolledBack);
+            cx.alarm(self.cursor, RelayMisbehaviour::RolledBack);
         }
     }
 
@@ -149,7 +149,7 @@ impl Feed {
     /// Has the relay send no more records.
     pub(super) fn unfollow(&mut self, cx: &mut Scope) {
         if self.following && cx.device.connected {
-            cx.device.outlet.request(Unfollow { group: cx.group }.into());
+            cx.device.output.request(Unfollow { group: cx.group }.into());
         }
         self.finish(cx);
         self.restart();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hawser_mls::rescue::Past;
+use hawser_mls::epoch_recovery::Past;
 use hawser_mls::{LeafIndex, Limits, Member, SignaturePublicKey, hash};
 use hawser_protocol::limits::{EMOJI_BYTES, GROUP_MEMBERS};
 use hawser_protocol::wire::{Payload, payload};

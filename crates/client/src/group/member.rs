@@ -16,9 +16,9 @@ use super::skips::Skips;
 use super::unlisted::UnlistedMembers;
 use crate::context::Scope;
 use crate::event::{Entered, Failure, GroupEvent, Via};
+use crate::intent::IntentId;
 use crate::roster::Roster;
 use crate::shelf::Pedigree;
-use crate::wish::WishId;
 
 /// Hides the exact length of short messages, at 16 bytes each on average.
 const PADDING: Padding = Padding::Block(32);
@@ -30,7 +30,7 @@ const EXPIRED_GENERATIONS: u64 = 1 << 20;
 pub(super) struct Member {
     pub(super) keys: hawser_mls::Group,
     pub(super) roster: Roster,
-    pub(super) footing: Footing,
+    pub(super) metadata: MemberMetadata,
     /// When its leaf key is next to be replaced.
     pub(super) rotate_ms: Option<u64>,
     pub(super) memory: Memory,
@@ -43,7 +43,7 @@ pub(super) struct Member {
 
 /// What is saved of a member beside its keys.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Footing {
+pub(super) struct MemberMetadata {
     pub(super) window: Window,
     /// The first epoch that it has keys for, and when that began by the log's time.
     pub(super) since: u64,
@@ -82,7 +82,7 @@ impl Member {
         });
         let (since, creating, rotated_ms) = (roster.epoch(), false, cx.device.now_ms);
         let window = Window::new(since);
-        let footing = Footing {
+        let metadata = MemberMetadata {
             window,
             since,
             since_ms,
@@ -92,20 +92,20 @@ impl Member {
             rotated_ms,
             skipped: None,
         };
-        Self::resume(keys, roster, footing, cx)
+        Self::resume(keys, roster, metadata, cx)
     }
 
     pub(super) fn resume(
         keys: hawser_mls::Group,
         roster: Roster,
-        footing: Footing,
+        metadata: MemberMetadata,
         cx: &mut Scope,
     ) -> Self {
         let memory = Memory::since(roster.epoch());
         let mut member = Self {
             keys,
             roster,
-            footing,
+            metadata,
             rotate_ms: None,
             memory,
             revoked: RevokedMembers::default(),
@@ -113,14 +113,14 @@ impl Member {
             allowed: BTreeSet::new(),
             skips: Skips::default(),
         };
-        member.rotated(member.footing.rotated_ms, cx);
+        member.rotated(member.metadata.rotated_ms, cx);
         member
     }
 
     /// So many records have expired unread, and may have moved their senders' ratchets.
     pub(super) fn note_skipped(&mut self, records: u64) {
-        let earlier = self.footing.skipped.map_or(0, |(_, records)| records);
-        self.footing.skipped = Some((self.roster.epoch(), earlier.saturating_add(records)));
+        let earlier = self.metadata.skipped.map_or(0, |(_, records)| records);
+        self.metadata.skipped = Some((self.roster.epoch(), earlier.saturating_add(records)));
         self.allowed.clear();
     }
 
@@ -130,9 +130,10 @@ impl Member {
     pub(super) fn generation_gap(&mut self, message: &MessageBody) -> u32 {
         let MessageBody { sender, epoch, .. } = *message;
         let is_first = |(last, _): &_| epoch <= *last && self.allowed.insert((sender, epoch));
-        let records = self.footing.skipped.filter(is_first).map_or(0, |(_, records)| records);
+        let records = self.metadata.skipped.filter(is_first).map_or(0, |(_, records)| records);
         let free = records.saturating_mul(2).min(EXPIRED_GENERATIONS) as u32;
-        self.skips.forget_before(self.footing.window.epoch().saturating_sub(Window::EPOCHS as u64));
+        self.skips
+            .forget_before(self.metadata.window.epoch().saturating_sub(Window::EPOCHS as u64));
         self.skips.allow(epoch, sender, self.keys.generations_skipped_by(&message.ciphertext), free)
     }
 
@@ -152,7 +153,7 @@ impl Member {
     pub(super) fn post(
         &mut self,
         outbox: &mut Outbox,
-        held_by: Option<WishId>,
+        held_by: Option<IntentId>,
         is_waiting: bool,
         cx: &mut Scope,
     ) {
@@ -166,7 +167,7 @@ impl Member {
         }
         let seal = |data: &[u8], content: &Content, cx: &mut Scope| {
             let plaintext = &content.to_plaintext(is_waiting)[..];
-            let rng = cx.device.chance.rng();
+            let rng = cx.device.rng.rng();
             let leaked = hawser_protocol::planted("leak").then(|| [data, plaintext].concat());
             self.keys
                 .encrypt(plaintext, leaked.as_deref().unwrap_or(data), PADDING, rng)
@@ -178,9 +179,9 @@ impl Member {
 
     /// Notes that the leaf key was replaced at this time.
     pub(super) fn rotated(&mut self, time_ms: u64, cx: &mut Scope) {
-        let soonest_ms = if self.footing.last_resort { LAST_RESORT_ROTATION_MS } else { u64::MAX };
+        let soonest_ms = if self.metadata.last_resort { LAST_RESORT_ROTATION_MS } else { u64::MAX };
         let every_ms = cx.device.config.rotate_every_ms.map(|ms| ms.min(soonest_ms));
-        self.footing.rotated_ms = time_ms;
-        self.rotate_ms = every_ms.map(|ms| time_ms.saturating_add(cx.device.chance.around(ms)));
+        self.metadata.rotated_ms = time_ms;
+        self.rotate_ms = every_ms.map(|ms| time_ms.saturating_add(cx.device.rng.around(ms)));
     }
 }

@@ -220,7 +220,7 @@ impl Name {
                 Who::Admins => policy.admins.len(),
                 _ => roster.public().member_count(),
             };
-            let wait_ms = cx.device.chance.below(WAIT_PER_MEMBER_MS * rivals as u64);
+            let wait_ms = cx.device.rng.below(WAIT_PER_MEMBER_MS * rivals as u64);
             self.is_soon = wait_ms <= SOON_MS;
             cx.device.now_ms + wait_ms
         });
@@ -263,7 +263,7 @@ impl Name {
 
 /// The halves that are given, each with a new salt.
 pub(crate) fn salt(name: Option<&str>, topic: Option<&str>, cx: &mut Context) -> LabelTexts {
-    let [name, topic] = [name, topic].map(|it| it.map(|it| LabelText::new(it, cx.chance.rng())));
+    let [name, topic] = [name, topic].map(|it| it.map(|it| LabelText::new(it, cx.rng.rng())));
     LabelTexts { name, topic, ..LabelTexts::default() }
 }
 

@@ -1,9 +1,10 @@
 //! A group's unacknowledged messages: each enters the log once, in order, or visibly fails.
 //!
-//! A letter's sequence number is its place in the queue, and the gate takes each number once.
-//! So any ciphertext may be repeated or made again at will, on one condition: a number passes
-//! to another letter only when no copy made for it can still be taken. Letters therefore leave
-//! from the front, by the log's word, or all together when a commit has closed the window.
+//! A pending message's sequence number is its place in the queue, and the gate takes each number
+//! once. So any ciphertext may be repeated or made again at will, on one condition: a number passes
+//! to another pending message only when no copy made for it can still be taken. Pending messages
+//! therefore leave from the front, by the log's word, or all together when a commit has closed the
+//! window.
 
 use std::collections::VecDeque;
 
@@ -16,41 +17,46 @@ use super::alert::alert;
 use super::content::Content;
 use crate::context::Scope;
 use crate::event::{Failure, GroupEvent, MessageId};
-use crate::repeat::Repeat;
+use crate::intent::IntentId;
+use crate::retry_timer::RetryTimer;
 use crate::roster::Roster;
 use crate::store::Part;
 use crate::uploads::Clearance;
-use crate::wish::WishId;
 
-/// The most letters that wait, and the most that are in flight with their bytes.
-const LETTERS: usize = 65_536;
+/// The most pending messages that wait, and the most that are in flight with their bytes.
+const PENDING_MESSAGES: usize = 65_536;
 /// Enough for the 1,000 requests a second that a relay allows, from another region than the group's.
-const FLIGHT_LETTERS: usize = 256;
+const FLIGHT_PENDING_MESSAGES: usize = 256;
 const FLIGHT_BYTES: usize = 512 << 10;
 /// The most in flight just after a relay has said that it is overloaded. That halves with each
 /// try that is refused too, and each record adds one.
-const CAUTIOUS_LETTERS: usize = 16;
-/// After this many tries in a halted group, which take about a second, only one letter is repeated.
+const CAUTIOUS_PENDING_MESSAGES: usize = 16;
+/// After this many tries in a halted group, which take about a second, only one pending message is
+/// repeated.
 const HALTED_TRIES: u8 = 4;
-/// How far out of order a sender's keys may be used. A letter that is encrypted again comes after
-/// later ones that already were: at most a flight on either side of it, and a blank for each.
-pub(super) const REORDERING: u32 = 4 * FLIGHT_LETTERS as u32;
-// A flight that is lost, and a blank for each letter, must not skip more keys than readers allow.
-const _: () = assert!(2 * FLIGHT_LETTERS as u32 <= hawser_protocol::limits::GENERATION_GAP);
-/// A letter remembers this many of its ciphertexts, which is more than a window has epochs.
+/// How far out of order a sender's keys may be used. A pending message that is encrypted again
+/// comes after later ones that already were: at most a flight on either side of it, and a blank for
+/// each.
+pub(super) const REORDERING: u32 = 4 * FLIGHT_PENDING_MESSAGES as u32;
+// A flight that is lost, and a blank for each pending message, must not skip more keys than readers
+// allow.
+const _: () =
+    assert!(2 * FLIGHT_PENDING_MESSAGES as u32 <= hawser_protocol::limits::GENERATION_GAP);
+/// A pending message remembers this many of its ciphertexts, which is more than a window has
+/// epochs.
 const FINGERPRINTS: usize = 2 * (Window::EPOCHS + 1);
 
-/// The id of the one letter that goes ahead of all others. Nobody is told how it ends.
+/// The id of the one pending message that goes ahead of all others. Nobody is told how it ends.
 pub(super) const AHEAD: MessageId = 0;
 
 type Fingerprint = [u8; 16];
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Letter {
+pub(super) struct PendingMessage {
     pub(super) id: MessageId,
     pub(super) content: Content,
-    /// It waits for the additions and removals among the wishes up to this one.
-    pub(super) after: WishId,
+    /// It waits for the additions and removals among the intents up to this one.
+    pub(super) after: IntentId,
     /// Random, and on each of its ciphertexts, so that any copy of the device knows it in the log.
     /// A blank in its place bears the complement.
     tag: u64,
@@ -67,17 +73,17 @@ pub(super) struct Letter {
 /// The outbox's share of the group's header.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Counters {
-    /// The newest letter.
+    /// The newest pending message.
     pub(super) last_id: MessageId,
     /// How many of this seat's numbers the log has taken.
     taken: u64,
-    /// Another copy of the device may have had the letters up to this one.
+    /// Another copy of the device may have had the pending messages up to this one.
     copied_through: MessageId,
 }
 
 /// What a record in this device's name turned out to be.
 pub(super) struct Echo {
-    /// What it said, if it was one of these letters.
+    /// What it said, if it was one of these pending messages.
     pub(super) content: Option<Content>,
     /// If not, another copy of the device encrypted it.
     pub(super) sealed_here: bool,
@@ -86,110 +92,115 @@ pub(super) struct Echo {
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
     pub(super) counters: Counters,
-    pub(super) letters: VecDeque<Letter>,
-    /// How many letters, from the front, have been posted on this connection.
+    pub(super) pending_messages: VecDeque<PendingMessage>,
+    /// How many pending messages, from the front, have been posted on this connection.
     posted: usize,
-    /// By how many letters the flight is cut short, since a relay was overloaded.
+    /// By how many pending messages the flight is cut short, since a relay was overloaded.
     restraint: usize,
-    /// Whether no further letter is encrypted, so that there will be room [ahead](Self::push_ahead).
+    /// Whether no further pending message is encrypted, so that there will be room
+    /// [ahead](Self::push_ahead).
     pub(super) is_draining: bool,
-    pub(super) repeat: Repeat,
+    pub(super) repeat: RetryTimer,
 }
 
 impl Outbox {
     pub(super) fn is_full(&self) -> bool {
-        self.letters.len() >= LETTERS
+        self.pending_messages.len() >= PENDING_MESSAGES
     }
 
     pub(super) fn first(&self) -> Option<MessageId> {
-        self.letters.front().map(|letter| letter.id)
+        self.pending_messages.front().map(|pending| pending.id)
     }
 
-    /// The first letter that an addition or a leave must follow. A repeat of the name need not.
+    /// The first pending message that an addition or a leave must follow. A repeat of the name need
+    /// not.
     pub(super) fn first_in_order(&self) -> Option<MessageId> {
-        let is_repeat = |it: &Letter| it.id == AHEAD && matches!(it.content, Content::Label(_));
-        self.letters.iter().find(|letter| !is_repeat(letter)).map(|letter| letter.id)
+        let is_repeat =
+            |it: &PendingMessage| it.id == AHEAD && matches!(it.content, Content::Label(_));
+        self.pending_messages.iter().find(|pending| !is_repeat(pending)).map(|pending| pending.id)
     }
 
     pub(super) fn mark_copied(&mut self) {
         self.counters.copied_through = self.counters.last_id;
     }
 
-    /// Whether another copy of the device may have sent the first letter.
+    /// Whether another copy of the device may have sent the first pending message.
     pub(super) fn is_copied(&self) -> bool {
         self.first().is_some_and(|id| self.is_shared(id))
     }
 
-    /// Whether another copy of the device may have had this letter.
+    /// Whether another copy of the device may have had this pending message.
     pub(super) fn is_shared(&self, id: MessageId) -> bool {
         id <= self.counters.copied_through
     }
 
-    pub(super) fn letter(&self, id: MessageId) -> Option<&Letter> {
-        let index = self.letters.binary_search_by_key(&id, |letter| letter.id).ok()?;
-        self.letters.get(index)
+    pub(super) fn pending(&self, id: MessageId) -> Option<&PendingMessage> {
+        let index = self.pending_messages.binary_search_by_key(&id, |pending| pending.id).ok()?;
+        self.pending_messages.get(index)
     }
 
-    pub(super) fn push(&mut self, content: Content, after: WishId, cx: &mut Scope) -> MessageId {
+    pub(super) fn push(&mut self, content: Content, after: IntentId, cx: &mut Scope) -> MessageId {
         self.counters.last_id += 1;
         let id = self.counters.last_id;
-        self.letters.push_back(Letter::new(id, content, after, cx));
-        if hawser_protocol::planted("reordering") && self.letters[0].sealed.is_none() {
-            self.letters.rotate_right(1);
+        self.pending_messages.push_back(PendingMessage::new(id, content, after, cx));
+        if hawser_protocol::planted("reordering") && self.pending_messages[0].sealed.is_none() {
+            self.pending_messages.rotate_right(1);
         }
         cx.touch(Part::Header);
-        cx.touch(Part::Letter(id));
+        cx.touch(Part::PendingMessage(id));
         id
     }
 
     /// Queues a message of the device's own before all of the user's. Returns whether it could: once
-    /// a letter has been encrypted, its number is not free for another.
+    /// a pending message has been encrypted, its number is not free for another.
     pub(super) fn push_ahead(&mut self, content: Content, cx: &mut Scope) -> bool {
         let can = self.has_room_ahead();
         if can {
-            self.letters.push_front(Letter::new(AHEAD, content, 0, cx));
-            cx.touch(Part::Letter(AHEAD));
+            self.pending_messages.push_front(PendingMessage::new(AHEAD, content, 0, cx));
+            cx.touch(Part::PendingMessage(AHEAD));
         }
         can
     }
 
     pub(super) fn has_room_ahead(&self) -> bool {
-        let is_free = |letter: &Letter| letter.id != AHEAD && letter.fingerprints.is_empty();
-        self.letters.iter().take(FLIGHT_LETTERS + 1).all(is_free)
+        let is_free =
+            |pending: &PendingMessage| pending.id != AHEAD && pending.fingerprints.is_empty();
+        self.pending_messages.iter().take(FLIGHT_PENDING_MESSAGES + 1).all(is_free)
     }
 
-    /// Posts what may be in flight, up to the first letter that waits for the wish `held_by`, or
-    /// for its file. Wish 0 holds
-    /// every letter of the user's. `seal` encrypts for the roster's epoch, given the authenticated data and the content.
+    /// Posts what may be in flight, up to the first pending message that waits for the intent
+    /// `held_by`, or for its file. Intent 0 holds every pending message of the user's. `seal`
+    /// encrypts for the roster's epoch, given the authenticated data and the content.
     pub(super) fn post(
         &mut self,
         roster: &Roster,
-        held_by: Option<WishId>,
+        held_by: Option<IntentId>,
         mut seal: impl FnMut(&[u8], &Content, &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
     ) {
         let epoch = roster.epoch();
-        let size = |letter: &Letter| letter.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
-        let mut bytes: usize = self.letters.iter().take(self.posted).map(size).sum();
-        let most = FLIGHT_LETTERS - self.restraint;
+        let size =
+            |pending: &PendingMessage| pending.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
+        let mut bytes: usize = self.pending_messages.iter().take(self.posted).map(size).sum();
+        let most = FLIGHT_PENDING_MESSAGES - self.restraint;
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
-            let Some(letter) = self.letters.get_mut(self.posted) else { break };
-            if letter.id != AHEAD && held_by.is_some_and(|wish| wish <= letter.after) {
+            let Some(pending) = self.pending_messages.get_mut(self.posted) else { break };
+            if pending.id != AHEAD && held_by.is_some_and(|intent| intent <= pending.after) {
                 break;
             }
-            if self.is_draining && self.posted > 0 && letter.fingerprints.is_empty() {
+            if self.is_draining && self.posted > 0 && pending.fingerprints.is_empty() {
                 break;
             }
-            let until_ms = match cx.device.uploads.clearance(cx.group, letter.id) {
-                _ if letter.refused.is_some() => None,
+            let until_ms = match cx.device.uploads.clearance(cx.group, pending.id) {
+                _ if pending.refused.is_some() => None,
                 Clearance::NoFile => None,
                 Clearance::Until(until_ms) => Some(until_ms),
                 Clearance::NotYet => break,
             };
             let sequence = self.counters.taken + 1 + self.posted as u64;
-            let Some(ciphertext) = letter.seal(epoch, sequence, &mut seal, cx) else { break };
+            let Some(ciphertext) = pending.seal(epoch, sequence, &mut seal, cx) else { break };
             bytes += ciphertext.len();
-            let mentions = alert(&letter.content, roster).filter(|_| letter.refused.is_none());
+            let mentions = alert(&pending.content, roster).filter(|_| pending.refused.is_none());
             let (alert, mentions) = (mentions.is_some(), mentions.unwrap_or_default());
             let post = Post { group: cx.group, ciphertext, alert, mentions };
             match until_ms {
@@ -208,10 +219,10 @@ impl Outbox {
         self.posted = 0;
     }
 
-    /// Posts everything again if a letter's epoch is before `oldest`.
+    /// Posts everything again if a pending message's epoch is before `oldest`.
     pub(super) fn rewind_before(&mut self, oldest: u64) {
-        let stale = |letter: &Letter| letter.epoch().is_some_and(|epoch| epoch < oldest);
-        if self.letters.iter().take(self.posted).any(stale) {
+        let stale = |pending: &PendingMessage| pending.epoch().is_some_and(|epoch| epoch < oldest);
+        if self.pending_messages.iter().take(self.posted).any(stale) {
             self.rewind();
             self.repeat.progress();
         }
@@ -225,9 +236,11 @@ impl Outbox {
         cx: &mut Scope,
     ) -> Echo {
         let tag = tag_in(&message.ciphertext);
-        let bears = |letter: &Letter| tag == Some(letter.tag) || tag == Some(!letter.tag);
-        let index = self.letters.iter().position(bears);
-        let Some((index, letter)) = index.and_then(|at| Some((at, self.letters.remove(at)?)))
+        let bears =
+            |pending: &PendingMessage| tag == Some(pending.tag) || tag == Some(!pending.tag);
+        let index = self.pending_messages.iter().position(bears);
+        let Some((index, pending)) =
+            index.and_then(|at| Some((at, self.pending_messages.remove(at)?)))
         else {
             if message.sequence.saturating_sub(self.counters.taken) > 1 {
                 self.taken_unseen(message.sequence - 1, record.time_ms, cx);
@@ -235,23 +248,23 @@ impl Outbox {
             self.renumber(message.sequence, cx);
             return Echo { content: None, sealed_here: false };
         };
-        let sealed_here = letter.fingerprints.contains(&fingerprint(&message.ciphertext));
+        let sealed_here = pending.fingerprints.contains(&fingerprint(&message.ciphertext));
         if !sealed_here {
             // The copy that sent this one had finished with those before it.
             (0..index).for_each(|_| self.lose_track(cx));
         } else if index > 0 && self.counters.taken + 1 + index as u64 == message.sequence {
             self.taken_unseen(message.sequence - 1, record.time_ms, cx);
         }
-        let (id, epoch) = (letter.id, Some(message.epoch));
+        let (id, epoch) = (pending.id, Some(message.epoch));
         let elsewhere = Reason::Invalid.because("another copy of this device gave it up");
-        let refused = || letter.refused.unwrap_or(elsewhere);
-        let (event, content) = match (tag != Some(letter.tag)).then(refused) {
+        let refused = || pending.refused.unwrap_or(elsewhere);
+        let (event, content) = match (tag != Some(pending.tag)).then(refused) {
             Some(denial) => {
                 (GroupEvent::Failed { id, failure: Failure::Refused(denial) }, Content::Blank)
             }
             None => {
                 let Record { number, time_ms, .. } = *record;
-                (GroupEvent::Saved { id, epoch, record: Some(number), time_ms }, letter.content)
+                (GroupEvent::Saved { id, epoch, record: Some(number), time_ms }, pending.content)
             }
         };
         report(id, event, cx);
@@ -259,9 +272,9 @@ impl Outbox {
         self.posted = self.posted.saturating_sub(1);
         self.restraint = self.restraint.saturating_sub(1);
         self.repeat.progress();
-        if self.letters.is_empty() {
+        if self.pending_messages.is_empty() {
             self.repeat.reset();
-            self.letters.shrink_to(0);
+            self.pending_messages.shrink_to(0);
         }
         if !sealed_here {
             self.renumber(message.sequence, cx);
@@ -269,9 +282,9 @@ impl Outbox {
         Echo { content: Some(content), sealed_here }
     }
 
-    /// Ends the first letter, which may have been sent, as by another copy of the device.
+    /// Ends the first pending message, which may have been sent, as by another copy of the device.
     fn lose_track(&mut self, cx: &mut Scope) {
-        if let Some(Letter { id, .. }) = self.letters.pop_front() {
+        if let Some(PendingMessage { id, .. }) = self.pending_messages.pop_front() {
             report(id, GroupEvent::Failed { id, failure: Failure::Unknown }, cx);
         }
     }
@@ -279,24 +292,27 @@ impl Outbox {
     /// The log has taken the numbers up to `taken`, in records that this device will never see.
     pub(super) fn taken_unseen(&mut self, taken: u64, time_ms: u64, cx: &mut Scope) {
         while self.counters.taken < taken {
-            // Another copy may have given a letter's number to a blank, or to a later letter. One that
-            // was not encrypted here can be among records that have expired only if it is old enough.
+            // Another copy may have given a pending message's number to a blank, or to a later
+            // pending message. One that was not encrypted here can be among records that have
+            // expired only if it is old enough.
             let (log_ms, retention) = (cx.device.log_ms(), &cx.device.retention.presented);
-            let may_be_sent = |letter: &Letter| {
-                letter.sealed.is_some()
-                    || log_ms.saturating_sub(letter.queued_ms) > retention.kept_ms(log_ms) / 2
+            let may_be_sent = |pending: &PendingMessage| {
+                pending.sealed.is_some()
+                    || log_ms.saturating_sub(pending.queued_ms) > retention.kept_ms(log_ms) / 2
             };
-            if self.is_copied() && self.letters.front().is_some_and(may_be_sent) {
+            if self.is_copied() && self.pending_messages.front().is_some_and(may_be_sent) {
                 self.lose_track(cx);
                 self.counters.taken += 1;
                 continue;
             }
-            let Some(letter) = self.letters.pop_front_if(|letter| letter.sealed.is_some()) else {
+            let Some(pending) =
+                self.pending_messages.pop_front_if(|pending| pending.sealed.is_some())
+            else {
                 return self.renumber(taken, cx);
             };
             let (id, epoch) =
-                (letter.id, letter.epoch().filter(|_| letter.fingerprints.len() == 1));
-            let event = match letter.refused {
+                (pending.id, pending.epoch().filter(|_| pending.fingerprints.len() == 1));
+            let event = match pending.refused {
                 Some(denial) => GroupEvent::Failed { id, failure: Failure::Refused(denial) },
                 None => GroupEvent::Saved { id, epoch, record: None, time_ms },
             };
@@ -309,8 +325,8 @@ impl Outbox {
         cx.touch(Part::Header);
     }
 
-    /// Whether the gate wants an earlier number than the first letter's, for longer than a deposed
-    /// leader would.
+    /// Whether the gate wants an earlier number than the first pending message's, for longer than a
+    /// deposed leader would.
     pub(super) fn is_misnumbered(&self, refusal: &Refusal) -> bool {
         refusal.reason() == Reason::OutOfOrder
             && refusal.number.checked_sub(1) == Some(self.counters.taken)
@@ -320,69 +336,73 @@ impl Outbox {
     pub(super) fn refused(&mut self, refusal: &Refusal, epoch: u64, cx: &mut Scope) {
         let index = refusal.number.checked_sub(self.counters.taken + 1);
         let posted = index.and_then(|i| usize::try_from(i).ok()).filter(|i| *i < self.posted);
-        let Some(letter) = posted.and_then(|index| self.letters.get_mut(index)) else { return };
+        let Some(pending) = posted.and_then(|index| self.pending_messages.get_mut(index)) else {
+            return;
+        };
         match refusal.reason() {
-            Reason::WrongEpoch if letter.epoch() < Some(epoch) => self.rewind(),
+            Reason::WrongEpoch if pending.epoch() < Some(epoch) => self.rewind(),
             // The commit that explains these is on its way, and the timer is there if it is not.
             Reason::WrongEpoch | Reason::Forbidden => {}
-            reason if reason.is_final() && letter.refused.is_none() => {
-                let id = letter.id;
+            reason if reason.is_final() && pending.refused.is_none() => {
+                let id = pending.id;
                 self.withdraw(id, reason.because(&refusal.detail), cx);
             }
             Reason::Unavailable => {
-                cx.device.uploads.doubt(cx.group, letter.id);
+                cx.device.uploads.unverified_rejoin(cx.group, pending.id);
                 cx.device.put_off(refusal, &mut self.repeat);
             }
             // One message is enough to find out when there is room.
             Reason::Full => {
-                self.restraint = FLIGHT_LETTERS - 1;
+                self.restraint = FLIGHT_PENDING_MESSAGES - 1;
                 cx.device.put_off(refusal, &mut self.repeat);
             }
             // Refusals of a whole flight, repeated, can use up the credit that the records which end
             // the halt need.
             Reason::Halted if self.repeat.tries() >= HALTED_TRIES => {
-                self.restraint = FLIGHT_LETTERS - 1;
+                self.restraint = FLIGHT_PENDING_MESSAGES - 1;
                 cx.device.put_off(refusal, &mut self.repeat);
             }
             Reason::Overloaded => {
-                let most =
-                    CAUTIOUS_LETTERS >> self.repeat.tries().min(CAUTIOUS_LETTERS.ilog2() as u8);
-                self.restraint = self.restraint.max(FLIGHT_LETTERS - most);
+                let most = CAUTIOUS_PENDING_MESSAGES
+                    >> self.repeat.tries().min(CAUTIOUS_PENDING_MESSAGES.ilog2() as u8);
+                self.restraint = self.restraint.max(FLIGHT_PENDING_MESSAGES - most);
                 cx.device.put_off(refusal, &mut self.repeat);
             }
             _ => cx.device.put_off(refusal, &mut self.repeat),
         }
     }
 
-    /// Has a blank go in a letter's place. A ciphertext that was made before may still get in first.
+    /// Has a blank go in a pending message's place. A ciphertext that was made before may still get
+    /// in first.
     pub(super) fn withdraw(&mut self, id: MessageId, denial: Denial, cx: &mut Scope) {
-        if let Some(letter) = self.letters.iter_mut().find(|it| it.id == id && it.refused.is_none())
+        if let Some(pending) =
+            self.pending_messages.iter_mut().find(|it| it.id == id && it.refused.is_none())
         {
-            (letter.refused, letter.sealed) = (Some(denial), None);
-            cx.touch(Part::Letter(id));
+            (pending.refused, pending.sealed) = (Some(denial), None);
+            cx.touch(Part::PendingMessage(id));
             self.rewind();
         }
     }
 
-    /// The same for each of the user's letters that passes this test.
+    /// The same for each of the user's pending messages that passes this test.
     pub(super) fn withdraw_if(
         &mut self,
-        test: impl Fn(&Letter) -> bool,
+        test: impl Fn(&PendingMessage) -> bool,
         denial: &Denial,
         cx: &mut Scope,
     ) {
-        for letter in &mut self.letters {
-            if letter.id != AHEAD && letter.refused.is_none() && test(letter) {
-                (letter.refused, letter.sealed) = (Some(denial.clone()), None);
-                cx.touch(Part::Letter(letter.id));
+        for pending in &mut self.pending_messages {
+            if pending.id != AHEAD && pending.refused.is_none() && test(pending) {
+                (pending.refused, pending.sealed) = (Some(denial.clone()), None);
+                cx.touch(Part::PendingMessage(pending.id));
                 self.posted = 0;
             }
         }
     }
 
-    /// Fails every letter. No ciphertext of theirs may be able to enter the log any more.
+    /// Fails every pending message. No ciphertext of theirs may be able to enter the log any more.
     pub(super) fn fail_all(&mut self, sent: &Failure, unsent: &Failure, cx: &mut Scope) {
-        for Letter { id, fingerprints, .. } in std::mem::take(&mut self.letters) {
+        for PendingMessage { id, fingerprints, .. } in std::mem::take(&mut self.pending_messages) {
             let is_unsent = fingerprints.is_empty() && id > self.counters.copied_through;
             let failure = if is_unsent { unsent } else { sent }.clone();
             report(id, GroupEvent::Failed { id, failure }, cx);
@@ -391,20 +411,21 @@ impl Outbox {
         self.repeat.reset();
     }
 
-    /// The same for every letter that takes the right to post.
+    /// The same for every pending message that takes the right to post.
     pub(super) fn fail_messages(&mut self, failure: &Failure, cx: &mut Scope) {
-        let kept = self.letters.pop_front_if(|it| it.content.purpose() != Purpose::Message);
-        if kept.is_none() || !self.letters.is_empty() {
+        let kept =
+            self.pending_messages.pop_front_if(|it| it.content.purpose() != Purpose::Message);
+        if kept.is_none() || !self.pending_messages.is_empty() {
             self.fail_all(failure, failure, cx);
         }
-        self.letters.extend(kept);
+        self.pending_messages.extend(kept);
     }
 
     /// Goes on from another number, which no ciphertext made so far fits.
     pub(super) fn renumber(&mut self, taken: u64, cx: &mut Scope) {
-        for letter in &mut self.letters {
-            if letter.sealed.take().is_some() {
-                cx.touch(Part::Letter(letter.id));
+        for pending in &mut self.pending_messages {
+            if pending.sealed.take().is_some() {
+                cx.touch(Part::PendingMessage(pending.id));
             }
         }
         self.counters.taken = taken;
@@ -415,16 +436,16 @@ impl Outbox {
 
 /// Tells the user how one of their messages ended.
 fn report(id: MessageId, event: GroupEvent, cx: &mut Scope) {
-    cx.touch(Part::Letter(id));
+    cx.touch(Part::PendingMessage(id));
     if id != AHEAD {
         cx.event(event);
     }
 }
 
-impl Letter {
-    fn new(id: MessageId, content: Content, after: WishId, cx: &mut Scope) -> Self {
+impl PendingMessage {
+    fn new(id: MessageId, content: Content, after: IntentId, cx: &mut Scope) -> Self {
         let (sealed, fingerprints, refused) = Default::default();
-        let (tag, queued_ms) = (cx.device.chance.number(), cx.device.log_ms());
+        let (tag, queued_ms) = (cx.device.rng.number(), cx.device.log_ms());
         Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused }
     }
 
@@ -454,7 +475,7 @@ impl Letter {
             }
             self.fingerprints.push(fingerprint(&ciphertext));
             self.sealed = Some((epoch, ciphertext));
-            cx.touch(Part::Letter(self.id));
+            cx.touch(Part::PendingMessage(self.id));
         }
         self.sealed.as_ref().map(|(_, ciphertext)| ciphertext.clone())
     }

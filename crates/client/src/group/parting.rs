@@ -1,4 +1,5 @@
-//! What a commit gives a device that it removes, which can no longer [ask](super::rescue) for anything.
+//! What a commit gives a device that it removes, which can no longer [ask](super::epoch_recovery)
+//! for anything.
 //!
 //! It gives only masks, and seals each to the leaf that the device had in that epoch.
 //! The committer cannot tell a victim from a device that read those epochs and was then stolen. So
@@ -6,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_mls::rescue;
+use hawser_mls::epoch_recovery;
 use hawser_protocol::DeviceId;
 use hawser_protocol::fields::fields;
 
@@ -57,7 +58,7 @@ pub(super) fn give(
     while let Some((device, Leaf { key, epochs }, mut masks)) = owed.pop() {
         masks.truncate(room / (owed.len() + 1));
         room -= masks.len();
-        let sealed = rescue::seal_answer(&key, masks.as_flattened(), cx.device.chance.rng());
+        let sealed = epoch_recovery::seal_answer(&key, masks.as_flattened(), cx.device.rng.rng());
         seals.extend(sealed.map(|it| (device, epochs.end - 1, it)));
     }
     if seals.is_empty() { Vec::new() } else { encode(&(FIELD, encode(&seals))) }

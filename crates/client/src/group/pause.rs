@@ -7,8 +7,8 @@ use hawser_protocol::wire::Refusal;
 
 use super::Group;
 use crate::context::Scope;
-use crate::event::{Lie, Trouble};
-use crate::repeat::Repeat;
+use crate::event::{RelayMisbehaviour, Trouble};
+use crate::retry_timer::RetryTimer;
 
 impl Group {
     pub(crate) fn is_paused(&self) -> bool {
@@ -19,7 +19,7 @@ impl Group {
     pub(super) fn pause(&mut self, cx: &mut Scope) {
         self.feed.unfollow(cx);
         self.rewind();
-        self.repeats().into_iter().for_each(Repeat::reset);
+        self.repeats().into_iter().for_each(RetryTimer::reset);
     }
 
     /// Pauses the group while the device looks for the one that breaks its connection, or ends that.
@@ -37,9 +37,9 @@ impl Group {
 
     /// What the relay served at the cursor is invalid. It will be asked for again, in the end from
     /// another relay, but the alarm is raised only once.
-    pub(super) fn reject(&mut self, record: u64, lie: Lie, cx: &mut Scope) {
-        if self.breaker.trip(Trouble::Unusable(lie.to_string()), self.feed.cursor, cx) {
-            cx.alarm(record, lie);
+    pub(super) fn reject(&mut self, record: u64, misbehaviour: RelayMisbehaviour, cx: &mut Scope) {
+        if self.breaker.trip(Trouble::Unusable(misbehaviour.to_string()), self.feed.cursor, cx) {
+            cx.alarm(record, misbehaviour);
         }
     }
 

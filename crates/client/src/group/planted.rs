@@ -7,7 +7,8 @@ use crate::context::Scope;
 
 impl Group {
     pub(super) fn take_own_commit_for_granted(&mut self, cx: &mut Scope) {
-        let offered = self.offers.commit.as_ref().and_then(|offer| offer.request.kind.clone());
+        let offered =
+            self.pending_commits.commit.as_ref().and_then(|offer| offer.request.kind.clone());
         let Some(Kind::Commit(offered)) = offered else { return };
         let body = CommitBody {
             committer: cx.device.id,

@@ -12,7 +12,7 @@ use super::feed::Feed;
 use super::saved_commits::SavedCommits;
 use crate::config::Config;
 use crate::context::Scope;
-use crate::repeat::Repeat;
+use crate::retry_timer::RetryTimer;
 
 /// The size of a connection's first page. Each later one is twice as large, as in TCP's slow start,
 /// so that a few seconds on a slow link save something and a fast link needs few round trips.
@@ -34,7 +34,7 @@ pub(crate) struct Prefetch {
     full_pages: u32,
     /// Nothing more is asked for until the log's head is beyond this.
     finished_head: u64,
-    pub(super) repeat: Repeat,
+    pub(super) repeat: RetryTimer,
 }
 
 impl Prefetch {

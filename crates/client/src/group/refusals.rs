@@ -1,6 +1,6 @@
 //! What a group does with the relay's answers that are not in the log.
 //!
-//! They are hints. One may hasten a repeat or end a wish, but none ends a seat whose log can
+//! They are hints. One may hasten a repeat or end an intent, but none ends a seat whose log can
 //! still be read, and none makes the device forget the secret of something that it has sent.
 
 use hawser_mls::KeyPackage;
@@ -9,12 +9,12 @@ use hawser_protocol::{Denial, DeviceId, Ending};
 
 use super::agenda::Agenda;
 use super::claims::{Claims, Question, has_expired};
-use super::{Group, NO_EPOCH, Standing};
+use super::{Group, Membership, NO_EPOCH};
 use crate::context::Scope;
 use crate::directory;
-use crate::event::{Failure, GapCause, GroupEvent, Lie, Trouble};
+use crate::event::{Failure, GapCause, GroupEvent, RelayMisbehaviour, Trouble};
+use crate::intent::IntentId;
 use crate::roster::Roster;
-use crate::wish::WishId;
 
 /// A node that denies a seat may only be behind, but not for this many repeats.
 const DENIALS: u8 = 12;
@@ -37,7 +37,7 @@ impl Group {
         match self.check_package(device, &claimed.key_package, cx) {
             Ok(package) => {
                 let owner = Certificate::in_leaf(&package.leaf_node);
-                self.wishes.learn_owner(device, owner.handle(), cx);
+                self.intents.learn_owner(device, owner.handle(), cx);
                 self.claims.hold(device, package);
             }
             // The device may have slept on the answer, so it claims once more.
@@ -53,13 +53,13 @@ impl Group {
             self.claims.deny(device, denial);
         } else {
             self.claims.spend(&[device]);
-            self.wishes.give_up(device, &denial, cx);
+            self.intents.give_up(device, &denial, cx);
         }
     }
 
-    /// Something that carried these wishes was refused for good.
-    pub(super) fn strike(&mut self, carried: &[WishId], denial: &Denial, cx: &mut Scope) {
-        for device in self.wishes.strike(carried, denial, cx) {
+    /// Something that carried these intents was refused for good.
+    pub(super) fn strike(&mut self, carried: &[IntentId], denial: &Denial, cx: &mut Scope) {
+        for device in self.intents.strike(carried, denial, cx) {
             self.give_up(device, denial.clone(), cx);
         }
     }
@@ -77,7 +77,7 @@ impl Group {
         };
         let Some((package, certificate)) = KeyPackage::from_bytes(bytes).ok().and_then(named)
         else {
-            cx.alarm(self.feed.cursor, Lie::WrongKeyPackage { device });
+            cx.alarm(self.feed.cursor, RelayMisbehaviour::WrongKeyPackage { device });
             return Err(Reason::BadCredential.because("the relay offered another's key package"));
         };
         if let Some(lifetime) = package.lifetime() {
@@ -109,11 +109,11 @@ impl Group {
             // News of a revocation may have overtaken a true answer, so the person is looked up again.
             return;
         } else if is_false {
-            cx.alarm(self.feed.cursor, Lie::FalseDeviceList);
+            cx.alarm(self.feed.cursor, RelayMisbehaviour::FalseDeviceList);
         }
         let result = listing.absence.map_or(Ok(listing.devices), |it| Err(it.denial(&person)));
-        if let Standing::Member(member) = &self.standing {
-            self.wishes.resolve(&person, &result, &member.roster, cx);
+        if let Membership::Member(member) = &self.membership {
+            self.intents.resolve(&person, &result, &member.roster, cx);
         }
     }
 
@@ -126,13 +126,13 @@ impl Group {
         if (refusal.subject(), denial.reason) == (Subject::Ask, Reason::NotAMember)
             && self.is_over()
         {
-            return self.wishes.end_leaves(cx);
+            return self.intents.end_leaves(cx);
         }
         if !matches!(denial.reason, Reason::Queued | Reason::WrongEpoch | Reason::Full) {
             self.note_refusal(refusal);
         }
         self.turns.must_leave_without_keys |=
-            self.wishes.has_leave() && denial == Denial::suspended_by_operator();
+            self.intents.has_leave() && denial == Denial::suspended_by_operator();
         match (refusal.subject(), denial.reason.is_final()) {
             (Subject::Post, _) if self.outbox.is_misnumbered(refusal) => self.recount(cx),
             (Subject::Post, _) => self.outbox.refused(refusal, epoch.unwrap_or_default(), cx),
@@ -148,9 +148,10 @@ impl Group {
             (Subject::Commit | Subject::Propose, true) if epoch == Some(refusal.number) => {
                 self.offer_refused(refusal, denial, cx);
             }
-            // The relay sees a newer policy than the device does, or the wish would have ended.
+            // The relay sees a newer policy than the device does, or the intent would have ended.
             (Subject::Ask, true) if denial.reason != Reason::Forbidden => {
-                let carried = Agenda::new(cx.device.id, &self.wishes, &self.claims, false).removals;
+                let carried =
+                    Agenda::new(cx.device.id, &self.intents, &self.claims, false).removals;
                 self.strike(&carried, &denial, cx);
             }
             // The seat may have been forgotten since it was followed, which only a Follow shows.
@@ -182,28 +183,28 @@ impl Group {
 
     /// Rejoins to be told its next number. That also shuts out every copy under the old ones.
     fn recount(&mut self, cx: &mut Scope) {
-        if let Standing::Member(member) = &self.standing {
+        if let Membership::Member(member) = &self.membership {
             let roster = member.roster.clone();
-            self.stand(Standing::Watching { roster, blind: true, unreadable: false }, cx);
+            self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
         }
     }
 
     fn seat_refused(&mut self, refusal: &Refusal, denial: Denial, cx: &mut Scope) {
         let denied = denial.reason == Reason::NotAMember && self.feed.repeat.tries() >= DENIALS;
-        match (refusal.subject(), &self.standing) {
+        match (refusal.subject(), &self.membership) {
             // If it is this device's own group that exists, its first record will come.
-            (Subject::Create, Standing::Member(member))
-                if member.footing.creating
+            (Subject::Create, Membership::Member(member))
+                if member.metadata.creating
                     && denial.reason.is_final()
                     && denial.reason != Reason::GroupExists =>
             {
                 cx.event(GroupEvent::NotCreated(denial));
                 self.close(0, &Failure::Moot, cx);
             }
-            (Subject::Enter, &Standing::Lost { epoch }) if denied => {
+            (Subject::Enter, &Membership::Lost { epoch }) if denied => {
                 self.unseat(epoch + 1, None, cx)
             }
-            (Subject::Enter, Standing::Watching { roster, .. })
+            (Subject::Enter, Membership::Watching { roster, .. })
                 if denied && self.skipped.is_some() =>
             {
                 self.unseat(roster.epoch() + 1, None, cx)
@@ -215,17 +216,17 @@ impl Group {
                 self.break_off(cx)
             }
             (Subject::Enter, _) if refusal.number == NO_EPOCH && !self.seats.is_empty() => {}
-            (Subject::Enter, Standing::Invited | Standing::Removed) if denied => {
-                let forgotten = self.has_errands().then_some((self.feed.cursor, 0));
+            (Subject::Enter, Membership::Invited | Membership::Removed) if denied => {
+                let forgotten = self.has_operations().then_some((self.feed.cursor, 0));
                 let offered = self.seats.pop_first().or(forgotten);
                 self.knocked = false;
                 // The seat has ended and been forgotten since it was offered. What is queued goes on
                 // to a later one only if no other copy of the device can have sent it in this one.
-                let is_copied = self.outbox.is_copied() || self.wishes.may_be_sent();
+                let is_copied = self.outbox.is_copied() || self.intents.may_be_sent();
                 if let Some((from, epoch)) = offered.filter(|_| self.seats.is_empty() || is_copied)
                 {
                     if !self.seats.is_empty() {
-                        self.wishes.carry_leaves();
+                        self.intents.carry_leaves();
                     }
                     cx.event(GroupEvent::Gap {
                         from,
@@ -237,7 +238,7 @@ impl Group {
                     self.close(epoch.saturating_add(1), &Failure::Unknown, cx);
                 }
             }
-            (Subject::Enter, Standing::Invited | Standing::Removed)
+            (Subject::Enter, Membership::Invited | Membership::Removed)
                 if denial.reason == Reason::Expired =>
             {
                 self.welcome_expired(refusal.number, cx);
@@ -269,20 +270,20 @@ impl Group {
     }
 
     fn question_refused(&mut self, id: u64, denial: Denial, cx: &mut Scope) {
-        match (self.claims.answered(id), &self.standing) {
+        match (self.claims.answered(id), &self.membership) {
             (Some(Question::Package(device)), _) => self.give_up(device, denial, cx),
-            (Some(Question::Devices(person)), Standing::Member(member)) => {
-                self.wishes.resolve(&person, &Err(denial), &member.roster, cx);
+            (Some(Question::Devices(person)), Membership::Member(member)) => {
+                self.intents.resolve(&person, &Err(denial), &member.roster, cx);
             }
             _ => {}
         }
     }
 
     fn offer_refused(&mut self, refusal: &Refusal, denial: Denial, cx: &mut Scope) {
-        let only = self.offers.held().commits.len() == 1;
+        let only = self.pending_commits.held().commits.len() == 1;
         let offer = match refusal.subject() {
-            Subject::Commit => self.offers.commit.take(),
-            _ => self.offers.proposals.take(),
+            Subject::Commit => self.pending_commits.commit.take(),
+            _ => self.pending_commits.proposals.take(),
         };
         let Some(upload) = offer.map(|offer| offer.upload) else { return };
         if let Some(commit) = upload.commit {
@@ -291,7 +292,7 @@ impl Group {
         }
         // Claiming again shows which device, if any, can no longer be added.
         self.claims = Claims::default();
-        self.strike(&upload.wishes, &denial, cx);
+        self.strike(&upload.intents, &denial, cx);
         cx.device.put_off(refusal, &mut self.turns.repeat);
     }
 }

@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::draft::{Draft, Pass};
 use super::name::Name;
-use super::offers::Offers;
+use super::pending_commits::PendingCommits;
 use super::seat::{open_welcome, unopened};
-use super::{Group, Member, Standing};
+use super::{Group, Member, Membership};
 use crate::context::Scope;
 use crate::event::Via;
 use crate::roster::Verdict;
@@ -57,7 +57,7 @@ impl Member {
         &self,
         name: &Name,
         turn: &Turn,
-        offers: &mut Offers,
+        pending_commits: &mut PendingCommits,
         cx: &mut Scope,
     ) -> Result<(), Pass> {
         let until_ms = cx.device.log_ms().saturating_add(MARGIN_MS);
@@ -78,7 +78,7 @@ impl Member {
                 ..CommitRequest::default()
             };
             let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
-            let built = self.keys.commit(request, now, &device.trust, device.chance.rng());
+            let built = self.keys.commit(request, now, &device.trust, device.rng.rng());
             let built = built.map_err(|_| Pass::Idle)?;
             if built.refused.is_empty() {
                 break built;
@@ -90,8 +90,8 @@ impl Member {
         };
         let draft =
             Draft::check(built, Vec::new(), true, &self.roster, cx).map_err(|_| Pass::Idle)?;
-        draft.offer(hash(&[b"reseat"]), Vec::new(), turn, offers, cx);
-        offers.commit.iter().for_each(|offer| offer.send(cx));
+        draft.offer(hash(&[b"reseat"]), Vec::new(), turn, pending_commits, cx);
+        pending_commits.commit.iter().for_each(|offer| offer.send(cx));
         Ok(())
     }
 
@@ -167,13 +167,13 @@ impl Group {
         self.name.learn_from_welcome(&extensions, cx.group, &roster);
         if self.must_rejoin() {
             self.stand(
-                Standing::Watching { roster, blind: self.is_blind(), unreadable: false },
+                Membership::Watching { roster, blind: self.is_blind(), unreadable: false },
                 cx,
             );
             self.drop_reader();
             self.reader = Some(Box::new(member));
         } else {
-            self.stand(Standing::Member(Box::new(member)), cx);
+            self.stand(Membership::Member(Box::new(member)), cx);
         }
     }
 }

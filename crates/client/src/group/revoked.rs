@@ -55,7 +55,7 @@ impl RevokedMembers {
             // A relay can confirm the revocation of any id that the user gives.
             if peer.account == device.identity.account() || device.revoked.evidence(id).is_some() {
                 let most_ms = JITTER_PER_MEMBER_MS * roster.public().member_count() as u64;
-                let due_ms = device.now_ms + GRACE_MS + device.chance.number() % most_ms;
+                let due_ms = device.now_ms + GRACE_MS + device.rng.number() % most_ms;
                 self.members.entry(id).or_insert(Some(due_ms));
             }
         }
@@ -70,7 +70,7 @@ impl RevokedMembers {
         let is_sound =
             || device.trust.verify_revocation(revocation, &Certificate::of(member), 0).is_ok();
         if id != device.id && (device.revoked.evidence(id) == Some(revocation) || is_sound()) {
-            device.revoked.learn(id, Some(revocation.clone()), &mut device.outlet);
+            device.revoked.learn(id, Some(revocation.clone()), &mut device.output);
             self.members.insert(id, None);
         }
     }
@@ -90,7 +90,7 @@ impl RevokedMembers {
             *due_ms = None;
             let Some(revocation) = cx.device.revoked.evidence(*id).cloned() else { continue };
             // A relay that was restored from a backup has really forgotten it.
-            revocation.amendment.iter().for_each(|it| cx.device.outlet.request(it.clone().into()));
+            revocation.amendment.iter().for_each(|it| cx.device.output.request(it.clone().into()));
             let is_needed = may_post && !departing.contains(id);
             if is_needed && !outbox.push_ahead(Content::Revocation(revocation.into()), cx) {
                 *due_ms = Some(now_ms + GRACE_MS);

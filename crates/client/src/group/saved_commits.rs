@@ -123,5 +123,5 @@ impl SavedCommits {
 
 fn touch(first_epoch: u64, cx: &mut Scope) {
     cx.touch(Part::SavedCommits);
-    cx.device.outlet.touch(Key::CommitPage(cx.group, first_epoch));
+    cx.device.output.touch(Key::CommitPage(cx.group, first_epoch));
 }

@@ -7,7 +7,7 @@ use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Scope;
-use crate::event::Lie;
+use crate::event::RelayMisbehaviour;
 use crate::roster::Verdict;
 use crate::store::Part;
 
@@ -31,19 +31,25 @@ pub(super) struct Senders(pub(super) HashMap<DeviceId, Sender, RandomState>);
 
 impl Senders {
     /// Whether this number has been heard, or passed.
-    pub(super) fn replay(&self, sender: DeviceId, sequence: u64) -> Option<Lie> {
+    pub(super) fn replay(&self, sender: DeviceId, sequence: u64) -> Option<RelayMisbehaviour> {
         let last = self.0.get(&sender).and_then(|known| known.last).unwrap_or(0);
-        (sequence <= last).then_some(Lie::Replayed { sender, sequence })
+        (sequence <= last).then_some(RelayMisbehaviour::Replayed { sender, sequence })
     }
 
     /// Notes an authentic message that is no replay.
-    pub(super) fn hear(&mut self, sender: DeviceId, sequence: u64, cx: &mut Scope) -> Option<Lie> {
+    pub(super) fn hear(
+        &mut self,
+        sender: DeviceId,
+        sequence: u64,
+        cx: &mut Scope,
+    ) -> Option<RelayMisbehaviour> {
         let known = self.0.entry(sender).or_default();
         known.heard = true;
         let missing = known.last.replace(sequence).map_or(0, |last| sequence - last - 1);
         let was_counted = !std::mem::take(&mut known.missed);
         cx.touch(Part::Sender(sender));
-        (was_counted && missing > 0).then_some(Lie::SkippedMessages { sender, missing })
+        (was_counted && missing > 0)
+            .then_some(RelayMisbehaviour::SkippedMessages { sender, missing })
     }
 
     /// Notes an authentic message that was read later than its place in the log.
@@ -72,12 +78,12 @@ impl Senders {
         sender: DeviceId,
         sequence: u64,
         cx: &mut Scope,
-    ) -> Option<Lie> {
+    ) -> Option<RelayMisbehaviour> {
         self.pass_over(sender, sequence, cx);
         let last = self.0.get(&sender).filter(|known| !known.missed)?.last?;
         let missing = sequence.checked_sub(last)?.checked_sub(1)?;
         self.miss(sender, cx);
-        Some(Lie::SkippedMessages { sender, missing })
+        Some(RelayMisbehaviour::SkippedMessages { sender, missing })
     }
 
     /// Whether one of its numbers is known, so that a missing message would show.

@@ -22,14 +22,14 @@ pub(super) struct Loss {
 
 /// Those who are still to be added.
 ///
-/// One whose removal comes after the wish is *barred*. A barred device stays among the targets
+/// One whose removal comes after the intent is *barred*. A barred device stays among the targets
 /// for as long as a signed Addition could still bring it in.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Entrants {
     pub(super) devices: BTreeSet<DeviceId>,
     /// People whose devices are to be looked up.
     pub(super) people: HandleSet,
-    /// The people that the wish named. It is empty if the wish named devices.
+    /// The people that the intent named. It is empty if the intent named devices.
     named: HandleSet,
     /// Whose the devices are, as far as a lookup or a key package has said.
     owners: BTreeMap<DeviceId, String>,
@@ -47,7 +47,7 @@ impl Entrants {
         self.devices.is_empty() && self.people.is_empty()
     }
 
-    /// Whether the wish is about this device, by its id or by its owner's handle.
+    /// Whether the intent is about this device, by its id or by its owner's handle.
     pub(super) fn names(&self, peer: &Peer) -> bool {
         self.devices.contains(&peer.device) || self.named.contains(&peer.person)
     }
@@ -58,7 +58,7 @@ impl Entrants {
 
     /// Returns whether that is news.
     pub(super) fn learn_owner(&mut self, device: DeviceId, person: &str) -> bool {
-        // The spelling that the wish was given stays.
+        // The spelling that the intent was given stays.
         let is_known = self.owners.get(&device).is_some_and(|it| handle::selects(it, person));
         !is_known
             && self.devices.contains(&device)
@@ -137,12 +137,13 @@ pub(super) struct Leavers {
     /// The accounts of people who are being removed. A device of theirs that is added before the
     /// last has gone becomes a target too.
     pub(super) accounts: BTreeSet<AccountId>,
-    /// What the wish named.
+    /// What the intent named.
     named_devices: BTreeSet<DeviceId>,
     named_people: HandleSet,
     /// Whether the targets have been picked from a roster.
     is_resolved: bool,
-    /// Whether one of them may have brought somebody in since the wish, who could bring them back.
+    /// Whether one of them may have brought somebody in since the intent, who could bring them
+    /// back.
     pub(super) may_have_accomplice: bool,
 }
 
@@ -187,7 +188,7 @@ impl Leavers {
         !returned.is_empty()
     }
 
-    /// Whether the roster lacks somebody whom the wish names.
+    /// Whether the roster lacks somebody whom the intent names.
     pub(super) fn names_outsider(&self, roster: &Roster) -> bool {
         let mut people = self.named_people.clone();
         if !people.is_empty() {
@@ -231,7 +232,7 @@ impl Leavers {
             || (self.names(newcomer) && before.devices_of(newcomer).next().is_none())
     }
 
-    /// Gives up on one who has been added since the wish was made.
+    /// Gives up on one who has been added since the intent was made.
     pub(super) fn spare(&mut self, peer: &Peer) {
         self.named_devices.remove(&peer.device);
         self.named_people.remove(&peer.person);

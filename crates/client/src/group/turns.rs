@@ -10,19 +10,19 @@ use hawser_protocol::wire::{Addition, Ask, Need, Propose, SeatList, Turn};
 use super::agenda::Agenda;
 use super::draft::{Pass, external_commit};
 use super::targets::sign_removals;
-use super::{Group, Standing};
+use super::{Group, Membership};
 use crate::context::Scope;
-use crate::event::Lie;
-use crate::repeat::Repeat;
-use crate::wish::WishId;
+use crate::event::RelayMisbehaviour;
+use crate::intent::IntentId;
+use crate::retry_timer::RetryTimer;
 
 /// How often a device with nothing to send asks to commit a departure. Commands wait meanwhile.
 const OFFERS: u8 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Turns {
-    /// What the relay has been asked for in this epoch: a need, and the removals of these wishes.
-    asked: Option<(Need, Vec<WishId>)>,
+    /// What the relay has been asked for in this epoch: a need, and the removals of these intents.
+    asked: Option<(Need, Vec<IntentId>)>,
     /// Invitations, held until their epoch begins.
     collect: Option<u64>,
     turn: Option<Box<Turn>>,
@@ -30,7 +30,7 @@ pub(super) struct Turns {
     pub(super) has_offered: bool,
     /// Whether an operator's suspension has barred a rejoin in this epoch, since a leave was asked for.
     pub(super) must_leave_without_keys: bool,
-    pub(super) repeat: Repeat,
+    pub(super) repeat: RetryTimer,
 }
 
 impl Turns {
@@ -72,7 +72,7 @@ impl Turns {
                 additions,
                 query: None,
             };
-            cx.device.outlet.request(ask.into());
+            cx.device.output.request(ask.into());
             self.asked = Some((need, agenda.removals.clone()));
         }
         if idle { self.next_epoch() } else { cx.device.arm(&mut self.repeat) }
@@ -95,10 +95,10 @@ impl Group {
     /// they ask again.
     pub(crate) fn handle_tree_wanted(&mut self, epoch: u64, cx: &mut Scope) {
         // A GroupInfo is signed, and so would vouch for a tree that this device has not yet verified.
-        if let (Standing::Member(member), None) = (&self.standing, &self.known)
+        if let (Membership::Member(member), None) = (&self.membership, &self.known)
             && member.roster.epoch() == epoch
         {
-            cx.device.outlet.request(member.creation(cx.group).into());
+            cx.device.output.request(member.creation(cx.group).into());
         }
     }
 
@@ -109,50 +109,51 @@ impl Group {
 
     /// A device that is behind can take no turn, but its removals do not wait for that.
     pub(super) fn send_removals_early(&mut self, cx: &mut Scope) {
-        let roster = match &self.standing {
-            Standing::Member(member) if !member.footing.creating => &member.roster,
-            Standing::Watching { roster, .. } => roster,
+        let roster = match &self.membership {
+            Membership::Member(member) if !member.metadata.creating => &member.roster,
+            Membership::Watching { roster, .. } => roster,
             _ => return,
         };
         if self.feed.has_head() && !self.is_unconfirmed() {
-            self.wishes.send_early(roster, self.outbox.first_in_order(), cx);
+            self.intents.send_early(roster, self.outbox.first_in_order(), cx);
         }
     }
 
     pub(crate) fn look_for_members(&mut self, people: Vec<String>) {
-        self.wishes.queries.look_for(people);
+        self.intents.queries.look_for(people);
     }
 
     pub(crate) fn handle_seat_list(&mut self, list: &SeatList, cx: &mut Scope) {
         if let Some(roster) = self.roster().cloned() {
-            self.wishes.handle_seat_list(list, &roster, self.feed.cursor, cx);
+            self.intents.handle_seat_list(list, &roster, self.feed.cursor, cx);
         }
     }
 
     /// Answers an invitation, and asks for whatever is still wanted.
     pub(super) fn take_turns(&mut self, cx: &mut Scope) {
-        let Standing::Member(member) = &self.standing else { return self.rejoin(cx) };
+        let Membership::Member(member) = &self.membership else { return self.rejoin(cx) };
         let epoch = member.roster.epoch();
         let (collect, turn) = self.turns.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
-        let due = due || (member.footing.copied && self.outbox.first().is_some());
+        let due = due || (member.metadata.copied && self.outbox.first().is_some());
         // Nobody has committed a departure from before this connection, and the relay may not look
-        // for somebody again before it ends. A device with wishes stays, and may do both in one commit.
+        // for somebody again before it ends. A device with intents stays, and may do both in one
+        // commit.
         let connected_ms = cx.device.now_ms.saturating_sub(cx.device.hello_ms);
-        let is_stale = self.wishes.pending.is_empty()
+        let is_stale = self.intents.pending.is_empty()
             && self.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
         let (is_stale, tries) = (is_stale && !self.departing.is_empty(), self.turns.repeat.tries());
         self.turns.has_offered |= is_stale && (tries >= OFFERS || self.turns.repeat.is_barred());
-        let offers = is_stale && !self.turns.has_offered;
+        let pending_commits = is_stale && !self.turns.has_offered;
         let is_held = (self.outbox.first().is_some() && !self.departing.is_empty())
-            || self.wishes.await_departure(&member.roster, &self.departing, cx);
-        let awaits_departure = is_held || offers;
+            || self.intents.await_departure(&member.roster, &self.departing, cx);
+        let awaits_departure = is_held || pending_commits;
         // A commit of its own shows whether the relay counts those departures. A bare offer comes
         // first, as the relay takes that even from a person who is suspended, and on full disks.
-        let due = due || (self.doubts_departure && (is_held || (offers && tries > 0)));
+        let due = due || (self.doubts_departure && (is_held || (pending_commits && tries > 0)));
         let due = due && !self.departing.contains(&cx.device.id);
-        let additions = self.claims.additions(&self.wishes, &member.roster, &member.keys, cx);
-        let mut agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
+        let additions = self.claims.additions(&self.intents, &member.roster, &member.keys, cx);
+        let mut agenda = Agenda::new(cx.device.id, &self.intents, &self.claims, due);
         let is_own = |it: &DeviceId| {
             member.roster.peer(*it).is_some_and(|it| it.account == cx.device.identity.account())
         };
@@ -180,10 +181,10 @@ impl Group {
                 true => {
                     let welcome = self.mark_request(<_>::default());
                     let gifts = (&welcome, &self.name, &self.escrow);
-                    member.commit(gifts, own, &turn, &mut self.offers, cx)
+                    member.commit(gifts, own, &turn, &mut self.pending_commits, cx)
                 }
                 false if self.evidence.and_then(|it| it.epoch(cx)).is_none() => Err(Pass::Idle),
-                false => member.reseat(&self.name, &turn, &mut self.offers, cx),
+                false => member.reseat(&self.name, &turn, &mut self.pending_commits, cx),
             };
             match answer {
                 // The commit says all that an Ask would, but for a leave.
@@ -191,7 +192,7 @@ impl Group {
                 Ok(()) => self.turns.asked = Some((need, agenda.removals.clone())),
                 Err(Pass::Idle) => pass(cx),
                 Err(Pass::Unwarranted) => {
-                    cx.alarm(self.feed.cursor, Lie::UnwarrantedRemoval);
+                    cx.alarm(self.feed.cursor, RelayMisbehaviour::UnwarrantedRemoval);
                     pass(cx);
                 }
                 Err(Pass::Unfit(devices)) => {
@@ -199,21 +200,21 @@ impl Group {
                     return self.answer_without(devices, cx);
                 }
                 Err(Pass::Failed(denial)) => {
-                    let carried = own.wishes.clone();
+                    let carried = own.intents.clone();
                     pass(cx);
                     self.strike(&carried, &denial, cx);
                     return self.advance(cx);
                 }
             }
         } else if collect && agenda.need() == Need::Proposal {
-            if let Err(devices) = member.propose(&agenda, &mut self.offers, cx) {
+            if let Err(devices) = member.propose(&agenda, &mut self.pending_commits, cx) {
                 self.turns.collect = Some(epoch);
                 return self.answer_without(devices, cx);
             }
         } else if collect {
             // This leaves the queue, so whatever needs a turn of its own is asked for again.
             cx.device
-                .outlet
+                .output
                 .request(Propose { group: cx.group, epoch, proposals: Vec::new() }.into());
             self.turns.rewind();
         }
@@ -224,12 +225,12 @@ impl Group {
     pub(super) fn stand_aside(&mut self, cx: &mut Scope) {
         let Some(roster) = self.roster().cloned() else { return };
         let epoch = roster.epoch();
-        self.wishes.begin_leaves(&roster, cx);
+        self.intents.begin_leaves(&roster, cx);
         let (collect, turn) = self.turns.invitations(epoch);
         if collect || turn.is_some() {
             pass(cx);
         }
-        let remove = self.wishes.has_leave().then_some(cx.device.id).into_iter().collect();
+        let remove = self.intents.has_leave().then_some(cx.device.id).into_iter().collect();
         self.turns.ask(
             Need::Nothing,
             &Agenda { remove, ..Agenda::default() },
@@ -247,7 +248,7 @@ impl Group {
                 error,
                 Error::Invalid(CredentialRefused | KeyPackageSignature | LeafSignature)
             ) {
-                cx.alarm(self.feed.cursor, Lie::WrongKeyPackage { device });
+                cx.alarm(self.feed.cursor, RelayMisbehaviour::WrongKeyPackage { device });
             }
             // The time may have been set since the claim. Claiming once more puts that right.
             if matches!(error, Error::Invalid(Lifetime)) && self.claims.excuse(device) {
@@ -260,13 +261,13 @@ impl Group {
     }
 
     fn rejoin(&mut self, cx: &mut Scope) {
-        if self.turns.must_leave_without_keys && self.wishes.has_leave() {
+        if self.turns.must_leave_without_keys && self.intents.has_leave() {
             // What is queued before the leave cannot be sent, and fails when the seat ends.
             return self.stand_aside(cx);
         }
-        let Standing::Watching { roster, blind, .. } = &mut self.standing else { return };
+        let Membership::Watching { roster, blind, .. } = &mut self.membership else { return };
         if let (_, Some(turn)) = self.turns.invitations(roster.epoch()) {
-            match external_commit(roster, &self.name, &turn, &mut self.offers, cx) {
+            match external_commit(roster, &self.name, &turn, &mut self.pending_commits, cx) {
                 Ok(()) if std::mem::take(blind) => {
                     self.outbox.taken_unseen(
                         turn.sequence.saturating_sub(1),
@@ -286,7 +287,7 @@ impl Group {
         let mut agenda =
             Agenda { unreadable: self.evidence.and_then(|it| it.epoch(cx)), ..Agenda::default() };
         if self.skipped.is_none() {
-            agenda.take_on_removals(cx.device.id, &self.wishes, &self.claims);
+            agenda.take_on_removals(cx.device.id, &self.intents, &self.claims);
         }
         self.turns.ask(Need::Rejoin, &agenda, Vec::new(), roster.epoch(), cx);
     }
@@ -294,5 +295,5 @@ impl Group {
 
 /// Gives back a turn. Whatever the device still needs, it asks for again after a while.
 fn pass(cx: &mut Scope) {
-    cx.device.outlet.request(Ask { group: cx.group, ..Ask::default() }.into());
+    cx.device.output.request(Ask { group: cx.group, ..Ask::default() }.into());
 }

@@ -9,7 +9,7 @@ use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Revocation;
 
 use crate::context::Scope;
-use crate::event::{Change, Lie, Peer};
+use crate::event::{Change, Peer, RelayMisbehaviour};
 use crate::lists::Suspicion;
 use crate::roster::{Roster, peer};
 
@@ -119,6 +119,8 @@ impl UnlistedMembers {
                 self.deadline = Some(self.deadline.unwrap_or(u64::MAX).min(member.ask_ms));
             }
         }
-        exposed.into_iter().for_each(|device| cx.alarm(record, Lie::UnlistedMember { device }));
+        exposed
+            .into_iter()
+            .for_each(|device| cx.alarm(record, RelayMisbehaviour::UnlistedMember { device }));
     }
 }

@@ -80,7 +80,7 @@ impl Search {
 /// A message, from a little before the first of these words that its text holds.
 fn excerpt(item: &Item, words: &str) -> Item {
     let mut item = item.clone();
-    if let Body::Said(said) = &mut item.body
+    if let Body::MessageView(said) = &mut item.body
         && let Words::Text(text) = &mut said.words
     {
         let end = search_key(words).split_whitespace().find_map(|word| match_end(text, word));

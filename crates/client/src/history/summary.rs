@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Reminders;
 use crate::conversation::{Clock, Conversation, Item};
-use crate::habits::{Habits, Unread};
+use crate::preferences::{GroupPreferences, Unread};
 use crate::timeline::Position;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -55,7 +55,7 @@ impl Summary {
             unshown_expiry_ms,
             reminders: Reminders::default(),
             read,
-            unread: Habits { read, ..Habits::default() }.unread(segment, me),
+            unread: GroupPreferences { read, ..GroupPreferences::default() }.unread(segment, me),
             latest: is_last.then(|| Box::new(last.preview())),
         };
         for record in items.iter().filter_map(|item| item.said()?.record) {

@@ -4,9 +4,9 @@ use hawser_protocol::wire::{Payload, Text};
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::*;
-use crate::chance::Chance;
 use crate::event::Peer;
-use crate::habits::Habits;
+use crate::preferences::GroupPreferences;
+use crate::rng::DeviceRng;
 use crate::timeline::Message;
 
 const GROUPS: [GroupId; 2] = [GroupId::from_bytes([1; 16]), GroupId::from_bytes([2; 16])];
@@ -108,14 +108,14 @@ fn entry(group: GroupId, time_ms: u64, kind: Kind) -> Entry {
     Entry { group, time_ms, ends: None, kind }
 }
 
-fn random_kind(chance: &mut Chance, record: u64) -> Kind {
-    let (person, earlier) = ([ME, "eve", "eve"][chance.below(3) as usize], chance.below(record));
-    let mention = if chance.below(60) == 0 { "@ada" } else { "" };
-    let padding = "x".repeat([0, 0, 0, 100, 3000][chance.below(5) as usize]);
-    let body = format!("box{} {mention} {padding}", chance.below(10));
-    let payload = match chance.below(400) {
-        0 => return Kind::Declined { kept: chance.below(3).checked_sub(1) },
-        1..10 => return Kind::Removed { epoch: chance.below(2) },
+fn random_kind(rng: &mut DeviceRng, record: u64) -> Kind {
+    let (person, earlier) = ([ME, "eve", "eve"][rng.below(3) as usize], rng.below(record));
+    let mention = if rng.below(60) == 0 { "@ada" } else { "" };
+    let padding = "x".repeat([0, 0, 0, 100, 3000][rng.below(5) as usize]);
+    let body = format!("box{} {mention} {padding}", rng.below(10));
+    let payload = match rng.below(400) {
+        0 => return Kind::Declined { kept: rng.below(3).checked_sub(1) },
+        1..10 => return Kind::Removed { epoch: rng.below(2) },
         10..20 => return Kind::Done { epoch: None },
         20..30 => {
             return Kind::Failed {
@@ -126,7 +126,7 @@ fn random_kind(chance: &mut Chance, record: u64) -> Kind {
         30..70 => Payload::edit(earlier, body),
         70..110 => Payload::deletion(earlier),
         110..150 => Payload::reaction(earlier, "+"),
-        150..210 => text(body, 1 + chance.below(200) as u32),
+        150..210 => text(body, 1 + rng.below(200) as u32),
         _ => text(body, 0),
     };
     message(person, record, payload)
@@ -135,17 +135,18 @@ fn random_kind(chance: &mut Chance, record: u64) -> Kind {
 #[test]
 fn a_history_reads_as_a_whole_conversation_does_through_evictions_and_restarts() {
     for seed in 0..30 {
-        let (mut chance, mut driver) = (Chance::new([seed; 32]), Driver::default());
-        let mut wholes = GROUPS.map(|group| (group, Conversation::new(group), Habits::default()));
+        let (mut rng, mut driver) = (DeviceRng::new([seed; 32]), Driver::default());
+        let mut wholes =
+            GROUPS.map(|group| (group, Conversation::new(group), GroupPreferences::default()));
         driver.restart();
         for position in 1..=1000 {
-            let (group, whole, _) = &mut wholes[chance.below(2) as usize];
-            let entry = entry(*group, 1000 * position, random_kind(&mut chance, position));
+            let (group, whole, _) = &mut wholes[rng.below(2) as usize];
+            let entry = entry(*group, 1000 * position, random_kind(&mut rng, position));
             assert_eq!(push_to_both(&mut driver, whole, &entry), position);
-            match chance.below(40) {
+            match rng.below(40) {
                 0 => (driver.save(), driver.restart()).0,
                 1..4 => driver.save(),
-                4 => compare(&mut driver, &mut wholes, &mut chance),
+                4 => compare(&mut driver, &mut wholes, &mut rng),
                 _ => {}
             }
         }
@@ -156,17 +157,18 @@ fn a_history_reads_as_a_whole_conversation_does_through_evictions_and_restarts()
 #[test]
 fn late_messages_and_what_is_applied_again_read_as_in_a_whole_conversation() {
     for seed in 0..30 {
-        let (mut chance, mut driver) = (Chance::new([seed; 32]), Driver::default());
-        let mut wholes = GROUPS.map(|group| (group, Conversation::new(group), Habits::default()));
+        let (mut rng, mut driver) = (DeviceRng::new([seed; 32]), Driver::default());
+        let mut wholes =
+            GROUPS.map(|group| (group, Conversation::new(group), GroupPreferences::default()));
         let (mut held, mut seen) = (Vec::<Entry>::new(), Vec::<Entry>::new());
         driver.restart();
         for record in 1..=1000 {
-            let group = GROUPS[chance.below(2) as usize];
-            let next = entry(group, 1000 * record, random_kind(&mut chance, record));
+            let group = GROUPS[rng.below(2) as usize];
+            let next = entry(group, 1000 * record, random_kind(&mut rng, record));
             let mut entries = Vec::new();
-            if chance.below(3) == 0 { &mut held } else { &mut entries }.push(next);
-            while !held.is_empty() && chance.below(5) == 0 {
-                let late = held.remove(chance.below(held.len() as u64) as usize);
+            if rng.below(3) == 0 { &mut held } else { &mut entries }.push(next);
+            while !held.is_empty() && rng.below(5) == 0 {
+                let late = held.remove(rng.below(held.len() as u64) as usize);
                 let record = if let Kind::Message(it) = &late.kind { it.record } else { None };
                 entries.push(late);
                 for earlier in &seen {
@@ -189,10 +191,10 @@ fn late_messages_and_what_is_applied_again_read_as_in_a_whole_conversation() {
                 }
                 seen.push(entry);
             }
-            match chance.below(40) {
+            match rng.below(40) {
                 0 => (driver.save(), driver.restart()).0,
                 1..4 => driver.save(),
-                4 => compare(&mut driver, &mut wholes, &mut chance),
+                4 => compare(&mut driver, &mut wholes, &mut rng),
                 _ => {}
             }
         }
@@ -215,16 +217,16 @@ fn push_to_both(driver: &mut Driver, whole: &mut Conversation, entry: &Entry) ->
     position
 }
 
-fn unread(driver: &Driver, whole: &Conversation, habits: &Habits) -> Unread {
-    let unread = habits.unread(whole, ME);
+fn unread(driver: &Driver, whole: &Conversation, preferences: &GroupPreferences) -> Unread {
+    let unread = preferences.unread(whole, ME);
     let mut added = driver.added.iter().filter_map(|it| whole.item(*it));
     Unread { mentioned: unread.mentioned || added.any(|it| it.mentions(ME)), ..unread }
 }
 
 fn compare(
     driver: &mut Driver,
-    wholes: &mut [(GroupId, Conversation, Habits)],
-    chance: &mut Chance,
+    wholes: &mut [(GroupId, Conversation, GroupPreferences)],
+    rng: &mut DeviceRng,
 ) {
     // What a late deletion leaves depends on when expiry is done, so both do it at the same point.
     driver.finish();
@@ -232,12 +234,12 @@ fn compare(
     let leap_ms = if driver.history.newest > 700 { 30 * DAY_MS - 500_000 } else { 0 };
     driver.now_ms = 1000 * driver.history.newest + leap_ms;
     driver.finish();
-    let (words, mut hits) = (format!("BOX{}", chance.below(10)), Vec::new());
-    for (group, whole, habits) in wholes {
+    let (words, mut hits) = (format!("BOX{}", rng.below(10)), Vec::new());
+    for (group, whole, preferences) in wholes {
         whole.expire(driver.now_ms);
         let items = Conversation::from_items(*group, whole.items().to_vec()).into_items();
         assert_eq!(driver.history.latest(*group), items.last().map(Item::preview).as_ref());
-        let around = chance.below(driver.history.newest + 1);
+        let around = rng.below(driver.history.newest + 1);
         let end = (items.partition_point(|it| it.position < around) + 10).max(20).min(items.len());
         let start = end.saturating_sub(20);
         driver.ask(|history| {
@@ -247,17 +249,17 @@ fn compare(
             assert_eq!(history.stretch(*group, None, 2000)?.items, Vec::from_iter(&items));
             Ok(())
         });
-        assert_eq!(driver.history.unread(*group), unread(driver, whole, habits));
+        assert_eq!(driver.history.unread(*group), unread(driver, whole, preferences));
         driver.save();
-        habits.read = habits.read.max(around);
+        preferences.read = preferences.read.max(around);
         for item in &items[start..end] {
             whole.mark_shown(item.position, driver.now_ms);
             driver.added.remove(&item.position);
             driver.ask(|history| history.mark_shown(*group, item.position));
         }
         driver.ask(|history| history.mark_read(*group, around));
-        driver.read.insert(*group, habits.read);
-        assert_eq!(driver.history.unread(*group), unread(driver, whole, habits));
+        driver.read.insert(*group, preferences.read);
+        assert_eq!(driver.history.unread(*group), unread(driver, whole, preferences));
         hits.extend(whole.search(&words).take(15).map(|item| (item.time_ms, item.position)));
     }
     hits.sort_by(|one, two| two.cmp(one));

@@ -7,12 +7,12 @@ use hawser_protocol::wire::{Payload, payload};
 
 use super::handle::Handle;
 use super::store::{End, Store};
-use super::{Error, habits, reader};
+use super::{Error, preferences, reader};
 use crate::conversation::{Conversation, amended_record, mentions};
-use crate::habits::{Alert, Habits};
+use crate::preferences::{Alert, GroupPreferences};
 use crate::timeline::{Entry, Kind, Position};
 
-/// Yields alerts in the timeline's order, by each group's habits at the time. Like a
+/// Yields alerts in the timeline's order, by each group's preferences at the time. Like a
 /// [`Reader`](super::Reader) it waits for the whole of a backlog, and it tells of each message as
 /// that reads at the backlog's end.
 pub struct Alerts {
@@ -68,16 +68,17 @@ impl Alerts {
         let page = reader::page(&self.handle, None, self.after, self.end).await?;
         let groups = BTreeSet::from_iter(page.iter().map(|(_, entry)| entry.group));
         let load = move |store: &Store| {
-            groups.into_iter().map(|group| Ok((group, habits::load(store, group)?))).collect()
+            groups.into_iter().map(|group| Ok((group, preferences::load(store, group)?))).collect()
         };
-        let habits: BTreeMap<GroupId, Habits> = self.handle.read(load).await?;
+        let preferences: BTreeMap<GroupId, GroupPreferences> = self.handle.read(load).await?;
         let edits = page.iter().filter_map(|(_, entry)| mentioning_edit(entry, &self.me));
         let (edits, me, began, end) = (edits.collect(), self.me.clone(), self.began, self.end);
         let find = move |store: &Store| added_mentions(store, &edits, &me, began, end);
         let mut added = self.handle.read(find).await?;
         self.after = page.last().map_or(self.end, |(position, _)| *position);
         for (position, entry) in page {
-            let alert = added.remove(&position).filter(|_| position > habits[&entry.group].read);
+            let alert =
+                added.remove(&position).filter(|_| position > preferences[&entry.group].read);
             self.due.extend(alert.map(|alert| (entry.group, alert)));
             let Some(message) = entry.incoming() else { continue };
             let (group, mut conversation) = (entry.group, Conversation::new(entry.group));
@@ -86,7 +87,7 @@ impl Alerts {
             for (position, change) in changes.unwrap_or_default() {
                 conversation.push(position, change);
             }
-            let alerts = habits[&group].alerts(&conversation, 0, &self.me);
+            let alerts = preferences[&group].alerts(&conversation, 0, &self.me);
             self.due.extend(alerts.map(|alert| (group, alert)));
         }
         Ok(())
@@ -129,7 +130,9 @@ fn added_mentions(
                 }
             }
         }
-        for alert in Habits::default().alerts(&conversation, 0, me).filter(|it| it.mention) {
+        for alert in
+            GroupPreferences::default().alerts(&conversation, 0, me).filter(|it| it.mention)
+        {
             let edit = edits.get(&alert.position);
             alerts.extend(edit.map(|&position| (position, Alert { position, ..alert })));
         }

@@ -72,7 +72,7 @@ fn is_read(group: GroupView) -> bool {
 }
 
 fn is_busy(device: &Device, group: GroupView) -> bool {
-    is_kept_out(device, group) || group.is_posting() || group.wishes().next().is_some()
+    is_kept_out(device, group) || group.is_posting() || group.intents().next().is_some()
 }
 
 /// A device that is to be removed may not rejoin, and a stranger can put a rejoin off.

@@ -11,13 +11,13 @@ use tokio::sync::watch;
 
 use super::driver::Opening;
 use super::handle::Handle;
+use super::session::{DeviceSession, Question, REFUSED_NAME};
 use super::store::{End, RESTORED, Store};
-use super::tenure::{Question, REFUSED_NAME, Tenure};
-use super::{Alerts, CatchUp, Error, Habit, Reader, Secret, State, habits, reader};
+use super::{Alerts, CatchUp, Error, Preference, Reader, Secret, State, preferences, reader};
 use crate::conversation::{Clock, Conversation};
-use crate::habits::{Habits, Unread};
-use crate::timeline::{Entry, Errand, Kind, Position};
-use crate::{Announcement, CommandError, Device, Listing, Wish};
+use crate::preferences::{GroupPreferences, Unread};
+use crate::timeline::{Entry, Kind, Operation, Position};
+use crate::{Announcement, CommandError, Device, Intent, Listing};
 
 /// How many entries are read at once, so that a long timeline does not hold up the device.
 const PAGE: usize = 1000;
@@ -34,7 +34,7 @@ pub struct Ticket {
     /// Where.
     pub group: GroupId,
     /// What.
-    pub errand: Errand,
+    pub operation: Operation,
 }
 
 impl Client {
@@ -61,7 +61,7 @@ impl Client {
         watch: impl FnOnce(watch::Receiver<State>),
     ) -> Result<Self, Error> {
         let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
-        let opening = Opening { dir: dir.into(), secret, enrol, awaits_wishes: true };
+        let opening = Opening { dir: dir.into(), secret, enrol, awaits_intents: true };
         let client = Self { handle: Handle::start(opening).await? };
         watch(client.state());
         let invitation = invitation.clone();
@@ -85,13 +85,14 @@ impl Client {
         Self::open_for(dir, secret, true).await
     }
 
-    /// The same, for a caller that does or does not [await its wishes](crate::Config::awaits_wishes).
+    /// The same, for a caller that does or does not [await its
+    /// intents](crate::Config::awaits_intents).
     pub async fn open_for(
         dir: impl AsRef<Path>,
         secret: Secret,
-        awaits_wishes: bool,
+        awaits_intents: bool,
     ) -> Result<Self, Error> {
-        let opening = Opening { dir: dir.as_ref().into(), secret, enrol: None, awaits_wishes };
+        let opening = Opening { dir: dir.as_ref().into(), secret, enrol: None, awaits_intents };
         Ok(Self { handle: Handle::start(opening).await? })
     }
 
@@ -110,7 +111,7 @@ impl Client {
         &self,
         look: impl FnOnce(&Device) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        self.handle.command(|tenure, _| Ok(look(&tenure.device))).await
+        self.handle.command(|session, _| Ok(look(&session.device))).await
     }
 
     /// Waits until the device has joined and read all that its relay held when it connected.
@@ -120,9 +121,9 @@ impl Client {
 
     /// The same, for only a part of that.
     pub async fn catch_up_on(&self, on: CatchUp) -> Result<(), Error> {
-        let asking = self.handle.ask(move |tenure, reply| {
-            let person = tenure.device.person().to_owned();
-            Question::Seats(tenure.device.lookup(&person, false, tenure.now_ms()), on, reply)
+        let asking = self.handle.ask(move |session, reply| {
+            let person = session.device.person().to_owned();
+            Question::Seats(session.device.lookup(&person, false, session.now_ms()), on, reply)
         });
         asking.await?;
         if on == CatchUp::All && self.may_be_restored().await? {
@@ -141,7 +142,7 @@ impl Client {
     pub async fn create_group(&self, name: &str, policy: Policy) -> Result<Ticket, Error> {
         let name = name.to_owned();
         let group = self.run(move |device, now| device.create_group(&name, policy, now)).await?;
-        Ok(Ticket { group, errand: Errand::Creation })
+        Ok(Ticket { group, operation: Operation::Creation })
     }
 
     /// Queues a message. Every member gets it once, after this device's earlier ones.
@@ -168,10 +169,10 @@ impl Client {
         group: GroupId,
         messages: Vec<(Option<String>, Payload)>,
     ) -> Result<Vec<Result<Ticket, Error>>, Error> {
-        let queueing = self.handle.command(move |tenure, store| {
+        let queueing = self.handle.command(move |session, store| {
             let mut results = Vec::new();
             for (key, payload) in messages {
-                results.push(queue(tenure, store, group, key, &payload));
+                results.push(queue(session, store, group, key, &payload));
                 if let Some(Err(_)) = results.last() {
                     break;
                 }
@@ -184,20 +185,20 @@ impl Client {
     /// Makes an [edit](crate::Label::edit) of a group's name or topic. Only an admin may, if it has any.
     pub async fn rename(&self, group: GroupId, name: &str) -> Result<Ticket, Error> {
         let name = name.to_owned();
-        let renaming = self.handle.command(move |tenure, _| {
-            let now_ms = tenure.now_ms();
-            Ok(tenure.errands.rename(&mut tenure.device, group, &name, now_ms)?)
+        let renaming = self.handle.command(move |session, _| {
+            let now_ms = session.now_ms();
+            Ok(session.operations.rename(&mut session.device, group, &name, now_ms)?)
         });
-        Ok(Ticket { group, errand: Errand::Wish(renaming.await?) })
+        Ok(Ticket { group, operation: Operation::Intent(renaming.await?) })
     }
 
     /// Asks to add, remove, leave, rotate or change the policy.
-    pub async fn wish(&self, group: GroupId, wish: Wish) -> Result<Ticket, Error> {
-        let wishing = self.handle.command(move |tenure, _| {
-            let now_ms = tenure.now_ms();
-            Ok(tenure.errands.wish(&mut tenure.device, group, wish, now_ms)?)
+    pub async fn request_change(&self, group: GroupId, intent: Intent) -> Result<Ticket, Error> {
+        let requesting = self.handle.command(move |session, _| {
+            let now_ms = session.now_ms();
+            Ok(session.operations.request_change(&mut session.device, group, intent, now_ms)?)
         });
-        Ok(Ticket { group, errand: Errand::Wish(wishing.await?) })
+        Ok(Ticket { group, operation: Operation::Intent(requesting.await?) })
     }
 
     /// See [`Device::look_for_members`].
@@ -215,8 +216,8 @@ impl Client {
     }
 
     /// See [`Device::confirm`].
-    pub async fn confirm(&self, group: GroupId, doubt: u32) -> Result<(), Error> {
-        self.run(move |device, now| device.confirm(group, doubt, now)).await
+    pub async fn confirm(&self, group: GroupId, unverified_rejoin: u32) -> Result<(), Error> {
+        self.run(move |device, now| device.confirm(group, unverified_rejoin, now)).await
     }
 
     /// See [`Device::accept`].
@@ -238,7 +239,7 @@ impl Client {
     /// Waits until the relays have saved what a ticket stands for, and returns the entry that
     /// says so. It is done whether or not anyone waits.
     pub async fn outcome(&self, ticket: Ticket) -> Result<Entry, Error> {
-        let ending = move |store: &Store| store.ending(ticket.group, ticket.errand);
+        let ending = move |store: &Store| store.ending(ticket.group, ticket.operation);
         match self.handle.read_until(ending).await? {
             Entry { kind: Kind::Failed { reason, .. }, .. } => Err(Error::Refused(reason)),
             Entry { kind: Kind::Partial { reason }, .. } => Err(Error::Partial(reason)),
@@ -250,8 +251,8 @@ impl Client {
     /// Searches the directory for a person's devices, or those of all whose names begin so.
     pub async fn lookup(&self, person: &str, prefix: bool) -> Result<Listing, Error> {
         let person = person.to_owned();
-        let asking = self.handle.ask(move |tenure, reply| {
-            Question::Lookup(tenure.device.lookup(&person, prefix, tenure.now_ms()), reply)
+        let asking = self.handle.ask(move |session, reply| {
+            Question::Lookup(session.device.lookup(&person, prefix, session.now_ms()), reply)
         });
         asking.await
     }
@@ -264,8 +265,8 @@ impl Client {
 
     /// Ends one of this person's devices for good, and waits until the relays have saved that.
     pub async fn revoke(&self, device: DeviceId) -> Result<(), Error> {
-        let asking = self.handle.ask(move |tenure, reply| {
-            tenure.device.revoke(device, tenure.now_ms());
+        let asking = self.handle.ask(move |session, reply| {
+            session.device.revoke(device, session.now_ms());
             Question::Revoke(device, reply)
         });
         asking.await
@@ -274,8 +275,8 @@ impl Client {
     /// Sets the name that others see beside this person's handle, and waits until that is saved.
     pub async fn set_display_name(&self, name: &str) -> Result<(), Error> {
         let name = name.to_owned();
-        let asking = self.handle.ask(move |tenure, reply| {
-            tenure.device.set_display_name(&name, tenure.now_ms());
+        let asking = self.handle.ask(move |session, reply| {
+            session.device.set_display_name(&name, session.now_ms());
             Question::Name(reply)
         });
         asking.await
@@ -319,7 +320,7 @@ impl Client {
         reader::caught_up_past(&self.handle, group, after).await
     }
 
-    /// The entries after a position that say of an errand that it did not succeed, and the last
+    /// The entries after a position that say of an operation that it did not succeed, and the last
     /// position that was searched.
     pub async fn failures_after(&self, after: Position) -> Result<(Vec<Entry>, Position), Error> {
         let search = move |store: &Store| {
@@ -401,21 +402,25 @@ impl Client {
     }
 
     /// How a group is used on this device.
-    pub async fn habits(&self, group: GroupId) -> Result<Habits, Error> {
-        self.handle.read(move |store| habits::load(store, group)).await
+    pub async fn preferences(&self, group: GroupId) -> Result<GroupPreferences, Error> {
+        self.handle.read(move |store| preferences::load(store, group)).await
     }
 
     /// Changes that.
-    pub async fn set_habit(&self, group: GroupId, habit: Habit) -> Result<(), Error> {
+    pub async fn set_preference(
+        &self,
+        group: GroupId,
+        preference: Preference,
+    ) -> Result<(), Error> {
         let save = move |store: &Store| {
-            if let Habit::Read(position) = habit {
-                let newly_read = habits::load(store, group)?.read + 1..=position;
+            if let Preference::Read(position) = preference {
+                let newly_read = preferences::load(store, group)?.read + 1..=position;
                 store.mark_shown(group, [newly_read], wall_ms())?;
             }
-            habits::save(store, group, habit)
+            preferences::save(store, group, preference)
         };
         self.handle.read(save).await?;
-        let Habit::Muted(muted) = habit else { return Ok(()) };
+        let Preference::Muted(muted) = preference else { return Ok(()) };
         self.run(move |device, now| {
             device.set_push_muted(group, muted, now);
             Ok(())
@@ -425,8 +430,8 @@ impl Client {
 
     /// What waits to be read in a group.
     pub async fn unread(&self, group: GroupId) -> Result<Unread, Error> {
-        let (habits, me) = (self.habits(group).await?, self.person().await?);
-        Ok(habits.unread(&self.fold(group, habits.read, wall_ms()).await?, &me))
+        let (preferences, me) = (self.preferences(group).await?, self.person().await?);
+        Ok(preferences.unread(&self.fold(group, preferences.read, wall_ms()).await?, &me))
     }
 
     /// Follows all groups from just after a position, for what is worth a notification.
@@ -484,16 +489,16 @@ impl Client {
         payload: &Payload,
     ) -> Result<Ticket, Error> {
         let payload = payload.clone();
-        self.handle.command(move |tenure, store| queue(tenure, store, group, key, &payload)).await
+        self.handle.command(move |session, store| queue(session, store, group, key, &payload)).await
     }
 
     pub(super) async fn run<T: Send + 'static>(
         &self,
         command: impl FnOnce(&mut Device, u64) -> Result<T, CommandError> + Send + 'static,
     ) -> Result<T, Error> {
-        let running = self.handle.command(|tenure, _| {
-            let now_ms = tenure.now_ms();
-            Ok(command(&mut tenure.device, now_ms)?)
+        let running = self.handle.command(|session, _| {
+            let now_ms = session.now_ms();
+            Ok(command(&mut session.device, now_ms)?)
         });
         running.await
     }
@@ -504,16 +509,16 @@ fn wall_ms() -> u64 {
 }
 
 fn queue(
-    tenure: &mut Tenure,
+    session: &mut DeviceSession,
     store: &Store,
     group: GroupId,
     key: Option<String>,
     payload: &Payload,
 ) -> Result<Ticket, Error> {
     let note = key.map(|key| format!("sent/{group}/{key}"));
-    let id = tenure.send(store, group, note, |device, now_ms| {
+    let id = session.send(store, group, note, |device, now_ms| {
         let bytes = payload.to_bytes();
         Ok((device.send(group, bytes.clone(), now_ms)?, bytes))
     })?;
-    Ok(Ticket { group, errand: Errand::Message(id) })
+    Ok(Ticket { group, operation: Operation::Message(id) })
 }

@@ -15,18 +15,18 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::lock::Lock;
+use super::session::{DeviceSession, Reply};
 use super::store::Store;
-use super::tenure::{Reply, Tenure};
 use super::{Error, Secret, State, catch_up};
 
 /// How often to look at what other processes are doing, and how often while waiting on one.
 const GLANCE: Duration = Duration::from_millis(50);
 const URGENT_GLANCE: Duration = Duration::from_millis(2);
 /// How long to wait for another process to hand over the device.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Work for the device, or the reason why it cannot be had.
-pub(super) type Command = Box<dyn FnOnce(Result<(&mut Tenure, &Store), Error>) + Send>;
+pub(super) type Command = Box<dyn FnOnce(Result<(&mut DeviceSession, &Store), Error>) + Send>;
 
 pub(super) enum Input {
     Read(Box<dyn FnOnce(&Store) + Send>),
@@ -41,18 +41,18 @@ pub(super) struct Opening {
     pub(super) dir: PathBuf,
     pub(super) secret: Secret,
     pub(super) enrol: Option<(Invitation, u32)>,
-    pub(super) awaits_wishes: bool,
+    pub(super) awaits_intents: bool,
 }
 
 struct Driver {
     // Dropped in this order: the device is gone before the lock is.
-    tenure: Option<Tenure>,
+    session: Option<DeviceSession>,
     store: Store,
     lock: Lock,
     /// Commands that wait for the device, and since when.
     waiting: Vec<Command>,
     waiting_since: Instant,
-    awaits_wishes: bool,
+    awaits_intents: bool,
     runtime: Handle,
     bell: mpsc::Sender<Input>,
 }
@@ -78,7 +78,7 @@ pub(super) fn spawn(
 
 impl Driver {
     fn open(opening: Opening, runtime: Handle, bell: mpsc::Sender<Input>) -> Result<Self, Error> {
-        let Opening { dir, secret, enrol, awaits_wishes } = opening;
+        let Opening { dir, secret, enrol, awaits_intents } = opening;
         let open = if enrol.is_some() { Store::create } else { Store::open };
         let (mut store, mut lock) = (open(&dir, &secret)?, Lock::new(&dir)?);
         if store.is_empty()? {
@@ -86,11 +86,20 @@ impl Driver {
             if !lock.take(false)? {
                 return Err(Error::Busy);
             }
-            Tenure::enrol(&mut store, &invitation, region)?;
+            DeviceSession::enrol(&mut store, &invitation, region)?;
             lock.release()?;
         }
         let (waiting, waiting_since) = (Vec::new(), Instant::now());
-        Ok(Self { tenure: None, store, lock, waiting, waiting_since, awaits_wishes, runtime, bell })
+        Ok(Self {
+            session: None,
+            store,
+            lock,
+            waiting,
+            waiting_since,
+            awaits_intents,
+            runtime,
+            bell,
+        })
     }
 
     fn run(
@@ -116,7 +125,7 @@ impl Driver {
             });
             let is_urgent = !self.waiting.is_empty() || calls_until.is_some();
             let glance = if is_urgent { URGENT_GLANCE } else { GLANCE };
-            let slack = self.tenure.as_ref().map_or(glance, |tenure| tenure.slack().min(glance));
+            let slack = self.session.as_ref().map_or(glance, |session| session.slack().min(glance));
             let deadline = Instant::now() + slack;
             let next =
                 || inputs.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok();
@@ -138,26 +147,27 @@ impl Driver {
     }
 
     fn turn(&mut self, state: &mut State, listens: bool) -> Result<(), Error> {
-        if self.tenure.is_none() && self.lock.take(!self.waiting.is_empty())? {
+        if self.session.is_none() && self.lock.take(!self.waiting.is_empty())? {
             let bell = self.bell.clone();
             let bell = Arc::new(move || drop(bell.send(Input::Bell)));
             let runtime = self.runtime.clone();
-            self.tenure = Some(Tenure::begin(&self.store, self.awaits_wishes, runtime, bell)?);
+            self.session =
+                Some(DeviceSession::begin(&self.store, self.awaits_intents, runtime, bell)?);
             state.running = true;
         }
-        let Some(tenure) = &mut self.tenure else {
-            if self.waiting_since.elapsed() > PATIENCE {
+        let Some(session) = &mut self.session else {
+            if self.waiting_since.elapsed() > TIMEOUT {
                 self.waiting.drain(..).for_each(|command| command(Err(Error::Busy)));
             }
             return Ok(());
         };
-        self.waiting.drain(..).for_each(|command| command(Ok((tenure, &self.store))));
+        self.waiting.drain(..).for_each(|command| command(Ok((session, &self.store))));
         if listens {
-            tenure.listen();
+            session.listen();
         }
-        tenure.turn(&mut self.store, state)?;
-        if tenure.may_end() && self.lock.is_wanted()? {
-            self.tenure = None;
+        session.turn(&mut self.store, state)?;
+        if session.may_end() && self.lock.is_wanted()? {
+            self.session = None;
             *state = State {
                 failure: state.failure.take(),
                 clock_skew_ms: state.clock_skew_ms,

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Text;
 
-use super::tenure::Question;
+use super::session::Question;
 use super::{Client, Error, Ticket};
-use crate::timeline::{Errand, Position};
+use crate::timeline::{Operation, Position};
 
 impl Client {
     /// Queues a file, as [`Device::send_file`](crate::Device::send_file) does. A `key` makes this
@@ -22,19 +22,20 @@ impl Client {
         file: Bytes,
     ) -> Result<Ticket, Error> {
         let note = key.map(|key| format!("sent/{group}/{key}"));
-        let queueing = self.handle.command(move |tenure, store| {
-            tenure.send(store, group, note, |device, now| device.send_file(group, text, &file, now))
+        let queueing = self.handle.command(move |session, store| {
+            session
+                .send(store, group, note, |device, now| device.send_file(group, text, &file, now))
         });
-        Ok(Ticket { group, errand: Errand::Message(queueing.await?) })
+        Ok(Ticket { group, operation: Operation::Message(queueing.await?) })
     }
 
     /// Gives up a queued file, so that the messages behind it can go.
     /// Returns whether it surely was given up.
-    pub async fn cancel_file(&self, Ticket { group, errand }: Ticket) -> Result<bool, Error> {
-        let Errand::Message(id) = errand else { return Ok(false) };
+    pub async fn cancel_file(&self, Ticket { group, operation }: Ticket) -> Result<bool, Error> {
+        let Operation::Message(id) = operation else { return Ok(false) };
         let cancelling = self
             .handle
-            .command(move |tenure, _| Ok(tenure.device.cancel_file(group, id, tenure.now_ms())));
+            .command(move |session, _| Ok(session.device.cancel_file(group, id, session.now_ms())));
         cancelling.await
     }
 
@@ -60,9 +61,9 @@ impl Client {
                 continue;
             }
             let file = file.clone();
-            let asking = self.handle.ask(move |tenure, reply| {
-                let now_ms = tenure.now_ms();
-                let id = tenure.device.fetch_parts(group, file, index..index + 1, now_ms);
+            let asking = self.handle.ask(move |session, reply| {
+                let now_ms = session.now_ms();
+                let id = session.device.fetch_parts(group, file, index..index + 1, now_ms);
                 Question::Fetch(
                     id.expect("a stored message's group is known, and its file sound"),
                     reply,

@@ -5,8 +5,8 @@ use std::sync::{Arc, mpsc};
 use tokio::sync::{oneshot, watch};
 
 use super::driver::{self, Input, Opening};
+use super::session::{DeviceSession, Question, Reply};
 use super::store::Store;
-use super::tenure::{Question, Reply, Tenure};
 use super::{Error, State};
 
 /// The driver stops when the last clone is dropped.
@@ -74,11 +74,11 @@ impl Handle {
     /// Uses the device, and returns once the effects are saved.
     pub(super) async fn command<T: Send + 'static>(
         &self,
-        run: impl FnOnce(&mut Tenure, &Store) -> Result<T, Error> + Send + 'static,
+        run: impl FnOnce(&mut DeviceSession, &Store) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let answer = self.submit(|tenure, store, reply| {
-            let result = run(tenure, store);
-            tenure.reply(reply, result);
+        let answer = self.submit(|session, store, reply| {
+            let result = run(session, store);
+            session.reply(reply, result);
         });
         match answer.await {
             Ok(result) => result,
@@ -89,13 +89,13 @@ impl Handle {
     /// Waits for the relay, and asks again if the device goes to another process meanwhile.
     pub(super) async fn ask<T: Send + 'static>(
         &self,
-        ask: impl FnOnce(&mut Tenure, Reply<T>) -> Question + Clone + Send + 'static,
+        ask: impl FnOnce(&mut DeviceSession, Reply<T>) -> Question + Clone + Send + 'static,
     ) -> Result<T, Error> {
         loop {
             let ask = ask.clone();
-            let answer = self.submit(|tenure, _, reply| {
-                let question = ask(tenure, reply);
-                tenure.questions.push(question);
+            let answer = self.submit(|session, _, reply| {
+                let question = ask(session, reply);
+                session.questions.push(question);
             });
             match answer.await {
                 Ok(result) => return result,
@@ -107,11 +107,11 @@ impl Handle {
 
     fn submit<T: Send + 'static>(
         &self,
-        run: impl FnOnce(&mut Tenure, &Store, Reply<T>) + Send + 'static,
+        run: impl FnOnce(&mut DeviceSession, &Store, Reply<T>) + Send + 'static,
     ) -> oneshot::Receiver<Result<T, Error>> {
         let (reply, answer) = oneshot::channel();
         drop(self.inputs.0.send(Input::Command(Box::new(|device| match device {
-            Ok((tenure, store)) => run(tenure, store, reply),
+            Ok((session, store)) => run(session, store, reply),
             Err(error) => drop(reply.send(Err(error))),
         }))));
         answer

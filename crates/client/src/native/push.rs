@@ -2,7 +2,7 @@
 
 use hawser_protocol::wire::PushSubscription;
 
-use super::{CatchUp, Client, Error, habits};
+use super::{CatchUp, Client, Error, preferences};
 use crate::{Device, PushStatus};
 
 impl Client {
@@ -15,10 +15,10 @@ impl Client {
     /// Has the relays wake this device through a push service, and waits until they have saved that.
     /// [`Device::push_status`] shows if they later drop it.
     pub async fn subscribe_push(&self, subscription: PushSubscription) -> Result<(), Error> {
-        let subscribing = self.handle.command(|tenure, store| {
-            let (now_ms, device) = (tenure.now_ms(), &mut tenure.device);
+        let subscribing = self.handle.command(|session, store| {
+            let (now_ms, device) = (session.now_ms(), &mut session.device);
             for group in Vec::from_iter(device.groups().map(|group| group.id())) {
-                device.set_push_muted(group, habits::load(store, group)?.muted, now_ms);
+                device.set_push_muted(group, preferences::load(store, group)?.muted, now_ms);
             }
             Ok(device.subscribe_push(subscription, now_ms)?)
         });

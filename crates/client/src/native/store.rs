@@ -22,7 +22,7 @@ use super::Error;
 use super::freshness::Freshness;
 use super::seal::{Seal, Secret, Seed, create_private_dir, random};
 use crate::conversation::{Clock, Timer};
-use crate::timeline::{Entry, Errand, Position};
+use crate::timeline::{Entry, Operation, Position};
 use crate::{LoadError, page_key_prefix};
 
 const FILE: &str = "device.db";
@@ -36,7 +36,7 @@ const LASTING_MARK: &str = "lasting mark";
 /// The note that is 1 from when that mark is found changed, until every group has caught up.
 pub(super) const RESTORED: &str = "restored";
 /// How long to wait for another process's transaction.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
 pub(super) type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
@@ -218,12 +218,16 @@ impl Store {
         Ok(entries)
     }
 
-    /// The entry that ended an errand, if one has.
-    pub(super) fn ending(&self, group: GroupId, errand: Errand) -> Result<Option<Entry>, Error> {
+    /// The entry that ended an operation, if one has.
+    pub(super) fn ending(
+        &self,
+        group: GroupId,
+        operation: Operation,
+    ) -> Result<Option<Entry>, Error> {
         let mut select = self.db.prepare_cached(
             "SELECT position, seed, sealed FROM timeline WHERE group_id = ? AND errand = ?",
         )?;
-        let terms = params![group.to_bytes(), code(errand)];
+        let terms = params![group.to_bytes(), code(operation)];
         select.query_and_then(terms, |row| Ok(self.entry(row)?.1))?.next().transpose()
     }
 
@@ -275,7 +279,7 @@ impl Store {
 
 fn connect(dir: &Path) -> Result<Connection, Error> {
     let db = Connection::open(dir.join(FILE))?;
-    db.busy_timeout(PATIENCE)?;
+    db.busy_timeout(TIMEOUT)?;
     db.execute_batch(
         "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
          PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;",
@@ -343,11 +347,11 @@ fn slot_from(
     Ok(db.prepare_cached(sql)?.query_one(terms, |row| row.get(0)).optional()?)
 }
 
-/// An errand as one number, for the index.
-fn code(errand: Errand) -> u64 {
-    match errand {
-        Errand::Creation => 0,
-        Errand::Message(id) => 2 * id,
-        Errand::Wish(id) => 2 * id + 1,
+/// An operation as one number, for the index.
+fn code(operation: Operation) -> u64 {
+    match operation {
+        Operation::Creation => 0,
+        Operation::Message(id) => 2 * id,
+        Operation::Intent(id) => 2 * id + 1,
     }
 }

@@ -1,6 +1,6 @@
 //! A person is one account, whose devices come and go.
 
-use hawser_client::{Announcement, Event, GroupEvent, Hold, Outcome, Status, Wish};
+use hawser_client::{Announcement, Event, GroupEvent, Hold, Intent, Outcome, Status};
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{
     Ask, DeviceList, ListEntry, Message, Policy, Post, Reason, Removal, Request, Revocation,
@@ -9,7 +9,7 @@ use hawser_protocol::wire::{
 use hawser_protocol::{Ending, GroupId};
 
 use crate::identity::rejection;
-use crate::wishes::strict;
+use crate::intents::strict;
 use crate::world::{DAY_MS, World};
 
 fn revoke(world: &mut World, by: usize, target: usize) {
@@ -26,7 +26,10 @@ fn a_device_that_knows_of_its_revocation_queues_nothing() {
     assert_eq!(device.rejection().map(|it| it.reason), Some(Reason::Revoked));
     let refusal = device.check_valid().err();
     assert_eq!(device.send(group, "hello".into(), now_ms).err(), refusal);
-    assert_eq!(device.wish(group, Wish::RemovePeople(vec!["p1".into()]), now_ms).err(), refusal);
+    assert_eq!(
+        device.request_change(group, Intent::RemovePeople(vec!["p1".into()]), now_ms).err(),
+        refusal
+    );
     assert_eq!(device.create_group("dock", Policy::open(), now_ms).err(), refusal);
     assert!(refusal.is_some());
 }
@@ -39,9 +42,9 @@ fn removing_a_person_removes_the_device_that_they_are_adding() {
         let group = world.form_group(4, strict());
         let second = world.enrol_sibling(3);
         world.run(10_000);
-        world.wish(3, group, Wish::Add(vec![world.id(second)]));
+        world.request_change(3, group, Intent::Add(vec![world.id(second)]));
         world.run(lead_ms);
-        let outcome = world.grant(0, group, Wish::RemovePeople(vec!["p3".into()]));
+        let outcome = world.grant(0, group, Intent::RemovePeople(vec!["p3".into()]));
         assert!(matches!(outcome, Outcome::Done { .. }));
         world.send(0, group, "The new gate code is 7291");
         world.settle();
@@ -63,9 +66,9 @@ fn the_device_that_they_were_adding_goes_too_if_the_admin_has_gone_offline() {
         world.run(10_000);
         // The admin hears nothing more, so it never learns of the second device.
         world.tamper = Box::new(|phone, notice| if phone == 0 { vec![] } else { vec![notice] });
-        world.wish(3, group, Wish::Add(vec![world.id(second)]));
+        world.request_change(3, group, Intent::Add(vec![world.id(second)]));
         world.run(lead_ms);
-        world.wish(0, group, Wish::RemovePeople(vec!["p3".into()]));
+        world.request_change(0, group, Intent::RemovePeople(vec!["p3".into()]));
         world.run(100);
         world.go_offline(0);
         world.send(1, group, "Is anyone there?");
@@ -87,14 +90,14 @@ fn a_person_who_swaps_devices_under_a_removal_goes_once_the_admin_is_back() {
     let second = world.enrol_sibling(3);
     world.run(10_000);
     world.tamper = Box::new(|phone, notice| if phone == 0 { vec![] } else { vec![notice] });
-    world.grant(3, group, Wish::Add(vec![world.id(second)]));
+    world.grant(3, group, Intent::Add(vec![world.id(second)]));
     world.run(1000);
-    world.grant(second, group, Wish::Remove(vec![world.id(3)]));
-    world.wish(0, group, Wish::RemovePeople(vec!["p3".into()]));
+    world.grant(second, group, Intent::Remove(vec![world.id(3)]));
+    world.request_change(0, group, Intent::RemovePeople(vec!["p3".into()]));
     world.run(100);
     world.go_offline(0);
     world.run(30_000);
-    assert_eq!(world.view(0, group).wishes().count(), 1, "the admin is not told that it is done");
+    assert_eq!(world.view(0, group).intents().count(), 1, "the admin is not told that it is done");
 
     world.tamper = Box::new(|_, notice| vec![notice]);
     world.go_online(0);
@@ -133,9 +136,9 @@ fn delayed_removal(
 }
 
 fn swap(world: &mut World, group: GroupId, old: usize, new: usize) {
-    world.grant(old, group, Wish::Add(vec![world.id(new)]));
+    world.grant(old, group, Intent::Add(vec![world.id(new)]));
     world.run(1000);
-    world.grant(new, group, Wish::Remove(vec![world.id(old)]));
+    world.grant(new, group, Intent::Remove(vec![world.id(old)]));
     world.run(1000);
 }
 
@@ -160,8 +163,8 @@ fn a_person_who_swaps_devices_under_a_removal_goes_although_the_admin_is_offline
 #[test]
 fn an_old_removal_of_a_person_spares_the_device_with_which_they_were_added_again() {
     let (mut world, group, second, mut removal) = delayed_removal(|world, group, second| {
-        world.grant(3, group, Wish::Leave);
-        world.grant(1, group, Wish::Add(vec![world.id(second)]));
+        world.grant(3, group, Intent::Leave);
+        world.grant(1, group, Intent::Add(vec![world.id(second)]));
     });
     assert_eq!(world.phones[second].heard(group).len(), 1);
 
@@ -179,7 +182,7 @@ fn an_old_removal_of_a_person_spares_the_device_with_which_they_were_added_again
     let turn = Turn { group, epoch, lease_ms: 1000, ..Turn::default() };
     let turn = std::cell::RefCell::new(Some(turn));
     world.intercept = Box::new(move |_| turn.take().map(|turn| vec![turn.into()]));
-    world.wish(2, group, Wish::Rotate);
+    world.request_change(2, group, Intent::Rotate);
     world.run(5000);
     assert!(world.requests.len() > before);
     assert!(world.view(1, group).member(device).is_some());
@@ -193,7 +196,7 @@ fn a_person_can_change_phones_any_number_of_times() {
     let (mut phone, size) = (0, world.phones[0].device.identity().encoded().len());
     for _ in 0..80 {
         let next = world.enrol_sibling(phone);
-        world.grant(phone, group, Wish::Add(vec![world.id(next)]));
+        world.grant(phone, group, Intent::Add(vec![world.id(next)]));
         revoke(&mut world, next, phone);
         world.run(1000);
         world.go_offline(phone);
@@ -205,7 +208,7 @@ fn a_person_can_change_phones_any_number_of_times() {
     assert_eq!(world.phones[phone].heard(group), ["hello"]);
     // The last phone is still the admin.
     assert!(matches!(
-        world.grant(phone, group, Wish::RemovePeople(vec!["p1".into()])),
+        world.grant(phone, group, Intent::RemovePeople(vec!["p1".into()])),
         Outcome::Done { .. }
     ));
     assert_eq!(world.view(phone, group).member_count(), 1);
@@ -279,7 +282,7 @@ fn a_display_name_can_change_and_grants_nothing() {
         world.settle();
         assert_eq!(world.phones[1].device.device_list().display_name(), name);
     }
-    let outcome = world.grant(1, group, Wish::RemovePeople(vec!["p2".into()]));
+    let outcome = world.grant(1, group, Intent::RemovePeople(vec!["p2".into()]));
     assert!(matches!(outcome, Outcome::Refused(denial) if denial.reason == Reason::Forbidden));
     world.phones[2].device.lookup("p0", false, world.now_ms);
     world.settle();
@@ -340,7 +343,7 @@ fn hidden_revocation() -> (World, GroupId, usize) {
     let mut world = World::new(1);
     let group = world.form_group(4, strict());
     let stolen = world.enrol_sibling(1);
-    world.grant(1, group, Wish::Add(vec![world.id(stolen)]));
+    world.grant(1, group, Intent::Add(vec![world.id(stolen)]));
     let (key, mut list) =
         (world.authority.endorse(world.key(0)), world.phones[1].device.device_list().clone());
     let (device, now_ms) = (world.id(stolen), world.now_ms);
@@ -393,7 +396,7 @@ fn a_revocation_that_the_relay_hides_spreads_within_the_group() {
 fn an_honest_relay_makes_no_member_spread_a_revocation() {
     let (mut world, group) = World::with_group(4);
     let stolen = world.enrol_sibling(1);
-    world.grant(1, group, Wish::Add(vec![world.id(stolen)]));
+    world.grant(1, group, Intent::Add(vec![world.id(stolen)]));
     let before = world.requests.len();
     revoke(&mut world, 1, stolen);
     world.run(120_000);
@@ -503,7 +506,7 @@ fn a_captured_relay_with_a_revoked_phone_cannot_add_a_reader() {
     host.sequencer.restore(host.now, 0, before);
     world.relay.fail_over();
     world.go_online(stolen);
-    world.grant(0, group, Wish::AddPeople(vec!["ana".into()]));
+    world.grant(0, group, Intent::AddPeople(vec!["ana".into()]));
     world.send(0, group, "for Ana only");
     world.run(10_000);
     assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");

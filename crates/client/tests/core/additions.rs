@@ -1,7 +1,7 @@
 //! An addition outlasts its asker's connection, and nothing else.
 
 use bytes::Bytes;
-use hawser_client::{Event, GroupEvent, Outcome, Status, Wish, WishId};
+use hawser_client::{Event, GroupEvent, Intent, IntentId, Outcome, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{
     Addition, Commit, CommitBody, Newcomer, Policy, Reason, Record, Request, Turn, Who, notice,
@@ -19,11 +19,11 @@ fn with_outsider(members: usize, policy: Policy) -> (World, GroupId, usize) {
 }
 
 /// The asker goes offline when its first requests have arrived, and before any answer has.
-fn ask_and_vanish(world: &mut World, asker: usize, group: GroupId, phone: usize) -> WishId {
-    let wish = world.wish(asker, group, Wish::Add(vec![world.id(phone)]));
+fn ask_and_vanish(world: &mut World, asker: usize, group: GroupId, phone: usize) -> IntentId {
+    let intent = world.request_change(asker, group, Intent::Add(vec![world.id(phone)]));
     world.run(30);
     world.go_offline(asker);
-    wish
+    intent
 }
 
 /// The last Addition that was sent, with a sound key package for its device.
@@ -61,7 +61,7 @@ fn is_fooled(world: &mut World, phone: usize, group: GroupId, newcomer: &Newcome
         }
         vec![notice]
     });
-    assert!(matches!(world.grant(phone, group, Wish::Rotate), Outcome::Done { .. }));
+    assert!(matches!(world.grant(phone, group, Intent::Rotate), Outcome::Done { .. }));
     world.tamper = Box::new(|_, notice| vec![notice]);
     count(world) > before
 }
@@ -83,12 +83,12 @@ fn admins(people: &[&str]) -> Policy {
 #[test]
 fn another_member_makes_an_addition_whose_asker_has_gone() {
     let (mut world, group, outsider) = with_outsider(3, Policy::open());
-    let wish = ask_and_vanish(&mut world, 0, group, outsider);
+    let intent = ask_and_vanish(&mut world, 0, group, outsider);
     world.run(1500);
     assert_eq!(world.view(outsider, group).status(), Status::Member);
     world.send(outsider, group, "here");
     world.verify(group);
-    assert_eq!(world.phones[0].outcome(group, wish), Some(&Outcome::Done { epoch: 2 }));
+    assert_eq!(world.phones[0].outcome(group, intent), Some(&Outcome::Done { epoch: 2 }));
     assert_eq!(world.phones[0].heard(group), ["here"]);
 }
 
@@ -122,7 +122,7 @@ fn in_an_empty_room_it_waits_for_the_next_member_that_may_add() {
 fn an_asker_that_stays_makes_its_own_addition_and_nobody_else_is_troubled() {
     let (mut world, group, outsider) = with_outsider(3, Policy::open());
     let before = world.requests.len();
-    world.grant(1, group, Wish::Add(vec![world.id(outsider)]));
+    world.grant(1, group, Intent::Add(vec![world.id(outsider)]));
     world.run(5000);
     let changes = world.requests[before..].iter();
     let mut changes =
@@ -151,13 +151,13 @@ fn an_old_addition_does_not_bring_back_a_device_that_was_removed() {
     for others_removed in [0, 15, 16] {
         let (mut world, group, outsider, newcomer) = withheld(3 + others_removed, Policy::open());
         assert!(is_fooled(&mut world, 1, group, &newcomer));
-        world.grant(1, group, Wish::Remove(vec![world.id(outsider)]));
+        world.grant(1, group, Intent::Remove(vec![world.id(outsider)]));
         for phone in 3..3 + others_removed {
-            world.grant(1, group, Wish::Remove(vec![world.id(phone)]));
+            world.grant(1, group, Intent::Remove(vec![world.id(phone)]));
         }
         let late = world.enrol("late");
         world.settle();
-        world.grant(1, group, Wish::Add(vec![world.id(late)]));
+        world.grant(1, group, Intent::Add(vec![world.id(late)]));
         world.crash(2);
         for phone in [1, 2, late] {
             assert!(!is_fooled(&mut world, phone, group, &newcomer), "phone {phone}");
@@ -168,14 +168,14 @@ fn an_old_addition_does_not_bring_back_a_device_that_was_removed() {
 #[test]
 fn an_addition_ends_with_its_askers_seat_and_with_the_policy() {
     let (mut world, group, _, newcomer) = withheld(2, Policy::open());
-    world.grant(1, group, Wish::Remove(vec![world.id(0)]));
+    world.grant(1, group, Intent::Remove(vec![world.id(0)]));
     assert!(!is_fooled(&mut world, 1, group, &newcomer));
-    world.grant(1, group, Wish::Add(vec![world.id(0)]));
+    world.grant(1, group, Intent::Add(vec![world.id(0)]));
     assert!(!is_fooled(&mut world, 1, group, &newcomer));
 
     let (mut world, group, _, newcomer) = withheld(2, admins(&["p0", "p1"]));
-    world.grant(1, group, Wish::SetPolicy(admins(&["p1"])));
-    world.grant(1, group, Wish::SetPolicy(admins(&["p0", "p1"])));
+    world.grant(1, group, Intent::SetPolicy(admins(&["p1"])));
+    world.grant(1, group, Intent::SetPolicy(admins(&["p0", "p1"])));
     assert!(!is_fooled(&mut world, 1, group, &newcomer));
 }
 
@@ -186,7 +186,7 @@ fn an_addition_that_was_reported_as_refused_is_never_made() {
         let denial = Reason::NoKeyPackage.because("it has published none");
         matches!(request.kind, Some(Kind::Claim(_))).then(|| vec![request.about().refuse(denial)])
     });
-    let outcome = world.grant(0, group, Wish::Add(vec![world.id(outsider)]));
+    let outcome = world.grant(0, group, Intent::Add(vec![world.id(outsider)]));
     assert!(matches!(outcome, Outcome::Refused(denial) if denial.reason == Reason::NoKeyPackage));
     world.go_offline(0);
     world.run(5000);
@@ -196,14 +196,14 @@ fn an_addition_that_was_reported_as_refused_is_never_made() {
 }
 
 #[test]
-fn a_claim_whose_package_another_member_has_used_is_not_repeated_for_a_later_wish() {
+fn a_claim_whose_package_another_member_has_used_is_not_repeated_for_a_later_intent() {
     let (mut world, group, outsider) = with_outsider(2, Policy::open());
     let device = world.id(outsider);
     ask_and_vanish(&mut world, 0, group, outsider);
     world.run(1500);
-    world.grant(1, group, Wish::Remove(vec![device]));
+    world.grant(1, group, Intent::Remove(vec![device]));
     world.go_online(0);
-    world.wish(0, group, Wish::Add(vec![device]));
+    world.request_change(0, group, Intent::Add(vec![device]));
     world.settle();
     world.send(1, group, "again");
     world.verify(group);
@@ -221,7 +221,7 @@ fn taken_back() -> (World, GroupId, Newcomer, Bytes) {
         let denial = Reason::NoKeyPackage.because("it has published none");
         matches!(request.kind, Some(Kind::Claim(_))).then(|| vec![request.about().refuse(denial)])
     });
-    let outcome = world.grant(1, group, Wish::Add(vec![world.id(outsider)]));
+    let outcome = world.grant(1, group, Intent::Add(vec![world.id(outsider)]));
     assert!(matches!(outcome, Outcome::Refused(_)));
     world.intercept = Box::new(|_| None);
     let (newcomer, package) = (overheard(&world, outsider), first_package(&world, 1));
@@ -250,8 +250,8 @@ fn a_reseat_with_the_askers_old_leaf_revives_no_addition() {
         }
         _ => None,
     });
-    world.grant(0, group, Wish::Rotate);
-    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Intent::Rotate);
+    world.grant(0, group, Intent::Rotate);
     assert_eq!(world.view(0, group).epoch(), Some(epoch + 2));
     assert!(world.phones[0].events(group).any(crate::poison::is_reseat));
     assert_eq!(world.view(0, group).members().len(), 2);
@@ -261,14 +261,14 @@ fn a_reseat_with_the_askers_old_leaf_revives_no_addition() {
 fn nor_does_adding_the_asker_again_with_its_old_leaf() {
     let (mut world, group, newcomer, package) = taken_back();
     world.go_offline(1);
-    world.grant(0, group, Wish::Remove(vec![world.id(1)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(1)]));
     world.tamper = Box::new(move |_, mut notice| {
         if let Some(notice::Kind::Claimed(claimed)) = &mut notice.kind {
             claimed.key_package = package.clone();
         }
         vec![notice]
     });
-    assert!(matches!(world.grant(0, group, Wish::Add(vec![world.id(1)])), Outcome::Done { .. }));
+    assert!(matches!(world.grant(0, group, Intent::Add(vec![world.id(1)])), Outcome::Done { .. }));
     assert!(!is_fooled(&mut world, 0, group, &newcomer));
 }
 
@@ -328,10 +328,11 @@ fn others_cannot_spend_the_second_half_of_a_persons_quota() {
     world.settle();
     ask_and_vanish(&mut world, 0, group, outsider);
     world.run(5000);
-    let wishes: Vec<_> = (1..8).map(|it| (it, world.wish(it, group, Wish::Rotate))).collect();
+    let intents: Vec<_> =
+        (1..8).map(|it| (it, world.request_change(it, group, Intent::Rotate))).collect();
     world.settle();
-    for (phone, wish) in wishes {
-        assert!(matches!(world.phones[phone].outcome(group, wish), Some(Outcome::Done { .. })));
+    for (phone, intent) in intents {
+        assert!(matches!(world.phones[phone].outcome(group, intent), Some(Outcome::Done { .. })));
     }
     let folded = world.relay.records(group).into_iter().any(
         |record| matches!(record.body, Some(Body::Commit(commit)) if !commit.proposals.is_empty()),
@@ -354,16 +355,16 @@ fn no_refusal_is_reported_while_the_asker_cannot_take_its_addition_back() {
             }
             None
         });
-        let wish = world.wish(0, group, Wish::Add(vec![world.id(outsider)]));
+        let intent = world.request_change(0, group, Intent::Add(vec![world.id(outsider)]));
         world.run(300_000);
         let is_commit = |it: &&(usize, Request)| matches!(it.1.kind, Some(Kind::Commit(_)));
         let commits = world.requests.iter().filter(is_commit).count();
         assert!((10..150).contains(&commits), "{commits}");
-        assert_eq!(world.phones[0].outcome(group, wish), None);
+        assert_eq!(world.phones[0].outcome(group, intent), None);
 
-        // Its other wishes are not held up.
+        // Its other intents are not held up.
         let before = world.requests.len();
-        world.wish(0, group, Wish::Remove(vec![world.id(2)]));
+        world.request_change(0, group, Intent::Remove(vec![world.id(2)]));
         world.run(50);
         assert!(world.requests[before..].iter().any(|(_, request)| {
             matches!(&request.kind, Some(Kind::Ask(ask)) if ask.removals.iter().any(|it| it.asker == asker))
@@ -378,7 +379,7 @@ fn no_refusal_is_reported_while_the_asker_cannot_take_its_addition_back() {
         }
         world.go_online(0);
         world.settle();
-        let outcome = world.phones[0].outcome(group, wish).unwrap();
+        let outcome = world.phones[0].outcome(group, intent).unwrap();
         assert_eq!(matches!(outcome, Outcome::Done { .. }), made_by_another, "{outcome:?}");
         assert!(!is_fooled(&mut world, 1, group, &newcomer));
     }

@@ -153,13 +153,13 @@ fn a_shard_with_no_leader_causes_pings_but_no_dial() {
 }
 
 #[test]
-fn a_download_that_outlasts_the_patience_finishes_after_a_few_tries() {
+fn a_download_that_outlasts_the_timeout_finishes_after_a_few_tries() {
     let (mut world, group) = pair(1, 0);
     let late = world.enrol("late");
     world.settle();
     // An Entry takes six seconds, and holds up all that follows it.
     world.transfer_ms = |notice| if matches!(notice.kind, Some(Kind::Entry(_))) { 6000 } else { 0 };
-    world.grant(0, group, hawser_client::Wish::Add(vec![world.id(late)]));
+    world.grant(0, group, hawser_client::Intent::Add(vec![world.id(late)]));
     world.verify(group);
     assert!(world.phones[late].dials <= 6, "{}", world.phones[late].dials);
     let enters = world

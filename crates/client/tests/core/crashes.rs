@@ -1,7 +1,7 @@
 //! Killing a device at any instant never loses, repeats or reorders a message, reuses a key, or
 //! strands a commit. Between two writes its disk does not change, so those are all the instants.
 
-use hawser_client::{GroupEvent, Outcome, Status, Wish};
+use hawser_client::{GroupEvent, Intent, Outcome, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Policy;
 
@@ -22,7 +22,7 @@ fn life(crash_at: Option<(usize, Crash)>) -> (World, GroupId) {
     }
     world.settle();
     let group = world.phones[0].device.create_group("dock", Policy::open(), world.now_ms).unwrap();
-    world.grant(0, group, Wish::Add((1..8).map(|phone| world.id(phone)).collect()));
+    world.grant(0, group, Intent::Add((1..8).map(|phone| world.id(phone)).collect()));
     let mut said = 0;
     let mut talk = |world: &mut World| {
         for phone in [VICTIM, 2, VICTIM] {
@@ -32,31 +32,31 @@ fn life(crash_at: Option<(usize, Crash)>) -> (World, GroupId) {
         }
     };
     talk(&mut world);
-    world.wish(VICTIM, group, Wish::Rotate);
+    world.request_change(VICTIM, group, Intent::Rotate);
     talk(&mut world);
-    world.wish(VICTIM, group, Wish::AddPeople(vec!["p8".into()]));
+    world.request_change(VICTIM, group, Intent::AddPeople(vec!["p8".into()]));
     world.settle();
-    world.wish(0, group, Wish::Remove(vec![world.id(7)]));
+    world.request_change(0, group, Intent::Remove(vec![world.id(7)]));
     talk(&mut world);
     talk(&mut world);
     world.settle();
     for n in [0, 2, 3, 4, 5, 6, 8, VICTIM] {
-        world.wish(n, group, Wish::Rotate);
+        world.request_change(n, group, Intent::Rotate);
     }
     talk(&mut world);
-    world.wish(VICTIM, group, Wish::Remove(vec![world.id(6)]));
+    world.request_change(VICTIM, group, Intent::Remove(vec![world.id(6)]));
     talk(&mut world);
     world.settle();
     world.go_offline(VICTIM);
     talk(&mut world);
-    world.grant(3, group, Wish::Rotate);
+    world.grant(3, group, Intent::Rotate);
     world.go_online(VICTIM);
-    world.grant(VICTIM, group, Wish::Leave);
-    world.grant(0, group, Wish::Add(vec![world.id(VICTIM)]));
+    world.grant(VICTIM, group, Intent::Leave);
+    world.grant(0, group, Intent::Add(vec![world.id(VICTIM)]));
     talk(&mut world);
     world.settle();
     world.relay.host.stalled = true;
-    world.wish(VICTIM, group, Wish::Rotate);
+    world.request_change(VICTIM, group, Intent::Rotate);
     talk(&mut world);
     world.run(100);
     world.relay.fail_over();
@@ -79,9 +79,9 @@ fn kill_at_every_write(crash: Crash) {
         world.verify(group);
         assert!(!world.reused_a_key(VICTIM));
         assert_eq!(world.phones[0].heard(group).len(), 30);
-        for wish in 1..=6 {
+        for intent in 1..=6 {
             assert!(matches!(
-                world.phones[VICTIM].outcome(group, wish),
+                world.phones[VICTIM].outcome(group, intent),
                 Some(Outcome::Done { .. })
             ));
         }
@@ -114,7 +114,7 @@ fn the_checks_catch_a_driver_that_speaks_before_it_saves() {
 
     let (mut world, group) = World::with_group(2);
     crash_next(&mut world, 1);
-    world.grant(VICTIM, group, Wish::Rotate);
+    world.grant(VICTIM, group, Intent::Rotate);
     assert!(
         world.phones[VICTIM].events(group).any(|event| matches!(event, GroupEvent::Gap { .. }))
     );
@@ -136,12 +136,14 @@ fn turmoil(seed: u64) {
         let (stays, may_remove) = (seated && !view.is_leaving(me), !view.is_departing(me));
         match world.below(40) {
             0..=15 if stays => _ = world.send(phone, group, &format!("step {step}")),
-            16..=19 if stays => _ = world.wish(phone, group, Wish::Rotate),
-            20..=23 if stays => _ = world.wish(phone, group, Wish::Add(vec![world.id(other)])),
-            24 if seated && may_remove && phone != other => {
-                _ = world.wish(phone, group, Wish::Remove(vec![world.id(other)]))
+            16..=19 if stays => _ = world.request_change(phone, group, Intent::Rotate),
+            20..=23 if stays => {
+                _ = world.request_change(phone, group, Intent::Add(vec![world.id(other)]))
             }
-            25 if seated && phone != 0 => _ = world.wish(phone, group, Wish::Leave),
+            24 if seated && may_remove && phone != other => {
+                _ = world.request_change(phone, group, Intent::Remove(vec![world.id(other)]))
+            }
+            25 if seated && phone != 0 => _ = world.request_change(phone, group, Intent::Leave),
             26..=28 => world.crash(other),
             29 => world.go_offline(other),
             30..=33 => world.go_online(other),

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use hawser_client::{GroupEvent, Lie, Wish};
+use hawser_client::{GroupEvent, Intent, RelayMisbehaviour};
 use hawser_mls::Padding;
-use hawser_mls::rescue::{self, Head};
+use hawser_mls::epoch_recovery::{self, Head};
 use hawser_protocol::wire::{Policy, Post, Subject, Who, notice, record::Body};
 use hawser_protocol::{DeviceId, GroupId, Purpose, tagged_data};
 use serde::{Deserialize, Serialize};
 
-use crate::rescue::{a_week, come_back, cut_off, inject, say, spoiling};
-use crate::wishes::strict;
+use crate::epoch_recovery::{a_week, come_back, cut_off, inject, say, spoiling};
+use crate::intents::strict;
 use crate::world::World;
 
 mod abuse;
@@ -88,14 +88,15 @@ impl Impostor {
     }
 
     fn ask_as(&mut self, world: &mut World, model: &Want) -> Vec<u64> {
-        let (private, key) = rescue::key_pair(&mut world.rng);
+        let (private, key) = epoch_recovery::key_pair(&mut world.rng);
         // It claims to have the link before each, or it would be given only what follows from a seal.
         for first in [0, 1] {
             let epochs = Vec::from_iter((first..100).step_by(2).map(|it| (it, it + 1)));
             self.post(world, Purpose::Want, WANT | WAITING, &Want { key, epochs, ..model.clone() });
         }
         let answers = overheard::<Answer>(world, self.group, self.keys.clone(), ANSWER);
-        let opened = answers.iter().filter_map(|it| rescue::open_answer(&private, &it.sealed));
+        let opened =
+            answers.iter().filter_map(|it| epoch_recovery::open_answer(&private, &it.sealed));
         let shares = opened.flat_map(|it| postcard::from_bytes::<Vec<Share>>(&it).unwrap());
         let epochs = shares.map(|(Share::Masked(epoch, _) | Share::Sealed(epoch, _))| epoch);
         BTreeSet::from_iter(epochs).into_iter().collect()
@@ -154,20 +155,20 @@ fn a_false_request_gets_nothing_from_before_the_askers_seat_or_its_last_commit()
     for rotates in [false, true] {
         let (mut world, group) = World::with_group(4);
         let victims = spoiling(&mut world);
-        world.grant(0, group, Wish::Remove(vec![world.id(3)]));
-        world.grant(0, group, Wish::Rotate);
-        world.grant(0, group, Wish::Add(vec![world.id(3)]));
+        world.grant(0, group, Intent::Remove(vec![world.id(3)]));
+        world.grant(0, group, Intent::Rotate);
+        world.grant(0, group, Intent::Add(vec![world.id(3)]));
         let mut first = epoch(&world, group);
         if rotates {
-            world.grant(3, group, Wish::Rotate);
+            world.grant(3, group, Intent::Rotate);
             first = epoch(&world, group) + 1;
         }
-        world.grant(0, group, Wish::Rotate);
+        world.grant(0, group, Intent::Rotate);
         cut_off(&mut world, &victims, 0, &[3], group);
         assert_eq!(Impostor::new(&mut world, 3, group).ask(&mut world).first(), Some(&first));
     }
     let (mut world, group) = World::with_group(4);
-    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Intent::Rotate);
     assert_eq!(Impostor::new(&mut world, 3, group).ask(&mut world), [], "it has not rejoined");
 }
 
@@ -176,16 +177,16 @@ fn nor_anything_from_between_two_gaps_nor_from_one_that_the_phone_has_said_is_ov
     for speaks in [false, true] {
         let (mut world, group) = World::with_group(4);
         let victims = spoiling(&mut world);
-        world.grant(3, group, Wish::Rotate);
+        world.grant(3, group, Intent::Rotate);
         let first = epoch(&world, group) + 1;
         cut_off(&mut world, &victims, 0, &[3], group);
         let between = epoch(&world, group);
         world.run(10_000);
-        world.grant(0, group, Wish::Rotate);
+        world.grant(0, group, Intent::Rotate);
         if speaks {
             say(&mut world, 3, group, "all is well");
         }
-        world.grant(3, group, Wish::Rotate);
+        world.grant(3, group, Intent::Rotate);
         let second = epoch(&world, group) + 1;
         world.run(10_000);
         cut_off(&mut world, &victims, 0, &[3], group);
@@ -202,13 +203,13 @@ fn nothing_is_given_to_a_device_whose_removal_or_revocation_the_supplier_has_ask
         let victims = spoiling(&mut world);
         world.go_offline(1);
         cut_off(&mut world, &victims, 0, &[2], group);
-        world.grant(0, group, Wish::Rotate);
+        world.grant(0, group, Intent::Rotate);
         let mut thief = Impostor::new(&mut world, 2, group);
         // The relay sits on the request.
         world.intercept = Box::new(|it| (it.about().subject != Subject::Post).then(Vec::new));
         let (stolen, now_ms) = (world.id(2), world.now_ms);
         match going {
-            "removed" => _ = world.wish(0, group, Wish::Remove(vec![stolen])),
+            "removed" => _ = world.request_change(0, group, Intent::Remove(vec![stolen])),
             "revoked" => world.phones[0].device.revoke(stolen, now_ms),
             _ => {}
         }
@@ -223,7 +224,7 @@ fn a_removed_device_with_all_its_keys_and_the_whole_log_opens_no_epoch_that_is_h
     world.go_offline(3);
     cut_off(&mut world, &victims, 1, &[3], group);
     let keys = world.view(1, group).keys().unwrap().clone();
-    world.grant(0, group, Wish::Remove(vec![world.id(1)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(1)]));
     let (next, link, leaf) = (head(&world, group), keys.link(), keys.leaf_secret());
     say(&mut world, 0, group, "not for 1");
     assert_eq!(chain(&world, 0, &link, std::slice::from_ref(&next)), 1, "the control");
@@ -263,7 +264,7 @@ fn a_false_answer_only_delays_the_true_one() {
         let want: Want = overheard(&world, group, world.first_keys(), WANT).pop().unwrap();
         let shares = Vec::from_iter((0..20).map(|epoch| Share::Masked(epoch, [7; 32])));
         let shares = postcard::to_stdvec(&shares).unwrap();
-        let sealed = rescue::seal_answer(&want.key, &shares, &mut world.rng).unwrap();
+        let sealed = epoch_recovery::seal_answer(&want.key, &shares, &mut world.rng).unwrap();
         let answer = Answer { asker: world.id(3), round: want.round, is_partial: true, sealed };
         liar.post(&mut world, Purpose::Answer, ANSWER, &answer);
     }
@@ -345,7 +346,7 @@ fn a_disk_with_the_secret_of_its_key_package_opens_no_epoch_from_its_first_key_c
     let link = world.view(1, group).keys().unwrap().link();
     let mut heads = Vec::new();
     for committer in [0, 0, 1, 0, 0] {
-        world.grant(committer, group, Wish::Rotate);
+        world.grant(committer, group, Intent::Rotate);
         heads.push(head(&world, group));
     }
     assert_eq!([0, 1].map(|phone| chain(&world, phone, &link, &heads)), [5, 2]);
@@ -356,7 +357,7 @@ fn a_mask_leaves_the_disk_once_every_member_has_shown_a_later_epoch_or_after_six
     for speaks in [true, false] {
         let (mut world, group) = World::with_group(3);
         let link = world.view(0, group).keys().unwrap().link();
-        world.grant(0, group, Wish::Rotate);
+        world.grant(0, group, Intent::Rotate);
         let heads = [head(&world, group)];
         say(&mut world, 1, group, "here");
         (0..2).for_each(|_| world.skip_days(29));
@@ -373,7 +374,7 @@ fn a_mask_leaves_the_disk_once_every_member_has_shown_a_later_epoch_or_after_six
 #[test]
 fn a_device_that_starts_with_a_fast_clock_keeps_its_masks_while_a_relay_may_yet_correct_it() {
     let (mut world, group) = World::with_group(3);
-    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Intent::Rotate);
     let (disk, config) = (world.phones[0].disk.clone(), world.config.clone());
     let mut device = hawser_client::Device::resume(disk, config, [1; 32]).unwrap();
     let mut erases_after = |after_ms: u64| {
@@ -409,8 +410,9 @@ fn a_relay_that_replays_or_reorders_inside_a_gap_is_exposed_and_repeats_nothing(
         come_back(&mut world, [2]);
         let heard = world.phones[2].heard(group);
         assert!(heard.len() >= 2 && heard.is_sorted_by(|a, b| a < b), "{heard:?}");
-        let is_alarm =
-            |it: &GroupEvent| matches!(it, GroupEvent::Alarm { lie: Lie::Replayed { .. }, .. });
+        let is_alarm = |it: &GroupEvent| {
+            matches!(it, GroupEvent::Alarm { misbehaviour: RelayMisbehaviour::Replayed { .. }, .. })
+        };
         assert!(world.phones[2].events(group).any(is_alarm));
     }
 }
@@ -447,7 +449,7 @@ fn what_a_member_of_8000_pays() {
     }
     let device = &mut world.phones[0].device;
     let group = device.create_group("dock 7", Policy::open(), world.now_ms).unwrap();
-    world.grant(0, group, Wish::Add((1..MEMBERS).map(|phone| world.id(phone)).collect()));
+    world.grant(0, group, Intent::Add((1..MEMBERS).map(|phone| world.id(phone)).collect()));
     let catch_up = |world: &mut World, what: &str| {
         for phone in [1, 2] {
             let start = std::time::Instant::now();
@@ -459,6 +461,6 @@ fn what_a_member_of_8000_pays() {
         }
     };
     catch_up(&mut world, "joining");
-    (0..100).for_each(|_| _ = world.grant(0, group, Wish::Rotate));
+    (0..100).for_each(|_| _ = world.grant(0, group, Intent::Rotate));
     catch_up(&mut world, "100 commits");
 }

@@ -20,7 +20,7 @@ struct Depot {
     /// What a whole part's receipt says.
     until_ms: u64,
     /// Rewrites what is served, given how many times the first slice of a part has been.
-    lie: Option<fn(usize, &mut Vec<u8>)>,
+    misbehaviour: Option<fn(usize, &mut Vec<u8>)>,
     served: usize,
 }
 
@@ -40,7 +40,7 @@ impl Depot {
                 let mut bytes =
                     self.parts[&digest][offset as usize..].chunks(SLICE_BYTES).next()?.to_vec();
                 self.served += usize::from(offset == 0);
-                self.lie.inspect(|lie| lie(self.served, &mut bytes));
+                self.misbehaviour.inspect(|misbehaviour| misbehaviour(self.served, &mut bytes));
                 Slice { group, digest, offset, bytes: bytes.into() }.into()
             }
             _ => return None,
@@ -115,14 +115,14 @@ fn altered_bytes_are_never_shown_and_another_relay_is_asked() {
     world.settle();
     let lies: [fn(usize, &mut Vec<u8>); 3] =
         [|_, bytes| bytes[3] ^= 1, |_, bytes| bytes.truncate(9), |_, bytes| bytes.push(0)];
-    for lie in lies {
-        depot.borrow_mut().lie = Some(lie);
+    for misbehaviour in lies {
+        depot.borrow_mut().misbehaviour = Some(misbehaviour);
         assert_eq!(fetch(&mut world, group, &attachment), Err(BadPart::Altered.into()));
     }
 
     let first = world.phones[1].device.relay();
     depot.borrow_mut().served = 0;
-    depot.borrow_mut().lie = Some(|served, bytes| bytes[0] ^= u8::from(served == 1));
+    depot.borrow_mut().misbehaviour = Some(|served, bytes| bytes[0] ^= u8::from(served == 1));
     assert!(fetch(&mut world, group, &attachment).unwrap() == file);
     assert_ne!(world.phones[1].device.relay(), first);
 }

@@ -2,7 +2,7 @@
 
 mod earlier;
 
-use hawser_client::{Announcement, Event, GroupEvent, Hold, Lie, Outcome, Wish};
+use hawser_client::{Announcement, Event, GroupEvent, Hold, Intent, Outcome, RelayMisbehaviour};
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{
     Amendment, DeviceList, ListEntry, Policy, Subject, list_entry, notice,
@@ -92,35 +92,35 @@ fn with_impostor(rewind: Rewind) -> (World, GroupId, usize) {
     (world, group, impostor)
 }
 
-fn add_ana() -> Wish {
-    Wish::AddPeople(vec!["ana".into()])
+fn add_ana() -> Intent {
+    Intent::AddPeople(vec!["ana".into()])
 }
 
-fn lies(world: &World, phone: usize, group: GroupId) -> Vec<Lie> {
-    let lie = |event: &GroupEvent| match event {
-        GroupEvent::Alarm { lie, .. } => Some(lie.clone()),
+fn lies(world: &World, phone: usize, group: GroupId) -> Vec<RelayMisbehaviour> {
+    let misbehaviour = |event: &GroupEvent| match event {
+        GroupEvent::Alarm { misbehaviour, .. } => Some(misbehaviour.clone()),
         _ => None,
     };
-    world.phones[phone].events(group).filter_map(lie).collect()
+    world.phones[phone].events(group).filter_map(misbehaviour).collect()
 }
 
 #[test]
 fn a_device_that_has_seen_a_revocation_adds_nobody_from_a_list_that_lacks_it() {
     let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
-    world.wish(AWARE, group, add_ana());
+    world.request_change(AWARE, group, add_ana());
     world.run(10_000);
     assert_eq!(world.view(1, group).member_count(), 3);
-    assert_eq!(lies(&world, AWARE, group), [Lie::FalseDeviceList]);
+    assert_eq!(lies(&world, AWARE, group), [RelayMisbehaviour::FalseDeviceList]);
 }
 
 #[test]
 fn a_device_that_has_seen_a_revocation_adds_no_phone_that_the_thief_has_enrolled_since() {
     for rewind in [Rewind::BeforeRevocation, Rewind::BeforeEnrolment] {
         let (mut world, group, impostor) = with_impostor(rewind);
-        world.wish(AWARE, group, add_ana());
+        world.request_change(AWARE, group, add_ana());
         world.run(10_000);
         assert_eq!(world.view(1, group).member(world.id(impostor)), None, "{rewind:?}");
-        assert_eq!(lies(&world, AWARE, group), [Lie::FalseDeviceList]);
+        assert_eq!(lies(&world, AWARE, group), [RelayMisbehaviour::FalseDeviceList]);
     }
 }
 
@@ -135,7 +135,7 @@ fn a_member_that_has_seen_a_revocation_removes_the_thiefs_new_phone_before_it_wr
         world.run(10_000);
         assert_eq!(world.phones[impostor].heard(group), [""; 0], "{rewind:?}");
         assert_eq!(world.phones[1].heard(group), ["for Ana only"]);
-        assert_eq!(lies(&world, AWARE, group), [Lie::UnlistedMember { device }]);
+        assert_eq!(lies(&world, AWARE, group), [RelayMisbehaviour::UnlistedMember { device }]);
     }
 }
 
@@ -155,7 +155,10 @@ fn a_member_that_the_list_lacks_is_not_written_to_and_not_removed_on_the_relays_
     let message = world.send(AWARE, group, "hello");
     world.run(100_000);
     assert_eq!(world.view(AWARE, group).hold(message), Some(Hold::Revocation));
-    assert_eq!(lies(&world, AWARE, group), [Lie::UnlistedMember { device: world.id(new) }]);
+    assert_eq!(
+        lies(&world, AWARE, group),
+        [RelayMisbehaviour::UnlistedMember { device: world.id(new) }]
+    );
 
     world.tamper = Box::new(|_, notice| vec![notice]);
     world.run(60_000);
@@ -184,7 +187,7 @@ fn a_device_that_has_seen_a_revocation_does_not_believe_one_that_the_thief_has_m
     world.run(5000);
 
     restore(&mut world);
-    world.wish(AWARE, group, Wish::Add(vec![world.id(ANA)]));
+    world.request_change(AWARE, group, Intent::Add(vec![world.id(ANA)]));
     world.run(10_000);
     assert!(world.view(1, group).member(world.id(ANA)).is_some());
 }
@@ -214,9 +217,9 @@ fn a_true_list_that_news_of_a_revocation_has_overtaken_raises_no_alarm() {
         world.go_online(ANA);
         let [new, lost] = [(); 2].map(|()| world.enrol_sibling(ANA));
         let other = world.phones[1].device.create_group("", Policy::open(), world.now_ms).unwrap();
-        world.grant(1, other, Wish::Add(vec![world.id(AWARE), world.id(lost)]));
+        world.grant(1, other, Intent::Add(vec![world.id(AWARE), world.id(lost)]));
         if !is_adding {
-            world.grant(1, group, Wish::Add(vec![world.id(new)]));
+            world.grant(1, group, Intent::Add(vec![world.id(new)]));
         }
         let (delayed, arrived) = std::sync::mpsc::channel();
         world.tamper = Box::new(move |phone, notice| match (phone, &notice.kind) {
@@ -227,7 +230,7 @@ fn a_true_list_that_news_of_a_revocation_has_overtaken_raises_no_alarm() {
             _ => vec![notice],
         });
         if is_adding {
-            world.wish(AWARE, group, add_ana());
+            world.request_change(AWARE, group, add_ana());
         }
         world.send(AWARE, group, "hello");
         world.run(500);
@@ -301,7 +304,7 @@ fn a_relay_alone_cannot_have_an_honest_phone_removed() {
     world.run(60_000);
     let device = world.id(second);
     assert!(world.view(1, group).member(device).is_some(), "it was removed on the relay's word");
-    assert_eq!(lies(&world, AWARE, group), [Lie::UnlistedMember { device }]);
+    assert_eq!(lies(&world, AWARE, group), [RelayMisbehaviour::UnlistedMember { device }]);
 }
 
 #[test]
@@ -329,7 +332,7 @@ fn messages_that_a_restore_of_the_relays_has_held_go_once_the_operator_revokes_a
     let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
     let new = world.enrol("ana");
     world.run(5000);
-    world.grant(1, group, Wish::Add(vec![world.id(new)]));
+    world.grant(1, group, Intent::Add(vec![world.id(new)]));
     world.send(AWARE, group, "hello");
     world.run(60_000);
     assert_eq!(world.phones[new].heard(group), [""; 0]);
@@ -348,7 +351,7 @@ fn a_replacement_phone_is_told_a_name_that_crossed_its_welcome() {
         world.run(5000);
         world.go_online(ANA);
         let new = world.enrol_sibling(ANA);
-        world.wish(1, group, Wish::Add(vec![world.id(new)]));
+        world.request_change(1, group, Intent::Add(vec![world.id(new)]));
         world.run(lead_ms);
         world.phones[AWARE].device.rename(group, "dock 9", world.now_ms).unwrap();
         world.run(60_000);
@@ -429,12 +432,12 @@ fn a_revocation_that_the_thief_has_put_in_a_groups_log_is_not_believed_for_good(
     let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
     let restore = back_up(&mut world);
     let other = world.phones[1].device.create_group("", Policy::open(), world.now_ms).unwrap();
-    world.wish(1, other, Wish::Add(vec![world.id(AWARE), world.id(ANA)]));
+    world.request_change(1, other, Intent::Add(vec![world.id(AWARE), world.id(ANA)]));
     reconnect(&mut world, STOLEN);
     revoke(&mut world, STOLEN, ANA);
 
     restore(&mut world);
-    world.wish(AWARE, group, Wish::Add(vec![world.id(ANA)]));
+    world.request_change(AWARE, group, Intent::Add(vec![world.id(ANA)]));
     world.run(10_000);
     assert!(
         world.view(1, group).member(world.id(ANA)).is_some(),
@@ -469,7 +472,7 @@ fn a_device_that_has_only_the_evidence_of_a_revocation_adds_no_phone_that_the_th
     let evidence = world.phones[ANA].device.device_list().revocation(world.id(STOLEN)).unwrap();
     order(&mut world, evidence.amendment.unwrap());
     reconnect(&mut world, AWARE);
-    world.wish(AWARE, group, add_ana());
+    world.request_change(AWARE, group, add_ana());
     world.send(AWARE, group, "for Ana only");
     world.run(10_000);
     assert_eq!(world.phones[1].heard(group), ["for Ana only"]);
@@ -533,7 +536,7 @@ fn read_by_a_used_invitation(others: usize) -> usize {
     let thief = world.unbox(world.invitations[ANA].clone());
     world.go_online(thief);
     world.run(5000);
-    world.wish(AWARE, group, add_ana());
+    world.request_change(AWARE, group, add_ana());
     world.run(10_000);
     world.send(AWARE, group, "for Ana only");
     world.run(10_000);
@@ -556,8 +559,8 @@ fn a_device_refuses_a_used_invitation_however_many_lists_it_has_seen_since() {
 fn lists_with_no_revocation_do_not_crowd_out_one_that_has_one() {
     let (mut world, group, impostor) = with_impostor(Rewind::BeforeEnrolment);
     meet_others(&mut world, 1030);
-    world.wish(AWARE, group, add_ana());
+    world.request_change(AWARE, group, add_ana());
     world.run(10_000);
     assert_eq!(world.view(1, group).member(world.id(impostor)), None);
-    assert_eq!(lies(&world, AWARE, group), [Lie::FalseDeviceList]);
+    assert_eq!(lies(&world, AWARE, group), [RelayMisbehaviour::FalseDeviceList]);
 }

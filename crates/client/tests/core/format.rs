@@ -6,12 +6,12 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use hawser_client::timeline::{Entry, Errand, Kind};
-use hawser_client::{Config, Device, Wish};
+use hawser_client::timeline::{Entry, Kind, Operation};
+use hawser_client::{Config, Device, Intent};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Subject};
 
-use crate::rescue::{come_back, cut_off, say, spoiling};
+use crate::epoch_recovery::{come_back, cut_off, say, spoiling};
 use crate::world::{Disk, World};
 
 /// Phone 1 in the middle of many things.
@@ -20,19 +20,19 @@ fn busy_store() -> Disk {
     let [left, doubted] = ["left", "doubted"].map(|name| {
         let now_ms = world.now_ms;
         let other = world.phones[0].device.create_group(name, Policy::open(), now_ms).unwrap();
-        world.grant(0, other, Wish::Add(vec![world.id(1)]));
-        world.grant(0, other, Wish::Remove(vec![world.id(1)]));
+        world.grant(0, other, Intent::Add(vec![world.id(1)]));
+        world.grant(0, other, Intent::Remove(vec![world.id(1)]));
         other
     });
-    world.grant(0, doubted, Wish::Add(vec![world.id(2)]));
-    world.grant(2, doubted, Wish::Add(vec![world.id(1)]));
-    world.grant(0, left, Wish::Rotate);
+    world.grant(0, doubted, Intent::Add(vec![world.id(2)]));
+    world.grant(2, doubted, Intent::Add(vec![world.id(1)]));
+    world.grant(0, left, Intent::Rotate);
     world.send(0, group, "heard");
     world.settle();
     // It holds a message that it was cut off from, and has asked for the key.
     let now_ms = world.now_ms;
     let poisoned = world.phones[0].device.create_group("poisoned", Policy::open(), now_ms).unwrap();
-    world.grant(0, poisoned, Wish::Add(vec![world.id(1), world.id(2)]));
+    world.grant(0, poisoned, Intent::Add(vec![world.id(1), world.id(2)]));
     let victims = spoiling(&mut world);
     world.go_offline(1);
     cut_off(&mut world, &victims, 0, &[1], poisoned);
@@ -44,8 +44,8 @@ fn busy_store() -> Disk {
         lost.contains(&request.about().subject).then(Vec::new)
     });
     world.send(1, group, "in flight");
-    world.wish(1, group, Wish::Rotate);
-    world.wish(1, doubted, Wish::AddPeople(vec!["somebody".into()]));
+    world.request_change(1, group, Intent::Rotate);
+    world.request_change(1, doubted, Intent::AddPeople(vec!["somebody".into()]));
     let (other, now_ms) = (world.id(2), world.now_ms);
     world.phones[1].device.revoke(other, now_ms);
     world.run(1000);
@@ -57,11 +57,19 @@ fn reading(disk: Disk) -> String {
     let device = Device::resume(disk, Config::default(), [1; 32]);
     let device = device.expect("the stored layout has changed, so it needs a migration");
     let views = device.groups().map(|it| {
-        let (unsent, wishes) = (Vec::from_iter(it.unsent()), Vec::from_iter(it.wishes()));
-        let place = (it.name(), it.status(), it.cursor(), it.agreement(), it.doubt(), it.delayed());
-        format!("{place:?} {unsent:?} {wishes:?}")
+        let (unsent, intents) = (Vec::from_iter(it.unsent()), Vec::from_iter(it.intents()));
+        let place = (
+            it.name(),
+            it.status(),
+            it.cursor(),
+            it.agreement(),
+            it.unverified_rejoin(),
+            it.delayed(),
+        );
+        format!("{place:?} {unsent:?} {intents:?}")
     });
-    views.collect()
+    // The kept reading has the name that this type had then.
+    String::from_iter(views).replace("UnverifiedRejoin {", "Doubt {")
 }
 
 fn stores() -> PathBuf {
@@ -110,7 +118,7 @@ fn the_first_batch_brings_a_released_store_wholly_to_the_present_format() {
 #[test]
 fn timeline_entries_of_the_released_and_the_present_version_read_alike() {
     let group = GroupId::default();
-    for ends in [None, Some(Errand::Creation)] {
+    for ends in [None, Some(Operation::Creation)] {
         let entry = Entry { group, time_ms: 5, ends, kind: Kind::Removed { epoch: 7 } };
         let mut released = postcard::to_stdvec(&group).unwrap();
         released.extend(if ends.is_some() { &[5, 1, 0, 2, 7][..] } else { &[5, 0, 2, 7] });

@@ -1,6 +1,6 @@
 //! Enrolling, the directory, second devices and revocation.
 
-use hawser_client::{Config, Device, Event, LoadError, Outcome, Status, Wish};
+use hawser_client::{Config, Device, Event, Intent, LoadError, Outcome, Status};
 use hawser_protocol::wire::{Policy, Reason, Who};
 
 use crate::world::{DAY_MS, World, account};
@@ -98,7 +98,7 @@ fn a_second_device_is_sponsored_added_and_can_revoke_the_first() {
     world.go_online(second);
     world.settle();
     assert!(matches!(
-        world.grant(1, group, Wish::AddPeople(vec!["p1".into()])),
+        world.grant(1, group, Intent::AddPeople(vec!["p1".into()])),
         Outcome::Done { .. }
     ));
 

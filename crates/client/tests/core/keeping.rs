@@ -1,6 +1,6 @@
 //! A device keeps every key that it can still read with, although it may not send with it.
 
-use hawser_client::{GapCause, GroupEvent, Lie, Status, Wish};
+use hawser_client::{GapCause, GroupEvent, Intent, RelayMisbehaviour, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Need, Request, Subject, notice, record::Body, request};
 use hawser_sequencer::Stream;
@@ -101,7 +101,7 @@ fn absence(
 fn talk_across_a_commit(world: &mut World, group: GroupId) {
     world.send(0, group, "before");
     world.settle();
-    world.grant(2, group, Wish::Rotate);
+    world.grant(2, group, Intent::Rotate);
     world.send(0, group, "after");
 }
 
@@ -148,11 +148,11 @@ fn a_device_that_was_removed_after_its_records_expired_reads_up_to_its_removal()
             |world, group| {
                 world.send(0, group, "goodbye");
                 world.settle();
-                world.grant(0, group, Wish::Remove(vec![world.id(READER)]));
+                world.grant(0, group, Intent::Remove(vec![world.id(READER)]));
                 world.send(0, group, "not for the reader");
                 world.settle();
                 if added_again {
-                    world.grant(0, group, Wish::Add(vec![world.id(READER)]));
+                    world.grant(0, group, Intent::Add(vec![world.id(READER)]));
                 }
             },
         );
@@ -167,7 +167,7 @@ fn a_device_that_was_removed_after_its_records_expired_reads_up_to_its_removal()
 #[test]
 #[should_panic(expected = "a message of 20 days ago is missed")]
 fn a_message_can_be_read_for_30_days_although_the_commit_before_it_has_expired() {
-    let rotate = |world: &mut World, group| _ = world.grant(2, group, Wish::Rotate);
+    let rotate = |world: &mut World, group| _ = world.grant(2, group, Intent::Rotate);
     let (mut world, group) = absence(rotate, |world, group| _ = world.send(0, group, "young"));
     assert_whole(&mut world, group);
     let heard = world.phones[READER].heard(group);
@@ -181,7 +181,7 @@ fn a_device_signs_nothing_for_an_epoch_whose_end_has_expired() {
     for late in silent_or_not {
         let remove = |world: &mut World, group| {
             world.settle();
-            world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+            world.grant(0, group, Intent::Remove(vec![world.id(2)]));
         };
         let (mut world, group) = absence(remove, late);
         let before = world.requests.len();
@@ -212,7 +212,9 @@ fn a_relay_cannot_replay_a_message_to_a_device_that_has_skipped_records() {
     });
     world.go_online(READER);
     world.settle();
-    let is_replay = |it: &&_| matches!(it, GroupEvent::Alarm { lie: Lie::Replayed { .. }, .. });
+    let is_replay = |it: &&_| {
+        matches!(it, GroupEvent::Alarm { misbehaviour: RelayMisbehaviour::Replayed { .. }, .. })
+    };
     assert_eq!(world.phones[READER].events(group).filter(is_replay).count(), 2);
 }
 
@@ -274,9 +276,9 @@ fn a_message_that_lost_to_two_commits_is_read_although_the_first_has_expired() {
             world.go_offline(phone);
         }
         world.intercept = Box::new(|_| None);
-        world.grant(2, group, Wish::Rotate);
+        world.grant(2, group, Intent::Rotate);
         let first_kept = world.relay.records(group).len() as u64;
-        world.grant(2, group, Wish::Rotate);
+        world.grant(2, group, Intent::Rotate);
         for phone in [READER, 0] {
             let post = world.requests.iter().find(|it| it.0 == phone && is_post(&it.1));
             let post = post.unwrap().1.clone();
@@ -286,7 +288,7 @@ fn a_message_that_lost_to_two_commits_is_read_although_the_first_has_expired() {
         world.go_online(0);
         world.skip_days(1);
         if goes_on {
-            world.grant(2, group, Wish::Rotate);
+            world.grant(2, group, Intent::Rotate);
         }
         world.skip_days(28);
         // Retention runs out between the two commits.

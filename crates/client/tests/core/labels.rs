@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::channel;
 
-use hawser_client::{GroupEvent, Label, Outcome, Via, Wish};
+use hawser_client::{GroupEvent, Intent, Label, Outcome, Via};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{GroupName, Policy, Subject, notice, record::Body};
 
@@ -29,7 +29,7 @@ fn a_new_name_and_a_new_topic_both_stand_whoever_queued_them() {
         (0..2).for_each(|phone| world.go_online(phone));
         let late = world.enrol("late");
         world.settle();
-        world.grant(2, group, Wish::Add(vec![world.id(late)]));
+        world.grant(2, group, Intent::Add(vec![world.id(late)]));
         (0..=late)
             .for_each(|it| assert_eq!(label(&world, it, group), ("berth 9", "Muster at gate 4")));
 
@@ -48,7 +48,7 @@ fn a_welcomes_committer_corrects_its_name_if_the_renamer_has_gone_offline() {
         let group = world.form_group(2, Policy { admins: vec![account("p0")], ..Policy::open() });
         let eve = world.enrol("eve");
         world.run(10_000);
-        world.wish(1, group, Wish::Add(vec![world.id(eve)]));
+        world.request_change(1, group, Intent::Add(vec![world.id(eve)]));
         world.run(lead_ms);
         edit(&mut world, 0, group, Some("dock 9"), None);
         while label(&world, 0, group).0 != "dock 9" {
@@ -67,7 +67,7 @@ fn a_repeat_undoes_no_later_name() {
     edit(&mut world, 0, group, Some("dock 8"), None);
     world.settle();
     world.go_offline(0);
-    world.grant(1, group, Wish::Add(vec![world.id(eve)]));
+    world.grant(1, group, Intent::Add(vec![world.id(eve)]));
     // The repeat is queued, but lost on its way.
     world.intercept = Box::new(|it| (it.about().subject == Subject::Post).then(Vec::new));
     world.go_online(0);
@@ -87,7 +87,7 @@ fn label_after_restoring(phone: usize) -> [String; 2] {
     let mut world = World::new(1);
     let group = world.form_group(3, Policy { admins: vec![account("p0")], ..Policy::open() });
     let backup = world.phones[phone].disk.clone();
-    world.grant(phone, group, Wish::Rotate);
+    world.grant(phone, group, Intent::Rotate);
     edit(&mut world, 0, group, Some("dock 9"), Some("Muster at gate 4"));
     world.settle();
     world.restore(phone, backup);
@@ -113,7 +113,7 @@ fn a_restored_device_learns_the_name_and_topic_that_its_original_set() {
     );
 }
 
-/// How many of a phone's messages and wishes have failed.
+/// How many of a phone's messages and intents have failed.
 fn failures(world: &World, phone: usize, group: GroupId) -> usize {
     let has_failed = |event: &&GroupEvent| match event {
         GroupEvent::Ended { outcome, .. } => {
@@ -166,8 +166,8 @@ fn a_device_that_was_removed_with_a_repeat_due_has_nothing_to_post() {
     edit(&mut world, 0, group, Some("dock 9"), None);
     world.settle();
     world.go_offline(0);
-    world.grant(1, group, Wish::Add(vec![world.id(eve)]));
-    world.grant(1, group, Wish::Remove(vec![world.id(0)]));
+    world.grant(1, group, Intent::Add(vec![world.id(eve)]));
+    world.grant(1, group, Intent::Remove(vec![world.id(0)]));
     world.go_online(0);
     world.settle();
     assert_eq!(world.view(0, group).status(), hawser_client::Status::Removed);
@@ -178,7 +178,7 @@ fn a_device_that_was_removed_with_a_repeat_due_has_nothing_to_post() {
 fn a_name_that_was_queued_inside_a_gap_does_not_undo_a_later_one() {
     let (mut world, group) = World::with_group(3);
     let backup = world.phones[1].disk.clone();
-    world.grant(1, group, Wish::Rotate);
+    world.grant(1, group, Intent::Rotate);
     world.intercept = Box::new(|it| (it.about().subject == Subject::Ask).then(Vec::new));
     world.restore(1, backup);
     world.run(3000);
@@ -282,13 +282,13 @@ fn the_name_outlasts_the_admin_who_chose_it() {
     let mut world = World::new(1);
     let group = world.form_group(4, Policy::default());
     let (late, backup) = (world.enrol("late"), world.phones[3].disk.clone());
-    world.grant(3, group, Wish::Rotate);
+    world.grant(3, group, Intent::Rotate);
     edit(&mut world, 0, group, Some("dock 9"), Some("cranes"));
-    world.grant(0, group, Wish::Leave);
+    world.grant(0, group, Intent::Leave);
     let ordinary = (1..3).find(|it| world.view(1, group).admins() != [format!("p{it}")]).unwrap();
     world.go_offline(3 - ordinary);
     world.restore(3, backup);
-    world.grant(ordinary, group, Wish::Add(vec![world.id(late)]));
+    world.grant(ordinary, group, Intent::Add(vec![world.id(late)]));
     world.run(5000);
     for phone in [ordinary, 3, late] {
         assert_eq!(label(&world, phone, group), ("dock 9", "cranes"), "phone {phone}");
@@ -300,7 +300,7 @@ fn few_of_many_members_repeat_a_name_and_only_for_one_that_lacks_it() {
     let (mut world, group) = World::with_group(40);
     let repeats = |world: &mut World, new: Option<&str>| {
         let (backup, from) = (world.phones[1].disk.clone(), world.relay.records(group).len());
-        world.grant(1, group, Wish::Rotate);
+        world.grant(1, group, Intent::Rotate);
         new.into_iter().for_each(|_| edit(world, 0, group, new, None));
         world.settle();
         world.restore(1, backup);
@@ -319,7 +319,7 @@ fn no_commit_gives_a_new_topic_to_a_member_that_it_removes() {
     for lead_ms in (0..200).step_by(20) {
         let (mut world, group) = World::with_group(3);
         world.go_offline(1);
-        world.wish(2, group, Wish::Leave);
+        world.request_change(2, group, Intent::Leave);
         world.run(lead_ms);
         edit(&mut world, 0, group, None, Some("the gate code is 7291"));
         world.settle();
@@ -331,10 +331,10 @@ fn no_commit_gives_a_new_topic_to_a_member_that_it_removes() {
 fn a_topic_that_waited_for_a_refused_removal_fails() {
     let (mut world, group) = World::with_group(3);
     world.go_offline(1);
-    world.wish(1, group, Wish::Remove(vec![world.id(2)]));
+    world.request_change(1, group, Intent::Remove(vec![world.id(2)]));
     edit(&mut world, 1, group, None, Some("not for p2"));
-    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
-    world.grant(0, group, Wish::Add(vec![world.id(2)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(2)]));
+    world.grant(0, group, Intent::Add(vec![world.id(2)]));
     world.go_online(1);
     world.settle();
     assert_eq!((label(&world, 2, group).1, failures(&world, 1, group)), ("", 2));
@@ -375,7 +375,7 @@ fn a_name_that_the_last_release_queued_as_a_message_is_set_even_before_a_leave()
     world.go_offline(1);
     world.send(1, group, "stand-in");
     world.send(1, group, "behind the name");
-    world.wish(1, group, Wish::Leave);
+    world.request_change(1, group, Intent::Leave);
     make_stand_in_a_name(&mut world);
     world.crash(1);
     world.crash(1);
@@ -400,8 +400,8 @@ fn a_name_that_the_last_release_queued_is_not_set_again_from_a_backup() {
     world.phones[1].disk = backup;
     make_stand_in_a_name(&mut world);
     world.restore(1, world.phones[1].disk.clone());
-    let wish = world.view(1, group).renames().next().unwrap();
+    let intent = world.view(1, group).renames().next().unwrap();
     world.settle();
     assert_eq!(label(&world, 2, group).0, "dock 7");
-    assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Unknown));
+    assert_eq!(world.phones[1].outcome(group, intent), Some(&Outcome::Unknown));
 }

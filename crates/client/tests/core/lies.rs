@@ -1,6 +1,6 @@
 //! A relay that lies is refused or exposed.
 
-use hawser_client::{GroupEvent, Lie, Outcome, Status, Wish};
+use hawser_client::{GroupEvent, Intent, Outcome, RelayMisbehaviour, Status};
 use hawser_mls::{CommitRequest, Proposal};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{notice::Kind, record::Body, *};
@@ -8,11 +8,15 @@ use hawser_protocol::{Trust, sequence_data};
 
 use crate::world::{World, account};
 
-fn lies(world: &World, phone: usize, group: GroupId) -> Vec<Lie> {
-    let lie = |event: &GroupEvent| {
-        if let GroupEvent::Alarm { lie, .. } = event { Some(lie.clone()) } else { None }
+fn lies(world: &World, phone: usize, group: GroupId) -> Vec<RelayMisbehaviour> {
+    let misbehaviour = |event: &GroupEvent| {
+        if let GroupEvent::Alarm { misbehaviour, .. } = event {
+            Some(misbehaviour.clone())
+        } else {
+            None
+        }
     };
-    world.phones[phone].events(group).filter_map(lie).collect()
+    world.phones[phone].events(group).filter_map(misbehaviour).collect()
 }
 
 /// Lets the relay rewrite the records that phone 1 is sent.
@@ -53,8 +57,10 @@ fn a_replayed_message_is_dropped_and_the_one_it_hid_is_missed() {
     });
     let sender = world.id(0);
     assert_eq!(world.phones[1].heard(group), ["a", "c"]);
-    let expected =
-        [Lie::Replayed { sender, sequence: 1 }, Lie::SkippedMessages { sender, missing: 1 }];
+    let expected = [
+        RelayMisbehaviour::Replayed { sender, sequence: 1 },
+        RelayMisbehaviour::SkippedMessages { sender, missing: 1 },
+    ];
     assert_eq!(lies(&world, 1, group), expected);
 }
 
@@ -68,7 +74,7 @@ fn a_message_under_another_name_or_number_is_dropped() {
             }
         });
         assert_eq!(world.phones[1].heard(group), ["a", "b"]);
-        assert_eq!(lies(&world, 1, group), [Lie::WrongSender]);
+        assert_eq!(lies(&world, 1, group), [RelayMisbehaviour::WrongSender]);
     }
 }
 
@@ -102,7 +108,7 @@ fn a_record_left_out_is_asked_for_again() {
     }
     world.settle();
     assert_eq!(world.phones[1].heard(group), ["a", "b", "c"]);
-    assert_eq!(lies(&world, 1, group), [Lie::SkippedRecords { expected: 2 }]);
+    assert_eq!(lies(&world, 1, group), [RelayMisbehaviour::SkippedRecords { expected: 2 }]);
 }
 
 /// A group that only p0 may post to or remove from, and a copy of the keys of p2, an accomplice.
@@ -131,7 +137,7 @@ fn members_enforce_the_policy_on_commits_themselves() {
     world.send(0, group, "hello");
     world.run(60_000);
     assert!(
-        matches!(&lies(&world, 1, group)[..], [Lie::BadCommit(d)] if d.reason == Reason::Forbidden)
+        matches!(&lies(&world, 1, group)[..], [RelayMisbehaviour::BadCommit(d)] if d.reason == Reason::Forbidden)
     );
     assert_eq!(world.view(1, group).epoch(), Some(1));
     assert!(world.phones[1].dials > 1, "it should look for an honest relay");
@@ -150,7 +156,7 @@ fn assert_forbidden(world: &mut World, group: GroupId, ciphertext: Vec<u8>) {
     world.send(0, group, "hello");
     world.settle();
     assert!(world.phones[1].heard(group).is_empty());
-    assert_eq!(lies(world, 1, group), [Lie::Forbidden { sender }]);
+    assert_eq!(lies(world, 1, group), [RelayMisbehaviour::Forbidden { sender }]);
 }
 
 #[test]
@@ -165,7 +171,7 @@ fn members_enforce_the_policy_on_messages_themselves() {
 fn a_message_from_before_a_removal_is_not_taken_after_it() {
     let (mut world, group) = World::with_group(3);
     let mut keys = world.view(2, group).keys().unwrap().clone();
-    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(2)]));
     let ciphertext = keys.encrypt(
         b"\x01still here",
         &sequence_data(1),
@@ -195,8 +201,8 @@ fn a_swapped_or_altered_key_package_adds_nobody() {
             vec![notice]
         });
         let device = world.id(friend);
-        assert!(matches!(world.grant(0, group, Wish::Add(vec![device])), Outcome::Refused(_)));
-        assert_eq!(lies(&world, 0, group), [Lie::WrongKeyPackage { device }]);
+        assert!(matches!(world.grant(0, group, Intent::Add(vec![device])), Outcome::Refused(_)));
+        assert_eq!(lies(&world, 0, group), [RelayMisbehaviour::WrongKeyPackage { device }]);
         assert_eq!(world.view(0, group).member_count(), 1);
     }
 }
@@ -214,9 +220,9 @@ fn a_tree_that_has_been_altered_is_not_joined() {
         }
         vec![notice]
     });
-    world.wish(0, group, Wish::Add(vec![world.id(late)]));
+    world.request_change(0, group, Intent::Add(vec![world.id(late)]));
     world.run(5000);
-    assert!(matches!(lies(&world, late, group)[..], [Lie::BadEntry(_)]));
+    assert!(matches!(lies(&world, late, group)[..], [RelayMisbehaviour::BadEntry(_)]));
     assert_eq!(world.view(late, group).status(), Status::Joining);
 }
 
@@ -227,7 +233,7 @@ fn a_name_in_a_welcome_is_believed_only_if_an_admin_signed_it() {
     let group = world.form_group(3, Policy { admins, ..Policy::open() });
     let [honest, deceived, next] = ["honest", "deceived", "next"].map(|it| world.enrol(it));
     world.settle();
-    world.grant(1, group, Wish::Add(vec![world.id(honest)]));
+    world.grant(1, group, Intent::Add(vec![world.id(honest)]));
     assert_eq!(world.view(honest, group).name(), "dock 7");
 
     // Phone 2 is no admin. Its owner edits the name in its store.
@@ -239,14 +245,14 @@ fn a_name_in_a_welcome_is_believed_only_if_an_admin_signed_it() {
     }
     world.phones[2].disk = disk;
     world.crash(2);
-    world.grant(2, group, Wish::Add(vec![world.id(deceived)]));
-    world.grant(deceived, group, Wish::Add(vec![world.id(next)]));
+    world.grant(2, group, Intent::Add(vec![world.id(deceived)]));
+    world.grant(deceived, group, Intent::Add(vec![world.id(next)]));
     for phone in [deceived, next] {
         let view = world.view(phone, group);
         assert_eq!((view.name(), view.unverified_name()), ("", None));
     }
 
-    world.grant(next, group, Wish::Rotate);
+    world.grant(next, group, Intent::Rotate);
     world.run(2000);
     assert_eq!(world.view(deceived, group).name(), "dock 7");
 
@@ -276,9 +282,9 @@ fn a_member_that_may_remove_does_not_do_so_on_the_relays_word() {
         }
         vec![notice]
     });
-    world.wish(0, group, Wish::Rotate);
+    world.request_change(0, group, Intent::Rotate);
     world.run(500);
-    assert_eq!(lies(&world, 0, group), [Lie::UnwarrantedRemoval]);
+    assert_eq!(lies(&world, 0, group), [RelayMisbehaviour::UnwarrantedRemoval]);
     assert_eq!(world.view(0, group).member_count(), 3);
 }
 
@@ -291,7 +297,7 @@ fn a_device_that_restarts_just_after_joining_raises_an_alarm_for_an_early_gap() 
         if !was_online {
             world.go_offline(newcomer);
         }
-        world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+        world.grant(0, group, Intent::Add(vec![world.id(newcomer)]));
         if !was_online {
             world.go_online(newcomer);
         }
@@ -310,6 +316,10 @@ fn a_device_that_restarts_just_after_joining_raises_an_alarm_for_an_early_gap() 
         });
         world.go_online(newcomer);
         world.run(1000);
-        assert_eq!(lies(&world, newcomer, group), [Lie::EarlyGap], "online: {was_online}");
+        assert_eq!(
+            lies(&world, newcomer, group),
+            [RelayMisbehaviour::EarlyGap],
+            "online: {was_online}"
+        );
     }
 }

@@ -1,6 +1,6 @@
 //! Every message once, in its sender's order, to every member at its epoch.
 
-use hawser_client::{CommandError, Failure, GroupEvent, PAYLOAD_BYTES, Status, Wish};
+use hawser_client::{CommandError, Failure, GroupEvent, Intent, PAYLOAD_BYTES, Status};
 use hawser_protocol::wire::{Policy, Reason, Refusal, Who, notice, request::Kind};
 
 use crate::world::{World, account};
@@ -49,7 +49,7 @@ fn messages_written_offline_are_encrypted_only_after_catching_up() {
     for n in 0..300 {
         world.send(1, group, &n.to_string());
     }
-    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(2)]));
     world.verify(group);
     let epoch = world.view(1, group).epoch().unwrap();
     assert_eq!(posts(&world, 1), Vec::from_iter((1..=300).map(|sequence| (sequence, epoch))));
@@ -65,7 +65,7 @@ fn a_removal_in_the_log_causes_reencryption_without_a_refusal_or_a_timer() {
         _ => None,
     });
     world.send(1, group, "after all");
-    world.wish(0, group, Wish::Remove(vec![world.id(2)]));
+    world.request_change(0, group, Intent::Remove(vec![world.id(2)]));
     world.run(200);
     assert_eq!(world.phones[0].heard(group), ["after all"]);
     assert_eq!(posts(&world, 1), [(1, old), (1, old + 1)]);
@@ -76,7 +76,7 @@ fn a_removal_in_the_log_causes_reencryption_without_a_refusal_or_a_timer() {
 fn a_rotation_does_not_cost_a_message_its_place() {
     let (mut world, group) = World::with_group(3);
     let old = world.view(1, group).epoch().unwrap();
-    world.wish(0, group, Wish::Rotate);
+    world.request_change(0, group, Intent::Rotate);
     world.run(50);
     world.send(1, group, "crossing");
     world.verify(group);
@@ -104,7 +104,7 @@ fn what_a_failover_drops_is_sent_again() {
     let (mut world, group) = World::with_group(3);
     world.relay.host.stalled = true;
     world.send(0, group, "one");
-    world.wish(1, group, Wish::Rotate);
+    world.request_change(1, group, Intent::Rotate);
     world.send(0, group, "two");
     world.run(300);
     world.relay.fail_over();
@@ -149,11 +149,15 @@ fn a_message_that_the_policy_overtakes_fails_and_its_number_is_used_again() {
     let mut world = World::new(1);
     let open = Policy { admins: vec![account("p0")], ..Policy::open() };
     let group = world.form_group(2, open.clone());
-    world.wish(0, group, Wish::SetPolicy(Policy { post: Who::Admins.into(), ..open.clone() }));
+    world.request_change(
+        0,
+        group,
+        Intent::SetPolicy(Policy { post: Who::Admins.into(), ..open.clone() }),
+    );
     world.run(50);
     world.send(1, group, "too late");
     world.settle();
-    world.grant(0, group, Wish::SetPolicy(open));
+    world.grant(0, group, Intent::SetPolicy(open));
     world.send(1, group, "again");
     world.verify(group);
     assert!(
@@ -168,7 +172,7 @@ fn a_removed_device_reads_up_to_its_removal_and_its_messages_are_moot() {
     world.go_offline(1);
     world.send(1, group, "never");
     world.send(0, group, "before");
-    world.wish(0, group, Wish::Remove(vec![world.id(1)]));
+    world.request_change(0, group, Intent::Remove(vec![world.id(1)]));
     world.send(0, group, "after");
     world.settle();
     world.verify(group);
@@ -183,8 +187,8 @@ fn a_removed_device_reads_up_to_its_removal_and_its_messages_are_moot() {
 fn a_removed_device_keeps_nothing_of_the_group_but_its_cursor_and_whom_it_knew() {
     let (mut world, group) = World::with_group(3);
     world.send(0, group, "hello");
-    world.grant(2, group, Wish::Rotate);
-    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    world.grant(2, group, Intent::Rotate);
+    world.grant(0, group, Intent::Remove(vec![world.id(2)]));
     let key = postcard::to_stdvec(&group).unwrap();
     let kept = world.phones[2].disk.iter().filter(|(other, _)| other[1..].starts_with(&key));
     let [_, (_, known)] = kept.collect::<Vec<_>>()[..] else { panic!("it keeps other things") };
@@ -197,7 +201,7 @@ fn catching_up_writes_once_for_many_records_and_reports_progress() {
     let (mut world, group) = World::with_group(3);
     world.go_offline(2);
     for n in 0..500 {
-        world.wish(n % 2, group, Wish::Rotate);
+        world.request_change(n % 2, group, Intent::Rotate);
         world.send(n % 2, group, "news");
         // Each person may commit twice a second.
         world.run(250);
@@ -224,7 +228,7 @@ fn a_download_that_keeps_breaking_resumes_where_it_broke() {
     let group = world.form_group(3, Policy::open());
     world.go_offline(2);
     for n in 0..200 {
-        world.wish(n % 2, group, Wish::Rotate);
+        world.request_change(n % 2, group, Intent::Rotate);
         world.send(n % 2, group, "news");
         world.run(100);
     }
@@ -279,7 +283,7 @@ fn the_name_reaches_every_joiner_and_never_the_relay() {
     world.phones[1].device.rename(group, "night shift", world.now_ms).unwrap();
     let late = world.enrol("late");
     world.settle();
-    world.grant(0, group, Wish::AddPeople(vec!["late".into()]));
+    world.grant(0, group, Intent::AddPeople(vec!["late".into()]));
     (0..=late).for_each(|phone| assert_eq!(world.view(phone, group).name(), "night shift"));
     let said: Vec<u8> = world
         .requests
@@ -333,7 +337,7 @@ fn a_message_outlives_the_encrypting_again_of_a_whole_flight_before_it() {
     world.intercept =
         Box::new(|request| matches!(request.kind, Some(Kind::Post(_))).then(Vec::new));
     (0..255).for_each(|n| _ = world.send(1, group, &format!("stale {n}")));
-    world.wish(0, group, Wish::Rotate);
+    world.request_change(0, group, Intent::Rotate);
     world.run(400);
     assert_eq!(world.view(1, group).epoch(), Some(2));
     world.send(1, group, "first with the new keys");
@@ -415,7 +419,7 @@ fn a_newcomer_that_reads_a_senders_message_can_read_its_next() {
     });
     ["one", "two", "three"].into_iter().for_each(|text| _ = world.send(0, group, text));
     world.run(100);
-    world.grant(1, group, Wish::Add(vec![world.id(newcomer)]));
+    world.grant(1, group, Intent::Add(vec![world.id(newcomer)]));
     world.run(30_000);
     assert_eq!(world.phones[1].heard(group), ["one", "two", "three"]);
     let heard = world.phones[newcomer].heard(group);

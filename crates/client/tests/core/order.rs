@@ -1,6 +1,6 @@
 //! A device's messages and its changes to the membership take effect in the order that it asked.
 
-use hawser_client::{GroupEvent, Hold, Outcome, Wish};
+use hawser_client::{GroupEvent, Hold, Intent, Outcome};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Subject};
 
@@ -20,8 +20,12 @@ fn offline_founder() -> (World, GroupId) {
 fn a_message_waits_for_an_earlier_addition_of_a_device_or_a_person() {
     for by_name in [false, true] {
         let (mut world, group) = offline_founder();
-        let by_id = Wish::Add(vec![world.id(1)]);
-        world.wish(0, group, if by_name { Wish::AddPeople(vec!["bram".into()]) } else { by_id });
+        let by_id = Intent::Add(vec![world.id(1)]);
+        world.request_change(
+            0,
+            group,
+            if by_name { Intent::AddPeople(vec!["bram".into()]) } else { by_id },
+        );
         world.send(0, group, "hello, Bram");
         world.verify(group);
         assert_eq!(world.phones[1].heard(group), ["hello, Bram"]);
@@ -32,7 +36,7 @@ fn a_message_waits_for_an_earlier_addition_of_a_device_or_a_person() {
 fn the_wait_is_visible_and_outlasts_a_restart_during_the_lookup() {
     let (mut world, group) = offline_founder();
     let early = world.send(0, group, "a note to myself");
-    world.wish(0, group, Wish::AddPeople(vec!["bram".into()]));
+    world.request_change(0, group, Intent::AddPeople(vec!["bram".into()]));
     let id = world.send(0, group, "hello, Bram");
     let held = world.phones[0].events(group).filter(|it| matches!(it, GroupEvent::Held { .. }));
     assert_eq!(Vec::from_iter(held), [&GroupEvent::Held { id, hold: Hold::Addition }]);
@@ -54,19 +58,20 @@ fn the_wait_is_visible_and_outlasts_a_restart_during_the_lookup() {
 #[test]
 fn a_message_goes_once_the_addition_before_it_is_refused() {
     let (mut world, group) = offline_founder();
-    let wish = world.wish(0, group, Wish::AddPeople(vec!["bram".into(), "nobody".into()]));
+    let intent =
+        world.request_change(0, group, Intent::AddPeople(vec!["bram".into(), "nobody".into()]));
     world.send(0, group, "hello");
     world.verify(group);
-    assert!(matches!(world.phones[0].outcome(group, wish), Some(Outcome::Partial(_))));
+    assert!(matches!(world.phones[0].outcome(group, intent), Some(Outcome::Partial(_))));
     assert_eq!(world.phones[1].heard(group), ["hello"]);
 }
 
 #[test]
 fn a_later_addition_does_not_overtake_a_message_that_is_waiting() {
     let (mut world, group) = offline_founder();
-    world.wish(0, group, Wish::Add(vec![world.id(1)]));
+    world.request_change(0, group, Intent::Add(vec![world.id(1)]));
     world.send(0, group, "for Bram only");
-    world.wish(0, group, Wish::Add(vec![world.id(2)]));
+    world.request_change(0, group, Intent::Add(vec![world.id(2)]));
     world.send(0, group, "for both");
     world.verify(group);
     assert_eq!(world.phones[1].heard(group), ["for Bram only", "for both"]);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use hawser_client::{GapCause, GroupEvent, Lie, Status, Via, Wish};
+use hawser_client::{GapCause, GroupEvent, Intent, RelayMisbehaviour, Status, Via};
 use hawser_mls::GroupInfo;
 use hawser_mls::codec::Encode;
 use hawser_protocol::GroupId;
@@ -51,13 +51,13 @@ pub(crate) fn poison(world: &mut World, phone: usize, group: GroupId) {
         }
         None
     });
-    world.wish(phone, group, Wish::Rotate);
+    world.request_change(phone, group, Intent::Rotate);
 }
 
 /// The phone alone finds the next commit unreadable, as if it lied or its path secret were bad.
 pub(crate) fn poison_for(world: &mut World, victim: usize, group: GroupId) {
     spoil_next_for(world, victim, group);
-    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Intent::Rotate);
     world.settle();
 }
 
@@ -125,7 +125,7 @@ fn obeys_an_order_to_reseat(world: &mut World, phone: usize, group: GroupId) -> 
 #[test]
 fn a_device_reseats_only_a_group_that_it_has_seen_poisoned() {
     let (mut world, group) = World::with_group(4);
-    (1..4).for_each(|phone| _ = world.grant(phone, group, Wish::Rotate));
+    (1..4).for_each(|phone| _ = world.grant(phone, group, Intent::Rotate));
     assert!(!obeys_an_order_to_reseat(&mut world, 1, group), "a healthy device signed a reseat");
     poison_unreported(&mut world, 1, group);
     assert!(obeys_an_order_to_reseat(&mut world, 1, group));
@@ -166,9 +166,10 @@ fn a_tag_that_the_relay_spoils_is_an_alarm_and_costs_no_keys() {
             }
             vec![notice]
         });
-        world.grant(0, group, Wish::Rotate);
-        let alarm =
-            |it: &GroupEvent| matches!(it, GroupEvent::Alarm { lie: Lie::BadCommit(_), .. });
+        world.grant(0, group, Intent::Rotate);
+        let alarm = |it: &GroupEvent| {
+            matches!(it, GroupEvent::Alarm { misbehaviour: RelayMisbehaviour::BadCommit(_), .. })
+        };
         assert!(world.phones[1].events(group).any(alarm));
         assert_eq!((had_gap(&world, 1, group), reseats(&world, group)), (false, 0));
         assert!(!obeys_an_order_to_reseat(&mut world, 1, group));
@@ -187,7 +188,7 @@ fn a_welcome_that_the_relay_spoils_is_no_ground_for_a_reseat() {
         }
         vec![notice]
     });
-    world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.grant(0, group, Intent::Add(vec![world.id(newcomer)]));
     assert_eq!((had_gap(&world, newcomer, group), reseats(&world, group)), (true, 0));
     assert!(!obeys_an_order_to_reseat(&mut world, newcomer, group));
     world.verify_agreement(group);
@@ -244,11 +245,11 @@ fn swap_the_packages_of_reseats(world: &mut World, packages: Vec<Bytes>) {
 #[test]
 fn the_relay_refuses_a_reseat_by_other_packages_than_it_offered() {
     let (mut world, group) = World::with_group(4);
-    (1..4).for_each(|phone| _ = world.grant(phone, group, Wish::Rotate));
+    (1..4).for_each(|phone| _ = world.grant(phone, group, Intent::Rotate));
     let packages = spent_packages(&world, 1);
     spoil_next_for(&mut world, 1, group);
     swap_the_packages_of_reseats(&mut world, packages);
-    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Intent::Rotate);
     let refused = |it: &GroupEvent| matches!(it, GroupEvent::CommitRefused { .. });
     assert!(world.phones[1].first_shown(refused).is_some());
     assert_eq!(reseats(&world, group), 0);
@@ -257,7 +258,7 @@ fn the_relay_refuses_a_reseat_by_other_packages_than_it_offered() {
 #[test]
 fn a_reseat_by_a_package_whose_secret_is_gone_is_no_ground_for_another() {
     let (mut world, group) = World::with_group(4);
-    (1..4).for_each(|phone| _ = world.grant(phone, group, Wish::Rotate));
+    (1..4).for_each(|phone| _ = world.grant(phone, group, Intent::Rotate));
     // The secrets of the packages by which they were added are kept for two hours.
     world.skip_days(1);
     poison_unreported(&mut world, 1, group);
@@ -323,7 +324,7 @@ fn a_group_recovers_in_a_few_commits_and_the_offline_follow() {
 pub(crate) fn accuse(world: &mut World, liars: Range<usize>, group: GroupId) {
     let before = reseats(world, group);
     spoil_next_for_all(world, liars, group);
-    world.wish(0, group, Wish::Rotate);
+    world.request_change(0, group, Intent::Rotate);
     world.run(1_000);
     assert_eq!(reseats(world, group), before + 1);
 }
@@ -335,9 +336,9 @@ fn false_reports_by_three_people_delay_an_honest_persons_changes_by_seconds() {
         // Each liar can lead one reseat a day, so that is how often they can do it.
         for _ in liars.clone() {
             accuse(&mut world, liars.clone(), group);
-            let wish = world.wish(0, group, Wish::Rotate);
+            let intent = world.request_change(0, group, Intent::Rotate);
             world.run(8_000);
-            assert!(world.phones[0].outcome(group, wish).is_some(), "{liars:?} of {people}");
+            assert!(world.phones[0].outcome(group, intent).is_some(), "{liars:?} of {people}");
         }
     }
 }
@@ -366,14 +367,14 @@ fn a_poisoned_rejoin_delays_the_honest_author_of_the_commit_before_it_by_seconds
         }
         None
     });
-    world.wish(0, group, Wish::Rotate);
+    world.request_change(0, group, Intent::Rotate);
     world.run(1_000);
     assert_eq!(reseats(&world, group), 1);
     let named = "it was made by p7, from keys that p0 gave, and either may be at fault";
     assert!(reasons(&world, 1)[0].ends_with(named), "{:?}", reasons(&world, 1));
-    let wish = world.wish(0, group, Wish::Rotate);
+    let intent = world.request_change(0, group, Intent::Rotate);
     world.run(8_000);
-    assert!(world.phones[0].outcome(group, wish).is_some());
+    assert!(world.phones[0].outcome(group, intent).is_some());
 }
 
 #[test]
@@ -390,16 +391,16 @@ fn a_member_of_a_small_group_that_poisons_every_commit_stops_no_message_nor_its_
         None
     });
     for round in 0..8 {
-        world.wish(3, group, Wish::Rotate);
+        world.request_change(3, group, Intent::Rotate);
         world.run(5_000);
         world.send(1, group, &round.to_string());
         world.run(1_000);
         assert_eq!(world.phones[0].heard(group).len(), round + 1);
     }
     assert!(reseats(&world, group) > 1, "it poisoned only once");
-    world.wish(3, group, Wish::Rotate);
+    world.request_change(3, group, Intent::Rotate);
     world.run(100);
-    world.wish(0, group, Wish::Remove(vec![world.id(3)]));
+    world.request_change(0, group, Intent::Remove(vec![world.id(3)]));
     world.run(8_000);
     assert_eq!(world.view(1, group).member(world.id(3)), None);
 }
@@ -408,7 +409,7 @@ fn a_member_of_a_small_group_that_poisons_every_commit_stops_no_message_nor_its_
 fn with_suspect() -> (World, GroupId, usize) {
     let (mut world, group) = World::with_group(8);
     let sibling = world.enrol_sibling(7);
-    world.grant(7, group, Wish::Add(vec![world.id(sibling)]));
+    world.grant(7, group, Intent::Add(vec![world.id(sibling)]));
     poison(&mut world, 7, group);
     world.run(5_000);
     assert_eq!(reseats(&world, group), 1);
@@ -421,10 +422,10 @@ fn a_suspended_person_commits_nothing_from_any_device_even_with_a_removal_waitin
     let outsider = world.enrol("outsider");
     world.settle();
     let recovered = commits(&world, group).len();
-    world.wish(sibling, group, Wish::Rotate);
-    world.wish(7, group, Wish::Add(vec![world.id(outsider)]));
+    world.request_change(sibling, group, Intent::Rotate);
+    world.request_change(7, group, Intent::Add(vec![world.id(outsider)]));
     world.run(1_000);
-    world.wish(7, group, Wish::Remove(vec![world.id(6)]));
+    world.request_change(7, group, Intent::Remove(vec![world.id(6)]));
     world.run(30_000);
     let since = &commits(&world, group)[recovered..];
     assert!(since.iter().any(|commit| commit.removed == [world.id(6)]));
@@ -437,9 +438,9 @@ fn a_suspended_device_that_is_alone_commits_a_departure_and_nothing_more() {
     let outsider = world.enrol("outsider");
     world.settle();
     (0..7).chain([sibling]).for_each(|phone| world.go_offline(phone));
-    world.wish(7, group, Wish::Add(vec![world.id(outsider)]));
+    world.request_change(7, group, Intent::Add(vec![world.id(outsider)]));
     world.run(1_000);
-    world.wish(7, group, Wish::Remove(vec![world.id(6)]));
+    world.request_change(7, group, Intent::Remove(vec![world.id(6)]));
     world.run(5_000);
     let member = |phone| world.view(7, group).member(world.id(phone));
     assert_eq!((member(6), member(outsider)), (None, None));
@@ -449,7 +450,7 @@ fn a_suspended_device_that_is_alone_commits_a_departure_and_nothing_more() {
 fn a_culprit_cannot_have_the_reseat_refused_by_revoking_a_device() {
     let (mut world, group) = World::with_group(8);
     let sibling = world.enrol_sibling(7);
-    world.grant(7, group, Wish::Add(vec![world.id(sibling)]));
+    world.grant(7, group, Intent::Add(vec![world.id(sibling)]));
     poison(&mut world, 7, group);
     let is_reseat = |(_, request): &(usize, Request)| matches!(&request.kind, Some(request::Kind::Commit(it)) if it.epoch > 2 && !it.welcome.is_empty());
     // The revocation leaves just before the reseat, and so overtakes it.
@@ -480,15 +481,15 @@ fn a_culprit_cannot_have_the_reseat_refused_by_revoking_a_device() {
 fn a_culprit_cannot_put_the_quorum_out_of_reach_with_devices_of_its_own() {
     let (mut world, group) = World::with_group(8);
     let spares: Vec<usize> = (0..24).map(|_| world.enrol_sibling(7)).collect();
-    world.grant(7, group, Wish::Add(spares.iter().map(|phone| world.id(*phone)).collect()));
+    world.grant(7, group, Intent::Add(spares.iter().map(|phone| world.id(*phone)).collect()));
     spares.into_iter().for_each(|phone| world.go_offline(phone));
     world.run(30_000);
     poison(&mut world, 7, group);
     world.run(30_000);
     (0..7).for_each(|phone| world.go_offline(phone));
-    let wish = world.wish(7, group, Wish::Rotate);
+    let intent = world.request_change(7, group, Intent::Rotate);
     world.run(30_000);
-    assert_eq!((reseats(&world, group), world.phones[7].outcome(group, wish)), (1, None));
+    assert_eq!((reseats(&world, group), world.phones[7].outcome(group, intent)), (1, None));
 }
 
 #[test]
@@ -547,7 +548,7 @@ fn a_change_of_leader_does_not_end_a_suspension() {
     world.relay.fail_over();
     (0..7).for_each(|phone| world.go_offline(phone));
     let recovered = commits(&world, group).len();
-    world.wish(7, group, Wish::Rotate);
+    world.request_change(7, group, Intent::Rotate);
     world.run(30_000);
     assert_eq!(commits(&world, group).len(), recovered);
     world.run(3_600_000);
@@ -570,14 +571,14 @@ fn a_rejoin_is_the_rotation_that_was_asked_for_during_the_gap() {
         None
     });
     spoil_next_for(&mut world, 1, group);
-    world.wish(0, group, Wish::Rotate);
+    world.request_change(0, group, Intent::Rotate);
     world.run(1000);
     assert_eq!(world.view(1, group).status(), Status::Rejoining);
 
     let before = commits(&world, group).len();
-    world.wish(1, group, Wish::Rotate);
+    world.request_change(1, group, Intent::Rotate);
     muted.set(false);
     world.settle();
-    assert_eq!(world.view(1, group).wishes().count(), 0);
+    assert_eq!(world.view(1, group).intents().count(), 0);
     assert_eq!(commits(&world, group).len(), before + 1);
 }

@@ -1,15 +1,17 @@
 //! A device that connects only briefly saves commits first, and so can read whatever has not expired.
 
-use hawser_client::timeline::{Kind, Scribe};
-use hawser_client::{GapCause, GroupEvent, Lie, Limit, Quota, Status, Wish, page_key_prefix};
+use hawser_client::timeline::{Kind, TimelineWriter};
+use hawser_client::{
+    GapCause, GroupEvent, Intent, Limit, Quota, RelayMisbehaviour, Status, page_key_prefix,
+};
 use hawser_mls::dealer::Poison;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{
     Message, Notice, Policy, Range, ReadRange, Reason, Subject, notice, record::Body, request,
 };
 
+use crate::epoch_recovery::{come_back, poison, say};
 use crate::rejoining::{assert_whole, gaps};
-use crate::rescue::{come_back, poison, say};
 use crate::world::{Crash, World};
 
 const READER: usize = 1;
@@ -34,7 +36,7 @@ fn chatter(world: &mut World, group: GroupId) {
 }
 
 fn rotate(world: &mut World, group: GroupId, times: usize) {
-    (0..times).for_each(|_| _ = world.grant(0, group, Wish::Rotate));
+    (0..times).for_each(|_| _ = world.grant(0, group, Intent::Rotate));
 }
 
 /// The reader connects, and the link drops before any record of its backlog has come.
@@ -74,7 +76,8 @@ fn saved_pages(world: &World) -> usize {
 
 fn gaps_shown(world: &World) -> usize {
     let phone = &world.phones[READER];
-    let entries = Scribe::new(&phone.device).write(&phone.device, &phone.history, world.now_ms);
+    let entries =
+        TimelineWriter::new(&phone.device).write(&phone.device, &phone.history, world.now_ms);
     entries.iter().filter(|entry| matches!(entry.kind, Kind::Gap { .. })).count()
 }
 
@@ -100,7 +103,7 @@ fn a_device_that_connected_briefly_reads_all_that_is_kept_although_it_is_killed_
         rotate(&mut world, group, 1);
         connect_briefly(&mut world);
         say(&mut world, 2, group, "expires");
-        world.grant(0, group, Wish::Remove(vec![world.id(3)]));
+        world.grant(0, group, Intent::Remove(vec![world.id(3)]));
         forty_days(&mut world, group);
         assert_eq!(saved_pages(&world), 2);
         world.send(READER, group, "queued");
@@ -235,7 +238,7 @@ fn there_is_no_gap_if_only_commits_have_expired() {
 #[test]
 fn saved_commits_carry_the_proposals_that_they_cite() {
     let (mut world, group) = behind(24, true);
-    (2..24).for_each(|phone| _ = world.wish(phone, group, Wish::Rotate));
+    (2..24).for_each(|phone| _ = world.request_change(phone, group, Intent::Rotate));
     world.settle();
     let cites = |body| matches!(body, Some(Body::Commit(it)) if !it.proposals.is_empty());
     assert!(world.relay.records(group).into_iter().any(|record| cites(record.body)));
@@ -252,7 +255,7 @@ fn messages_after_a_poisoned_commit_that_has_expired_are_read() {
         if members == 4 {
             poison(&mut world, 3, group, Poison::ConfirmationTag);
             world.run(10_000);
-            world.grant(0, group, Wish::Remove(vec![world.id(3)]));
+            world.grant(0, group, Intent::Remove(vec![world.id(3)]));
             assert_eq!(crate::reseats::reseaters(&world, group).len(), 1);
         } else {
             let spoilt = Some((group, Poison::FarPathSecret));
@@ -297,7 +300,7 @@ fn a_removed_device_is_given_no_commit_after_its_removal_and_reads_up_to_it() {
     rotate(&mut world, group, 1);
     world.skip_days(20);
     say(&mut world, 0, group, "goodbye");
-    world.grant(0, group, Wish::Remove(vec![world.id(READER)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(READER)]));
     rotate(&mut world, group, 2);
     say(&mut world, 0, group, "not for the reader");
     connect_briefly_to(&mut world, |it| assert_eq!((it.records.len(), it.more), (2, false)));
@@ -313,8 +316,8 @@ fn a_removed_device_is_given_no_commit_after_its_removal_and_reads_up_to_it() {
 #[should_panic(expected = "a message of 20 days ago is missed")]
 fn a_device_that_was_removed_and_added_again_in_an_expired_backlog_reads_all_that_is_kept() {
     let (mut world, group) = behind(3, true);
-    world.grant(0, group, Wish::Remove(vec![world.id(READER)]));
-    world.grant(0, group, Wish::Add(vec![world.id(READER)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(READER)]));
+    world.grant(0, group, Intent::Add(vec![world.id(READER)]));
     forty_days(&mut world, group);
     come_back(&mut world, [READER]);
     let heard = world.phones[READER].heard(group);
@@ -332,7 +335,9 @@ fn a_forged_commit_among_the_saved_ones_raises_an_alarm_and_the_device_rejoins()
     });
     forty_days(&mut world, group);
     come_back(&mut world, [READER]);
-    let is_alarm = |it: &&_| matches!(it, GroupEvent::Alarm { lie: Lie::BadCommit(_), .. });
+    let is_alarm = |it: &&_| {
+        matches!(it, GroupEvent::Alarm { misbehaviour: RelayMisbehaviour::BadCommit(_), .. })
+    };
     assert_eq!(world.phones[READER].events(group).filter(is_alarm).count(), 1);
     assert_eq!(gaps_shown(&world), 1);
     assert_eq!(saved_pages(&world), 0);
@@ -347,10 +352,10 @@ fn a_page_that_is_out_of_order_is_not_saved_and_the_next_relay_is_asked_again() 
         |range| range.records[1].number = u64::MAX,
         |range| (range.records, range.more) = (Vec::new(), true),
     ];
-    for lie in lies {
+    for misbehaviour in lies {
         let (mut world, group) = behind(3, true);
         rotate(&mut world, group, 2);
-        connect_briefly_to(&mut world, lie);
+        connect_briefly_to(&mut world, misbehaviour);
         assert_eq!((saved_pages(&world), reads(&world).len()), (0, 1));
         forty_days(&mut world, group);
         assert_whole(&mut world, group);

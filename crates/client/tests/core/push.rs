@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_client::{PushStatus, Wish};
+use hawser_client::{Intent, PushStatus};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Policy, PushSubscription, request::Kind};
 use hawser_sequencer::PushOutcome::{self, Accepted, Failed, Gone};
@@ -94,7 +94,7 @@ fn a_device_that_returns_and_is_killed_before_it_reports_its_reading_is_woken_ag
 fn reactions_edits_commits_and_ones_own_messages_wake_nobody() {
     let (mut world, group) = asleep();
     let sibling = world.enrol_sibling(1);
-    world.grant(0, group, Wish::Add(vec![world.id(sibling)]));
+    world.grant(0, group, Intent::Add(vec![world.id(sibling)]));
     for payload in [Payload::reaction(1, "+"), Payload::edit(1, "@p1"), Payload::deletion(1)] {
         say(&mut world, 0, group, payload);
     }
@@ -179,7 +179,7 @@ fn new_groups_wake_a_device_but_one_adder_gets_only_a_few() {
     let mut new_group = |adder: usize| {
         let group =
             world.phones[adder].device.create_group("", Policy::open(), world.now_ms).unwrap();
-        world.grant(adder, group, Wish::Add(vec![world.id(1)]));
+        world.grant(adder, group, Intent::Add(vec![world.id(1)]));
         say(&mut world, adder, group, Payload::text("hello"));
         pushes(&mut world, 1000, Accepted)
     };

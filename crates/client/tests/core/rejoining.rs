@@ -1,6 +1,6 @@
 //! A device that cannot follow the keys says so, rejoins, and carries on its own numbering.
 
-use hawser_client::{Failure, GapCause, GroupEvent, Outcome, Status, Wish};
+use hawser_client::{Failure, GapCause, GroupEvent, Intent, Outcome, Status};
 use hawser_protocol::wire::{Entry, Policy, Reason, Subject, Who, notice::Kind};
 use hawser_protocol::{About, GroupId};
 
@@ -38,11 +38,11 @@ fn absence(days: u64, meanwhile: impl Fn(&mut World, GroupId)) -> (World, GroupI
     world.go_offline(1);
     world.send(1, group, "queued");
     world.send(0, group, "missed");
-    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Intent::Rotate);
     meanwhile(&mut world, group);
     for _ in 0..2 {
         world.skip_days(days / 2);
-        world.grant(2, group, Wish::Rotate);
+        world.grant(2, group, Intent::Rotate);
     }
     (world, group)
 }
@@ -82,7 +82,7 @@ fn a_device_may_be_killed_at_any_write_while_it_rejoins() {
 #[test]
 fn a_device_whose_removal_has_expired_learns_that_it_is_out() {
     let (mut world, group) =
-        absence(70, |world, group| _ = world.grant(0, group, Wish::Remove(vec![world.id(1)])));
+        absence(70, |world, group| _ = world.grant(0, group, Intent::Remove(vec![world.id(1)])));
     world.go_online(1);
     world.settle();
     assert_eq!(world.view(1, group).status(), Status::Removed);
@@ -96,8 +96,8 @@ fn a_device_whose_removal_has_expired_learns_that_it_is_out() {
 #[test]
 fn a_welcome_that_has_expired_leads_to_a_rejoin() {
     let (mut world, group) = absence(70, |world, group| {
-        world.grant(0, group, Wish::Remove(vec![world.id(1)]));
-        world.grant(0, group, Wish::Add(vec![world.id(1)]));
+        world.grant(0, group, Intent::Remove(vec![world.id(1)]));
+        world.grant(0, group, Intent::Add(vec![world.id(1)]));
     });
     assert_whole(&mut world, group);
 }
@@ -106,7 +106,7 @@ fn a_welcome_that_has_expired_leads_to_a_rejoin() {
 fn a_restored_backup_is_noticed_before_it_encrypts_anything() {
     let since_the_backup: [fn(&mut World, GroupId); 2] = [
         |world, group| _ = world.send(1, group, "forgotten"),
-        |world, group| _ = world.wish(1, group, Wish::Rotate),
+        |world, group| _ = world.request_change(1, group, Intent::Rotate),
     ];
     for act in since_the_backup {
         let mut world = World::new(1);
@@ -136,7 +136,7 @@ fn an_unreadable_welcome_leads_to_a_rejoin() {
         }
         vec![notice]
     });
-    world.grant(0, group, Wish::AddPeople(vec!["late".into()]));
+    world.grant(0, group, Intent::AddPeople(vec!["late".into()]));
     assert_whole(&mut world, group);
     assert_eq!(gaps(&world, 1, group), [GapCause::Unreadable]);
 }
@@ -158,7 +158,7 @@ fn a_commit_that_only_members_can_fault_leads_to_a_rejoin() {
         }
         vec![notice]
     });
-    world.wish(0, group, Wish::Rotate);
+    world.request_change(0, group, Intent::Rotate);
     world.run(50);
     world.send(1, group, "in flight");
     assert_whole(&mut world, group);
@@ -167,25 +167,25 @@ fn a_commit_that_only_members_can_fault_leads_to_a_rejoin() {
 }
 
 #[test]
-fn a_wish_that_was_granted_during_a_gap_still_ends() {
+fn an_intent_that_was_granted_during_a_gap_still_ends() {
     let (mut world, group) = World::with_group(3);
     world.intercept = Box::new(|request| (request.about().subject == Subject::Ask).then(Vec::new));
-    let wish = world.wish(1, group, Wish::Remove(vec![world.id(2)]));
+    let intent = world.request_change(1, group, Intent::Remove(vec![world.id(2)]));
     world.run(100);
     world.go_offline(1);
     world.intercept = Box::new(|_| None);
-    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(2)]));
     world.skip_days(70);
     assert_whole(&mut world, group);
     assert_eq!(gaps(&world, 1, group), [GapCause::Expired]);
-    assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Moot));
+    assert_eq!(world.phones[1].outcome(group, intent), Some(&Outcome::Moot));
 }
 
 #[test]
 fn a_device_learns_that_its_group_is_over_though_that_has_expired() {
     let (mut world, group) = World::with_group(2);
     world.go_offline(0);
-    world.wish(1, group, Wish::Leave);
+    world.request_change(1, group, Intent::Leave);
     world.run(5000);
     world.go_offline(1);
     let revoker = world.enrol("p0");
@@ -205,7 +205,7 @@ fn a_welcome_that_outlives_its_key_is_blamed_on_nobody() {
     let newcomer = world.enrol("newcomer");
     world.settle();
     world.go_offline(newcomer);
-    world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.grant(0, group, Intent::Add(vec![world.id(newcomer)]));
     // To the newcomer it is a hundred days later, but the relay has not swept.
     world.phones[newcomer].device.handle_timeout(world.now_ms + 100 * DAY_MS);
     world.tamper = Box::new(move |phone, mut notice| {
@@ -230,7 +230,7 @@ fn a_late_answer_to_a_rejoin_is_not_taken_for_a_welcome() {
         }
         _ => vec![notice],
     });
-    world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.grant(0, group, Intent::Add(vec![world.id(newcomer)]));
     world.verify(group);
 }
 
@@ -243,35 +243,35 @@ fn a_device_is_told_when_a_seat_that_it_never_entered_has_expired() {
         let forgotten = request.about().refusal(Reason::NotAMember.because("no seat"));
         (request.about().subject == Subject::Enter).then(|| vec![forgotten.into()])
     });
-    world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.grant(0, group, Intent::Add(vec![world.id(newcomer)]));
     assert_eq!(gaps(&world, newcomer, group), [GapCause::Expired]);
     let last = world.phones[newcomer].events(group).last();
     assert!(matches!(last, Some(GroupEvent::Removed { by: None, .. })), "{last:?}");
 }
 
 #[test]
-fn a_wish_that_a_gap_cut_in_two_is_not_done_before_its_second_half() {
+fn an_intent_that_a_gap_cut_in_two_is_not_done_before_its_second_half() {
     let (mut world, group) = World::with_group(2);
     let [first, second] = ["first", "second"].map(|person| world.enrol(person));
     world.settle();
     world.intercept = Box::new(|request| (request.about().subject == Subject::Ask).then(Vec::new));
     let both = [first, second].map(|phone| world.id(phone));
-    let wish = world.wish(1, group, Wish::Add(both.into()));
+    let intent = world.request_change(1, group, Intent::Add(both.into()));
     world.run(100);
     world.go_offline(1);
     world.intercept = Box::new(|_| None);
-    world.grant(0, group, Wish::Add(vec![both[0]]));
+    world.grant(0, group, Intent::Add(vec![both[0]]));
     world.intercept = Box::new(|request| (request.about().subject == Subject::Ask).then(Vec::new));
     world.go_online(1);
     world.run(1000);
     assert_eq!(world.view(1, group).epoch(), Some(2));
     world.go_offline(1);
     world.intercept = Box::new(|_| None);
-    assert_eq!(world.grant(0, group, Wish::Add(vec![both[1]])), Outcome::Done { epoch: 3 });
+    assert_eq!(world.grant(0, group, Intent::Add(vec![both[1]])), Outcome::Done { epoch: 3 });
     world.skip_days(70);
     assert_whole(&mut world, group);
     assert_eq!(gaps(&world, 1, group), [GapCause::Expired]);
-    assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Done { epoch: 4 }));
+    assert_eq!(world.phones[1].outcome(group, intent), Some(&Outcome::Done { epoch: 4 }));
 }
 
 #[test]
@@ -296,7 +296,7 @@ fn a_message_saved_in_a_gap_has_an_epoch_only_if_that_is_certain() {
         _ => None,
     });
     world.send(1, group, "twice");
-    world.wish(0, group, Wish::Rotate);
+    world.request_change(0, group, Intent::Rotate);
     world.run(3000);
     world.send(1, group, "once");
     world.run(500);
@@ -334,7 +334,7 @@ fn a_backup_from_beyond_retention_repeats_nothing_and_swallows_nothing() {
         world.settle();
         world.go_offline(1);
         world.skip_days(70 - days_until_sent);
-        world.grant(0, group, Wish::Rotate);
+        world.grant(0, group, Intent::Rotate);
 
         world.phones[1].history.clear();
         world.restore(1, backup);
@@ -354,13 +354,13 @@ fn a_message_for_a_seat_that_a_restart_forgot_and_that_has_expired_still_ends() 
     world.settle();
     world.intercept =
         Box::new(|request| (request.about().subject == Subject::Enter).then(Vec::new));
-    world.wish(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.request_change(0, group, Intent::Add(vec![world.id(newcomer)]));
     world.run(1000);
     let id = world.send(newcomer, group, "too late");
     world.go_offline(newcomer);
     world.crash(newcomer);
     world.intercept = Box::new(|_| None);
-    world.grant(0, group, Wish::Remove(vec![world.id(newcomer)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(newcomer)]));
     world.skip_days(70);
     world.go_online(newcomer);
     world.settle();
@@ -381,10 +381,10 @@ fn a_backup_does_not_call_a_message_saved_because_its_original_used_that_number(
     // The original is told that this message has failed, and gives its number to another.
     world.go_offline(1);
     world.intercept = Box::new(|_| None);
-    world.grant(0, group, Wish::SetPolicy(Policy { post: Who::Admins.into(), ..open.clone() }));
+    world.grant(0, group, Intent::SetPolicy(Policy { post: Who::Admins.into(), ..open.clone() }));
     world.go_online(1);
     world.settle();
-    world.grant(0, group, Wish::SetPolicy(open));
+    world.grant(0, group, Intent::SetPolicy(open));
     world.send(1, group, "another");
     world.settle();
     world.go_offline(1);
@@ -414,14 +414,14 @@ fn a_device_learns_that_its_seat_is_forgotten_although_its_idea_of_the_time_is_w
             Some(Kind::Head(_)) if to == 1 => Vec::new(),
             _ => vec![notice],
         });
-        world.wish(0, group, Wish::Add(vec![world.id(1)]));
+        world.request_change(0, group, Intent::Add(vec![world.id(1)]));
         world.run(2000);
         if phone == 1 {
             backup = world.phones[1].disk.clone();
         }
         world.tamper = Box::new(|_, notice| vec![notice]);
         world.settle();
-        world.grant(1 - phone, group, Wish::Remove(vec![world.id(phone)]));
+        world.grant(1 - phone, group, Intent::Remove(vec![world.id(phone)]));
         world.go_offline(phone);
         world.skip_days(45);
 
@@ -449,7 +449,7 @@ fn a_rejoin_is_done_within_five_seconds_whenever_the_leader_changes() {
         world.relay.fail_over();
         for step in 0..50 {
             if busy && step % 3 == 0 {
-                world.wish(step % 2 * 2, group, Wish::Rotate);
+                world.request_change(step % 2 * 2, group, Intent::Rotate);
             }
             world.run(100);
         }

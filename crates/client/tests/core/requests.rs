@@ -8,7 +8,7 @@ mod reseats;
 mod revocations;
 
 use hawser_client::{
-    CommandError, Failure, GroupEvent, Hold, Outcome, PolicyEdit, Status, Wish, WishId,
+    CommandError, Failure, GroupEvent, Hold, Intent, IntentId, Outcome, PolicyEdit, Status,
 };
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Reason, Request, Subject, Who, request::Kind};
@@ -26,24 +26,24 @@ fn scene() -> (World, GroupId) {
     (world, group)
 }
 
-fn add(person: &str) -> Wish {
-    Wish::AddPeople(vec![person.into()])
+fn add(person: &str) -> Intent {
+    Intent::AddPeople(vec![person.into()])
 }
 
-fn remove(person: &str) -> Wish {
-    Wish::RemovePeople(vec![person.into()])
+fn remove(person: &str) -> Intent {
+    Intent::RemovePeople(vec![person.into()])
 }
 
-fn promote(person: &str) -> Wish {
-    Wish::EditPolicy(PolicyEdit { promote: vec![person.into()], ..PolicyEdit::default() })
+fn promote(person: &str) -> Intent {
+    Intent::EditPolicy(PolicyEdit { promote: vec![person.into()], ..PolicyEdit::default() })
 }
 
-fn demote(person: &str) -> Wish {
-    Wish::EditPolicy(PolicyEdit { demote: vec![person.into()], ..PolicyEdit::default() })
+fn demote(person: &str) -> Intent {
+    Intent::EditPolicy(PolicyEdit { demote: vec![person.into()], ..PolicyEdit::default() })
 }
 
-fn let_add(who: Who) -> Wish {
-    Wish::EditPolicy(PolicyEdit { add: Some(who), ..PolicyEdit::default() })
+fn let_add(who: Who) -> Intent {
+    Intent::EditPolicy(PolicyEdit { add: Some(who), ..PolicyEdit::default() })
 }
 
 fn is_done(outcome: &Outcome) -> bool {
@@ -58,25 +58,25 @@ fn is_in(world: &World, group: GroupId, phone: usize) -> bool {
     world.view(0, group).member(world.id(phone)).is_some()
 }
 
-/// Phone 1 makes a wish while it is offline, and some time passes.
-fn queue(world: &mut World, group: GroupId, wish: Wish) -> WishId {
+/// Phone 1 queues an intent while it is offline, and some time passes.
+fn queue(world: &mut World, group: GroupId, intent: Intent) -> IntentId {
     world.go_offline(1);
-    let wish = world.wish(1, group, wish);
+    let intent = world.request_change(1, group, intent);
     world.run(10_000);
-    wish
+    intent
 }
 
-/// Phone 1 makes a wish as it comes online, before it has read anything.
-fn ask_live(world: &mut World, group: GroupId, wish: Wish) -> WishId {
+/// Phone 1 queues an intent as it comes online, before it has read anything.
+fn ask_live(world: &mut World, group: GroupId, intent: Intent) -> IntentId {
     world.go_online(1);
-    world.wish(1, group, wish)
+    world.request_change(1, group, intent)
 }
 
-/// Phone 1 comes back. Returns how its wish ends.
-fn come_back(world: &mut World, group: GroupId, wish: WishId) -> Outcome {
+/// Phone 1 comes back. Returns how its intent ends.
+fn come_back(world: &mut World, group: GroupId, intent: IntentId) -> Outcome {
     world.go_online(1);
     world.settle();
-    world.phones[1].outcome(group, wish).unwrap().clone()
+    world.phones[1].outcome(group, intent).unwrap().clone()
 }
 
 fn failure(world: &World, phone: usize, group: GroupId, message: u64) -> Option<&Failure> {
@@ -102,7 +102,7 @@ fn fill_disks(world: &mut World) {
 fn two_changes_of_policy_at_once_both_hold() {
     for lead_ms in (0..200).step_by(20) {
         let (mut world, group) = scene();
-        let first = world.wish(0, group, demote("p2"));
+        let first = world.request_change(0, group, demote("p2"));
         world.run(lead_ms);
         assert!(is_done(&world.grant(1, group, let_add(Who::Admins))));
         assert!(is_done(world.phones[0].outcome(group, first).unwrap()));
@@ -116,10 +116,10 @@ fn a_queued_change_of_policy_promotes_no_demoted_admin() {
     for is_whole in [false, true] {
         let (mut world, group) = scene();
         let copy = world.view(1, group).policy().unwrap().clone();
-        let whole = Wish::SetPolicy(Policy { add: Who::Admins.into(), ..copy });
-        let wish = queue(&mut world, group, if is_whole { whole } else { let_add(Who::Admins) });
+        let whole = Intent::SetPolicy(Policy { add: Who::Admins.into(), ..copy });
+        let intent = queue(&mut world, group, if is_whole { whole } else { let_add(Who::Admins) });
         world.grant(0, group, demote("p2"));
-        let outcome = come_back(&mut world, group, wish);
+        let outcome = come_back(&mut world, group, intent);
         assert_eq!(world.view(0, group).admins(), ["p0", "p1"], "whole: {is_whole}");
         assert_eq!(is_done(&outcome), !is_whole);
         assert_eq!(world.view(0, group).policy().unwrap().add() == Who::Admins, !is_whole);
@@ -142,8 +142,8 @@ fn a_queued_change_of_policy_undoes_no_later_one() {
             let early = is_later.then(|| queue(&mut world, group, queued.clone()));
             others.iter().for_each(|it| assert!(is_done(&world.grant(0, group, it.clone()))));
             let policy = world.view(0, group).policy().cloned();
-            let wish = early.unwrap_or_else(|| ask_live(&mut world, group, queued.clone()));
-            assert_eq!(is_done(&come_back(&mut world, group, wish)), !is_later, "{queued:?}");
+            let intent = early.unwrap_or_else(|| ask_live(&mut world, group, queued.clone()));
+            assert_eq!(is_done(&come_back(&mut world, group, intent)), !is_later, "{queued:?}");
             assert_eq!(world.view(0, group).policy() == policy.as_ref(), is_later);
         }
     }
@@ -152,9 +152,9 @@ fn a_queued_change_of_policy_undoes_no_later_one() {
 #[test]
 fn a_devices_own_changes_of_policy_follow_each_other() {
     let (mut world, group) = scene();
-    let wishes = [promote("p3"), demote("p3"), let_add(Who::Admins), let_add(Who::Anyone)];
-    for wish in wishes.map(|wish| queue(&mut world, group, wish)) {
-        assert!(is_done(&come_back(&mut world, group, wish)));
+    let intents = [promote("p3"), demote("p3"), let_add(Who::Admins), let_add(Who::Anyone)];
+    for intent in intents.map(|intent| queue(&mut world, group, intent)) {
+        assert!(is_done(&come_back(&mut world, group, intent)));
     }
 }
 
@@ -162,12 +162,12 @@ fn a_devices_own_changes_of_policy_follow_each_other() {
 fn a_group_is_not_handed_over_to_somebody_who_has_left() {
     let (mut world, group) = scene();
     (0..3).for_each(|phone| world.go_offline(phone));
-    world.wish(3, group, Wish::Leave);
+    world.request_change(3, group, Intent::Leave);
     world.run(10_000);
     let demote = ["p0", "p1", "p2"].map(String::from).into();
     let edit = PolicyEdit { promote: vec!["p3".into()], demote, ..PolicyEdit::default() };
-    let wish = world.wish(1, group, Wish::EditPolicy(edit));
-    assert!(reason(&come_back(&mut world, group, wish)).is_some());
+    let intent = world.request_change(1, group, Intent::EditPolicy(edit));
+    assert!(reason(&come_back(&mut world, group, intent)).is_some());
     assert_eq!(world.view(1, group).admins(), ["p0", "p1", "p2"]);
 }
 
@@ -176,8 +176,8 @@ fn an_addition_follows_a_removal_that_came_first_though_the_asker_had_not_read_i
     let (mut world, group) = scene();
     world.go_offline(1);
     world.grant(0, group, remove("p3"));
-    let wish = ask_live(&mut world, group, add("p3"));
-    assert!(is_done(&come_back(&mut world, group, wish)) && is_in(&world, group, 3));
+    let intent = ask_live(&mut world, group, add("p3"));
+    assert!(is_done(&come_back(&mut world, group, intent)) && is_in(&world, group, 3));
 }
 
 #[test]
@@ -186,7 +186,7 @@ fn an_addition_is_not_refused_along_with_an_earlier_one_that_was_overtaken() {
     let tablet = world.enrol_sibling(3);
     world.grant(0, group, add("p3"));
     let first = queue(&mut world, group, add("p3"));
-    world.grant(0, group, Wish::Remove(vec![world.id(tablet)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(tablet)]));
     world.run(10_000);
     let second = ask_live(&mut world, group, add("p3"));
     assert!(reason(&come_back(&mut world, group, first)).is_some());
@@ -203,14 +203,14 @@ fn a_queued_addition_of_a_device_does_not_bring_back_its_owner() {
         }
         // The relay keeps the signed Addition, for whichever member comes next.
         [0, 2, 3].into_iter().for_each(|phone| world.go_offline(phone));
-        let wish = world.wish(1, group, Wish::Add(vec![world.id(tablet)]));
+        let intent = world.request_change(1, group, Intent::Add(vec![world.id(tablet)]));
         world.run(30);
         world.go_offline(1);
-        world.wish(0, group, remove("p3"));
+        world.request_change(0, group, remove("p3"));
         world.go_online(0);
         world.run(30_000);
         assert!(!is_in(&world, group, tablet), "begun: {has_begun}");
-        assert!(reason(&come_back(&mut world, group, wish)).is_some());
+        assert!(reason(&come_back(&mut world, group, intent)).is_some());
         assert!(!is_in(&world, group, tablet) && !is_in(&world, group, 3));
     }
 }
@@ -223,9 +223,9 @@ fn a_queued_removal_does_not_undo_a_later_addition() {
         let early = is_later.then(|| queue(&mut world, group, remove("p3")));
         world.grant(0, group, remove("p3"));
         world.grant(0, group, add("p3"));
-        let wish = early.unwrap_or_else(|| ask_live(&mut world, group, remove("p3")));
+        let intent = early.unwrap_or_else(|| ask_live(&mut world, group, remove("p3")));
         world.send(1, group, "not for p3");
-        assert_eq!(is_done(&come_back(&mut world, group, wish)), !is_later);
+        assert_eq!(is_done(&come_back(&mut world, group, intent)), !is_later);
         assert_eq!(is_in(&world, group, 3), is_later);
         assert_eq!(world.phones[3].heard(group), [""; 0]);
     }
@@ -235,7 +235,7 @@ fn a_queued_removal_does_not_undo_a_later_addition() {
 fn a_request_that_may_have_been_made_inside_a_gap_ends_as_unknown() {
     let (mut world, group) = scene();
     let records = world.relay.records(group).len();
-    let wish = world.wish(1, group, remove("p3"));
+    let intent = world.request_change(1, group, remove("p3"));
     while world.relay.records(group).len() == records {
         world.run(1);
     }
@@ -243,18 +243,22 @@ fn a_request_that_may_have_been_made_inside_a_gap_ends_as_unknown() {
     world.settle();
     world.grant(0, group, add("p3"));
     world.skip_days(70);
-    assert_eq!(come_back(&mut world, group, wish), Outcome::Unknown);
+    assert_eq!(come_back(&mut world, group, intent), Outcome::Unknown);
     assert!(is_in(&world, group, 3));
 }
 
 #[test]
 fn a_request_of_a_device_that_has_lost_its_seat_is_refused() {
-    for wish in [remove("p0"), add("p4"), demote("p0"), Wish::Rotate] {
+    for intent in [remove("p0"), add("p4"), demote("p0"), Intent::Rotate] {
         let (mut world, group) = scene();
         world.go_offline(1);
         world.grant(0, group, remove("p1"));
-        let id = queue(&mut world, group, wish.clone());
-        assert_eq!(reason(&come_back(&mut world, group, id)), Some(Reason::NotAMember), "{wish:?}");
+        let id = queue(&mut world, group, intent.clone());
+        assert_eq!(
+            reason(&come_back(&mut world, group, id)),
+            Some(Reason::NotAMember),
+            "{intent:?}"
+        );
     }
 }
 
@@ -262,9 +266,9 @@ fn a_request_of_a_device_that_has_lost_its_seat_is_refused() {
 fn a_removed_admins_copy_of_the_policy_is_refused_for_the_lost_seat() {
     let (mut world, group) = scene();
     let copy = Policy { add: Who::Admins.into(), ..world.view(1, group).policy().unwrap().clone() };
-    let wish = queue(&mut world, group, Wish::SetPolicy(copy));
+    let intent = queue(&mut world, group, Intent::SetPolicy(copy));
     world.grant(0, group, remove("p1"));
-    assert_eq!(reason(&come_back(&mut world, group, wish)), Some(Reason::NotAMember));
+    assert_eq!(reason(&come_back(&mut world, group, intent)), Some(Reason::NotAMember));
 }
 
 #[test]
@@ -272,13 +276,13 @@ fn a_leave_ends_the_seat_that_the_device_had_when_it_asked() {
     for (is_added_again, asks_first) in [(false, false), (true, false), (true, true)] {
         let (mut world, group) = scene();
         world.go_offline(1);
-        let early = asks_first.then(|| queue(&mut world, group, Wish::Leave));
+        let early = asks_first.then(|| queue(&mut world, group, Intent::Leave));
         world.grant(0, group, remove("p1"));
         if is_added_again {
             world.grant(0, group, add("p1"));
         }
-        let wish = early.unwrap_or_else(|| ask_live(&mut world, group, Wish::Leave));
-        let outcome = come_back(&mut world, group, wish);
+        let intent = early.unwrap_or_else(|| ask_live(&mut world, group, Intent::Leave));
+        let outcome = come_back(&mut world, group, intent);
         assert_eq!(is_in(&world, group, 1), asks_first, "{outcome:?}");
         assert_eq!(world.view(1, group).status() == Status::Member, asks_first);
         match (is_added_again, asks_first) {
@@ -305,7 +309,7 @@ fn a_name_that_the_group_would_ignore_is_reported_as_failed() {
 fn a_device_that_is_leaving_takes_no_message() {
     let (mut world, group) = scene();
     (0..4).for_each(|phone| world.go_offline(phone));
-    world.wish(1, group, Wish::Leave);
+    world.request_change(1, group, Intent::Leave);
     for _ in 0..2 {
         let sent = world.phones[1].device.send(group, "goodbye".into(), world.now_ms);
         assert_eq!(sent, Err(CommandError::Leaving));
@@ -322,16 +326,16 @@ fn a_removal_waits_for_nothing_that_the_relay_puts_off() {
         let tablet = world.enrol_sibling(3);
         fill_disks(&mut world);
         match case {
-            0 => world.wish(1, group, add("p4")),
-            1 => world.wish(1, group, Wish::Add(vec![world.id(4)])),
-            2 => world.wish(1, group, add("p3")),
-            3 => world.wish(1, group, let_add(Who::Admins)),
-            _ => world.send(1, group, "goodbye") + world.wish(1, group, Wish::Leave),
+            0 => world.request_change(1, group, add("p4")),
+            1 => world.request_change(1, group, Intent::Add(vec![world.id(4)])),
+            2 => world.request_change(1, group, add("p3")),
+            3 => world.request_change(1, group, let_add(Who::Admins)),
+            _ => world.send(1, group, "goodbye") + world.request_change(1, group, Intent::Leave),
         };
         world.run(5000);
-        let wish = world.wish(1, group, remove("p3"));
+        let intent = world.request_change(1, group, remove("p3"));
         world.run(1000);
-        assert!(world.phones[1].outcome(group, wish).is_some_and(is_done), "case {case}");
+        assert!(world.phones[1].outcome(group, intent).is_some_and(is_done), "case {case}");
         world.intercept = Box::new(|_| None);
         world.settle();
         assert!(!is_in(&world, group, 3) && !is_in(&world, group, tablet), "case {case}");
@@ -342,12 +346,12 @@ fn a_removal_waits_for_nothing_that_the_relay_puts_off() {
 fn a_removal_does_not_wait_for_its_asker_to_rejoin() {
     let (mut world, group) = scene();
     let backup = world.phones[1].disk.clone();
-    world.grant(1, group, Wish::Rotate);
+    world.grant(1, group, Intent::Rotate);
     fill_disks(&mut world);
     world.restore(1, backup);
     world.run(5000);
     assert_eq!(world.view(1, group).status(), Status::Rejoining);
-    world.wish(1, group, remove("p3"));
+    world.request_change(1, group, remove("p3"));
     world.run(5000);
     assert!(!is_in(&world, group, 3));
 }
@@ -356,9 +360,9 @@ fn a_removal_does_not_wait_for_its_asker_to_rejoin() {
 fn a_leave_does_not_wait_for_a_rotation() {
     let (mut world, group) = scene();
     fill_disks(&mut world);
-    world.wish(1, group, Wish::Rotate);
+    world.request_change(1, group, Intent::Rotate);
     world.run(5000);
-    world.wish(1, group, Wish::Leave);
+    world.request_change(1, group, Intent::Leave);
     world.run(5000);
     assert!(!is_in(&world, group, 1));
 }
@@ -367,9 +371,9 @@ fn a_leave_does_not_wait_for_a_rotation() {
 fn a_removal_calls_off_an_earlier_addition_however_far_that_has_come() {
     for lead_ms in (0..200).step_by(10) {
         let (mut world, group) = scene();
-        let addition = world.wish(1, group, add("p4"));
+        let addition = world.request_change(1, group, add("p4"));
         world.run(lead_ms);
-        let removal = world.wish(1, group, remove("p4"));
+        let removal = world.request_change(1, group, remove("p4"));
         world.send(1, group, "not for p4");
         world.run(30_000);
         world.verify(group);
@@ -387,10 +391,10 @@ fn the_messages_that_were_held_for_a_refused_removal_fail() {
     let (mut world, group) = scene();
     world.go_offline(1);
     world.send(1, group, "before");
-    let wish = queue(&mut world, group, remove("p3"));
+    let intent = queue(&mut world, group, remove("p3"));
     let held = world.send(1, group, "not for p3");
     world.grant(0, group, demote("p1"));
-    assert_eq!(reason(&come_back(&mut world, group, wish)), Some(Reason::Forbidden));
+    assert_eq!(reason(&come_back(&mut world, group, intent)), Some(Reason::Forbidden));
     world.send(1, group, "after");
     world.verify(group);
     assert_eq!(world.phones[3].heard(group), ["before", "after"]);
@@ -400,10 +404,10 @@ fn the_messages_that_were_held_for_a_refused_removal_fail() {
 #[test]
 fn no_message_is_taken_until_the_user_knows_that_a_removal_from_an_earlier_run_has_failed() {
     let (mut world, group) = scene();
-    let wish = queue(&mut world, group, remove("p3"));
+    let intent = queue(&mut world, group, remove("p3"));
     world.grant(0, group, demote("p1"));
     world.crash(1);
-    assert_eq!(reason(&come_back(&mut world, group, wish)), Some(Reason::Forbidden));
+    assert_eq!(reason(&come_back(&mut world, group, intent)), Some(Reason::Forbidden));
     world.crash(1);
     let (device, now_ms) = (&mut world.phones[1].device, world.now_ms);
     assert_eq!(device.send(group, "not for p3".into(), now_ms), Err(CommandError::RemovalFailed));
@@ -432,18 +436,18 @@ fn nothing_is_found_to_be_so_already_by_a_roster_that_is_older_than_the_request(
     let (mut world, group) = scene();
     // Phone 1's link has gone silent, and it has not noticed.
     world.tamper = Box::new(|phone, notice| if phone == 1 { vec![] } else { vec![notice] });
-    world.wish(0, group, add("p4"));
+    world.request_change(0, group, add("p4"));
     world.run(500);
-    let wish = world.wish(1, group, remove("p4"));
+    let intent = world.request_change(1, group, remove("p4"));
     world.run(100);
     world.tamper = Box::new(|_, notice| vec![notice]);
-    assert!(is_done(&come_back(&mut world, group, wish)) && !is_in(&world, group, 4));
+    assert!(is_done(&come_back(&mut world, group, intent)) && !is_in(&world, group, 4));
 }
 
 #[test]
 fn an_addition_that_is_on_its_way_when_its_asker_declines_ends_as_unknown() {
     let (mut world, group) = scene();
-    let wish = world.wish(1, group, add("p4"));
+    let intent = world.request_change(1, group, add("p4"));
     while world.requests.last().is_none_or(|(_, it)| it.about().subject != Subject::Commit)
         || world.requests.last().is_some_and(|(phone, _)| *phone != 1)
     {
@@ -451,14 +455,14 @@ fn an_addition_that_is_on_its_way_when_its_asker_declines_ends_as_unknown() {
     }
     world.phones[1].device.decline(group, world.now_ms).unwrap();
     world.settle();
-    assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Unknown));
+    assert_eq!(world.phones[1].outcome(group, intent), Some(&Outcome::Unknown));
 }
 
 #[test]
 fn a_queued_revocation_is_not_given_up_with_nobody_there_to_be_told() {
     let (mut world, group) = scene();
     let stolen = world.enrol_sibling(1);
-    world.grant(1, group, Wish::Add(vec![world.id(stolen)]));
+    world.grant(1, group, Intent::Add(vec![world.id(stolen)]));
     world.go_offline(1);
     let device = world.id(stolen);
     world.phones[1].device.revoke(device, world.now_ms);
@@ -488,7 +492,7 @@ fn an_admin_who_has_yet_to_be_added_is_not_said_to_be_demoted() {
     let admins = ["p0", "later"].map(account).into();
     let group = world.form_group(2, Policy { admins, ..Policy::default() });
     let edit = PolicyEdit { demote: vec!["later".into()], ..PolicyEdit::default() };
-    let outcome = world.grant(0, group, Wish::EditPolicy(edit));
+    let outcome = world.grant(0, group, Intent::EditPolicy(edit));
     assert!(world.view(1, group).policy().unwrap().is_admin(account("later")));
     assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
 }
@@ -501,13 +505,13 @@ fn three_additions_with_messages_between_them_are_made_within_five_seconds_on_a_
     _ = ["p5", "p6", "p7"].map(|person| world.enrol(person));
     world.settle();
     (0..9).for_each(|node| world.set_health(node, Health::Busy(400)));
-    let alone = world.wish(1, group, add("p4"));
+    let alone = world.request_change(1, group, add("p4"));
     world.run(5000);
     assert!(world.phones[1].outcome(group, alone).is_some_and(is_done));
-    let wishes = ["p5", "p6", "p7"].map(|person| {
+    let intents = ["p5", "p6", "p7"].map(|person| {
         world.send(1, group, "before");
-        world.wish(1, group, add(person))
+        world.request_change(1, group, add(person))
     });
     world.run(5000);
-    assert!(world.phones[1].outcome(group, wishes[2]).is_some(), "the last is still waiting");
+    assert!(world.phones[1].outcome(group, intents[2]).is_some(), "the last is still waiting");
 }

@@ -1,13 +1,13 @@
 //! A device holds a relay to the period that it presents, and erases keys by the longest remembered.
 
-use hawser_client::{GapCause, GroupEvent, Wish};
+use hawser_client::{GapCause, GroupEvent, Intent};
 use hawser_protocol::GroupId;
 use hawser_protocol::Shortening::{self, AcceptLoss, KeepPromise};
 use hawser_protocol::wire::{Retention, notice};
 use hawser_sequencer::Stream;
 
+use crate::epoch_recovery::{come_back, cut_off, say, spoiling};
 use crate::rejoining::{assert_whole, gaps};
-use crate::rescue::{come_back, cut_off, say, spoiling};
 use crate::world::World;
 
 const READER: usize = 1;
@@ -90,7 +90,7 @@ fn a_relay_that_presents_a_shorter_period_makes_no_device_erase_what_a_victim_of
     world.skip_days(10);
     world.tell(0, sign(&world, 2, AcceptLoss));
     world.run(100);
-    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Intent::Rotate);
     come_back(&mut world, [READER]);
     assert_eq!(world.phones[READER].heard(group), ["delayed"]);
     assert!(!world.phones[READER].events(group).any(|it| matches!(it, GroupEvent::Alarm { .. })));

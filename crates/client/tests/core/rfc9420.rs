@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use hawser_client::{GroupEvent, Lie, Outcome, Wish};
+use hawser_client::{GroupEvent, Intent, Outcome, RelayMisbehaviour};
 use hawser_protocol::wire::{Collect, Notice, Seat, notice::Kind, request};
 
 use crate::world::World;
@@ -30,12 +30,12 @@ fn s10_1_a_key_package_is_validated_before_it_is_proposed() {
             vec![notice]
         });
         let device = world.id(friend);
-        let outcome = world.grant(0, group, Wish::Add(vec![device]));
+        let outcome = world.grant(0, group, Intent::Add(vec![device]));
         let proposed = world.requests.iter().any(|(_, request)| {
             matches!(&request.kind, Some(request::Kind::Propose(it)) if !it.proposals.is_empty())
         });
         let told = world.phones[0].events(group).any(|event| {
-            matches!(event, GroupEvent::Alarm { lie, .. } if *lie == Lie::WrongKeyPackage { device })
+            matches!(event, GroupEvent::Alarm { misbehaviour, .. } if *misbehaviour == RelayMisbehaviour::WrongKeyPackage { device })
         });
         assert_eq!([!proposed, told, matches!(outcome, Outcome::Refused(_))], [forged; 3]);
     }
@@ -54,7 +54,7 @@ fn s12_4_3_a_welcome_into_a_group_that_the_device_is_in_is_ignored() {
         vec![notice]
     });
     let group = world.form_group(2, Default::default());
-    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Intent::Rotate);
     world.settle();
 
     let mut entry = entries.take().pop().unwrap();

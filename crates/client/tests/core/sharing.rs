@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hawser_client::{Change, Device, GroupEvent, Lie, Shared, Via, Wish};
+use hawser_client::{Change, Device, GroupEvent, Intent, RelayMisbehaviour, Shared, Via};
 use hawser_mls::dealer::{Deal, Order, Shape};
 use hawser_mls::{Epoch, LeafIndex, SigningKey};
 use hawser_protocol::wire::{Policy, notice::Kind, record::Body};
@@ -62,8 +62,8 @@ fn a_dealt_group_works_like_any_other_and_nothing_is_written() {
     let (mut world, group) = dealt();
     let late = world.enrol("late");
     world.settle();
-    world.wish(3, group, Wish::Add(vec![world.id(late)]));
-    world.wish(4, group, Wish::Remove(vec![world.id(2)]));
+    world.request_change(3, group, Intent::Add(vec![world.id(late)]));
+    world.request_change(4, group, Intent::Remove(vec![world.id(2)]));
     for phone in 0..6 {
         world.send(phone, group, "hello");
     }
@@ -76,7 +76,7 @@ fn a_dealt_group_works_like_any_other_and_nothing_is_written() {
 #[test]
 fn a_commit_is_judged_once_by_those_who_share_and_again_by_one_who_does_not() {
     let (mut world, group) = dealt();
-    world.grant(1, group, Wish::Rotate);
+    world.grant(1, group, Intent::Rotate);
     let [first, second, alone] = [0, 4, 5].map(|phone| last_change(&world, phone, group));
     assert!(Arc::ptr_eq(&first, &second) && !Arc::ptr_eq(&first, &alone));
     assert_eq!((&first, &first.updated, first.encryptions), (&alone, &vec![world.id(1)], 3));
@@ -95,12 +95,12 @@ fn sharing_does_not_hide_a_lie_told_to_one_device() {
         }
         vec![notice]
     });
-    world.wish(0, group, Wish::Rotate);
+    world.request_change(0, group, Intent::Rotate);
     world.run(500);
     let alarmed = |phone: usize| {
-        world.phones[phone]
-            .events(group)
-            .any(|e| matches!(e, GroupEvent::Alarm { lie: Lie::BadCommit(_), .. }))
+        world.phones[phone].events(group).any(|e| {
+            matches!(e, GroupEvent::Alarm { misbehaviour: RelayMisbehaviour::BadCommit(_), .. })
+        })
     };
     assert_eq!(Vec::from_iter((0..6).filter(|phone| alarmed(*phone))), [4]);
 }

@@ -1,6 +1,6 @@
 //! Real devices keep talking while another member commits as fast as it can.
 
-use hawser_client::Wish;
+use hawser_client::Intent;
 use hawser_mls::{Group, NO_PROPOSALS};
 use hawser_protocol::Trust;
 use hawser_protocol::rules::unix_time;
@@ -20,7 +20,7 @@ fn a_stream_of_rejoins_does_not_starve_senders() {
             Policy { add: admins, remove: admins, admins: vec![account("p0")], ..Policy::open() };
         let group = world.form_group(6, policy);
         let mallory = world.enrol_sibling(5);
-        world.grant(5, group, Wish::Add(vec![world.id(mallory)]));
+        world.grant(5, group, Intent::Add(vec![world.id(mallory)]));
         world.run(10_000);
         let mut keys = world.view(mallory, group).keys().unwrap().clone();
         world.go_offline(mallory);
@@ -67,12 +67,12 @@ fn a_stream_of_rejoins_does_not_starve_senders() {
 fn a_member_that_connects_briefly_commits_a_leave_that_nobody_was_there_for() {
     let (mut world, group) = World::with_group(2);
     world.go_offline(0);
-    let wish = world.wish(1, group, Wish::Leave);
+    let intent = world.request_change(1, group, Intent::Leave);
     world.run(630_000);
-    assert_eq!(world.phones[1].outcome(group, wish), None);
+    assert_eq!(world.phones[1].outcome(group, intent), None);
     world.go_online(0);
     world.run(1000);
     world.go_offline(0);
     world.run(1000);
-    assert!(world.phones[1].outcome(group, wish).is_some(), "the leave is still waiting");
+    assert!(world.phones[1].outcome(group, intent).is_some(), "the leave is still waiting");
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use hawser_client::{CommandError, GroupEvent, Limit, Quota, Status, Wish};
+use hawser_client::{CommandError, GroupEvent, Intent, Limit, Quota, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
 use hawser_protocol::wire::{Message, Policy, Subject, notice, request};
@@ -44,7 +44,7 @@ fn add_to_new(world: &mut World, adder: usize, count: usize) -> Vec<GroupId> {
     let found = |_| {
         let group = world.phones[adder].device.create_group("junk", Policy::open(), world.now_ms);
         let group = group.unwrap();
-        world.wish(adder, group, Wish::Add(vec![world.id(VICTIM)]));
+        world.request_change(adder, group, Intent::Add(vec![world.id(VICTIM)]));
         group
     };
     let groups = (0..count).map(found).collect();
@@ -101,7 +101,7 @@ fn a_stranger_makes_a_request_but_a_contact_or_ones_own_device_does_not() {
     );
 
     // Within the quota a request reads like any group, and answering on either device accepts it.
-    world.grant(VICTIM, by_stranger, Wish::Add(vec![world.id(own)]));
+    world.grant(VICTIM, by_stranger, Intent::Add(vec![world.id(own)]));
     let adder = |phone| world.view(phone, by_stranger).request().map(|it| it.adder.device);
     assert_eq!([VICTIM, own].map(adder), [Some(world.id(2)); 2], "sharing it accepts nothing");
     world.send(2, by_stranger, "hello?");
@@ -121,11 +121,11 @@ fn a_stranger_gets_only_a_share_of_the_data_and_accepting_later_brings_everythin
         world.send(2, group, text);
         world.run(100);
     }
-    world.grant(2, group, Wish::Rotate);
+    world.grant(2, group, Intent::Rotate);
     reconnect(&mut world);
     assert!(is_paused(&world, group));
     assert!(bytes.get() < QUOTA.bytes.each + 30_000, "{bytes:?} of 2 MB");
-    let leave = world.phones[VICTIM].device.wish(group, Wish::Leave, world.now_ms);
+    let leave = world.phones[VICTIM].device.request_change(group, Intent::Leave, world.now_ms);
     assert_eq!(leave, Err(CommandError::Unaccepted));
 
     // Nor is another group of that stranger opened.
@@ -214,7 +214,7 @@ fn offers_that_were_held_back_come_without_reconnecting() {
 fn a_contacts_additions_are_bounded_too_and_make_no_more_contacts() {
     let (mut world, _) = scene(1);
     let first = add_to_new(&mut world, FRIEND, 1)[0];
-    world.grant(FRIEND, first, Wish::Add(vec![world.id(2)]));
+    world.grant(FRIEND, first, Intent::Add(vec![world.id(2)]));
     add_to_new(&mut world, 2, 1);
     assert_eq!(requests(&world), (1, 1));
     add_to_new(&mut world, FRIEND, 9);
@@ -226,7 +226,7 @@ fn a_contact_that_stops_being_one_gets_no_more_requests_joined_than_a_stranger()
     let (mut world, real) = scene(0);
     world.go_offline(VICTIM);
     add_to_new(&mut world, FRIEND, QUOTA.from_contacts.each);
-    world.grant(FRIEND, real, Wish::Remove(vec![world.id(VICTIM)]));
+    world.grant(FRIEND, real, Intent::Remove(vec![world.id(VICTIM)]));
     world.go_online(VICTIM);
     world.settle();
     let (_, joined) = requests(&world);
@@ -266,7 +266,7 @@ fn declining_leaves_the_group_with_nobody_else_online_and_makes_room() {
     world.settle();
     assert!(declined.iter().all(|group| world.view(2, *group).member_count() == 1));
 
-    world.grant(2, declined[0], Wish::Add(vec![world.id(VICTIM)]));
+    world.grant(2, declined[0], Intent::Add(vec![world.id(VICTIM)]));
     assert!(world.view(VICTIM, declined[0]).request().is_some());
 }
 
@@ -274,7 +274,7 @@ fn declining_leaves_the_group_with_nobody_else_online_and_makes_room() {
 fn declining_an_accepted_group_ends_at_once_what_leaving_would_wait_for() {
     let (mut world, real) = scene(0);
     world.go_offline(FRIEND);
-    let leave = world.wish(VICTIM, real, Wish::Leave);
+    let leave = world.request_change(VICTIM, real, Intent::Leave);
     world.run(10_000);
     assert_eq!(world.phones[VICTIM].outcome(real, leave), None);
     decline(&mut world, real);
@@ -301,8 +301,8 @@ fn a_stranger_cannot_pass_for_a_contact_by_the_relays_word_or_by_a_contacts_comm
 
     // The stranger asks for the addition and goes quiet, so that the relay offers it to the friend.
     let group = world.phones[2].device.create_group("", Policy::open(), world.now_ms).unwrap();
-    world.grant(2, group, Wish::Add(vec![friend]));
-    world.wish(2, group, Wish::Add(vec![world.id(VICTIM)]));
+    world.grant(2, group, Intent::Add(vec![friend]));
+    world.request_change(2, group, Intent::Add(vec![world.id(VICTIM)]));
     world.run(30);
     world.go_offline(2);
     world.run(10_000);
@@ -317,17 +317,17 @@ fn being_added_again_does_not_pass_over_a_membership_that_was_held_back() {
     for &group in &groups {
         world.send(2, group, "first");
         world.settle();
-        world.grant(2, group, Wish::Remove(vec![world.id(VICTIM)]));
+        world.grant(2, group, Intent::Remove(vec![world.id(VICTIM)]));
     }
     world.go_online(VICTIM);
     world.settle();
     let is_held_back = |group: &GroupId| world.phones[VICTIM].device.group(*group).is_none();
     let group = groups.into_iter().find(is_held_back).expect("the relay offers only so many");
 
-    world.grant(2, group, Wish::Add(vec![world.id(FRIEND)]));
+    world.grant(2, group, Intent::Add(vec![world.id(FRIEND)]));
     world.settle();
     accept(&mut world, FRIEND, group);
-    world.grant(FRIEND, group, Wish::Add(vec![world.id(VICTIM)]));
+    world.grant(FRIEND, group, Intent::Add(vec![world.id(VICTIM)]));
     world.send(2, group, "second");
     world.run(5000);
     world.settle();

@@ -1,6 +1,6 @@
 //! What false reports of poison can do to an honest person.
 
-use hawser_client::{Event, GroupEvent, Outcome, Wish};
+use hawser_client::{Event, GroupEvent, Intent, Outcome};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who, notice};
 use hawser_sequencer::{Origin, Output};
@@ -12,9 +12,12 @@ use crate::world::{World, account};
 fn false_reports_by_many_people_delay_an_honest_persons_changes_by_seconds() {
     let (mut world, group) = World::with_group(12);
     accuse(&mut world, 1..9, group);
-    let wish = world.wish(0, group, Wish::Rotate);
+    let intent = world.request_change(0, group, Intent::Rotate);
     world.run(8_000);
-    assert!(world.phones[0].outcome(group, wish).is_some(), "the honest person is still suspended");
+    assert!(
+        world.phones[0].outcome(group, intent).is_some(),
+        "the honest person is still suspended"
+    );
 }
 
 #[test]
@@ -29,9 +32,9 @@ fn a_falsely_accused_person_adds_somebody_although_the_liars_leave_that_out_of_t
         }
         vec![notice]
     });
-    let wish = world.wish(0, group, Wish::Add(vec![world.id(newcomer)]));
+    let intent = world.request_change(0, group, Intent::Add(vec![world.id(newcomer)]));
     world.run(8_000);
-    assert!(matches!(world.phones[0].outcome(group, wish), Some(Outcome::Done { .. })));
+    assert!(matches!(world.phones[0].outcome(group, intent), Some(Outcome::Done { .. })));
 }
 
 #[test]
@@ -39,9 +42,9 @@ fn a_person_whom_an_operator_has_suspended_has_nothing_committed_by_others() {
     let (mut world, group) = World::with_group(4);
     let (device, host) = (world.id(0), &mut world.relay.host);
     host.sequencer.suspend(host.now, group, device, host.now.wall_ms + 60_000).unwrap();
-    let wish = world.wish(0, group, Wish::Rotate);
+    let intent = world.request_change(0, group, Intent::Rotate);
     world.run(30_000);
-    assert_eq!(world.phones[0].outcome(group, wish), None);
+    assert_eq!(world.phones[0].outcome(group, intent), None);
 }
 
 #[test]
@@ -50,11 +53,11 @@ fn a_person_whom_an_operator_has_suspended_removes_nobody_else_but_may_leave() {
     let (device, host) = (world.id(0), &mut world.relay.host);
     host.sequencer.suspend(host.now, group, device, u64::MAX).unwrap();
     world.run(1000);
-    let removal = world.wish(0, group, Wish::Remove(vec![world.id(1)]));
+    let removal = world.request_change(0, group, Intent::Remove(vec![world.id(1)]));
     world.run(10_000);
     let outcome = world.phones[0].outcome(group, removal);
     assert!(matches!(outcome, Some(Outcome::Refused(_))), "{outcome:?}");
-    world.wish(0, group, Wish::Leave);
+    world.request_change(0, group, Intent::Leave);
     world.run(10_000);
     assert_eq!([0, 1].map(|it| world.view(2, group).is_staying(world.id(it))), [false, true]);
 }
@@ -63,7 +66,7 @@ fn a_person_whom_an_operator_has_suspended_removes_nobody_else_but_may_leave() {
 fn suspended_and_restored() -> (World, GroupId) {
     let (mut world, group) = World::with_group(4);
     let backup = world.phones[0].disk.clone();
-    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Intent::Rotate);
     let (device, host) = (world.id(0), &mut world.relay.host);
     host.sequencer.suspend(host.now, group, device, u64::MAX).unwrap();
     world.run(1000);
@@ -75,7 +78,7 @@ fn suspended_and_restored() -> (World, GroupId) {
 #[test]
 fn a_suspended_person_whose_device_must_rejoin_may_leave() {
     let (mut world, group) = suspended_and_restored();
-    world.wish(0, group, Wish::Leave);
+    world.request_change(0, group, Intent::Leave);
     world.run(30_000);
     assert!(
         !world.view(2, group).is_staying(world.id(0)),
@@ -93,7 +96,7 @@ fn a_suspension_that_bars_a_rejoin_fails_queued_messages_only_for_a_leave() {
     world.phones[0].device.send(group, "goodbye".into(), world.now_ms).unwrap();
     world.run(60_000);
     assert_eq!((world.view(0, group).unsent().count(), failures(&world)), (1, 0));
-    let leave = world.wish(0, group, Wish::Leave);
+    let leave = world.request_change(0, group, Intent::Leave);
     world.run(30_000);
     let outcome = world.phones[0].outcome(group, leave);
     assert!(matches!(outcome, Some(Outcome::Done { .. })), "{outcome:?}");
@@ -106,9 +109,9 @@ fn a_suspended_persons_removal_is_refused_although_a_new_key_is_waiting() {
     let (device, host) = (world.id(0), &mut world.relay.host);
     host.sequencer.suspend(host.now, group, device, u64::MAX).unwrap();
     world.run(1000);
-    world.wish(0, group, Wish::Rotate);
+    world.request_change(0, group, Intent::Rotate);
     world.run(3000);
-    let removal = world.wish(0, group, Wish::Remove(vec![world.id(1)]));
+    let removal = world.request_change(0, group, Intent::Remove(vec![world.id(1)]));
     world.run(20_000);
     let outcome = world.phones[0].outcome(group, removal);
     assert!(matches!(outcome, Some(Outcome::Refused(_))), "{outcome:?}");
@@ -127,9 +130,9 @@ fn a_suspension_that_is_not_saved_yet_is_lifted_too() {
     while !suspend(&mut world, 0) {
         world.run(200);
     }
-    let wish = world.wish(0, group, Wish::Rotate);
+    let intent = world.request_change(0, group, Intent::Rotate);
     world.run(30_000);
-    assert!(world.phones[0].outcome(group, wish).is_some(), "the person is still suspended");
+    assert!(world.phones[0].outcome(group, intent).is_some(), "the person is still suspended");
 }
 
 /// The log and its tip both show no suspension, but the next leader may have the first entry alone.
@@ -157,9 +160,16 @@ fn false_reports_by_many_people_delay_an_honest_admins_policy_by_seconds() {
     let policy = Policy { admins: vec![account("p0")], ..Policy::default() };
     let group = world.form_group(12, policy.clone());
     accuse(&mut world, 1..9, group);
-    let wish = world.wish(0, group, Wish::SetPolicy(Policy { post: Who::Admins.into(), ..policy }));
+    let intent = world.request_change(
+        0,
+        group,
+        Intent::SetPolicy(Policy { post: Who::Admins.into(), ..policy }),
+    );
     world.run(8_000);
-    assert!(world.phones[0].outcome(group, wish).is_some(), "the honest admin is still suspended");
+    assert!(
+        world.phones[0].outcome(group, intent).is_some(),
+        "the honest admin is still suspended"
+    );
 }
 
 fn commits_by(world: &World, phone: usize, group: GroupId) -> usize {
@@ -172,13 +182,13 @@ fn the_culprit_may_not_commit_for_a_while_but_can_still_talk() {
     poison(&mut world, 7, group);
     world.run(5_000);
     let recovered = commits_by(&world, 7, group);
-    world.wish(7, group, Wish::Rotate);
+    world.request_change(7, group, Intent::Rotate);
     world.send(7, group, "sorry");
     world.run(15_000);
     assert_eq!(world.phones[0].heard(group), ["sorry"]);
     // Nobody is left to commit its rotation for it.
     (0..7).for_each(|phone| world.go_offline(phone));
-    world.wish(7, group, Wish::Rotate);
+    world.request_change(7, group, Intent::Rotate);
     world.run(15_000);
     assert_eq!(commits_by(&world, 7, group), recovered);
     world.run(3_600_000);
@@ -192,9 +202,9 @@ fn a_removed_device_is_not_handed_a_suspended_persons_additions() {
     let newcomer = world.enrol("newcomer");
     world.settle();
     accuse(&mut world, 4..12, group);
-    world.grant(1, group, Wish::Remove(vec![world.id(2)]));
+    world.grant(1, group, Intent::Remove(vec![world.id(2)]));
     (1..12).for_each(|phone| world.go_offline(phone));
-    world.wish(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.request_change(0, group, Intent::Add(vec![world.id(newcomer)]));
     world.run(2_000);
     let removed = Origin { node: 1, session: 0, device: world.id(2), near: true };
     let host = &mut world.relay.host;

@@ -1,12 +1,12 @@
 //! What a device's timeline says of people, and what it keeps.
 
-use hawser_client::conversation::{Body, Clock, Conversation, Item, Said, Timer, Words};
-use hawser_client::timeline::{Entry, Kind, Scribe};
-use hawser_client::{Quota, Status, Wish};
+use hawser_client::conversation::{Body, Clock, Conversation, Item, MessageView, Timer, Words};
+use hawser_client::timeline::{Entry, Kind, TimelineWriter};
+use hawser_client::{Intent, Quota, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Policy, Text, notice};
 
-use crate::rescue::{come_back, cut_off, spoiling};
+use crate::epoch_recovery::{come_back, cut_off, spoiling};
 use crate::world::{DAY_MS, World};
 
 mod orders;
@@ -14,7 +14,8 @@ mod orders;
 /// The conversation that a phone would show if all that has happened to it came in one batch.
 fn conversation(world: &World, phone: usize, group: GroupId) -> Conversation {
     let phone = &world.phones[phone];
-    let entries = Scribe::new(&phone.device).write(&phone.device, &phone.history, world.now_ms);
+    let entries =
+        TimelineWriter::new(&phone.device).write(&phone.device, &phone.history, world.now_ms);
     arrive(entries, group, world.now_ms.into())
 }
 
@@ -46,15 +47,15 @@ fn say(world: &mut World, phone: usize, group: GroupId, payload: Payload) -> u64
 }
 
 #[test]
-fn authors_who_were_removed_before_the_scribe_met_them_are_named_and_told_apart() {
+fn authors_who_were_removed_before_the_timeline_writer_met_them_are_named_and_told_apart() {
     let (mut world, group) = World::with_group(3);
     let reader = world.enrol("reader");
     world.settle();
-    world.grant(0, group, Wish::Add(vec![world.id(reader)]));
+    world.grant(0, group, Intent::Add(vec![world.id(reader)]));
     let record = say(&mut world, 1, group, Payload::text("I vote against"));
     say(&mut world, 1, group, Payload::edit(record, "I vote against it"));
     say(&mut world, 2, group, Payload::edit(record, "I vote in favour"));
-    world.grant(0, group, Wish::Remove(vec![world.id(1), world.id(2)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(1), world.id(2)]));
 
     let conversation = conversation(&world, reader, group);
     let said = conversation.message(record).and_then(Item::said).unwrap();
@@ -69,7 +70,7 @@ fn declining_erases_the_request_and_no_membership_that_was_accepted() {
         let mut world = World::new(1);
         world.config.unaccepted = Some(Quota::default());
         let group = world.form_group(2, Policy::open());
-        let (add, remove) = (Wish::Add(vec![world.id(1)]), Wish::Remove(vec![world.id(1)]));
+        let (add, remove) = (Intent::Add(vec![world.id(1)]), Intent::Remove(vec![world.id(1)]));
         say(&mut world, 0, group, Payload::text("Double pay for Sunday"));
         for is_over in [false, true] {
             if is_over {
@@ -83,7 +84,7 @@ fn declining_erases_the_request_and_no_membership_that_was_accepted() {
         let words = |world: &World| {
             let conversation = conversation(world, 1, group);
             let said = conversation.items().iter().filter_map(Item::said);
-            Vec::from_iter(said.filter_map(Said::text).map(String::from))
+            Vec::from_iter(said.filter_map(MessageView::text).map(String::from))
         };
         for _ in 0..2 {
             // One request may hold several memberships, and outlast a restart.
@@ -113,16 +114,18 @@ fn declining_keeps_the_words_that_an_earlier_removal_left_unsent() {
     world.go_offline(1);
     let report = Payload::text("A long and careful report").to_bytes();
     world.phones[1].device.send(group, report.clone(), world.now_ms).unwrap();
-    let mut scribe = Scribe::new(&world.phones[1].device);
-    world.grant(0, group, Wish::Remove(vec![world.id(1)]));
+    let mut timeline_writer = TimelineWriter::new(&world.phones[1].device);
+    world.grant(0, group, Intent::Remove(vec![world.id(1)]));
     come_back(&mut world, [1]);
-    world.grant(0, group, Wish::Add(vec![world.id(1)]));
+    world.grant(0, group, Intent::Add(vec![world.id(1)]));
     assert!(world.view(1, group).request().is_some());
     world.phones[1].device.decline(group, world.now_ms).unwrap();
     world.settle();
 
     let (phone, mut conversation) = (&world.phones[1], Conversation::new(group));
-    for (position, entry) in (1..).zip(scribe.write(&phone.device, &phone.history, world.now_ms)) {
+    for (position, entry) in
+        (1..).zip(timeline_writer.write(&phone.device, &phone.history, world.now_ms))
+    {
         conversation.push(position, entry);
     }
     let unsent = conversation.items().iter().filter_map(|item| match &item.body {
@@ -144,10 +147,10 @@ fn a_relay_that_dates_a_message_in_the_future_cannot_keep_it_from_disappearing()
     let text = Text { body: "The gate code is 7291".into(), lifetime_s: 30, ..Text::default() };
     let payload = Payload::from(text).to_bytes();
     world.phones[0].device.send(group, payload, world.now_ms).unwrap();
-    let scribes = [0, 1].map(|phone| Scribe::new(&world.phones[phone].device));
+    let timeline_writers = [0, 1].map(|phone| TimelineWriter::new(&world.phones[phone].device));
     world.settle();
-    for (phone, mut scribe) in world.phones.iter().zip(scribes) {
-        let entries = scribe.write(&phone.device, &phone.history, world.now_ms);
+    for (phone, mut timeline_writer) in world.phones.iter().zip(timeline_writers) {
+        let entries = timeline_writer.write(&phone.device, &phone.history, world.now_ms);
         let mut conversation = arrive(entries, group, world.now_ms.into());
         assert_eq!(conversation.search("7291").count(), 1);
         if phone.device.id() != world.id(0) {
@@ -229,7 +232,7 @@ fn an_unshown_message_goes_thirty_days_late_but_not_by_a_clock_that_is_known_to_
 fn putting_right_a_clock_that_was_known_to_be_years_slow_erases_nothing_unshown() {
     let (world, _) = received_while_slow(0);
     let phone = &world.phones[1];
-    let entries = Scribe::new(&phone.device).write(&phone.device, &phone.history, 0);
+    let entries = TimelineWriter::new(&phone.device).write(&phone.device, &phone.history, 0);
     let (group, clock) =
         (entries[0].group, Clock { now_ms: 0, skew_ms: Some(world.now_ms as i64) });
     assert_eq!(left(&mut arrive(entries, group, clock), world.now_ms), (1, 0));
@@ -242,7 +245,7 @@ fn received_while_slow(slow_ms: u64) -> (World, Conversation) {
     let text = Text { body: "The gate code is 7291".into(), lifetime_s: 3600, ..Text::default() };
     say(&mut world, 0, group, text.into());
     let (phone, wall_ms) = (&world.phones[1], world.now_ms - slow_ms);
-    let entries = Scribe::new(&phone.device).write(&phone.device, &phone.history, wall_ms);
+    let entries = TimelineWriter::new(&phone.device).write(&phone.device, &phone.history, wall_ms);
     (world, arrive(entries, group, wall_ms.into()))
 }
 
@@ -274,7 +277,7 @@ fn an_unread_message_does_not_go_without_a_trace_when_a_slow_clock_is_put_right(
 fn one_delayed_message() -> (World, GroupId, u64) {
     let (mut world, group) = World::with_group(3);
     let laptop = world.enrol_sibling(1);
-    world.grant(0, group, Wish::Add(vec![world.id(laptop)]));
+    world.grant(0, group, Intent::Add(vec![world.id(laptop)]));
     let victims = spoiling(&mut world);
     [2, laptop].into_iter().for_each(|phone| world.go_offline(phone));
     cut_off(&mut world, &victims, 0, &[2, laptop], group);
@@ -313,7 +316,7 @@ fn what_was_done_to_a_message_while_it_was_delayed_is_applied_when_it_comes() {
 fn a_delayed_edit_or_reaction_does_not_undo_a_later_one_from_another_device() {
     let (mut world, group) = World::with_group(3);
     let laptop = world.enrol_sibling(1);
-    world.grant(0, group, Wish::Add(vec![world.id(laptop)]));
+    world.grant(0, group, Intent::Add(vec![world.id(laptop)]));
     let victims = spoiling(&mut world);
     let record = say(&mut world, 1, group, Payload::text("first"));
     [2, laptop].into_iter().for_each(|phone| world.go_offline(phone));
@@ -347,7 +350,7 @@ fn a_delayed_change_to_a_message_that_was_yet_to_be_sent_counts_for_nobody() {
         let scene = |record: u64| {
             let (mut world, group) = World::with_group(3);
             let laptop = world.enrol_sibling(1);
-            world.grant(0, group, Wish::Add(vec![world.id(laptop)]));
+            world.grant(0, group, Intent::Add(vec![world.id(laptop)]));
             let victims = spoiling(&mut world);
             [2, laptop].into_iter().for_each(|phone| world.go_offline(phone));
             cut_off(&mut world, &victims, 0, &[2, laptop], group);
@@ -373,13 +376,13 @@ fn a_delayed_change_to_a_message_that_was_yet_to_be_sent_counts_for_nobody() {
 fn a_delayed_change_to_a_message_that_is_delayed_for_longer_undoes_no_later_one() {
     let (mut world, group) = World::with_group(3);
     let [laptop, tablet] = [(); 2].map(|()| world.enrol_sibling(1));
-    world.grant(0, group, Wish::Add(vec![world.id(laptop)]));
+    world.grant(0, group, Intent::Add(vec![world.id(laptop)]));
     let victims = spoiling(&mut world);
     [2, laptop].into_iter().for_each(|phone| world.go_offline(phone));
     cut_off(&mut world, &victims, 0, &[2, laptop], group);
     let record = say(&mut world, 1, group, Payload::text("first"));
     // The tablet can supply the epoch of its own changes, but not that of the message.
-    world.grant(0, group, Wish::Add(vec![world.id(tablet)]));
+    world.grant(0, group, Intent::Add(vec![world.id(tablet)]));
     say(&mut world, tablet, group, Payload::edit(record, "second"));
     say(&mut world, tablet, group, Payload::reaction(record, "-"));
     [0, 1, tablet].into_iter().for_each(|phone| world.go_offline(phone));
@@ -467,13 +470,13 @@ fn a_gap_is_called_a_delay_and_a_sender_that_came_and_went_inside_it_is_named() 
         let victims = spoiling(&mut world);
         world.go_offline(2);
         cut_off(&mut world, &victims, 0, &[2], group);
-        world.grant(0, group, Wish::Add(vec![world.id(visitor)]));
+        world.grant(0, group, Intent::Add(vec![world.id(visitor)]));
         say(&mut world, visitor, group, Payload::text("hello"));
-        world.grant(0, group, Wish::Remove(vec![world.id(visitor)]));
+        world.grant(0, group, Intent::Remove(vec![world.id(visitor)]));
         if !is_answered {
             // The gap is then too long for the removal to bring its keys.
-            (0..24).for_each(|_| _ = world.grant(0, group, Wish::Rotate));
-            world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+            (0..24).for_each(|_| _ = world.grant(0, group, Intent::Rotate));
+            world.grant(0, group, Intent::Remove(vec![world.id(2)]));
         }
         come_back(&mut world, [2]);
         let conversation = conversation(&world, 2, group);
@@ -482,7 +485,7 @@ fn a_gap_is_called_a_delay_and_a_sender_that_came_and_went_inside_it_is_named() 
             Body::Notice(Kind::Undecryptable { sender, .. }) => {
                 Some(format!("lost {}", sender.person))
             }
-            Body::Said(said) => Some(format!("said {}", said.sender.person)),
+            Body::MessageView(said) => Some(format!("said {}", said.sender.person)),
             Body::Notice(_) => None,
         };
         let shown: Vec<String> = conversation.items().iter().filter_map(describe).collect();

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use hawser_client::{Event, GroupEvent, Status, Trouble, Wish};
+use hawser_client::{Event, GroupEvent, Intent, Status, Trouble};
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::{
@@ -53,7 +53,7 @@ impl Scene {
             }
             _ => false,
         });
-        self.world.wish(0, self.bad, Wish::Rotate);
+        self.world.request_change(0, self.bad, Intent::Rotate);
         self.world.run(1000);
     }
 
@@ -102,7 +102,7 @@ impl Scene {
 
 fn found(world: &mut World) -> GroupId {
     let group = world.phones[0].device.create_group("", Policy::open(), world.now_ms).unwrap();
-    world.wish(0, group, Wish::Add(vec![world.id(1)]));
+    world.request_change(0, group, Intent::Add(vec![world.id(1)]));
     world.run(1000);
     group
 }

@@ -1,6 +1,6 @@
 //! A poisoned commit whose victims are all offline, so that nobody reports it.
 
-use hawser_client::{GroupEvent, Wish};
+use hawser_client::{GroupEvent, Intent};
 use hawser_mls::CommitRequest;
 use hawser_mls::dealer::Poison;
 use hawser_protocol::rules::unix_time;
@@ -8,7 +8,7 @@ use hawser_protocol::wire::Commit;
 use hawser_protocol::{GroupId, Trust};
 use hawser_sequencer::Origin;
 
-use crate::wishes::strict;
+use crate::intents::strict;
 use crate::world::World;
 
 /// Phone 3, which is no admin, commits while phones 4 to 7 are offline. They are the far half of the
@@ -35,7 +35,7 @@ fn a_week_after(poison: Option<Poison>) -> (World, GroupId) {
     world.run(1000);
     assert_eq!(world.view(0, group).epoch(), Some(epoch + 1));
 
-    world.grant(0, group, Wish::Remove(vec![world.id(culprit)]));
+    world.grant(0, group, Intent::Remove(vec![world.id(culprit)]));
     for day in 1..=7 {
         world.send(0, group, &format!("day {day}"));
         world.settle();

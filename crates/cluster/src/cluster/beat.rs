@@ -1,5 +1,5 @@
 //! What a node does on each heartbeat: judges its peers, its disk and itself, lets each shard act,
-//! and sends every peer a beacon. An idle node sends nothing else.
+//! and sends every peer a node heartbeat. An idle node sends nothing else.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -11,11 +11,11 @@ use crate::event::Event;
 use crate::ids::NodeId;
 use crate::lane::Lane;
 use crate::membership::majority;
+use crate::node_list::NodeState;
 use crate::peer::Peer;
-use crate::roster::Standing;
-use crate::shard::Shard;
+use crate::replica::Replica;
 use crate::storage::DiskError;
-use crate::wire::{Beacon, Item};
+use crate::wire::{Item, NodeHeartbeat};
 
 /// A write that takes this long has failed.
 const DISK_TIMEOUT: Duration = Duration::from_secs(60);
@@ -55,14 +55,14 @@ impl Cluster {
         self.advance();
         self.judge_self();
         self.review_clocks(self.context.now);
-        self.send_beacons();
+        self.send_node_heartbeats();
     }
 
     fn review_quorum_sync_time(&mut self) {
         let own = self.sync_time();
         let context = &mut self.context;
         let time = |node: NodeId| match context.peers.get(&node) {
-            Some(peer) => peer.beacon().filter(|_| peer.live).and_then(|it| it.sync_time),
+            Some(peer) => peer.node_heartbeat().filter(|_| peer.live).and_then(|it| it.sync_time),
             None => own.filter(|_| node == context.config.id),
         };
         let suffices = |most: &Duration| {
@@ -77,18 +77,19 @@ impl Cluster {
 
     /// How long this node's log takes to sync, unless it is no use to some shard's quorum.
     fn sync_time(&self) -> Option<Duration> {
-        let votes = !self.context.disk_is_full && self.shards.iter().all(Shard::is_voter);
+        let votes = !self.context.disk_is_full && self.shards.iter().all(Replica::is_voter);
         votes.then(|| self.context.sync_times.own())
     }
 
     pub(super) fn review_clocks(&mut self, now: Instant) {
-        let (Context { config, peers, roster, .. }, first) = (&self.context, &self.shards[0]);
+        let (Context { config, peers, node_list, .. }, first) = (&self.context, &self.shards[0]);
         let peers = peers.iter().filter_map(|(node, peer)| Some((*node, peer.clock.clone()?)));
         // While a node replays its log, shard 0's voters may be a few of today's, or just one.
-        let listed =
-            Vec::from_iter(first.predates(roster).then(|| roster.voters()).into_iter().flatten());
+        let listed = Vec::from_iter(
+            first.predates(node_list).then(|| node_list.voters()).into_iter().flatten(),
+        );
         // A joiner may be sent a snapshot before any list that has it.
-        let is_listed = roster.standing(config.id).is_some();
+        let is_listed = node_list.standing(config.id).is_some();
         let is_quorum = |nodes: &[NodeId]| {
             let on_list = listed.iter().filter(|node| nodes.contains(node)).count();
             is_listed
@@ -99,14 +100,14 @@ impl Cluster {
         self.context.expiry.set_time(self.clock.time(), self.clock.tell(now).time);
     }
 
-    pub(super) fn feel_strain(&mut self, woke_late: Duration) {
+    pub(super) fn adapt_timeout(&mut self, woke_late: Duration) {
         let context = &mut self.context;
         let since = context.now.checked_sub(context.config.timing.touch_timeout());
         let heard = context.peers.values().filter(|peer| peer.was_heard_after(since));
         let mut echoes: Vec<_> = heard.map(Peer::echo_time).chain([Duration::ZERO]).collect();
         let middle = (echoes.len() - 1) / 2;
         let echo = *echoes.select_nth_unstable(middle).1;
-        context.config.timing.election_timeout = self.strain.observe(woke_late, echo);
+        context.config.timing.election_timeout = self.adaptive_timeout.observe(woke_late, echo);
         let since = context.now.checked_sub(FORSAKEN);
         let heard = context.peers.values().filter(|peer| peer.was_heard_after(since));
         let mut trips: Vec<_> = heard.filter_map(Peer::round_trip).collect();
@@ -117,12 +118,12 @@ impl Cluster {
         self.egress.observe(fresh.map(Peer::queued).collect(), context.now);
     }
 
-    /// The median of the latest round trips of beacons, which wait behind this node's logs.
+    /// The median of the latest round trips of node heartbeats, which wait behind this node's logs.
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }
 
-    /// The latest round trip of a beacon to one peer, unless that peer has fallen silent.
+    /// The latest round trip of a node heartbeat to one peer, unless that peer has fallen silent.
     pub fn round_trip_to(&self, node: NodeId) -> Option<Duration> {
         let since = self.context.now.checked_sub(FORSAKEN);
         self.context.peers.get(&node).filter(|peer| peer.was_heard_after(since))?.round_trip()
@@ -136,7 +137,7 @@ impl Cluster {
         let mut distances: Vec<_> = live.filter_map(Peer::distance).collect();
         distances.push(Duration::ZERO);
         distances.sort_unstable();
-        let Some(majority) = distances.get(context.roster.members().count() / 2) else {
+        let Some(majority) = distances.get(context.node_list.members().count() / 2) else {
             return Duration::ZERO;
         };
         let times = self.shards.iter().filter_map(|shard| shard.usual_commit_time(context));
@@ -149,20 +150,22 @@ impl Cluster {
     /// configuration knows. A log that is old or empty may not show the vote, so a peer's word will do.
     pub(super) fn choose_links(&mut self) {
         let context = &mut self.context;
-        let (roster, config) = (&context.roster, &context.config);
+        let (node_list, config) = (&context.node_list, &context.config);
         // Without a log the list is only hearsay, and may be another cluster's.
-        let has_log = self.shards.iter().any(Shard::is_founded);
+        let has_log = self.shards.iter().any(Replica::is_founded);
         let rivals = if has_log { Vec::new() } else { context.rivals() };
-        let listed = roster.nodes.values().filter(|(node, standing)| match standing {
+        let listed = node_list.nodes.values().filter(|(node, standing)| match standing {
             _ if rivals.contains(&node.id) => true,
-            Standing::Active | Standing::Draining | Standing::Leaving | Standing::Joining => true,
-            Standing::Removed => {
+            NodeState::Active | NodeState::Draining | NodeState::Leaving | NodeState::Joining => {
+                true
+            }
+            NodeState::Removed => {
                 context.leavers.contains(&node.id)
                     || self.shards.iter().any(|shard| shard.has_voter_on(node.id))
             }
-            Standing::Dead => false,
+            NodeState::Dead => false,
         });
-        let unlisted = config.nodes.iter().filter(|node| roster.standing(node.id).is_none());
+        let unlisted = config.nodes.iter().filter(|node| node_list.standing(node.id).is_none());
         let wanted = listed.map(|(node, _)| node).chain(unlisted).filter(|it| it.id != config.id);
         self.links = wanted.cloned().collect();
         self.traffic.set_nodes(config.id, config.nodes.iter().chain(&self.links));
@@ -184,7 +187,7 @@ impl Cluster {
         for request in context.requests.clone() {
             match first.leader().and_then(|leader| context.outbox(leader, Lane::Log)) {
                 Some(outbox) => outbox.push(&Item::Request(request)),
-                None => first.change_roster(&request, context),
+                None => first.change_node_list(&request, context),
             }
         }
     }
@@ -214,7 +217,7 @@ impl Cluster {
             context.leavers.clear();
         }
 
-        let is_active = |node: &NodeId| self.standing(*node) == Some(Standing::Active);
+        let is_active = |node: &NodeId| self.standing(*node) == Some(NodeState::Active);
         let has_active_peer =
             self.context.peers.iter().any(|(node, peer)| is_active(node) && peer.is_current());
         let serving = self.is_available() && (self.is_active() || !has_active_peer);
@@ -224,13 +227,13 @@ impl Cluster {
     }
 
     fn is_active(&self) -> bool {
-        self.standing(self.id()) == Some(Standing::Active)
+        self.standing(self.id()) == Some(NodeState::Active)
     }
 
-    fn send_beacons(&mut self) {
+    fn send_node_heartbeats(&mut self) {
         let (is_active, sync_time) = (self.is_active(), self.sync_time());
         let context = &mut self.context;
-        let mut beacon = Beacon {
+        let mut node_heartbeat = NodeHeartbeat {
             stamp: context.stamp(),
             echo: 0,
             held_ms: 0,
@@ -239,22 +242,22 @@ impl Cluster {
             fit: context.serving && is_active && !context.disk_is_slow,
             sync_time,
             slow_disk: context.has_slow_disk(context.config.id),
-            roster_version: context.roster.version,
+            node_list_version: context.node_list.version,
             nodes_per_leader: context.config.nodes_per_leader.get(),
         };
         let votes = |node: &NodeId| self.shards.iter().any(|shard| shard.has_voter_on(*node));
-        let leavers = Vec::from_iter(context.roster.removed().filter(votes));
+        let leavers = Vec::from_iter(context.node_list.removed().filter(votes));
         for peer in context.peers.values_mut() {
             let lacks_leavers = !leavers.is_empty() && peer.live && !peer.is_current();
-            let theirs = peer.beacon();
-            beacon.echo = theirs.map_or(0, |it| it.stamp);
-            beacon.held_ms = peer.held(context.now).as_millis() as u64;
-            let behind =
-                peer.live && theirs.is_some_and(|it| it.roster_version < beacon.roster_version);
+            let theirs = peer.node_heartbeat();
+            node_heartbeat.echo = theirs.map_or(0, |it| it.stamp);
+            node_heartbeat.held_ms = peer.held(context.now).as_millis() as u64;
+            let behind = peer.live
+                && theirs.is_some_and(|it| it.node_list_version < node_heartbeat.node_list_version);
             let outbox = peer.outbox(Lane::Log);
-            outbox.push_express(&Item::Beacon(beacon));
+            outbox.push_express(&Item::NodeHeartbeat(node_heartbeat));
             if behind {
-                outbox.push_express(&Item::Roster(context.roster.clone()));
+                outbox.push_express(&Item::NodeList(context.node_list.clone()));
             }
             if lacks_leavers {
                 outbox.push_express(&Item::Leavers(leavers.clone()));

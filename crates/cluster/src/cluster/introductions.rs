@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use super::Cluster;
 use crate::ids::NodeId;
+use crate::node_list::{Node, NodeList, NodeState};
 use crate::peer::Peer;
-use crate::roster::{Node, Roster, Standing};
 
 /// How many election timeouts a node listens for. A caller gives up an unanswered dial after one,
 /// and the next takes three round trips.
@@ -28,49 +28,50 @@ pub(super) struct Introductions {
     has_waited: bool,
     /// The newest list that has been offered, and not yet taken up, and the version of this node's
     /// own by which its caller was judged.
-    offered: Option<(Roster, u64)>,
+    offered: Option<(NodeList, u64)>,
     /// Whether shard 0 has had a leader in this run, who would have told of any newer list.
     had_leader: bool,
 }
 
 impl Cluster {
     /// The list to offer.
-    pub(crate) fn roster(&self) -> &Roster {
-        &self.context.roster
+    pub(crate) fn node_list(&self) -> &NodeList {
+        &self.context.node_list
     }
 
     /// The nodes to offer it to. One node offers it to former members too, in case all that are put
     /// back have since been replaced.
     pub(crate) fn nodes_to_introduce_to(&self) -> impl Iterator<Item = &Node> {
-        let (context, roster) = (&self.context, &self.context.roster);
+        let (context, node_list) = (&self.context, &self.context.node_list);
         let leads = self.shards[0].leader() == Some(self.id());
-        let wanted =
-            move |node: &&Node| !context.is_live(node.id) && (leads || roster.is_member(node.id));
-        let may_offer = roster.version > 0 && roster.is_member(self.id());
-        roster.nodes.values().map(|(node, _)| node).filter(move |_| may_offer).filter(wanted)
+        let wanted = move |node: &&Node| {
+            !context.is_live(node.id) && (leads || node_list.is_member(node.id))
+        };
+        let may_offer = node_list.version > 0 && node_list.is_member(self.id());
+        node_list.nodes.values().map(|(node, _)| node).filter(move |_| may_offer).filter(wanted)
     }
 
     /// The configuration's node `from`, if the list that it offers is another cluster's.
-    pub(crate) fn rival(&self, from: NodeId, roster: &Roster) -> Option<&Node> {
+    pub(crate) fn rival(&self, from: NodeId, node_list: &NodeList) -> Option<&Node> {
         let configured = self.context.config.nodes.iter().find(|node| node.id == from);
-        configured.filter(|_| roster.is_foreign_to(&self.context.roster))
+        configured.filter(|_| node_list.is_foreign_to(&self.context.node_list))
     }
 
     /// Takes a list from a caller whose certificate is that of node `from` on that list, or that of
     /// a [rival](Self::rival).
-    pub(crate) fn handle_introduction(&mut self, from: NodeId, roster: Roster) {
-        if !self.introductions.had_leader && self.rival(from, &roster).is_some() {
-            return drop(self.context.claims.insert(from, roster));
+    pub(crate) fn handle_introduction(&mut self, from: NodeId, node_list: NodeList) {
+        if !self.introductions.had_leader && self.rival(from, &node_list).is_some() {
+            return drop(self.context.claims.insert(from, node_list));
         }
-        let (own, offered) = (&self.context.roster, &mut self.introductions.offered);
-        if self.introductions.had_leader || !roster.succeeds(own) {
+        let (own, offered) = (&self.context.node_list, &mut self.introductions.offered);
+        if self.introductions.had_leader || !node_list.succeeds(own) {
             return;
         }
         match own.standing(from) {
-            Some(Standing::Dead) => {}
-            Some(Standing::Removed) => drop(self.context.claims.insert(from, roster)),
-            _ if offered.as_ref().is_some_and(|(it, _)| !roster.succeeds(it)) => {}
-            _ => *offered = Some((roster, own.version)),
+            Some(NodeState::Dead) => {}
+            Some(NodeState::Removed) => drop(self.context.claims.insert(from, node_list)),
+            _ if offered.as_ref().is_some_and(|(it, _)| !node_list.succeeds(it)) => {}
+            _ => *offered = Some((node_list, own.version)),
         }
     }
 
@@ -88,8 +89,8 @@ impl Cluster {
             context.claims.clear();
         }
         // A list that has come since may show the caller as removed. If not, it will call again.
-        let stale = introductions.offered.take_if(|(_, by)| *by != context.roster.version);
-        if stale.is_some_and(|(roster, _)| roster.succeeds(&context.roster)) {
+        let stale = introductions.offered.take_if(|(_, by)| *by != context.node_list.version);
+        if stale.is_some_and(|(node_list, _)| node_list.succeeds(&context.node_list)) {
             (introductions.listening_since, introductions.has_waited) = (None, false);
         }
         let since = *introductions.listening_since.get_or_insert(context.awake);
@@ -97,11 +98,12 @@ impl Cluster {
         introductions.has_waited |= context.awake >= since + wait;
 
         // An emptied node knows of no removals, so it first asks all its peers for a list.
-        let has_none = |it: &Peer| it.live && it.beacon().is_some_and(|it| it.roster_version == 0);
-        let can_judge = context.roster.version > 0 || context.peers.values().all(has_none);
+        let has_none =
+            |it: &Peer| it.live && it.node_heartbeat().is_some_and(|it| it.node_list_version == 0);
+        let can_judge = context.node_list.version > 0 || context.peers.values().all(has_none);
         let is_due = introductions.has_waited && can_judge;
-        if let Some((roster, _)) = introductions.offered.take_if(|_| is_due) {
-            context.learn(&roster);
+        if let Some((node_list, _)) = introductions.offered.take_if(|_| is_due) {
+            context.learn(&node_list);
         }
         context.has_listened = introductions.has_waited && introductions.offered.is_none();
     }

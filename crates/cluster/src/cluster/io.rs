@@ -9,9 +9,9 @@ use crate::codec::Malformed;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, LinkState};
+use crate::node_list::Node;
 use crate::peer::Peer;
-use crate::roster::Node;
-use crate::shard::Shard;
+use crate::replica::Replica;
 use crate::storage::{DiskError, Done, Job, Write};
 use crate::wire::{Item, Route};
 
@@ -57,17 +57,17 @@ impl Cluster {
         for item in peer.inbox(lane).open(frame, route)? {
             match item {
                 _ if context.failure.is_some() => break,
-                Item::Beacon(beacon) => {
-                    context.hear_beacon(from, beacon);
-                    news |= self.clock.is_news(&beacon.clock);
+                Item::NodeHeartbeat(node_heartbeat) => {
+                    context.hear_node_heartbeat(from, node_heartbeat);
+                    news |= self.clock.is_news(&node_heartbeat.clock);
                 }
                 Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
-                Item::Roster(roster) => context.learn(&roster),
+                Item::NodeList(node_list) => context.learn(&node_list),
                 Item::Leavers(nodes) => context.leavers.extend(nodes),
-                Item::Request(request) => self.shards[0].change_roster(&request, context),
+                Item::Request(request) => self.shards[0].change_node_list(&request, context),
                 // Raft allows any message to be lost. Taking these would only fill memory.
-                Item::Shard(..) if context.disk_is_full => {}
-                Item::Shard(shard, item) => {
+                Item::Replica(..) if context.disk_is_full => {}
+                Item::Replica(shard, item) => {
                     let shard = self.shards.get_mut(usize::from(shard.0));
                     shard.ok_or(Malformed("shard"))?.handle(from, item, context);
                 }
@@ -124,9 +124,9 @@ impl Cluster {
         if let Some(error) = self.context.failure.clone() {
             return self.halt(error);
         }
-        self.shards.iter_mut().for_each(Shard::resume);
+        self.shards.iter_mut().for_each(Replica::resume);
         if self.is_beat_due(now) {
-            self.feel_strain(now - self.next_beat);
+            self.adapt_timeout(now - self.next_beat);
             self.next_beat = now + self.context.config.timing.heartbeat;
             self.beat();
         }
@@ -138,7 +138,7 @@ impl Cluster {
         if self.context.failure.is_some() {
             return now + timing.heartbeat;
         }
-        if !self.context.events.is_empty() || self.shards.iter().any(Shard::has_backlog) {
+        if !self.context.events.is_empty() || self.shards.iter().any(Replica::has_backlog) {
             return now;
         }
         let peers = self.context.peers.values();
@@ -146,7 +146,7 @@ impl Cluster {
         frames.chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
     }
 
-    /// Whether [`handle_timeout`](Self::handle_timeout) would send beacons.
+    /// Whether [`handle_timeout`](Self::handle_timeout) would send node heartbeats.
     pub(crate) fn is_beat_due(&self, now: Instant) -> bool {
         now >= self.next_beat
     }
@@ -170,7 +170,7 @@ impl Cluster {
             if !parts.is_empty() {
                 self.writing_since = Some(self.context.awake);
                 self.next_write = now + self.context.config.timing.sync_gap;
-                let ids = self.shards.iter().map(Shard::id).collect();
+                let ids = self.shards.iter().map(Replica::id).collect();
                 return Some(Job::Write(Write { parts, ids }));
             }
         }

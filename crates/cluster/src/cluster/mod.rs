@@ -15,6 +15,7 @@ use bytes::Bytes;
 
 use self::introductions::Introductions;
 pub use self::stall::Stall;
+use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::clock::Clock;
 use crate::completeness::Completeness;
 use crate::config::{Config, ConfigError};
@@ -23,11 +24,10 @@ use crate::egress::Egress;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError};
-use crate::roster::{Change, ChangeError, Node, Roster, Standing};
-use crate::shard::{ProposeError, Shard};
+use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
+use crate::replica::{ProposeError, Replica};
 use crate::status::{NodeStatus, Status};
 use crate::storage::{DiskError, Recovered};
-use crate::strain::Strain;
 use crate::traffic::{PeerTraffic, TrafficMeter};
 use crate::wire::Item;
 
@@ -43,14 +43,14 @@ use crate::wire::Item;
 /// if there is no such shard.
 pub struct Cluster {
     context: Context,
-    shards: Vec<Shard>,
+    shards: Vec<Replica>,
     /// Whether this node would be serving, if it were meant to.
     current: bool,
     /// When it last ceased to be so, unless it is again.
     stalled_since: Option<Instant>,
     /// The last heartbeat at which most live peers were no better off than a stalled node.
     others_stalled_at: Instant,
-    strain: Strain,
+    adaptive_timeout: AdaptiveTimeout,
     egress: Egress,
     traffic: TrafficMeter,
     round_trip: Duration,
@@ -102,11 +102,11 @@ impl Cluster {
         let shards = ids.map(|id| {
             let stored = recovered.shards.remove(&id).unwrap_or_default();
             let former = recovered.ids.get(usize::from(id.0)).copied();
-            Shard::recover(id, stored, former, recovered.reader.clone(), &mut context)
+            Replica::recover(id, stored, former, recovered.reader.clone(), &mut context)
         });
         let mut cluster = Self {
             shards: shards.collect::<Result<_, _>>()?,
-            strain: Strain::new(context.config.timing.election_timeout),
+            adaptive_timeout: AdaptiveTimeout::new(context.config.timing.election_timeout),
             egress: Egress::default(),
             traffic: TrafficMeter::default(),
             round_trip: Duration::ZERO,
@@ -285,7 +285,7 @@ impl Cluster {
     /// Whether it is able to serve. Draining and leaving are only advice to go elsewhere, so they do
     /// not count against this.
     pub fn is_available(&self) -> bool {
-        self.is_current() && !self.context.leaving && self.context.roster.votes(self.id())
+        self.is_current() && !self.context.leaving && self.context.node_list.votes(self.id())
     }
 
     /// Whether it would be serving, were it active and not handing over.
@@ -295,7 +295,7 @@ impl Cluster {
 
     /// Whether this node has a committed entry of every shard, so that none is left to be founded.
     pub fn is_founded(&self) -> bool {
-        self.shards.iter().all(Shard::is_founded)
+        self.shards.iter().all(Replica::is_founded)
     }
 
     /// This node's id.
@@ -315,12 +315,12 @@ impl Cluster {
 
     /// The cluster's members, in order of id: the nodes that are neither removed nor dead.
     pub fn members(&self) -> impl Iterator<Item = &Node> {
-        self.context.roster.members()
+        self.context.node_list.members()
     }
 
     /// What the operator has made of a node, if the cluster has ever had it.
-    pub fn standing(&self, node: NodeId) -> Option<Standing> {
-        self.context.roster.standing(node)
+    pub fn standing(&self, node: NodeId) -> Option<NodeState> {
+        self.context.node_list.standing(node)
     }
 
     /// The node with this uid, if it is or was a member, or if the configuration lists it.
@@ -348,7 +348,7 @@ impl Cluster {
             self.context.drop_requests_about(change.subject());
             return Ok(());
         }
-        self.request_changes(self.context.roster.version, vec![change]).map(drop)
+        self.request_changes(self.context.node_list.version, vec![change]).map(drop)
     }
 
     /// Whether the list, as this node has it, needs no such change.
@@ -356,7 +356,7 @@ impl Cluster {
         match (change, self.standing(change.subject())) {
             (Change::Move(node), None) => Err(ChangeError::Unknown(node.id)),
             (_, None) => Ok(false),
-            _ => self.context.roster.shows(change),
+            _ => self.context.node_list.shows(change),
         }
     }
 
@@ -370,20 +370,20 @@ impl Cluster {
     /// Calls off the joining and leaving without an operator, and marks those nodes in the
     /// [status](NodeStatus::change_aborted). Only shard 0's leader acts, so call it on every node.
     pub fn abort_changes(&mut self) {
-        self.shards[0].replace_roster(Roster::after_abort, &mut self.context);
+        self.shards[0].replace_node_list(NodeList::after_abort, &mut self.context);
     }
 
     /// Gives the joining nodes their votes, and takes the leaving nodes'. Call it, on every node,
     /// for as long as the application is ready for that under the list that
     /// [`members`](Self::members) now shows. Only shard 0's leader acts, and only on that list.
     pub fn complete_changes(&mut self) {
-        self.shards[0].complete_roster(&mut self.context);
+        self.shards[0].complete_node_list(&mut self.context);
     }
 
     /// Lets a cold start go ahead on a list that has [expired](crate::ColdStart::Expired). Call it on
     /// every node. It holds until the node restarts or learns a later list.
     pub fn resume(&mut self) {
-        self.context.expiry.is_waived |= self.context.expiry.has_expired(&self.context.roster);
+        self.context.expiry.is_waived |= self.context.expiry.has_expired(&self.context.node_list);
     }
 
     /// When a shard last started cold, which may have been from backups, since the Unix epoch. Zero
@@ -412,7 +412,7 @@ impl Cluster {
     /// How the cluster looks from here.
     pub fn status(&self) -> Status {
         let context = &self.context;
-        let nodes = context.roster.nodes.values().map(|(node, standing)| NodeStatus {
+        let nodes = context.node_list.nodes.values().map(|(node, standing)| NodeStatus {
             node: node.clone(),
             standing: *standing,
             live: context.is_live(node.id),
@@ -422,16 +422,16 @@ impl Cluster {
                 None => node.id == self.id() && self.is_current(),
             },
             slow_disk: context.has_slow_disk(node.id),
-            change_aborted: context.roster.aborted.contains(&node.id),
+            change_aborted: context.node_list.aborted.contains(&node.id),
             votes: self.shards.iter().filter(|shard| shard.has_voter_on(node.id)).count(),
         });
         Status {
             serving: context.serving,
-            list_version: context.roster.version,
-            called_off_in: context.roster.called_off_in,
-            completion_delay: context.expiry.completion_delay(&context.roster),
+            list_version: context.node_list.version,
+            called_off_in: context.node_list.called_off_in,
+            completion_delay: context.expiry.completion_delay(&context.node_list),
             nodes: nodes.collect(),
-            shards: self.shards.iter().map(Shard::status).collect(),
+            shards: self.shards.iter().map(Replica::status).collect(),
             spare_nodes: self.shards.iter().map(|s| s.spare_nodes(context)).min().unwrap_or(0),
             cold_start: self.shards.iter().find_map(|shard| shard.cold_start_status(context)),
         }

@@ -31,7 +31,7 @@ impl Cluster {
 
         let lately = context.now.checked_sub(FORSAKEN);
         let heard = |node| node == me || peer(node).is_some_and(|it| it.was_heard_after(lately));
-        if !context.roster.votes(me) || !first.has_quorum_on(heard) {
+        if !context.node_list.votes(me) || !first.has_quorum_on(heard) {
             return None;
         }
 

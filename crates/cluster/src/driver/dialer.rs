@@ -16,7 +16,7 @@ use mio::net::TcpStream;
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::Lane;
-use crate::roster::Node;
+use crate::node_list::Node;
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_millis(300);

@@ -20,14 +20,14 @@ use std::{fs, io};
 use super::engine::{Engine, EngineWriter, failed};
 use super::generation::Generation;
 use super::identity;
+use super::restart_marker::RestartMarkerFile;
 use super::snapshots::{SnapshotFiles, sync_dir};
 use super::space::RetryingFiles;
-use super::witness::WitnessFile;
 use crate::cluster::{Cluster, StartError};
 use crate::config::Config;
 use crate::ids::ShardId;
+use crate::restart_marker::RestartMarker;
 use crate::storage::{DiskError, Done, Job, Recovered, StoredShard, Write};
-use crate::witness::Witness;
 
 const MARK_INTERVAL: Duration = Duration::from_millis(200);
 /// The engine rewrites live entries that survive ten purges, so these must not come too often.
@@ -38,7 +38,7 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Store {
     writer: EngineWriter,
     snapshots: SnapshotFiles,
-    witness: Option<Arc<WitnessFile>>,
+    restart_marker: Option<Arc<RestartMarkerFile>>,
 }
 
 /// Starts a node from its data directory, setting the log aside if it is damaged.
@@ -50,19 +50,21 @@ pub(super) fn recover(
     seed: u64,
 ) -> Result<(Store, Cluster), DiskError> {
     let (log, damaged) = (dir.join("log"), dir.join("damaged"));
-    let open_witness = |run_dir: &Path| {
+    let open_restart_marker = |run_dir: &Path| {
         let without = |error: &io::Error| {
             let run_dir = run_dir.display();
             tracing::warn!(%error, %run_dir, "this node will lose its votes at every restart");
         };
-        WitnessFile::open(run_dir, generation.at_start(), config).inspect_err(without).ok()
+        RestartMarkerFile::open(run_dir, generation.at_start(), config).inspect_err(without).ok()
     };
-    let (witness, mut found) = run_dir.and_then(open_witness).unzip();
-    let witness = witness.map(Arc::new);
-    let set = |to: &Witness| witness.iter().try_for_each(|file| file.set(to)).map_err(failed);
+    let (restart_marker, mut found) = run_dir.and_then(open_restart_marker).unzip();
+    let restart_marker = restart_marker.map(Arc::new);
+    let set = |to: &RestartMarker| {
+        restart_marker.iter().try_for_each(|file| file.set(to)).map_err(failed)
+    };
     let mut attempt = || {
         // If a sync fails here, the next process would not be told so.
-        let forget = |_: &DiskError| drop(set(&Witness::default()));
+        let forget = |_: &DiskError| drop(set(&RestartMarker::default()));
         let found = found.take().unwrap_or_default();
         let (mut store, mut recovered) = open(&log, config).inspect_err(forget)?;
         [log.as_path(), dir]
@@ -75,7 +77,7 @@ pub(super) fn recover(
         if !renewed.ids.is_empty() {
             tracing::info!("the log is as the last process left it, so this node keeps its votes");
         }
-        (store.witness, recovered.ids) = (witness.clone(), renewed.ids);
+        (store.restart_marker, recovered.ids) = (restart_marker.clone(), renewed.ids);
         // A node that has had a log knows that there has been a cluster.
         let config = Config { may_found: config.may_found && !damaged.exists(), ..config.clone() };
         match Cluster::new(config, recovered, seed, Instant::now()) {
@@ -131,7 +133,7 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
         shards.insert(shard, StoredShard { state, snapshot, last_index });
     }
     let recovered = Recovered { shards, reader: engine, ids: Vec::new() };
-    Ok((Store { writer, snapshots, witness: None }, recovered))
+    Ok((Store { writer, snapshots, restart_marker: None }, recovered))
 }
 
 pub(super) struct Disk {
@@ -139,7 +141,7 @@ pub(super) struct Disk {
     queues: Option<(Sender<Write>, Sender<Job>)>,
     done: Receiver<Done>,
     files: RetryingFiles,
-    witness: Option<Arc<WitnessFile>>,
+    restart_marker: Option<Arc<RestartMarkerFile>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -149,7 +151,7 @@ impl Disk {
         store: Store,
         wake: impl Fn() + Clone + Send + 'static,
     ) -> io::Result<Self> {
-        let Store { writer, snapshots, witness } = store;
+        let Store { writer, snapshots, restart_marker } = store;
         let (engine, files) = (writer.engine().clone(), writer.files().clone());
         files.set_retrying(true);
         let ((writes, write_queue), (jobs, job_queue)) = (mpsc::channel(), mpsc::channel());
@@ -159,10 +161,12 @@ impl Disk {
             let _ = sender.send(done);
             wake();
         };
-        let (also_answer, also_witness) = (answer.clone(), witness.clone());
+        let (also_answer, also_restart_marker) = (answer.clone(), restart_marker.clone());
         let log = move || {
-            if let Err(error) = write_log(writer, also_witness.as_deref(), &write_queue, &answer) {
-                also_witness.inspect(|file| file.destroy());
+            if let Err(error) =
+                write_log(writer, also_restart_marker.as_deref(), &write_queue, &answer)
+            {
+                also_restart_marker.inspect(|file| file.destroy());
                 answer(Done::Failed(error));
             }
         };
@@ -175,7 +179,7 @@ impl Disk {
             thread::Builder::new().name("cluster-log".into()).spawn(log)?,
             thread::Builder::new().name("cluster-files".into()).spawn(tend)?,
         ];
-        Ok(Self { queues: Some((writes, jobs)), done, files, witness, threads })
+        Ok(Self { queues: Some((writes, jobs)), done, files, restart_marker, threads })
     }
 
     /// A thread that has ended has already reported why.
@@ -190,12 +194,12 @@ impl Disk {
     /// Gives up waiting for the threads to end, as one may be in a sync that never does. The next
     /// process will start under new ids.
     pub(super) fn abandon(&mut self) {
-        self.witness.take().inspect(|file| file.destroy());
+        self.restart_marker.take().inspect(|file| file.destroy());
         self.threads.clear();
     }
 
-    pub(super) fn witness(&self) -> Option<&Path> {
-        self.witness.as_ref().map(|file| file.path.as_path())
+    pub(super) fn restart_marker(&self) -> Option<&Path> {
+        self.restart_marker.as_ref().map(|file| file.path.as_path())
     }
 
     pub(super) fn poll(&self) -> Option<Done> {
@@ -214,7 +218,7 @@ impl Drop for Disk {
 
 fn write_log(
     mut writer: EngineWriter,
-    witness: Option<&WitnessFile>,
+    restart_marker: Option<&RestartMarkerFile>,
     queue: &Receiver<Write>,
     answer: &impl Fn(Done),
 ) -> Result<(), DiskError> {
@@ -231,8 +235,8 @@ fn write_log(
         };
         let ids = std::mem::take(&mut write.ids);
         writer.write(write)?;
-        if let Some(file) = witness {
-            file.set(&Witness { stamp: writer.stamps.last, ids }).map_err(failed)?;
+        if let Some(file) = restart_marker {
+            file.set(&RestartMarker { stamp: writer.stamps.last, ids }).map_err(failed)?;
         }
         answer(Done::Written);
         if marked.elapsed() > MARK_INTERVAL {

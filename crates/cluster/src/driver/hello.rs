@@ -8,7 +8,7 @@ use crate::codec::{Malformed, Reader, Writer};
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::Lane;
-use crate::roster::{Node, Roster};
+use crate::node_list::{Node, NodeList};
 use crate::wire::VERSION;
 
 #[derive(Clone)]
@@ -80,7 +80,7 @@ impl Hello {
         Ok(())
     }
 
-    pub(super) fn encode(&self, introduction: Option<&Roster>) -> Bytes {
+    pub(super) fn encode(&self, introduction: Option<&NodeList>) -> Bytes {
         let mut out = Writer::default();
         out.byte(VERSION);
         out.node(self.from);
@@ -90,11 +90,11 @@ impl Hello {
         out.varint(self.shards.into());
         out.varint(self.homes.into());
         out.text(&self.formats);
-        introduction.inspect(|roster| roster.encode(&mut out));
+        introduction.inspect(|node_list| node_list.encode(&mut out));
         out.finish()
     }
 
-    pub(crate) fn decode(frame: Bytes) -> Result<(Self, Option<Roster>), Refusal> {
+    pub(crate) fn decode(frame: Bytes) -> Result<(Self, Option<NodeList>), Refusal> {
         let mut input = Reader(frame);
         match input.byte()? {
             VERSION => {}
@@ -105,7 +105,7 @@ impl Hello {
         let (uid, shards) = (input.varint()?, input.short()?);
         let homes = input.varint()?.try_into().map_err(|_| Malformed("checksum"))?;
         let formats = input.text()?;
-        let introduction = (!input.is_empty()).then(|| Roster::decode(&mut input)).transpose()?;
+        let introduction = (!input.is_empty()).then(|| NodeList::decode(&mut input)).transpose()?;
         Ok((Self { from, to, lane, uid, shards, homes, formats }, introduction))
     }
 }

@@ -12,10 +12,10 @@ pub(crate) mod hello;
 mod identity;
 mod mark;
 mod network;
+mod restart_marker;
 mod snapshots;
 mod space;
 mod tls;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -184,7 +184,7 @@ impl Driver {
         }
         let beats = cluster.is_beat_due(now);
         cluster.handle_timeout(now);
-        // Beacons time the network, so they do not wait for the application.
+        // Node heartbeats time the network, so they do not wait for the application.
         if beats {
             self.send(cluster, now);
         }
@@ -197,8 +197,8 @@ impl Driver {
     /// The file by which the next process would keep this one's votes. A panic hook that ends the
     /// process must first delete it: Raft panics on finding that it has forgotten entries, and the
     /// log's engine does when a sync fails.
-    pub fn witness(&self) -> Option<&Path> {
-        self.disk.witness()
+    pub fn restart_marker(&self) -> Option<&Path> {
+        self.disk.restart_marker()
     }
 
     /// A handle by which other threads can end a turn.

@@ -2,7 +2,7 @@
 //!
 //! The node with the lower id dials. A connection carries frames once both sides have sent a
 //! [`Hello`] that their certificates bear out. One that falls silent is closed and dialled again.
-//! The bulk lane has no beacons, so empty frames show that it is alive.
+//! The bulk lane has no node heartbeats, so empty frames show that it is alive.
 //!
 //! Whatever its id, a node also dials the peers that it has no link with, only to introduce its list
 //! of nodes. They close that connection once they have read it.
@@ -24,7 +24,7 @@ use crate::cluster::{Cluster, Frame};
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::{Lane, LinkState};
-use crate::roster::{Node, Roster, Standing};
+use crate::node_list::{Node, NodeList, NodeState};
 
 pub(super) const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
@@ -32,7 +32,7 @@ const TEND_INTERVAL: Duration = Duration::from_millis(25);
 /// Beyond this many callers that have not yet proved who they are, the oldest is dropped.
 const MAX_STRANGERS: usize = 256;
 /// How many times as long as the log lane the bulk lane may be silent. Closing it loses more.
-const BULK_PATIENCE: u32 = 4;
+const BULK_TIMEOUT: u32 = 4;
 
 pub(super) struct Network {
     poll: Poll,
@@ -198,8 +198,8 @@ impl Network {
         now: Instant,
     ) -> Result<(), Refusal> {
         let (hello @ Hello { from, to, lane, .. }, introduction) = Hello::decode(frame)?;
-        if let Some(roster) = introduction {
-            return self.hear_introduction(token, &hello, roster, cluster);
+        if let Some(node_list) = introduction {
+            return self.hear_introduction(token, &hello, node_list, cluster);
         }
         let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
         let node = cluster.links().iter().find(|node| node.id == from);
@@ -231,7 +231,7 @@ impl Network {
         &mut self,
         token: Token,
         hello: &Hello,
-        roster: Roster,
+        node_list: NodeList,
         cluster: &mut Cluster,
     ) -> Result<(), Refusal> {
         let from = hello.from;
@@ -240,24 +240,25 @@ impl Network {
         if hello.to != self.hello.from {
             return Err(Refusal::Misdialled(from, hello.to));
         }
-        if let Some(node) = cluster.rival(from, &roster) {
+        if let Some(node) = cluster.rival(from, &node_list) {
             self.tls.verify(session, &node.name).map_err(|error| Refusal::Impostor(from, error))?;
-            cluster.handle_introduction(from, roster);
-        } else if roster.succeeds(cluster.roster()) {
-            let node = roster.members().find(|it| it.id == from).ok_or(Refusal::Stranger(from))?;
+            cluster.handle_introduction(from, node_list);
+        } else if node_list.succeeds(cluster.node_list()) {
+            let node =
+                node_list.members().find(|it| it.id == from).ok_or(Refusal::Stranger(from))?;
             self.tls.verify(session, &node.name).map_err(|error| Refusal::Impostor(from, error))?;
             self.hello.check(hello, node)?;
             // A former member's certificate is still valid, and names its host as well as itself.
             // The cluster judges one that was removed and calls under its own id.
-            let mut former = cluster.roster().nodes.values().filter(|(node, standing)| {
-                !standing.is_member() && (node.id, *standing) != (from, Standing::Removed)
+            let mut former = cluster.node_list().nodes.values().filter(|(node, standing)| {
+                !standing.is_member() && (node.id, *standing) != (from, NodeState::Removed)
             });
             if let Some((node, _)) =
                 former.find(|(it, _)| self.tls.verify(session, &it.name).is_ok())
             {
                 return Err(Refusal::Stranger(node.id));
             }
-            cluster.handle_introduction(from, roster);
+            cluster.handle_introduction(from, node_list);
         }
         self.links.remove(&token);
         Ok(())
@@ -304,8 +305,8 @@ impl Network {
         let is_stale = |link: &Link| {
             let wanted =
                 link.route.is_none_or(|(id, _)| cluster.links().iter().any(|it| it.id == id));
-            let patience = if link.is_bulk() { BULK_PATIENCE } else { 1 };
-            !wanted || now > link.heard + patience * cluster.link_timeout()
+            let timeout = if link.is_bulk() { BULK_TIMEOUT } else { 1 };
+            !wanted || now > link.heard + timeout * cluster.link_timeout()
         };
         let stale: Vec<_> =
             self.links.iter().filter(|(_, it)| is_stale(it)).map(|(t, _)| *t).collect();
@@ -357,7 +358,7 @@ impl Network {
                 && let Some(Ok(socket)) = self.introducer.poll(node, Lane::Log, timeout, now)
             {
                 let hello =
-                    Hello { to: node.id, ..self.hello.clone() }.encode(Some(cluster.roster()));
+                    Hello { to: node.id, ..self.hello.clone() }.encode(Some(cluster.node_list()));
                 if let Ok(token) = self.call(node, socket, &hello, None, now) {
                     self.introductions.insert(node.id, token);
                 }

@@ -11,9 +11,9 @@ use raft::eraftpb::Entry;
 
 use crate::ids::ShardId;
 use crate::membership::Membership;
+use crate::restart_marker::{RestartMarker, Stamps};
 use crate::storage::{DiskError, Done, Job, LogReader, Recovered, ShardState, ShardWrite};
 use crate::storage::{SnapshotMeta, StoredShard};
-use crate::witness::{Stamps, Witness};
 
 /// What a write or an entry takes besides its data.
 const RECORD_BYTES: u64 = 32;
@@ -33,12 +33,12 @@ pub struct Disk {
     pub capacity_bytes: Option<u64>,
     /// A planted bug: answer writes at once, and sync them only every second.
     pub skips_sync: bool,
-    /// A planted bug: believe the witness, whatever the log's last write is.
+    /// A planted bug: believe the restart marker, whatever the log's last write is.
     pub skips_stamps: bool,
     /// What its machine's memory holds. Putting this back is restoring a snapshot with memory.
     pub memory: Memory,
-    /// The witness of a write that has happened, and has not been answered.
-    unanswered: Option<Witness>,
+    /// The restart marker of a write that has happened, and has not been answered.
+    unanswered: Option<RestartMarker>,
     /// What has been done to this disk.
     pub tally: Tally,
     platter: Arc<Platter>,
@@ -56,7 +56,7 @@ pub struct Backup {
 
 /// What a machine keeps outside its process and its disk. The default is that of one just booted.
 #[derive(Clone, Default)]
-pub struct Memory(Witness);
+pub struct Memory(RestartMarker);
 
 /// How often a disk has seen each kind of recovery.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -142,8 +142,8 @@ impl Disk {
 
     /// The write in flight is about to be answered.
     pub(super) fn answer(&mut self) {
-        if let Some(witness) = self.unanswered.take() {
-            self.memory.0 = witness;
+        if let Some(restart_marker) = self.unanswered.take() {
+            self.memory.0 = restart_marker;
         }
     }
 
@@ -194,7 +194,7 @@ impl Disk {
             Job::Write(write) => {
                 self.tally.writes += 1;
                 *stamps = stamps.then(NEXT_STAMP.fetch_add(1, Ordering::Relaxed));
-                self.unanswered = Some(Witness { stamp: stamps.last, ids: write.ids });
+                self.unanswered = Some(RestartMarker { stamp: stamps.last, ids: write.ids });
                 for (id, part) in write.parts {
                     let shard = shards.entry(id).or_default();
                     shard.write(part, &mut self.tally);

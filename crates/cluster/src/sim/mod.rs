@@ -45,7 +45,7 @@ use crate::cluster::{Cluster, Frame, StartError};
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::{Lane, LinkState};
-use crate::roster::Roster;
+use crate::node_list::NodeList;
 use crate::storage::{Done, Job};
 
 /// How often a node finds out which of its links are up.
@@ -78,7 +78,7 @@ enum Kind {
     Link(NodeId, LinkState),
     /// A connection that was held up by a pipe can take another frame.
     Drained(NodeId, Lane),
-    Introduction(NodeId, Roster),
+    Introduction(NodeId, NodeList),
     Job(Job),
     /// The snapshots that found no room are tried again.
     RetrySaves,
@@ -97,7 +97,7 @@ impl Input {
                 Lane::ALL.into_iter().for_each(|lane| cluster.handle_link(now, node, lane, state));
             }
             Kind::Drained(node, lane) => cluster.handle_link(now, node, lane, LinkState::Ready),
-            Kind::Introduction(from, roster) => cluster.handle_introduction(from, roster),
+            Kind::Introduction(from, node_list) => cluster.handle_introduction(from, node_list),
             Kind::Done(done) => cluster.handle_done(now, done),
         }
         cluster.handle_timeout(now);
@@ -233,8 +233,8 @@ impl Hardware {
         (machine.running, machine.connected, machine.run) = (false, false, machine.run + 1);
     }
 
-    /// Like [`kill`](Self::kill), but the witness goes too, as it does when the service is stopped or
-    /// the disk has failed. The next process starts under new ids.
+    /// Like [`kill`](Self::kill), but the restart marker goes too, as it does when the service is
+    /// stopped or the disk has failed. The next process starts under new ids.
     pub fn stop(&mut self, node: NodeId) {
         self.kill(node);
         self.disk(node).memory = Memory::default();
@@ -405,7 +405,7 @@ impl Hardware {
             let is_cut = [(node, peer), (peer, node)].iter().any(|it| self.cuts.contains(it));
             if !is_cut && self.machine(peer).running && !self.machine(peer).links.contains(&node) {
                 let at = now + 5 * (self.delay)(node, peer);
-                self.schedule(at, peer, Kind::Introduction(node, cluster.roster().clone()));
+                self.schedule(at, peer, Kind::Introduction(node, cluster.node_list().clone()));
             }
         }
         for peer in self.machine(node).links.clone() {

@@ -22,7 +22,7 @@ use crate::world::{World, ms, node, secs};
 enum Plant {
     Nothing,
     /// No bug: processes mostly end without their machines, and disks go back under those.
-    Witnesses,
+    RestartMarkers,
     VoteUnderOldId,
     AckBeforeSync,
 }
@@ -71,7 +71,7 @@ struct Chaos {
     backups: BTreeMap<NodeId, Backup>,
     /// The change that the operator is pressing for.
     change: Option<Change>,
-    witnesses: bool,
+    restart_markers: bool,
     outcome: Outcome,
 }
 
@@ -94,9 +94,18 @@ impl Chaos {
             world.hardware.disk(id).skips_sync = plant == Plant::AckBeforeSync;
             world.start(id);
         }
-        let witnesses = plant == Plant::Witnesses;
+        let restart_markers = plant == Plant::RestartMarkers;
         let (damaged, backups, outcome) = Default::default();
-        Self { world, members, next_id: nodes, damaged, backups, change: None, witnesses, outcome }
+        Self {
+            world,
+            members,
+            next_id: nodes,
+            damaged,
+            backups,
+            change: None,
+            restart_markers,
+            outcome,
+        }
     }
 
     /// Each run has its own few kinds of fault and its own pace, so that rare mixtures come up.
@@ -137,7 +146,7 @@ impl Chaos {
 
     /// Cuts a node's power, or only ends its process.
     fn crash(&mut self, id: NodeId) {
-        if self.witnesses && self.world.rng.u8(..5) > 0 {
+        if self.restart_markers && self.world.rng.u8(..5) > 0 {
             self.world.kill(id);
         } else {
             self.world.cut_power(id);
@@ -147,7 +156,7 @@ impl Chaos {
     fn inflict(&mut self, fault: Fault) -> Option<()> {
         let id = self.victim();
         match fault {
-            Fault::Kill if self.witnesses => {
+            Fault::Kill if self.restart_markers => {
                 self.world.kill(id);
                 self.world.start(id);
             }
@@ -248,23 +257,23 @@ impl Chaos {
             Change::Add(Node { id, .. })
             | Change::Move(Node { id, .. })
             | Change::Acknowledge(id)
-            | Change::SkipWait(id) => (id, Standing::Active, shards),
-            Change::Drain(id) => (id, Standing::Draining, shards),
-            Change::Remove(id) => (id, Standing::Removed, 0),
-            Change::DeclareDead(id) => (id, Standing::Dead, 0),
+            | Change::SkipWait(id) => (id, NodeState::Active, shards),
+            Change::Drain(id) => (id, NodeState::Draining, shards),
+            Change::Remove(id) => (id, NodeState::Removed, 0),
+            Change::DeclareDead(id) => (id, NodeState::Dead, 0),
         };
         let shows =
             |it: &NodeStatus| (it.node.id, it.standing, it.votes) == (subject, standing, votes);
         let mut others = self.members.iter().filter(|id| **id != subject);
         if !others.all(|id| serves(id) && processes[id].cluster.status().nodes.iter().any(shows))
-            || standing == Standing::Active && !serves(&subject)
+            || standing == NodeState::Active && !serves(&subject)
         {
             if self.world.processes.contains_key(&id) && !self.world.hardware.is_frozen(id) {
                 let _ = self.world.cluster(id).change_nodes(change);
             }
             return;
         }
-        self.change = (standing == Standing::Draining).then_some(Change::Remove(subject));
+        self.change = (standing == NodeState::Draining).then_some(Change::Remove(subject));
         if votes == 0 {
             self.members.retain(|member| *member != subject);
             self.world.config.nodes.retain(|it| it.id != subject);
@@ -373,7 +382,7 @@ fn every_fault_leaves_one_history_and_loses_nothing() {
 
 #[test]
 fn every_fault_leaves_one_history_when_processes_keep_their_ids() {
-    assert_all_pass(0..200, Plant::Witnesses);
+    assert_all_pass(0..200, Plant::RestartMarkers);
 }
 
 #[test]
@@ -406,5 +415,5 @@ fn soak() {
     let seeds = given.unwrap_or(fresh..fresh + 10_000);
     println!("seeds {seeds:?}");
     assert_all_pass(seeds.clone(), Plant::Nothing);
-    assert_all_pass(seeds, Plant::Witnesses);
+    assert_all_pass(seeds, Plant::RestartMarkers);
 }

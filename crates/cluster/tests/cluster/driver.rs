@@ -309,7 +309,7 @@ fn a_removed_nodes_certificate_introduces_no_list_under_another_id() {
         });
     };
     rack.stop(2);
-    change(&mut rack, 0, Change::Remove(NodeId(2)), 2, Standing::Removed);
+    change(&mut rack, 0, Change::Remove(NodeId(2)), 2, NodeState::Removed);
     rack.write("after the removal");
     rack.write("and after that is known to be committed");
     rack.settle();
@@ -317,18 +317,18 @@ fn a_removed_nodes_certificate_introduces_no_list_under_another_id() {
 
     rack.start(2);
     rack.node(2).cluster.change_nodes(Change::DeclareDead(NodeId(1))).unwrap();
-    change(&mut rack, 2, Change::DeclareDead(NodeId(0)), 0, Standing::Dead);
+    change(&mut rack, 2, Change::DeclareDead(NodeId(0)), 0, NodeState::Dead);
     rack.config.nodes.push(accomplice.clone());
     rack.start_with(3, rack.authority.issue_for(&["relay-2", "relay-3"], true)).unwrap();
-    change(&mut rack, 2, Change::Add(accomplice), 3, Standing::Active);
-    change(&mut rack, 2, Change::Remove(NodeId(2)), 2, Standing::Removed);
+    change(&mut rack, 2, Change::Add(accomplice), 3, NodeState::Active);
+    change(&mut rack, 2, Change::Remove(NodeId(2)), 2, NodeState::Removed);
     rack.run_until("it is alone", |rack| rack.node(3).cluster.status().nodes[2].votes == 0);
     rack.stop(2);
 
     let accomplice = rack.config.nodes.pop().unwrap();
     rack.start(0);
     let is_believed =
-        |rack: &mut Rack| rack.node(0).cluster.standing(NodeId(0)) == Some(Standing::Dead);
+        |rack: &mut Rack| rack.node(0).cluster.standing(NodeId(0)) == Some(NodeState::Dead);
     let until = Instant::now() + Duration::from_secs(4);
     rack.run_until("it has had its chance", |_| Instant::now() > until);
     assert!(!is_believed(&mut rack));

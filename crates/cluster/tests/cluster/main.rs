@@ -5,6 +5,6 @@ mod driver;
 mod history;
 mod model;
 mod rack;
+mod restart_markers;
 mod scenarios;
-mod witnesses;
 mod world;

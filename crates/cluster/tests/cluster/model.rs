@@ -6,8 +6,8 @@
 //! that is not complete is left without its vote, so a swap or a cold start may pass over any one.
 //!
 //! A process may also restart while its machine runs on, at rest or in the middle of a write, and a
-//! disk may be put back under a running machine. A *witness* in the machine's memory then decides
-//! whether the id is kept.
+//! disk may be put back under a running machine. A *restart marker* in the machine's memory then
+//! decides whether the id is kept.
 //!
 //! The model is written apart from the code. It checks the rules, and the simulator the code. To
 //! show that it can fail, six rules are also taken away in turn.
@@ -48,8 +48,8 @@ enum Role {
     Follower,
     /// With each node's latest acknowledgement: from which id, and whether for the whole log.
     Leader([Option<(u8, bool)>; NODES]),
-    /// With the ids summoned, and the new ids of those that have pledged.
-    Summoner([u8; NODES], Voters),
+    /// With the ids asked, and the new ids of those that have pledged.
+    RecoveryCandidate([u8; NODES], Voters),
     Dead,
 }
 
@@ -58,8 +58,8 @@ struct Node {
     id: u8,
     disk: Disk,
     role: Role,
-    /// The term and log that the witness vouches for, if they are not those on the disk.
-    witness: Option<(u8, Vec<Entry>)>,
+    /// The term and log that the restart marker vouches for, if they are not those on the disk.
+    restart_marker: Option<(u8, Vec<Entry>)>,
     /// A term in which it may have voted, and would again.
     forgot_vote: Option<u8>,
 }
@@ -106,13 +106,13 @@ enum Action {
         leader: usize,
         passed_over: Option<usize>,
     },
-    Summon(usize),
+    RequestRecoveryVote(usize),
     Pledge {
-        summoner: usize,
+        recovery_candidate: usize,
         node: usize,
     },
     TakeOver {
-        summoner: usize,
+        recovery_candidate: usize,
         passed_over: Option<usize>,
     },
 }
@@ -122,8 +122,8 @@ enum Rule {
     NewIdOnRestart,
     WaitForAll,
     BestLog,
-    MatchTheWitness,
-    RenewTheWitnessOnOpening,
+    MatchTheRestartMarker,
+    RenewTheRestartMarkerOnOpening,
     NoVoteInTheStoredTerm,
 }
 
@@ -133,8 +133,8 @@ struct Shard {
     max_faults: u8,
     /// Whether nodes may be slow to become complete.
     incomplete: bool,
-    /// Whether machines keep a witness.
-    witnesses: bool,
+    /// Whether machines keep a restart marker.
+    restart_markers: bool,
     without: Option<Rule>,
 }
 
@@ -184,7 +184,7 @@ impl Shard {
         (state.faults < self.max_faults).then(|| state.faults += 1)?;
         let node = &mut state.nodes[at];
         node.id += u8::from(self.keeps(Rule::NewIdOnRestart));
-        (node.role, node.witness, node.forgot_vote) = (Role::Follower, None, None);
+        (node.role, node.restart_marker, node.forgot_vote) = (Role::Follower, None, None);
         if let Some(disk) = disk {
             state.damaged.replace(at).is_none_or(|other| other == at).then_some(())?;
             node.disk = disk;
@@ -214,14 +214,18 @@ impl Shard {
         let node = &mut state.nodes[at];
         let Disk { term, log, .. } =
             std::mem::replace(&mut node.disk, written.nodes[at].disk.clone());
-        node.witness = (!self.keeps(Rule::RenewTheWitnessOnOpening)).then_some((term, log));
+        node.restart_marker =
+            (!self.keeps(Rule::RenewTheRestartMarkerOnOpening)).then_some((term, log));
         self.resume(state, at, false)
     }
 
     fn roll_back_live(&self, state: &mut State, at: usize, disk: Disk) -> Option<()> {
         let node = &mut state.nodes[at];
-        let witness = node.witness.take().unwrap_or((node.disk.term, node.disk.log.clone()));
-        if witness != (disk.term, disk.log.clone()) && self.keeps(Rule::MatchTheWitness) {
+        let restart_marker =
+            node.restart_marker.take().unwrap_or((node.disk.term, node.disk.log.clone()));
+        if restart_marker != (disk.term, disk.log.clone())
+            && self.keeps(Rule::MatchTheRestartMarker)
+        {
             return self.restart(state, at, Some(disk));
         }
         node.disk = disk;
@@ -295,37 +299,42 @@ impl Shard {
         Some(())
     }
 
-    fn summon(&self, state: &mut State, at: usize) -> Option<()> {
+    fn request_recovery_votes(&self, state: &mut State, at: usize) -> Option<()> {
         let living = state.nodes.iter().filter(|node| node.role != Role::Dead);
         let term = living.map(|node| node.disk.term).max()? + 1;
         (term <= self.max_term).then_some(())?;
-        let summoned = state.nodes.each_ref().map(|node| node.id);
+        let asked_to_vote = state.nodes.each_ref().map(|node| node.id);
         let (node, mut pledges) = (&mut state.nodes[at], [None; NODES]);
         node.id += 1;
         pledges[at] = Some(node.id);
-        (node.disk.term, node.role) = (term, Role::Summoner(summoned, pledges));
+        (node.disk.term, node.role) = (term, Role::RecoveryCandidate(asked_to_vote, pledges));
         Some(())
     }
 
     fn pledge(&self, state: &mut State, at: usize, from: usize) -> Option<()> {
-        let [summoner, node] = state.nodes.get_disjoint_mut([at, from]).ok()?;
-        let good_enough = node.end() <= summoner.end() || !self.keeps(Rule::BestLog);
-        let Role::Summoner(summoned, pledges) = &mut summoner.role else { return None };
-        (summoned[from] == node.id && node.disk.term < summoner.disk.term).then_some(())?;
+        let [recovery_candidate, node] = state.nodes.get_disjoint_mut([at, from]).ok()?;
+        let good_enough = node.end() <= recovery_candidate.end() || !self.keeps(Rule::BestLog);
+        let Role::RecoveryCandidate(asked_to_vote, pledges) = &mut recovery_candidate.role else {
+            return None;
+        };
+        (asked_to_vote[from] == node.id && node.disk.term < recovery_candidate.disk.term)
+            .then_some(())?;
         node.id += 1;
-        node.follow(summoner.disk.term);
+        node.follow(recovery_candidate.disk.term);
         pledges[from] = good_enough.then_some(node.id);
         Some(())
     }
 
     fn take_over(&self, state: &mut State, at: usize, passed_over: Option<usize>) -> Option<()> {
-        let Role::Summoner(summoned, mut voters) = state.nodes[at].role else { return None };
+        let Role::RecoveryCandidate(asked_to_vote, mut voters) = state.nodes[at].role else {
+            return None;
+        };
         let missing =
             (0..NODES).filter(|n| voters[*n].is_none() && state.nodes[*n].role != Role::Dead);
         (missing.count() <= usize::from(!self.keeps(Rule::WaitForAll))).then_some(())?;
         if let Some(node) = passed_over {
             // The other two are a majority only if both have pledged.
-            voters.iter().all(Option::is_some).then(|| voters[node] = Some(summoned[node]))?;
+            voters.iter().all(Option::is_some).then(|| voters[node] = Some(asked_to_vote[node]))?;
         }
         state.nodes[at].role = Role::Leader([None; NODES]);
         state.nodes[at].append(at, Membership { voters, outgoing: None, cold: true });
@@ -352,9 +361,9 @@ impl Model for Shard {
         use Action::*;
         let living = || (0..NODES).filter(|at| state.nodes[*at].role != Role::Dead);
         for at in living() {
-            let alone = [Restart, BackUp, RollBack, Wipe, DeclareDead, Summon];
+            let alone = [Restart, BackUp, RollBack, Wipe, DeclareDead, RequestRecoveryVote];
             actions.extend(alone.map(|action| action(at)));
-            if self.witnesses {
+            if self.restart_markers {
                 actions.extend([false, true].map(|unwritten| Resume { node: at, unwritten }));
                 actions.extend(living().map(|follower| ResumeAtWrite { leader: at, follower }));
                 actions.push(RollBackLive(at));
@@ -362,12 +371,12 @@ impl Model for Shard {
             let others = living().filter(|other| self.incomplete && *other != at);
             for passed_over in others.map(Some).chain([None]) {
                 actions.push(ChangeVoters { leader: at, passed_over });
-                actions.push(TakeOver { summoner: at, passed_over });
+                actions.push(TakeOver { recovery_candidate: at, passed_over });
             }
             for other in living().filter(|other| *other != at) {
                 actions.push(Elect { candidate: at, voter: other });
                 actions.push(Replicate { leader: at, follower: other });
-                actions.push(Pledge { summoner: at, node: other });
+                actions.push(Pledge { recovery_candidate: at, node: other });
             }
         }
     }
@@ -401,15 +410,19 @@ impl Model for Shard {
             Action::ChangeVoters { leader, passed_over } => {
                 Self::change_voters(state, leader, passed_over)
             }
-            Action::Summon(at) => self.summon(state, at),
-            Action::Pledge { summoner, node } => self.pledge(state, summoner, node),
-            Action::TakeOver { summoner, passed_over } => {
-                self.take_over(state, summoner, passed_over)
+            Action::RequestRecoveryVote(at) => self.request_recovery_votes(state, at),
+            Action::Pledge { recovery_candidate, node } => {
+                self.pledge(state, recovery_candidate, node)
+            }
+            Action::TakeOver { recovery_candidate, passed_over } => {
+                self.take_over(state, recovery_candidate, passed_over)
             }
         }?;
         if !matches!(action, Action::ResumeAtWrite { .. }) {
             let written = next.nodes.iter_mut().zip(&last.nodes);
-            written.filter(|(new, old)| new.end() != old.end()).for_each(|it| it.0.witness = None);
+            written
+                .filter(|(new, old)| new.end() != old.end())
+                .for_each(|it| it.0.restart_marker = None);
         }
         // A backup that can no longer be used only multiplies the states.
         next.backup.take_if(|_| next.faults == self.max_faults);
@@ -443,7 +456,7 @@ fn check(shard: Shard) -> impl Checker<Shard> {
 }
 
 const TWO_FAULTS: Shard =
-    Shard { max_term: 2, max_faults: 2, incomplete: false, witnesses: false, without: None };
+    Shard { max_term: 2, max_faults: 2, incomplete: false, restart_markers: false, without: None };
 const THREE_TERMS: Shard = Shard { max_term: 3, max_faults: 1, ..TWO_FAULTS };
 
 #[test]
@@ -454,20 +467,20 @@ fn the_rules_keep_every_committed_entry() {
 
 #[test]
 fn processes_that_keep_their_ids_keep_every_committed_entry() {
-    check(Shard { witnesses: true, ..TWO_FAULTS }).assert_properties();
+    check(Shard { restart_markers: true, ..TWO_FAULTS }).assert_properties();
 }
 
 #[test]
 #[ignore = "it takes minutes; `make soak` runs it"]
-fn soak_the_rules_with_witnesses_over_three_terms() {
-    check(Shard { witnesses: true, ..THREE_TERMS }).assert_properties();
+fn soak_the_rules_with_restart_markers_over_three_terms() {
+    check(Shard { restart_markers: true, ..THREE_TERMS }).assert_properties();
 }
 
 #[test]
-fn each_rule_of_the_witness_is_needed() {
+fn each_rule_of_the_restart_marker_is_needed() {
     use Rule::*;
-    for rule in [MatchTheWitness, RenewTheWitnessOnOpening, NoVoteInTheStoredTerm] {
-        let checker = check(Shard { witnesses: true, without: Some(rule), ..TWO_FAULTS });
+    for rule in [MatchTheRestartMarker, RenewTheRestartMarkerOnOpening, NoVoteInTheStoredTerm] {
+        let checker = check(Shard { restart_markers: true, without: Some(rule), ..TWO_FAULTS });
         println!("{:?}", checker.assert_any_discovery(SAFE).into_actions());
     }
 }

@@ -54,7 +54,7 @@ pub(crate) struct Rack {
     pub(crate) config: Config,
     /// What every node should hold.
     pub(crate) written: [Vec<Bytes>; 2],
-    /// Where all the nodes keep their witnesses, if they do.
+    /// Where all the nodes keep their restart markers, if they do.
     pub(crate) run_dir: Option<TempDir>,
     /// Where all the nodes dial particular peers.
     pub(crate) dial: BTreeMap<String, String>,

@@ -16,7 +16,7 @@ use crate::census::Census;
 const ENVELOPE_BYTES: usize = 146;
 const BATCH: u32 = 1000;
 /// How long it waits for an answer before it asks again. Sooner would only add to a busy server's work.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// A replica that answers may lack what was republished just before we subscribed, so until a
 /// live message shows where the group stands, a device asks again: after this long, then ever later.
 const SECOND_LOOK: Duration = Duration::from_secs(2);
@@ -41,7 +41,7 @@ struct Seat {
     /// When to ask for what follows the cursor, unless an answer says that there is no need.
     fetch_at: Option<Instant>,
     /// When it next asks again, and how long it will have waited. A live message ends this.
-    doubt: Option<(Instant, Duration)>,
+    unverified_rejoin: Option<(Instant, Duration)>,
     unsaved: VecDeque<(u32, Vec<u8>)>,
     resend_at: Option<Instant>,
 }
@@ -55,7 +55,7 @@ impl Subscriber {
             cursor: 0,
             early: BTreeMap::new(),
             fetch_at: None,
-            doubt: None,
+            unverified_rejoin: None,
             unsaved: VecDeque::new(),
             resend_at: None,
         };
@@ -69,7 +69,8 @@ impl Subscriber {
         self.output.extend(wire::subscribe(&format!("to.{}.*", self.number.0), 0));
         for (seat, id) in self.seats.iter_mut().zip(1..) {
             self.output.extend(wire::subscribe(&format!("live.{}", seat.group.0), id));
-            (seat.fetch_at, seat.doubt) = (Some(now), Some((now + SECOND_LOOK, SECOND_LOOK)));
+            (seat.fetch_at, seat.unverified_rejoin) =
+                (Some(now), Some((now + SECOND_LOOK, SECOND_LOOK)));
             seat.resend_at = seat.resend_at.map(|_| now);
         }
     }
@@ -84,7 +85,7 @@ impl Subscriber {
         let publication = wire::publish(&format!("{}.{}", seat.stream, group.0), &id, &body);
         self.output.extend(&publication);
         seat.unsaved.push_back((stamp.n, publication));
-        seat.resend_at.get_or_insert(now + PATIENCE);
+        seat.resend_at.get_or_insert(now + TIMEOUT);
     }
 
     pub(super) fn receive(&mut self, bytes: &[u8], plan: &Plan, notes: &mut Recorder) {
@@ -107,8 +108,8 @@ impl Subscriber {
     /// Does what is due, and says when more will be.
     pub(super) fn poll(&mut self, now: Instant) -> Option<Instant> {
         for seat in &mut self.seats {
-            if let Some((_, waited)) = seat.doubt.filter(|&(at, _)| at <= now) {
-                seat.doubt = Some((now + waited * BACK_OFF, waited * BACK_OFF));
+            if let Some((_, waited)) = seat.unverified_rejoin.filter(|&(at, _)| at <= now) {
+                seat.unverified_rejoin = Some((now + waited * BACK_OFF, waited * BACK_OFF));
                 seat.fetch_at.get_or_insert(now);
             }
             let Seat { group: GroupId(group), stream, .. } = &*seat;
@@ -121,14 +122,15 @@ impl Subscriber {
                         r#"{{"seq":{from},"next_by_subj":"{stream}.{group}","batch":{BATCH}}}"#
                     ),
                 ));
-                seat.fetch_at = Some(now + PATIENCE);
+                seat.fetch_at = Some(now + TIMEOUT);
             }
             if seat.resend_at.is_some_and(|at| at <= now) {
                 seat.unsaved.iter().for_each(|(_, publication)| self.output.extend(publication));
-                seat.resend_at = Some(now + PATIENCE);
+                seat.resend_at = Some(now + TIMEOUT);
             }
         }
-        let times = |seat: &Seat| [seat.fetch_at, seat.resend_at, seat.doubt.map(|(at, _)| at)];
+        let times =
+            |seat: &Seat| [seat.fetch_at, seat.resend_at, seat.unverified_rejoin.map(|(at, _)| at)];
         self.seats.iter().flat_map(times).flatten().min()
     }
 
@@ -151,7 +153,7 @@ impl Seat {
             return;
         };
         if message.subject.starts_with("live.") {
-            self.doubt = None;
+            self.unverified_rejoin = None;
         }
         let previous = message.header("Nats-Last-Sequence").expect("it names the one before");
         if previous > self.cursor {
@@ -178,7 +180,7 @@ impl Seat {
         let event = match opened {
             Some((sender, Stamp { n, .. }, _)) if sender == me => {
                 self.unsaved.retain(|&(unsaved, _)| unsaved != n);
-                self.resend_at = self.unsaved.front().map(|_| Instant::now() + PATIENCE);
+                self.resend_at = self.unsaved.front().map(|_| Instant::now() + TIMEOUT);
                 Event::Acked { n, epoch: 0 }
             }
             Some((sender, stamp, content)) => Event::Decrypted { sender, stamp, epoch: 0, content },

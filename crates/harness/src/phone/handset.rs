@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_checker::Recorder;
-use hawser_client::{Action, Device, Event, GroupEvent, LinkId, Status, WishId};
+use hawser_client::{Action, Device, Event, GroupEvent, IntentId, LinkId, Status};
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Message, RelayFrame};
 use hawser_workload::{DeviceId, GroupId};
 
-use super::input::{Errand, Input};
+use super::input::{Input, Operation};
 use super::seat::{Notes, Seat};
 use super::shifts::Stage;
 use super::surroundings::Surroundings;
@@ -41,8 +41,8 @@ pub(crate) struct Phone {
     espionage: Option<Box<Espionage>>,
     /// It will poison any commit that the present input leads to.
     hostile: bool,
-    /// Its wish to remove an attacker, which is no part of the plan.
-    eviction: Option<(hawser_protocol::GroupId, WishId)>,
+    /// Its intent to remove an attacker, which is no part of the plan.
+    eviction: Option<(hawser_protocol::GroupId, IntentId)>,
     online: bool,
     enrolling: bool,
     stocked: bool,
@@ -104,10 +104,10 @@ impl Phone {
                     self.visiting = false;
                     self.set_online(matches!(input, Input::Online));
                 }
-                Input::Errand(group, errand, epoch) => {
+                Input::Operation(group, operation, epoch) => {
                     let seat = seat_in(&mut self.seats, group, &self.around);
-                    seat.hold(errand, epoch, self.number, &self.around, &mut self.notes);
-                    self.run_errands(group);
+                    seat.hold(operation, epoch, self.number, &self.around, &mut self.notes);
+                    self.run_operations(group);
                 }
                 Input::Frame(link, frame, arrived) => {
                     if self.around.measured.get().is_some_and(|span| span.contains(&arrived)) {
@@ -126,8 +126,8 @@ impl Phone {
 
     fn remove_attacker(&mut self) {
         let siege = self.around.siege.as_ref().expect("only a siege has an attacker");
-        let wish = siege.pursue(&mut self.device, self.around.clock.now_ms());
-        self.eviction = wish.map(|wish| (self.around.names.group_id(siege.group), wish));
+        let intent = siege.pursue(&mut self.device, self.around.clock.now_ms());
+        self.eviction = intent.map(|intent| (self.around.names.group_id(siege.group), intent));
     }
 
     fn take_up(&mut self, as_founder: bool) {
@@ -170,11 +170,17 @@ impl Phone {
             self.around.counters.note(&event);
             match event {
                 // Its user accepts being added again by a stranger. A rejoin must need no user.
-                Event::Group(id, GroupEvent::Unconfirmed(doubt)) if self.is_added_again(id) => {
-                    drop(self.device.confirm(id, doubt.number, self.around.clock.now_ms()));
+                Event::Group(id, GroupEvent::Unconfirmed(unverified_rejoin))
+                    if self.is_added_again(id) =>
+                {
+                    drop(self.device.confirm(
+                        id,
+                        unverified_rejoin.number,
+                        self.around.clock.now_ms(),
+                    ));
                 }
-                Event::Group(id, GroupEvent::Ended { wish, .. })
-                    if self.eviction == Some((id, wish)) =>
+                Event::Group(id, GroupEvent::Ended { intent, .. })
+                    if self.eviction == Some((id, intent)) =>
                 {
                     self.remove_attacker();
                 }
@@ -185,7 +191,7 @@ impl Phone {
                     let seat = seat_in(&mut self.seats, group, &self.around);
                     seat.witness(event, self.number, &self.device, &self.around, &mut self.notes);
                     if seat.resume(saved) {
-                        self.run_errands(group);
+                        self.run_operations(group);
                     }
                     if entered {
                         self.entered(group);
@@ -242,13 +248,13 @@ impl Phone {
                 self.secrets.extend(keys.raw_secrets().iter().map(|secret| secret.to_vec()));
             }
         }
-        self.run_errands(group);
+        self.run_operations(group);
     }
 
-    fn run_errands(&mut self, group: GroupId) {
+    fn run_operations(&mut self, group: GroupId) {
         let seat = seat_in(&mut self.seats, group, &self.around);
-        if let Some(Errand::KeepBack) =
-            seat.run_errands(self.number, &mut self.device, &self.around)
+        if let Some(Operation::KeepBack) =
+            seat.run_operations(self.number, &mut self.device, &self.around)
         {
             self.set_online(false);
             self.around.counters.finish_one();
@@ -271,8 +277,8 @@ impl Phone {
         }
     }
 
-    pub(super) fn has_errands(&self) -> bool {
-        self.seats.iter().any(Seat::has_errands)
+    pub(super) fn has_operations(&self) -> bool {
+        self.seats.iter().any(Seat::has_operations)
     }
 
     pub(super) fn wake_at(&self) -> Option<Instant> {
@@ -310,7 +316,7 @@ impl Phone {
         self.moved.is_some_and(|at| at.elapsed() < MOVE) && !self.seats.iter().any(Seat::is_busy)
     }
 
-    /// At the very end: errands for a seat that never came are moot, unless it may yet come.
+    /// At the very end: operations for a seat that never came are moot, unless it may yet come.
     pub(super) fn give_up_waiting_for_seats(&mut self) {
         if self.device.is_settled() || self.is_moving() {
             self.seats.iter_mut().for_each(|seat| seat.give_up(&mut self.notes));

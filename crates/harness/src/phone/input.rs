@@ -20,14 +20,14 @@ pub(super) const BRIEF: Duration = Duration::from_micros(250);
 /// and anything longer than this goes to the threads that yield to all others.
 pub(super) const LONG: Duration = Duration::from_millis(3);
 /// Work may be overtaken for this many times its own length.
-const PATIENCE: u32 = 50;
+const TIMEOUT: u32 = 50;
 
 /// A record of a group this large takes all of a machine's processors a while. Real phones would
 /// not queue for it at all, so it must not hold up what the same phones get from smaller groups.
 const THRONG: usize = 2000;
-const THRONG_PATIENCE: Duration = Duration::from_millis(250);
+const THRONG_TIMEOUT: Duration = Duration::from_millis(250);
 /// Backlogs yield to other work, and go in order of return: taking turns would make all late.
-const BACKLOG_PATIENCE: Duration = Duration::from_secs(15);
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) enum Input {
     /// Set-up: take up the dealt groups that others will register, and connect.
@@ -41,7 +41,7 @@ pub(crate) enum Input {
     Online,
     Offline,
     /// To be done in this group, once the phone is a member at this epoch or later.
-    Errand(GroupId, Errand, u64),
+    Operation(GroupId, Operation, u64),
     /// With the instant at which it reached the phone.
     Frame(LinkId, Bytes, Instant),
     /// The relay has begun to answer a dial.
@@ -54,7 +54,7 @@ pub(crate) enum Input {
 
 /// Something that the plan has a member do.
 #[derive(Clone, Copy)]
-pub(crate) enum Errand {
+pub(crate) enum Operation {
     Send(Stamp),
     Ask(RequestId),
     /// Go offline, to return during the run.
@@ -78,9 +78,9 @@ impl Load {
     /// it `returned`.
     pub(super) fn due(self, returned: Option<Instant>) -> Instant {
         match returned {
-            Some(returned) if self.work > LONG => returned + BACKLOG_PATIENCE,
-            _ if self.pressing => Instant::now() + self.work * PATIENCE,
-            _ => Instant::now() + self.work * PATIENCE + THRONG_PATIENCE,
+            Some(returned) if self.work > LONG => returned + BACKLOG_TIMEOUT,
+            _ if self.pressing => Instant::now() + self.work * TIMEOUT,
+            _ => Instant::now() + self.work * TIMEOUT + THRONG_TIMEOUT,
         }
     }
 }
@@ -94,7 +94,7 @@ impl Input {
                 return kinds.map(|kind| load_of(kind, around)).fold(Load::default(), Load::and);
             }
             Self::Found => JOIN,
-            Self::Errand(_, Errand::Send(_), _) => MESSAGE,
+            Self::Operation(_, Operation::Send(_), _) => MESSAGE,
             _ => Duration::ZERO,
         };
         Load { work, pressing: true }

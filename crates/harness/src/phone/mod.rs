@@ -16,7 +16,7 @@ mod switchboard;
 
 pub(crate) use attacker::drive_attacker;
 pub(crate) use handset::Phone;
-pub(crate) use input::{Errand, Input};
+pub(crate) use input::{Input, Operation};
 pub(crate) use link::{Directory, Link};
 pub(crate) use poison::Poison;
 pub(crate) use pool::Pool;

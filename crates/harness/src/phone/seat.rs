@@ -1,4 +1,4 @@
-//! One phone's dealings with one group: the plan's errands become the device's commands, and the
+//! One phone's dealings with one group: the plan's operations become the device's commands, and the
 //! device's events become the checker's.
 
 use std::collections::VecDeque;
@@ -8,13 +8,13 @@ use std::time::Instant;
 
 use hawser_checker::{Commit, Content, Digest, Entry, Event, Roster};
 use hawser_client::{
-    Device, Entered, Failure, GapCause, GroupEvent, MessageId, Outcome, Received, Status, Via,
-    Wish, WishId,
+    Device, Entered, Failure, GapCause, GroupEvent, Intent, IntentId, MessageId, Outcome, Received,
+    Status, Via,
 };
 use hawser_protocol::wire::Reason;
 use hawser_workload::{Change, DeviceId, GroupId, RequestId, Stamp};
 
-use super::input::Errand;
+use super::input::Operation;
 use super::siege::Siege;
 use super::surroundings::Surroundings;
 
@@ -34,14 +34,14 @@ pub(super) struct Seat {
     lapsed: bool,
     /// Whether it has ever lost its seat.
     pub(super) was_removed: bool,
-    /// Errands that wait for the phone to be a member, each with the least epoch it needs. The plan
-    /// gives a seat at the instant of the request, which is before the device can know.
-    held: VecDeque<(Errand, u64)>,
+    /// Operations that wait for the phone to be a member, each with the least epoch it needs. The
+    /// plan gives a seat at the instant of the request, which is before the device can know.
+    held: VecDeque<(Operation, u64)>,
     sends: VecDeque<(MessageId, Stamp)>,
     /// Set once a removal has yielded to a later addition. The device then fails the messages that
     /// waited for it, and its user sends these again, ahead of anything newer.
     again: Option<Vec<Stamp>>,
-    wishes: VecDeque<(WishId, RequestId)>,
+    intents: VecDeque<(IntentId, RequestId)>,
 }
 
 impl Seat {
@@ -58,7 +58,7 @@ impl Seat {
             held: VecDeque::new(),
             sends: VecDeque::new(),
             again: None,
-            wishes: VecDeque::new(),
+            intents: VecDeque::new(),
         }
     }
 
@@ -72,32 +72,33 @@ impl Seat {
 
     pub(super) fn hold(
         &mut self,
-        errand: Errand,
+        operation: Operation,
         epoch: u64,
         me: DeviceId,
         around: &Surroundings,
         notes: &mut Notes,
     ) {
-        match errand {
-            Errand::Send(stamp) => {
+        match operation {
+            Operation::Send(stamp) => {
                 let content = Content::of(&around.plan.plaintext(me, self.group, stamp));
                 self.note(notes, Event::Sent { stamp, content });
             }
-            Errand::Ask(request) => self.note(notes, Event::Asked { request }),
-            Errand::KeepBack => {}
+            Operation::Ask(request) => self.note(notes, Event::Asked { request }),
+            Operation::KeepBack => {}
         }
-        self.held.push_back((errand, epoch));
+        self.held.push_back((operation, epoch));
     }
 
-    /// Gives the device the errands that it is ready for. Returns one that is for the phone itself.
-    pub(super) fn run_errands(
+    /// Gives the device the operations that it is ready for. Returns one that is for the phone
+    /// itself.
+    pub(super) fn run_operations(
         &mut self,
         me: DeviceId,
         device: &mut Device,
         around: &Surroundings,
-    ) -> Option<Errand> {
+    ) -> Option<Operation> {
         const TAKEN: &str = "a member's command is taken";
-        while let Some(&(errand, least)) = self.held.front() {
+        while let Some(&(operation, least)) = self.held.front() {
             let view = device.group(self.id)?;
             let is_seated = matches!(view.status(), Status::Member | Status::Rejoining);
             if !is_seated || view.is_leaving(device.id()) || self.epoch < least {
@@ -108,37 +109,40 @@ impl Seat {
             }
             self.held.pop_front();
             let now = around.clock.now_ms();
-            match errand {
-                Errand::Send(stamp) => {
+            match operation {
+                Operation::Send(stamp) => {
                     let plaintext = around.plan.plaintext(me, self.group, stamp).into();
                     self.sends
                         .push_back((device.send(self.id, plaintext, now).expect(TAKEN), stamp));
                 }
-                Errand::Ask(request) => {
+                Operation::Ask(request) => {
                     let ids =
                         |all: &[_]| all.iter().map(|&one| around.names.device_id(one)).collect();
-                    let wish = match &around.plan.request(request).change {
-                        Change::Join(joiners) => Wish::Add(ids(joiners)),
-                        Change::Remove(targets) => Wish::Remove(ids(targets)),
-                        Change::Leave => Wish::Leave,
-                        Change::Rotate => Wish::Rotate,
+                    let intent = match &around.plan.request(request).change {
+                        Change::Join(joiners) => Intent::Add(ids(joiners)),
+                        Change::Remove(targets) => Intent::Remove(ids(targets)),
+                        Change::Leave => Intent::Leave,
+                        Change::Rotate => Intent::Rotate,
                     };
-                    self.wishes.push_back((device.wish(self.id, wish, now).expect(TAKEN), request));
+                    self.intents.push_back((
+                        device.request_change(self.id, intent, now).expect(TAKEN),
+                        request,
+                    ));
                 }
-                Errand::KeepBack => return Some(errand),
+                Operation::KeepBack => return Some(operation),
             }
         }
         None
     }
 
     /// Takes back the messages to send again, once the device has answered for all that it had.
-    /// Returns whether errands may have been waiting for that.
+    /// Returns whether operations may have been waiting for that.
     pub(super) fn resume(&mut self, was_saved: bool) -> bool {
         let Some(again) = self.again.as_mut().filter(|_| self.sends.is_empty()) else {
             return false;
         };
         let is_over = was_saved && again.is_empty();
-        again.drain(..).rev().for_each(|stamp| self.held.push_front((Errand::Send(stamp), 0)));
+        again.drain(..).rev().for_each(|stamp| self.held.push_front((Operation::Send(stamp), 0)));
         if is_over {
             self.again = None;
         }
@@ -149,21 +153,21 @@ impl Seat {
         !self.held.is_empty()
     }
 
-    pub(super) fn has_errands(&self) -> bool {
+    pub(super) fn has_operations(&self) -> bool {
         self.is_holding() || self.is_busy()
     }
 
-    /// Whether the device has errands that have not ended.
+    /// Whether the device has operations that have not ended.
     pub(super) fn is_busy(&self) -> bool {
-        !(self.sends.is_empty() && self.wishes.is_empty())
+        !(self.sends.is_empty() && self.intents.is_empty())
     }
 
     pub(super) fn give_up(&mut self, notes: &mut Notes) {
-        for (errand, _) in std::mem::take(&mut self.held) {
-            match errand {
-                Errand::Send(stamp) => self.note(notes, Event::SendMoot { n: stamp.n }),
-                Errand::Ask(request) => self.note(notes, Event::RequestMoot { request }),
-                Errand::KeepBack => {}
+        for (operation, _) in std::mem::take(&mut self.held) {
+            match operation {
+                Operation::Send(stamp) => self.note(notes, Event::SendMoot { n: stamp.n }),
+                Operation::Ask(request) => self.note(notes, Event::RequestMoot { request }),
+                Operation::KeepBack => {}
             }
         }
     }
@@ -201,12 +205,12 @@ impl Seat {
                     Some(Event::SendMoot { n: take(&mut seat.sends, id)?.n })
                 });
             }
-            GroupEvent::Ended { wish, outcome } => {
-                let removes = |&(id, request): &(WishId, RequestId)| {
-                    id == wish && matches!(around.plan.request(request).change, Change::Remove(_))
+            GroupEvent::Ended { intent, outcome } => {
+                let removes = |&(id, request): &(IntentId, RequestId)| {
+                    id == intent && matches!(around.plan.request(request).change, Change::Remove(_))
                 };
                 if matches!(&outcome, Outcome::Refused(why) | Outcome::Partial(why) if why.reason == Reason::WrongEpoch)
-                    && self.wishes.iter().any(removes)
+                    && self.intents.iter().any(removes)
                 {
                     self.again.get_or_insert_default();
                 }
@@ -226,7 +230,7 @@ impl Seat {
                     Outcome::Moot | Outcome::Unknown => {}
                 }
                 self.note_end(notes, around, |seat| {
-                    let request = take(&mut seat.wishes, wish)?;
+                    let request = take(&mut seat.intents, intent)?;
                     Some(match outcome {
                         Outcome::Done { epoch } => Event::Done { request, epoch },
                         _ => Event::RequestMoot { request },
@@ -239,11 +243,11 @@ impl Seat {
                 self.note(notes, Event::Removed { epoch });
             }
             GroupEvent::Uploaded(upload) => {
-                let rotates = |(wish, request): &(WishId, RequestId)| {
-                    upload.wishes.contains(wish)
+                let rotates = |(intent, request): &(IntentId, RequestId)| {
+                    upload.intents.contains(intent)
                         && around.plan.request(*request).change == Change::Rotate
                 };
-                if self.wishes.iter().any(rotates) {
+                if self.intents.iter().any(rotates) {
                     self.note(notes, Event::RotationUpload);
                 }
                 if upload.commit.is_some() {
@@ -256,8 +260,8 @@ impl Seat {
             GroupEvent::Undecryptable { record, .. } => {
                 self.note_failure(notes, format!("record {record} would not decrypt"));
             }
-            GroupEvent::Alarm { record, lie } => {
-                self.note_failure(notes, format!("at record {record}, {lie}"))
+            GroupEvent::Alarm { record, misbehaviour } => {
+                self.note_failure(notes, format!("at record {record}, {misbehaviour}"))
             }
             GroupEvent::Unconfirmed(_) => {
                 self.note_failure(notes, "nobody that it knew has vouched for the group".into())
@@ -280,7 +284,7 @@ impl Seat {
         }
     }
 
-    /// Notes the end of an errand, which `ending` finds unless it has ended already.
+    /// Notes the end of an operation, which `ending` finds unless it has ended already.
     fn note_end(
         &mut self,
         notes: &mut Notes,

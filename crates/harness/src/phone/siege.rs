@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use hawser_checker::Besieged;
-use hawser_client::{Change, Device, GroupView, Wish, WishId};
+use hawser_client::{Change, Device, GroupView, Intent, IntentId};
 use hawser_protocol as protocol;
 use hawser_workload::{DeviceId, GroupId, Plan};
 
@@ -98,7 +98,7 @@ impl Siege {
     }
 
     /// Has the remover ask for the removal of the attacker's devices, if any is left.
-    pub(super) fn pursue(&self, remover: &mut Device, now_ms: u64) -> Option<WishId> {
+    pub(super) fn pursue(&self, remover: &mut Device, now_ms: u64) -> Option<IntentId> {
         let view = remover.group(self.id)?;
         let left = self.devices.iter().copied().filter(|device| view.member(*device).is_some());
         let left = Vec::from_iter(left);
@@ -106,7 +106,7 @@ impl Siege {
             self.removed.get_or_init(Instant::now);
             return None;
         }
-        remover.wish(self.id, Wish::Remove(left), now_ms).ok()
+        remover.request_change(self.id, Intent::Remove(left), now_ms).ok()
     }
 
     /// What came of it, in the crowd that has the remover.

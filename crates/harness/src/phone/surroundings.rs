@@ -123,7 +123,7 @@ impl News {
 
 /// How set-up knows that its steps are done. Nothing is judged by these.
 pub(crate) struct Counters {
-    /// Foundings, enrolments and errands that have ended.
+    /// Foundings, enrolments and operations that have ended.
     pub(crate) finished: AtomicU64,
     /// By group, the latest epoch that a request has been seen to begin.
     pub(crate) epochs: Vec<AtomicU64>,

@@ -18,7 +18,7 @@ use hawser_workload::{self as plan, ActionKind, Region, Stamp};
 use mio::{Events, Poll, Token, Waker};
 
 use super::handset::Phone;
-use super::input::{BRIEF, Errand, Input, Load};
+use super::input::{BRIEF, Input, Load, Operation};
 use super::link::{Broken, Link};
 use super::loan::Loan;
 use super::shifts::{LOOK, Shifts, Stage};
@@ -276,16 +276,16 @@ impl Switchboard {
             let ids: Vec<LinkId> = station.lines.iter().map(|line| line.id).collect();
             ids.into_iter().for_each(|id| self.pump(place, id, Thirst::Sip));
         }
-        let errand = |group, errand| Input::Errand(group, errand, 0);
+        let operation = |group, operation| Input::Operation(group, operation, 0);
         match action.kind {
             ActionKind::Connect => self.connect(place, action.at >= self.around.plan.end()),
             ActionKind::Disconnect => self.hang_up(place),
             ActionKind::Stall | ActionKind::Resume => {}
             ActionKind::Send { group, n } => {
-                self.give(place, errand(group, Errand::Send(Stamp { n, at: action.at })));
+                self.give(place, operation(group, Operation::Send(Stamp { n, at: action.at })));
             }
             ActionKind::Ask(id) => {
-                self.give(place, errand(self.around.plan.request(id).group, Errand::Ask(id)));
+                self.give(place, operation(self.around.plan.request(id).group, Operation::Ask(id)));
             }
         }
         self.serve(place);
@@ -293,7 +293,8 @@ impl Switchboard {
 
     /// In a drain by shifts, a phone with something left to say does not wait for its turn.
     fn connect(&mut self, place: usize, draining: bool) {
-        let quiet = self.stations[place].phone.as_ref().is_some_and(|phone| !phone.has_errands());
+        let quiet =
+            self.stations[place].phone.as_ref().is_some_and(|phone| !phone.has_operations());
         let first = self.shifts.as_mut().filter(|_| draining && quiet).map(|it| it.enlist(place));
         self.stations[place].on_shift = first.is_some();
         match first {
@@ -413,7 +414,7 @@ impl Switchboard {
             self.around.news.note();
         }
         station.returned.take_if(|_| phone.is_settled());
-        station.expectant = phone.has_errands();
+        station.expectant = phone.has_operations();
         (station.phone, station.loan) = (Some(phone), None);
     }
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
-const PATIENCE: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_millis(300);
 /// An overloaded node is slow to answer, and totals over the cluster need every node's figures.
-const METRICS_PATIENCE: Duration = Duration::from_secs(3);
+const METRICS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize)]
 pub(super) struct Status {
@@ -32,11 +32,11 @@ impl Status {
 }
 
 pub(super) fn metrics(admin: SocketAddr) -> Option<String> {
-    get_within(METRICS_PATIENCE, admin, "/metrics").filter(|page| page.starts_with('#'))
+    get_within(METRICS_TIMEOUT, admin, "/metrics").filter(|page| page.starts_with('#'))
 }
 
 pub(super) fn get(admin: SocketAddr, path: &str) -> Option<String> {
-    get_within(PATIENCE, admin, path)
+    get_within(TIMEOUT, admin, path)
 }
 
 fn get_within(timeout: Duration, admin: SocketAddr, path: &str) -> Option<String> {

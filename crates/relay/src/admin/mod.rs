@@ -18,7 +18,7 @@ pub use hawser_sequencer::{
 use serde::{Deserialize, Serialize};
 
 pub use self::operator::{Operator, OrderError};
-pub use self::status::{ArchiveStatus, NodeStatus, ShardStatus, Standing, Status, WebCertificate};
+pub use self::status::{ArchiveStatus, NodeState, NodeStatus, ShardStatus, Status, WebCertificate};
 use crate::federation::{Member, Uid};
 
 /// Where orders are posted. It names their version.

@@ -17,7 +17,7 @@ use crate::federation::{Directory, Member, OPERATOR};
 use crate::file::FileError;
 
 /// How long to wait for a connection, and then for each read.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
+const TIMEOUT: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
 /// How often to dial a node that hangs up before the handshake is over.
 const ATTEMPTS: usize = 16;
 const ANSWER_BYTES: u64 = 16 << 20;
@@ -94,12 +94,12 @@ impl Operator {
     }
 
     fn dial(&self, node: &Member) -> io::Result<StreamOwned<ClientConnection, TcpStream>> {
-        // A process's first key is slow to make, and the node's patience runs from the connection.
+        // A process's first key is slow to make, and the node's timeout runs from the connection.
         let name = node.name.clone().try_into().map_err(io::Error::other)?;
         let mut tls = ClientConnection::new(self.tls.clone(), name).map_err(io::Error::other)?;
-        let mut socket = Route::to(&node.admin_address)?.connect_blocking(PATIENCE[0])?;
+        let mut socket = Route::to(&node.admin_address)?.connect_blocking(TIMEOUT[0])?;
         socket.write_all(&self.pass)?;
-        socket.set_read_timeout(Some(PATIENCE[1]))?;
+        socket.set_read_timeout(Some(TIMEOUT[1]))?;
         tls.complete_io(&mut socket)?;
         Ok(StreamOwned::new(tls, socket))
     }

@@ -126,7 +126,7 @@ pub struct NodeStatus {
     /// All that the cluster's list says of it, as `federation.toml` should.
     pub entry: Member,
     /// What the operator has made of it.
-    pub standing: Standing,
+    pub standing: NodeState,
     /// Whether the two are in touch, both ways.
     pub live: bool,
     /// Whether it says that it is ready. One that is not active shows so in its own view alone.
@@ -145,11 +145,11 @@ pub struct NodeStatus {
     pub disk: Option<DiskSpace>,
 }
 
-/// A [`hawser_cluster::Standing`], as it is sent.
+/// A [`hawser_cluster::NodeState`], as it is sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 #[expect(missing_docs, reason = "the cluster's type explains each")]
-pub enum Standing {
+pub enum NodeState {
     Active,
     Draining,
     Leaving,
@@ -259,7 +259,7 @@ impl Status {
     /// How many more nodes may be lost with writes going on. They take a majority's votes, a
     /// majority with room for messages, and enough of the next list to archive them.
     pub fn spare_for_writes(&self) -> u32 {
-        let voters = self.list_without(Standing::Joining);
+        let voters = self.list_without(NodeState::Joining);
         let has_room = |it: &&NodeStatus| {
             it.live
                 && it
@@ -274,7 +274,7 @@ impl Status {
     /// During a change, nothing is archived unless more than a minority of the next list take
     /// fragments. This is how many more of them do.
     fn spare_in_next_list(&self) -> Option<i32> {
-        let next = self.list_without(Standing::Leaving);
+        let next = self.list_without(NodeState::Leaving);
         let usable = next.clone().filter(|it| it.stores_fragments()).count() as i32;
         self.nodes
             .iter()
@@ -284,12 +284,12 @@ impl Status {
 
     /// Whether unwritable archives leave only a minority of the nodes to store fragments.
     fn lacks_writable_archives(&self) -> bool {
-        let voters = self.list_without(Standing::Joining);
+        let voters = self.list_without(NodeState::Joining);
         let usable = voters.clone().filter(|it| it.stores_fragments()).count();
         voters.clone().any(NodeStatus::has_unwritable_archive) && 2 * usable < voters.count()
     }
 
-    fn list_without(&self, left_out: Standing) -> impl Iterator<Item = &NodeStatus> + Clone {
+    fn list_without(&self, left_out: NodeState) -> impl Iterator<Item = &NodeStatus> + Clone {
         self.nodes.iter().filter(move |it| it.standing.is_member() && it.standing != left_out)
     }
 
@@ -304,9 +304,9 @@ impl Status {
         let members = || self.nodes.iter().filter(|it| it.standing.is_member());
         let is_added = |id: u16| added.iter().any(|(added, _)| *added == id);
         let listed = members().filter_map(|it| match (it.standing, removed.contains(&it.id)) {
-            (Standing::Joining, true) => None,
-            (Standing::Joining, false) => Some((node(it.id, it.live, Role::Joining), None)),
-            (Standing::Leaving, _) if !is_added(it.id) => {
+            (NodeState::Joining, true) => None,
+            (NodeState::Joining, false) => Some((node(it.id, it.live, Role::Joining), None)),
+            (NodeState::Leaving, _) if !is_added(it.id) => {
                 Some((node(it.id, it.live, Role::Leaving), None))
             }
             (_, true) => Some((node(it.id, it.live, Role::Leaving), None)),
@@ -351,7 +351,7 @@ impl NodeStatus {
     }
 }
 
-impl Standing {
+impl NodeState {
     /// Whether a node of this standing is joining or leaving.
     pub fn is_changing(self) -> bool {
         matches!(self, Self::Joining | Self::Leaving)
@@ -363,9 +363,9 @@ impl Standing {
     }
 }
 
-impl From<hawser_cluster::Standing> for Standing {
-    fn from(standing: hawser_cluster::Standing) -> Self {
-        use hawser_cluster::Standing as Theirs;
+impl From<hawser_cluster::NodeState> for NodeState {
+    fn from(standing: hawser_cluster::NodeState) -> Self {
+        use hawser_cluster::NodeState as Theirs;
         match standing {
             Theirs::Active => Self::Active,
             Theirs::Draining => Self::Draining,

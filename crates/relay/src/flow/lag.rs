@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-/// A lag below this is within the patience that devices have anyway.
+/// A lag below this is within the timeout that devices have anyway.
 const NEGLIGIBLE: Duration = Duration::from_millis(100);
 /// A lag is advertised until none has come near it for this long.
 const HOLD: Duration = Duration::from_secs(2);

@@ -1,4 +1,4 @@
-//! What a gateway will put up with, and the meter that holds a session to it.
+//! What a gateway will put up with, and the limiter that holds a session to it.
 
 use std::time::{Duration, Instant};
 
@@ -57,13 +57,13 @@ impl Default for Limits {
     }
 }
 
-/// Meters requests, as the time until which their allowance is spent.
+/// Limits requests, as the time until which their allowance is spent.
 #[derive(Debug)]
-pub(super) struct Meter {
+pub(super) struct RequestLimiter {
     spent_until: Instant,
 }
 
-impl Meter {
+impl RequestLimiter {
     pub(super) fn new(now: Instant) -> Self {
         Self { spent_until: now }
     }

@@ -3,7 +3,6 @@
 mod admission;
 mod feed;
 mod frame;
-mod holdings;
 mod lanes;
 mod limits;
 mod outbox;
@@ -13,6 +12,7 @@ mod requests;
 mod seats;
 mod service;
 mod session;
+mod session_memory;
 mod stats;
 mod updates;
 
@@ -30,17 +30,17 @@ use rand::{RngExt, SeedableRng};
 
 use self::admission::Admission;
 use self::feed::Feed;
-use self::holdings::{Holder, Holdings};
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
 pub use self::limits::Limits;
-use self::limits::Meter;
+use self::limits::RequestLimiter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
 use self::service::{Service, full, unavailable};
 use self::session::{Phase, Sessions};
+use self::session_memory::{Holder, SessionMemory};
 pub use self::stats::Stats;
 use crate::link::{Command, SessionId};
-use crate::shares::{Charge, Pool, Shares};
+use crate::queue_quota::{Charge, Pool, QueueQuota};
 
 /// The largest frame from a device that has not been greeted.
 const HELLO_BYTES: usize = 256 << 10;
@@ -104,14 +104,14 @@ pub struct Gateway {
     lingering: HashMap<DeviceId, VecDeque<SessionId>>,
     /// Sessions that it has given up on since the last tick.
     abandoned: Vec<SessionId>,
-    holdings: Holdings,
-    shares: Shares,
+    session_memory: SessionMemory,
+    queue_quota: QueueQuota,
     /// Each device's requests that reach the node. Reconnecting does not renew its allowance.
-    meters: HashMap<DeviceId, Meter>,
+    limiters: HashMap<DeviceId, RequestLimiter>,
     /// The same for its files, so that they cannot use up what its messages need.
-    file_meters: HashMap<DeviceId, Meter>,
+    file_limiters: HashMap<DeviceId, RequestLimiter>,
     /// The same for the cursors in its Hellos.
-    hello_meters: HashMap<DeviceId, Meter>,
+    hello_limiters: HashMap<DeviceId, RequestLimiter>,
     /// The slot that was last advised to move.
     last_referred: usize,
     admission: Admission,
@@ -140,11 +140,11 @@ impl Gateway {
             proven: 0,
             lingering: HashMap::default(),
             abandoned: Vec::new(),
-            holdings: Holdings::default(),
-            shares: Shares::default(),
-            meters: HashMap::default(),
-            file_meters: HashMap::default(),
-            hello_meters: HashMap::default(),
+            session_memory: SessionMemory::default(),
+            queue_quota: QueueQuota::default(),
+            limiters: HashMap::default(),
+            file_limiters: HashMap::default(),
+            hello_limiters: HashMap::default(),
             last_referred: 0,
             admission: Admission::new(now.instant, &settings.limits),
             feed: Feed::new(settings.limits.page_cache_mib << 20),
@@ -189,7 +189,7 @@ impl Gateway {
     pub fn close(&mut self, id: SessionId) {
         self.detach(id);
         let Some(session) = self.sessions.get(id) else { return };
-        session.uncount(&mut self.holdings);
+        session.uncount(&mut self.session_memory);
         if let Some(device) = session.lingers_for
             && let Some(lingering) = self.lingering.get_mut(&device)
         {
@@ -230,7 +230,7 @@ impl Gateway {
     /// Says whether commands take more of the node's memory than they should. If so, only people
     /// who have little waiting may add to it.
     pub fn set_short_of_memory(&mut self, is_short: bool) {
-        self.shares.is_short = is_short;
+        self.queue_quota.is_short = is_short;
     }
 
     /// Says how long a write to a device may be held. Each is told along with its next one.
@@ -291,7 +291,7 @@ impl Gateway {
     pub fn release(&mut self, now: Now, id: SessionId) -> bool {
         let Some(session) = self.sessions.get(id) else { return false };
         session.held = false;
-        session.recount(&mut self.holdings);
+        session.recount(&mut self.session_memory);
         session.touch(now.instant);
         session.schedule(&mut self.lanes);
         !(matches!(session.phase, Phase::Closing(_)) && session.outbox.is_empty())
@@ -311,16 +311,16 @@ impl Gateway {
         self.next_tick = now.instant + TICK;
         self.ticks = (self.ticks + 1) % TICKS_A_SWEEP;
         self.feed.handle_timeout(now.instant);
-        self.file_meters.retain(|_, meter| !meter.is_rested(now.instant));
-        self.hello_meters.retain(|_, meter| !meter.is_rested(now.instant));
-        self.shares.forget_idle();
+        self.file_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
+        self.hello_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
+        self.queue_quota.forget_idle();
         self.abandoned.clear();
         for id in pins::review(&mut self.sessions) {
             self.refuse(now, id, Reason::Overloaded.because("too many records are unread"));
             self.abandon(id);
         }
         self.admission.review(now.instant);
-        self.meters.retain(|_, meter| !meter.is_rested(now.instant));
+        self.limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         let share = (self.ticks..self.sessions.slots()).step_by(TICKS_A_SWEEP);
         share.filter_map(|slot| self.inspect(now, slot)).collect()
     }
@@ -399,7 +399,7 @@ impl Gateway {
     /// Counts what a session now holds, and ends sessions until no budget is exceeded.
     fn enforce_budgets(&mut self, now: Now, id: SessionId) {
         let Some(session) = self.sessions.get(id) else { return };
-        let (holder, is_news) = (session.holder, session.recount(&mut self.holdings));
+        let (holder, is_news) = (session.holder, session.recount(&mut self.session_memory));
         while is_news && let Some(excess) = self.excess(holder) {
             match self.sessions.get(excess).map(|it| &it.phase) {
                 Some(Phase::Closing(_)) => self.abandon(excess),
@@ -412,7 +412,7 @@ impl Gateway {
     }
 
     fn excess(&mut self, holder: Holder) -> Option<SessionId> {
-        self.holdings.excess(holder, |id| {
+        self.session_memory.excess(holder, |id| {
             let session = self.sessions.get(id);
             session.map_or((None, false), |it| (it.device.or(it.lingers_for), it.is_put_off))
         })
@@ -422,7 +422,7 @@ impl Gateway {
     fn abandon(&mut self, id: SessionId) {
         let Some(session) = self.sessions.get(id) else { return };
         (session.phase, session.outbox) = (Phase::Closing(Duration::ZERO), <_>::default());
-        session.uncount(&mut self.holdings);
+        session.uncount(&mut self.session_memory);
         self.abandoned.push(id);
     }
 
@@ -439,7 +439,7 @@ impl Gateway {
             session.outbox.discard();
             session.push_notice(refusal);
             session.schedule(&mut self.lanes);
-            session.recount(&mut self.holdings);
+            session.recount(&mut self.session_memory);
             session.lingers_for = greeted;
         }
         // A greeted session has given up its address's place, so it must count against its device.
@@ -462,7 +462,7 @@ impl Gateway {
             && let Some((caller, payer)) = session.caller().zip(session.payer(Pool::Requests))
         {
             let command = Command::Request(caller, Sleep {}.into());
-            self.commands.push_back((command, Some(self.shares.charge(payer, 0))));
+            self.commands.push_back((command, Some(self.queue_quota.charge(payer, 0))));
         }
         if let Some(device) = session.device.take()
             && let Some(sessions) = self.devices.get_mut(&device)

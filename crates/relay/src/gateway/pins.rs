@@ -10,8 +10,8 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 
-use super::holdings::Holder;
 use super::session::Sessions;
+use super::session_memory::Holder;
 use crate::link::SessionId;
 
 const LARGE_BYTES: usize = 256 << 20;
@@ -50,9 +50,9 @@ pub(super) fn review(sessions: &mut Sessions) -> Vec<SessionId> {
 
     // A session ranks by its own share and those of its holder's sessions before it. So the holder with
     // most is cut down to the next, and a crowd that shares one record comes last.
-    let mut shares = HashMap::<Holder, usize>::default();
+    let mut queue_quota = HashMap::<Holder, usize>::default();
     let mut ranked = Vec::from_iter(holding.into_iter().map(|session| {
-        let share = shares.entry(session.holder).or_default();
+        let share = queue_quota.entry(session.holder).or_default();
         let pieces = session.outbox.large_pieces();
         *share += pieces.map(|(address, bytes)| bytes / readers[&address]).sum::<usize>();
         (*share, session)

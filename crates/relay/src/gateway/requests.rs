@@ -14,14 +14,14 @@ use hawser_sequencer::Now;
 use super::Gateway;
 use super::admission::Letter;
 use super::frame::next_request;
-use super::holdings::Holder;
-use super::limits::Meter;
+use super::limits::RequestLimiter;
 use super::seats::SeatLimit;
 use super::service::full;
 use super::session::Phase;
+use super::session_memory::Holder;
 use crate::link::{Command, SessionId};
 use crate::overload::{Overload, is_removal};
-use crate::shares::{Payer, Pool, footprint};
+use crate::queue_quota::{Payer, Pool, footprint};
 
 /// Answering an Offers visits every membership of the device, so it counts as a large request.
 const OFFERS_WEIGHT_BYTES: usize = 512 << 10;
@@ -93,7 +93,7 @@ impl Gateway {
                 let weight = bytes.max(OFFERS_WEIGHT_BYTES);
                 session.noise.charge(now.instant, weight, limits).map_err(|_| flooding())?;
                 let payer = Payer { pool: Pool::Cursors, ..payer };
-                if !self.shares.admits(payer, 0) {
+                if !self.queue_quota.admits(payer, 0) {
                     return Err(flooding());
                 }
                 self.command(payer, Command::Offers(caller, asked.clone()));
@@ -103,22 +103,24 @@ impl Gateway {
                 let over_rate = |wait| (Overload::DeviceRate, wait);
                 let admitted = match self.congested && !is_removal(&request, caller.device) {
                     true => Err((Overload::NodeThread, Duration::from_secs(1))),
-                    false if !self.shares.admits(payer, bytes) => {
+                    false if !self.queue_quota.admits(payer, bytes) => {
                         Err((Overload::Person, Duration::from_secs(1)))
                     }
                     false if matches!(kind, Kind::Upload(_) | Kind::Fetch(_)) => {
-                        let meter = self
-                            .file_meters
+                        let limiter = self
+                            .file_limiters
                             .entry(caller.device)
-                            .or_insert(Meter::new(now.instant));
-                        meter.charge_slice(now.instant, bytes, limits).map_err(over_rate)
+                            .or_insert(RequestLimiter::new(now.instant));
+                        limiter.charge_slice(now.instant, bytes, limits).map_err(over_rate)
                     }
                     false => {
-                        let meter =
-                            self.meters.entry(caller.device).or_insert(Meter::new(now.instant));
+                        let limiter = self
+                            .limiters
+                            .entry(caller.device)
+                            .or_insert(RequestLimiter::new(now.instant));
                         let is_search = matches!(kind, Kind::Lookup(it) if it.prefix);
                         let least = if is_search { SEARCH_WEIGHT_BYTES } else { 0 };
-                        meter.charge(now.instant, bytes.max(least), limits).map_err(over_rate)
+                        limiter.charge(now.instant, bytes.max(least), limits).map_err(over_rate)
                     }
                 };
                 let admitted = admitted.and_then(|()| match kind {
@@ -177,8 +179,8 @@ impl Gateway {
         }
         let device = certificate.device();
         let weight = (hello.cursors.len() + hello.unfollowed.len()) * CURSOR_WEIGHT_BYTES;
-        let meter = self.hello_meters.entry(device).or_insert(Meter::new(now.instant));
-        meter.charge(now.instant, weight, &self.settings.limits).map_err(|_| reconnecting())?;
+        let limiter = self.hello_limiters.entry(device).or_insert(RequestLimiter::new(now.instant));
+        limiter.charge(now.instant, weight, &self.settings.limits).map_err(|_| reconnecting())?;
 
         let Some(session) = self.sessions.get(id) else { return Ok(()) };
         session.grant(hello.credit);
@@ -197,7 +199,7 @@ impl Gateway {
         if let Some(session) = self.sessions.get(id)
             && let (Phase::Greeting(hello), Some(caller)) = (&session.phase, session.caller())
             && let Some(payer) = session.payer(Pool::Hellos)
-            && self.shares.admits(payer, 0)
+            && self.queue_quota.admits(payer, 0)
         {
             let Hello { version, list_length, .. } = **hello;
             let (certificate, link) = (hello.certificate.clone(), hello.link.clone());
@@ -215,7 +217,7 @@ impl Gateway {
             }
             Command::Read { .. } | Command::Present { .. } => 0,
         };
-        self.commands.push_back((command, Some(self.shares.charge(payer, bytes))));
+        self.commands.push_back((command, Some(self.queue_quota.charge(payer, bytes))));
     }
 
     /// Subscribes a session from these cursors, as far as its limit allows. Of several cursors in

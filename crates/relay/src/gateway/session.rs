@@ -7,13 +7,13 @@ use bytes::Bytes;
 use hawser_protocol::wire::{Busy, Follow, Hello, Notice};
 use hawser_protocol::{DeviceId, GroupId};
 
-use super::holdings::{Held, Holder, Holdings};
 use super::lanes::{Lane, Lanes};
-use super::limits::Meter;
+use super::limits::RequestLimiter;
 use super::outbox::Outbox;
 use super::seats::SeatLimit;
+use super::session_memory::{Held, Holder, SessionMemory};
 use crate::link::{Caller, SessionId};
-use crate::shares::{Payer, Pool};
+use crate::queue_quota::{Payer, Pool};
 
 /// A session with more than this to send waits behind those with less.
 const LIVE_BYTES: usize = 12 << 10;
@@ -68,14 +68,14 @@ pub(super) struct Session {
     /// Who has proved to be here, and until when its certificate holds.
     pub(super) device: Option<DeviceId>,
     pub(super) holder: Holder,
-    /// As what it is in the gateway's [`Holdings`], if it is.
+    /// As what it is in the gateway's [`SessionMemory`], if it is.
     counted: Option<(Holder, Held)>,
     /// The device against whose connections it counts, now that it is closing.
     pub(super) lingers_for: Option<DeviceId>,
     /// When the phase began or, once open, when the device last said or took anything.
     pub(super) since: Instant,
     /// Requests that do not reach the node, the refused included. Past its limit, the session is ended.
-    pub(super) noise: Meter,
+    pub(super) noise: RequestLimiter,
     pub(super) seats: SeatLimit,
     pub(super) outbox: Outbox,
     /// Its handshake has not been admitted yet.
@@ -113,7 +113,7 @@ impl Session {
             counted: None,
             lingers_for: None,
             since: now,
-            noise: Meter::new(now),
+            noise: RequestLimiter::new(now),
             seats: SeatLimit::default(),
             outbox: Outbox::default(),
             is_queued: false,
@@ -141,7 +141,7 @@ impl Session {
     }
 
     /// Brings its entry in the holdings up to date. Returns whether it has a new one.
-    pub(super) fn recount(&mut self, holdings: &mut Holdings) -> bool {
+    pub(super) fn recount(&mut self, session_memory: &mut SessionMemory) -> bool {
         let cursors = match &self.phase {
             Phase::Greeting(hello) => hello.cursors.capacity() + hello.unfollowed.capacity(),
             _ => 0,
@@ -153,14 +153,14 @@ impl Session {
         if counted == self.counted {
             return false;
         }
-        self.uncount(holdings);
+        self.uncount(session_memory);
         self.counted = counted;
-        counted.inspect(|(holder, held)| holdings.insert(*holder, self.id, *held)).is_some()
+        counted.inspect(|(holder, held)| session_memory.insert(*holder, self.id, *held)).is_some()
     }
 
-    pub(super) fn uncount(&mut self, holdings: &mut Holdings) {
+    pub(super) fn uncount(&mut self, session_memory: &mut SessionMemory) {
         if let Some((holder, _)) = self.counted.take() {
-            holdings.remove(holder, self.id);
+            session_memory.remove(holder, self.id);
         }
     }
 

@@ -13,15 +13,15 @@ use rand::seq::IteratorRandom;
 use super::Gateway;
 use super::admission::Letter;
 use super::feed::{Outcome, offer};
-use super::holdings::Holder;
 use super::requests::reconnecting;
 use super::service::Service;
 use super::session::{Phase, Progress};
+use super::session_memory::Holder;
 use crate::link::{
     Caller, Command, Content, Page, Publication, Seating, SessionId, Update, has_entered,
 };
 use crate::overload::Overload;
-use crate::shares::Pool;
+use crate::queue_quota::Pool;
 
 /// A session with this much unsent is given no more large answers.
 const ANSWER_BYTES: usize = 2 << 20;
@@ -39,8 +39,10 @@ impl Gateway {
                 }
             }
             Update::Page(_, page) => self.supply(now, page),
-            Update::Canvass { .. } if self.service.is_stalled() => {}
-            Update::Canvass { asker, group, count } => self.canvass(asker, group, count),
+            Update::PresenceQuery { .. } if self.service.is_stalled() => {}
+            Update::PresenceQuery { asker, group, count } => {
+                self.presence_query(asker, group, count)
+            }
             Update::Push(device, notice) => {
                 for id in self.sessions_of(device) {
                     self.notify(now, Caller { session: id, device }, Notice::clone(&notice));
@@ -156,7 +158,7 @@ impl Gateway {
             return;
         };
         let backed_up = session.outbox.weight() > ANSWER_BYTES
-            || !self.holdings.takes_large_answers(session.holder);
+            || !self.session_memory.takes_large_answers(session.holder);
         let about = match (&notice.kind, &session.phase) {
             (Some(Kind::Ready(_)), Phase::Greeting(_)) => return self.welcome(now, caller, notice),
             (Some(Kind::Retry(_)), Phase::Greeting(_)) => return self.greet(id),
@@ -196,7 +198,7 @@ impl Gateway {
     fn welcome(&mut self, now: Now, caller: Caller, mut ready: Notice) {
         let Some(session) = self.sessions.get(caller.session) else { return };
         let payer = session.payer(Pool::Cursors);
-        let Some(payer) = payer.filter(|payer| self.shares.admits(*payer, 0)) else {
+        let Some(payer) = payer.filter(|payer| self.queue_quota.admits(*payer, 0)) else {
             let refusal = About::subject(Subject::Hello).refusal(reconnecting());
             return self.dismiss(now, caller.session, refusal);
         };
@@ -261,7 +263,7 @@ impl Gateway {
         }
     }
 
-    fn canvass(&mut self, asker: u32, group: GroupId, count: usize) {
+    fn presence_query(&mut self, asker: u32, group: GroupId, count: usize) {
         let ready = self.feed.followers(group).iter().filter_map(|slot| {
             let session = self.sessions.at(*slot as usize)?;
             let live = session.subscription(group)?.progress == Progress::Live;

@@ -20,7 +20,7 @@ pub(crate) enum Datagram {
     /// For a device on the receiving node.
     Notice(Caller, Notice),
     /// Who there is following this group, and is up to date?
-    Canvass(GroupId),
+    PresenceQuery(GroupId),
     Present(GroupId, Vec<Caller>),
     Archive(Bytes),
     /// To a shard's leader: put this number in the log.
@@ -52,7 +52,7 @@ impl Datagram {
                 request.encode_raw(&mut out);
             }
             Self::Notice(caller, notice) => put_addressed(2, caller, notice, &mut out),
-            Self::Canvass(group) => {
+            Self::PresenceQuery(group) => {
                 out.put_u8(3);
                 out.put_slice(&group.to_bytes());
             }
@@ -102,7 +102,7 @@ impl Datagram {
                 get_message(&bytes)?,
             ),
             2 => Self::Notice(get_caller(&mut bytes)?, get_message(&bytes)?),
-            3 => Self::Canvass(GroupId::from_bytes(get_id(&mut bytes)?)),
+            3 => Self::PresenceQuery(GroupId::from_bytes(get_id(&mut bytes)?)),
             4 => {
                 let group = GroupId::from_bytes(get_id(&mut bytes)?);
                 let callers =
@@ -171,7 +171,7 @@ mod tests {
         for datagram in [
             Datagram::Request(caller, 7, Claim { id: 4, device }.into()),
             Datagram::Notice(caller, Retry {}.into()),
-            Datagram::Canvass(group),
+            Datagram::PresenceQuery(group),
             Datagram::Report(Report { devices: 9, lag_ms: 4, welcomes: true }),
             Datagram::Space(DiskSpace {
                 capacity_bytes: 9,

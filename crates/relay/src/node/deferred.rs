@@ -6,7 +6,7 @@ use hawser_sequencer::Origin;
 
 use super::Node;
 use crate::overload::Overload;
-use crate::shares::{Payer, Pool};
+use crate::queue_quota::{Payer, Pool};
 
 /// A request that another node has forwarded, or a Lookup whose wait for the logs is over.
 #[derive(Debug)]

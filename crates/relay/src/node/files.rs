@@ -3,8 +3,8 @@
 //! A part is uploaded to the leader of its group's shard, and becomes a blob of that shard's
 //! archive. Any node serves it. All that is here is soft state: losing it costs a repeat.
 
-pub(super) mod allowance;
 mod downloads;
+pub(super) mod limiter;
 mod uploads;
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use hawser_protocol::{Denial, GroupId};
 use hawser_sequencer::Origin;
 use serde::Deserialize;
 
-use self::allowance::Allowances;
+use self::limiter::FileLimiter;
 use self::uploads::Uploads;
 use super::Node;
 
@@ -54,8 +54,8 @@ pub(super) struct Files {
     /// Who waits for each part that is being read from the archive.
     readers: BTreeMap<BlobName, Vec<(Origin, Fetch)>>,
     /// What each person has stored, and has had read from the archive.
-    stored: Allowances,
-    read: Allowances,
+    stored: FileLimiter,
+    read: FileLimiter,
 }
 
 impl Node {

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use hawser_archive::{BlobName, Disk};
 use hawser_protocol::DeviceId;
 
-use super::capture::Capture;
 use super::error::NodeError;
+use super::shard_snapshot::ShardSnapshot;
 
 /// A part of a file, and who is sending it. Nobody can spoil another's upload.
 pub(super) type UploadId = (BlobName, DeviceId);
@@ -36,7 +36,7 @@ pub(super) enum Work {
     Sequencer(hawser_sequencer::Job),
     /// With its number among the [`ArchiveJobs`].
     Archive(u64, hawser_archive::Job),
-    Snapshot(u16, Box<Capture>),
+    Snapshot(u16, Box<ShardSnapshot>),
     Decode {
         shard: u16,
         index: u64,
@@ -51,7 +51,7 @@ pub(super) enum Outcome {
     Sequencer(hawser_sequencer::Done),
     Archive(u64, hawser_archive::Done),
     Snapshot { shard: u16, index: u64, bytes: Bytes },
-    Decoded { shard: u16, index: u64, capture: Result<Box<Capture>, NodeError> },
+    Decoded { shard: u16, index: u64, capture: Result<Box<ShardSnapshot>, NodeError> },
     Digest(UploadId, Bytes, [u8; 32]),
     Nothing,
 }
@@ -114,7 +114,7 @@ impl Job {
                 Outcome::Digest(id, part, digest)
             }
             Work::Decode { shard, index, bytes } => {
-                let capture = Capture::decode(shard, index, &bytes).map(Box::new);
+                let capture = ShardSnapshot::decode(shard, index, &bytes).map(Box::new);
                 Outcome::Decoded { shard, index, capture }
             }
             Work::Discard(garbage) => {

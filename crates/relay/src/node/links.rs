@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use hawser_cluster::{Cluster, Lane, NodeId, SendError};
 
-use crate::shares::{Charge, Payer, Shares};
+use crate::queue_quota::{Charge, Payer, QueueQuota};
 
 /// While a queue is shorter than this, nobody is charged for it.
 const FREE_BYTES: usize = 1 << 20;
@@ -20,7 +20,7 @@ pub(super) struct Links(BTreeMap<(NodeId, usize), Link>);
 
 #[derive(Default)]
 struct Link {
-    shares: Shares,
+    queue_quota: QueueQuota,
     /// Each with the count of offered bytes at which its request ends.
     charges: VecDeque<(u64, Charge)>,
 }
@@ -48,18 +48,19 @@ impl Links {
         }
         let link = self.0.entry((to, lane as usize)).or_default();
         link.forget_sent(cluster, to, lane);
-        if !link.shares.admits_with(payer, len <= SMALL_BYTES) {
+        if !link.queue_quota.admits_with(payer, len <= SMALL_BYTES) {
             return Err(SendError::Full);
         }
         cluster.send(to, lane, bytes)?;
-        link.charges.push_back((cluster.offered_bytes(to, lane), link.shares.charge(payer, len)));
+        link.charges
+            .push_back((cluster.offered_bytes(to, lane), link.queue_quota.charge(payer, len)));
         Ok(())
     }
 
     pub(super) fn forget_idle(&mut self, cluster: &Cluster) {
         self.0.retain(|&(to, lane), link| {
             link.forget_sent(cluster, to, Lane::ALL[lane]);
-            link.shares.forget_idle();
+            link.queue_quota.forget_idle();
             !link.charges.is_empty()
         });
     }

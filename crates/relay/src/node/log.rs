@@ -15,9 +15,9 @@ use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Reason, notice::Kind};
 use hawser_sequencer::{ApplyError, Fence, Output, Published};
 
+use super::batch_timer::Batch;
 use super::datagram::Datagram;
 use super::job::{Job, Work};
-use super::pulse::Batch;
 use super::reads::{Reader, archived};
 use super::service::Service;
 use super::{Node, NodeError};
@@ -60,7 +60,7 @@ impl Node {
     fn apply_batch(&mut self, shard: u16, index: u64, mut batch: Bytes) -> Result<(), NodeError> {
         let state = &mut self.shards[usize::from(shard)];
         if state.leading {
-            state.traffic.congestion.note_committed(self.now.instant, batch.len());
+            state.traffic.replication_window.note_committed(self.now.instant, batch.len());
         }
         if let Some(at) = state.appended_at.pop_front().filter(|_| state.leading) {
             self.record_latency(Stage::Quorum, self.now.instant - at);
@@ -142,9 +142,11 @@ impl Node {
                     self.stats.sequencing_jobs += 1;
                     self.jobs.push_back(Job(Work::Sequencer(job)));
                 }
-                Output::Canvass(group) => {
+                Output::PresenceQuery(group) => {
                     let nodes: Vec<NodeId> = self.cluster.members().map(|node| node.id).collect();
-                    nodes.into_iter().for_each(|to| _ = self.send(to, Datagram::Canvass(group)));
+                    nodes
+                        .into_iter()
+                        .for_each(|to| _ = self.send(to, Datagram::PresenceQuery(group)));
                 }
                 Output::Expire { shard, before_ms } => {
                     // Devices must know of a shorter period before they are told of its gaps.
@@ -167,7 +169,7 @@ impl Node {
 
     /// Keeps the sequencer's entry for the next pulse.
     fn sequence(&mut self, shard: u16, entry: &[u8], fence: Fence) {
-        // What came before a removal does not wait with it. A reign's first entry must not.
+        // What came before a removal does not wait with it. A leadership's first entry must not.
         let must_wait = fence == Fence::Predecessors
             && !self.cluster.has_outlasted_predecessors(ShardId(shard));
         if must_wait || self.shards[usize::from(shard)].batch.len() + entry.len() > BATCH_BYTES {
@@ -185,7 +187,7 @@ impl Node {
 
     /// When the entries that are being kept should be appended, if there are any.
     pub(super) fn next_append(&self) -> Option<Instant> {
-        self.shards.iter().any(|shard| !shard.batch.is_empty()).then(|| self.pulse.due())
+        self.shards.iter().any(|shard| !shard.batch.is_empty()).then(|| self.batch_timer.due())
     }
 
     /// Ends a shard's batch, and appends it unless it must wait for a lease.
@@ -201,7 +203,7 @@ impl Node {
     }
 
     /// Appends the batches that need wait no longer. The sequencer has gated later entries on each,
-    /// so if the log refuses one, the reign is over and they are dropped too.
+    /// so if the log refuses one, the leadership is over and they are dropped too.
     pub(super) fn release(&mut self, shard: u16) {
         let state = &mut self.shards[usize::from(shard)];
         while let Some(batch) = state.fenced.pop(&self.cluster, ShardId(shard)) {
@@ -215,8 +217,8 @@ impl Node {
         }
     }
 
-    /// Puts some node's mark in a log, if this node reigns there. One whose reign is interrupted
-    /// waits for its log to be idle, which a stream of marks would never let it be.
+    /// Puts some node's mark in a log, if this node leads there. One whose leadership is
+    /// interrupted waits for its log to be idle, which a stream of marks would never let it be.
     pub(super) fn log_mark(&mut self, shard: u16, mark: u64) {
         if self.shards.get(usize::from(shard)).is_some_and(|state| state.leading) {
             let entry = [&[MARK], &mark.to_be_bytes()[..]].concat();

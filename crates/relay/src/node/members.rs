@@ -10,7 +10,7 @@
 use std::time::{Duration, Instant};
 
 use hawser_archive::{Role, ShardId};
-use hawser_cluster::Standing;
+use hawser_cluster::NodeState;
 use hawser_protocol::wire::Relay;
 
 use super::service::Service;
@@ -40,8 +40,8 @@ impl Node {
             region: region(&node.region),
             live: cluster.is_live(node.id),
             role: match cluster.standing(node.id) {
-                Some(Standing::Joining) => Role::Joining,
-                Some(Standing::Leaving) => Role::Leaving,
+                Some(NodeState::Joining) => Role::Joining,
+                Some(NodeState::Leaving) => Role::Leaving,
                 _ => Role::Member,
             },
         });
@@ -62,17 +62,17 @@ impl Node {
             retired,
         };
         // A device that is on a relay which is not listed keeps dialling those that are.
-        let has_active = with(Standing::Active).next().is_some();
-        let drained = with(Standing::Draining).chain(with(Standing::Leaving));
-        let serving = with(Standing::Active).chain(drained.filter(|_| !has_active));
+        let has_active = with(NodeState::Active).next().is_some();
+        let drained = with(NodeState::Draining).chain(with(NodeState::Leaving));
+        let serving = with(NodeState::Active).chain(drained.filter(|_| !has_active));
         let staying = serving.filter(|node| Some(node.id) != going);
         let mut relays: Vec<_> = staying.map(|node| relay(node, false)).collect();
         // Joining nodes are a last resort, in case all that serve now are lost before they take over.
         // A list is sent only if its relays in service differ from the device's. So a node that is
         // not active, and may be the last that a device can reach, lists them as in service.
-        let is_active = cluster.standing(cluster.id()) == Some(Standing::Active);
+        let is_active = cluster.standing(cluster.id()) == Some(NodeState::Active);
         if !relays.is_empty() {
-            relays.extend(with(Standing::Joining).map(|node| relay(node, is_active)));
+            relays.extend(with(NodeState::Joining).map(|node| relay(node, is_active)));
         }
         if relays != self.relays {
             self.relays = relays;
@@ -88,8 +88,8 @@ impl Node {
         let cluster = &self.cluster;
         let standings = || cluster.members().map(|it| (it.id, cluster.standing(it.id)));
         let is_changing =
-            standings().any(|(_, it)| matches!(it, Some(Standing::Joining | Standing::Leaving)));
-        let next = || standings().filter(|(_, it)| *it != Some(Standing::Leaving));
+            standings().any(|(_, it)| matches!(it, Some(NodeState::Joining | NodeState::Leaving)));
+        let next = || standings().filter(|(_, it)| *it != Some(NodeState::Leaving));
         let usable = next().filter(|(id, _)| {
             cluster.is_live(*id) && self.disk_space(*id).is_none_or(|it| it.takes_fragments())
         });
@@ -109,9 +109,9 @@ impl Node {
         let with = |standing| {
             cluster.members().filter(move |it| cluster.standing(it.id) == Some(standing))
         };
-        let waiting = with(Standing::Joining).chain(with(Standing::Leaving)).next().is_some();
+        let waiting = with(NodeState::Joining).chain(with(NodeState::Leaving)).next().is_some();
         // A joiner that is down would count towards the majority, and add nothing to it.
-        if !waiting || !with(Standing::Joining).all(|node| cluster.is_live(node.id)) {
+        if !waiting || !with(NodeState::Joining).all(|node| cluster.is_live(node.id)) {
             return;
         }
         // The archive's verdicts hold only for the list that it was last given.

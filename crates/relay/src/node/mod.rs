@@ -1,9 +1,8 @@
 //! One node without its I/O: the cluster, the sequencer and the archive, wired together.
 
 mod balance;
-mod capture;
+mod batch_timer;
 mod clock;
-mod congestion;
 pub(crate) mod datagram;
 mod deferred;
 mod error;
@@ -16,15 +15,16 @@ mod lookups;
 mod members;
 mod offers;
 mod operator;
-mod pulse;
 mod range_limit;
 mod reads;
 mod referrals;
+mod replication_window;
 mod restores;
 mod retention;
 mod routing;
 mod service;
 mod settings;
+mod shard_snapshot;
 mod snapshots;
 mod space;
 mod stats;
@@ -36,10 +36,11 @@ use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Cluster, Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
-use hawser_sequencer::{CANVASS_SAMPLE, Now, Push, PushOutcome, Sequencer, Stream};
+use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, Stream};
 
 use self::balance::Balance;
 pub use self::balance::Load;
+use self::batch_timer::{Batch, BatchTimer};
 use self::clock::LocalClock;
 use self::datagram::Datagram;
 pub use self::deferred::Deferred;
@@ -51,7 +52,6 @@ pub use self::job::{Class, Done, Job};
 use self::links::Links;
 use self::lookups::Lookups;
 use self::offers::OfferQueue;
-use self::pulse::{Batch, Pulse};
 use self::range_limit::RangeLimit;
 use self::reads::Reader;
 pub use self::service::PARTING;
@@ -66,10 +66,10 @@ const TICK: Duration = Duration::from_millis(250);
 #[derive(Default)]
 struct Shard {
     leader: Option<NodeId>,
-    /// The sequencer reigns here.
+    /// The sequencer leads here.
     leading: bool,
     /// This node leads, but the log refused an entry, the time was in doubt, or a snapshot was
-    /// being restored. A new reign begins once all is applied and the time is known.
+    /// being restored. A new leadership begins once all is applied and the time is known.
     interrupted: bool,
     /// Empty unless `leading`.
     batch: Batch,
@@ -80,7 +80,7 @@ struct Shard {
     traffic: routing::Traffic,
     snapshots: snapshots::Schedule,
     restore: Option<restores::Restore>,
-    stored_at: capture::StoredAt,
+    stored_at: shard_snapshot::StoredAt,
 }
 
 /// One node. It does no I/O and reads no clock.
@@ -121,7 +121,7 @@ pub struct Node {
     /// Its `wall_ms` is the cluster's time, never this machine's.
     now: Now,
     clock: LocalClock,
-    pulse: Pulse,
+    batch_timer: BatchTimer,
     gateway_lag: Duration,
     balance: Balance,
     /// The gateway that last made referrals.
@@ -164,7 +164,7 @@ impl Node {
             started: now.instant,
             now: Now { wall_ms: 0, ..now },
             clock: LocalClock::new(now.instant),
-            pulse: Pulse::new(now, settings.pulse_ms.clone()),
+            batch_timer: BatchTimer::new(now, settings.pulse_ms.clone()),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
             referrer: 0,
@@ -214,13 +214,13 @@ impl Node {
     }
 
     /// How often this node would now append.
-    pub fn pulse(&self) -> Duration {
-        self.pulse.period()
+    pub fn batch_interval(&self) -> Duration {
+        self.batch_timer.period()
     }
 
     /// The node's figures.
     pub fn stats(&self) -> Stats {
-        Stats { pulse_ms: self.pulse().as_millis() as u64, ..self.stats }
+        Stats { pulse_ms: self.batch_interval().as_millis() as u64, ..self.stats }
     }
 
     /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees.
@@ -236,7 +236,7 @@ impl Node {
         let agreed_ms = self.cluster.wall_time().as_millis() as u64;
         self.now = Now { wall_ms: agreed_ms.max(logged_ms), ..now };
         self.sequencer.doubt_time(self.now, self.cluster.time_may_leap(now.instant));
-        self.pulse.handle_time(now);
+        self.batch_timer.handle_time(now);
         self.archive.tick(now.instant - self.started);
     }
 
@@ -328,7 +328,7 @@ impl Node {
         self.continue_offers();
         self.ask_for_marks();
         if self.next_append().is_some_and(|due| due <= self.now.instant) {
-            self.pulse.spend();
+            self.batch_timer.spend();
             (0..self.settings.layout.shards()).for_each(|shard| self.append(shard));
         }
         (0..self.settings.layout.shards()).for_each(|shard| self.release(shard));
@@ -408,11 +408,11 @@ impl Node {
                 let state = &mut self.shards[usize::from(shard)];
                 (state.leading, state.interrupted, state.batch, state.fenced) = Default::default();
                 self.sequencer.resign(shard);
-                self.name_steward(shard);
+                self.name_coordinator(shard);
             }
             Event::LeaderChanged { shard: ShardId(shard), node } => {
                 self.shards[usize::from(shard)].leader = node;
-                self.name_steward(shard);
+                self.name_coordinator(shard);
                 if node.is_some_and(|node| node != self.cluster.id()) {
                     self.reroute(shard);
                 }
@@ -428,7 +428,9 @@ impl Node {
                 }
             }
             Event::SyncTimeChanged(time) => {
-                self.shards.iter_mut().for_each(|it| it.traffic.congestion.set_sync_time(time));
+                self.shards
+                    .iter_mut()
+                    .for_each(|it| it.traffic.replication_window.set_sync_time(time));
                 self.updates.push_back(Update::SyncTime(time));
             }
             Event::NodesChanged => self.list_nodes(),
@@ -452,12 +454,12 @@ impl Node {
         // A restarted node serves only once the archive has logged its arrival. With the leader's
         // first entry ahead of that, the node can by then judge any cursor from before its restart.
         self.append(shard);
-        self.name_steward(shard);
+        self.name_coordinator(shard);
         self.reroute(shard);
     }
 
     /// Tells the archive who leads, but that this node does only once the whole log is applied.
-    fn name_steward(&mut self, shard: u16) {
+    fn name_coordinator(&mut self, shard: u16) {
         let (state, me) = (&self.shards[usize::from(shard)], self.cluster.id());
         let leader = state.leader.filter(|node| *node != me || state.leading);
         self.archive.set_leader(hawser_archive::ShardId(shard), leader.map(archive_id));
@@ -475,9 +477,13 @@ impl Node {
                 self.defer(Deferred { origin, request, is_admitted: false });
             }
             Ok(Datagram::Notice(caller, notice)) => self.tell(caller, notice),
-            Ok(Datagram::Canvass(group)) => {
-                let count = CANVASS_SAMPLE.div_ceil(self.settings.gateways);
-                self.updates.push_back(Update::Canvass { asker: from.0.into(), group, count });
+            Ok(Datagram::PresenceQuery(group)) => {
+                let count = PRESENCE_QUERY_SAMPLE.div_ceil(self.settings.gateways);
+                self.updates.push_back(Update::PresenceQuery {
+                    asker: from.0.into(),
+                    group,
+                    count,
+                });
             }
             Ok(Datagram::Present(group, callers)) => {
                 let origins: Vec<_> =
@@ -499,12 +505,12 @@ impl Node {
 
     fn tick(&mut self) {
         self.next_tick = self.now.instant + TICK;
-        self.pulse.adapt(self.cluster.commit_delay() + self.gateway_lag);
+        self.batch_timer.adapt(self.cluster.commit_delay() + self.gateway_lag);
         for shard in 0..self.settings.layout.shards() {
             let state = &mut self.shards[usize::from(shard)];
             state.traffic.forget_old(self.now.instant);
             if let Some(round_trip) = state.leader.and_then(|it| self.cluster.round_trip_to(it)) {
-                state.traffic.congestion.observe(self.now.instant, round_trip);
+                state.traffic.replication_window.observe(self.now.instant, round_trip);
             }
             let applied = self.cluster.uncommitted_bytes(ShardId(shard)) == 0;
             if state.interrupted && applied && self.may_lead() {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hawser_protocol::AccountId;
 
-use super::files::allowance::Allowances;
+use super::files::limiter::FileLimiter;
 
 const READS_AT_ONCE: usize = 64;
 const PERSON_READS_AT_ONCE: usize = 4;
@@ -19,7 +19,7 @@ const BURST: Duration = Duration::from_secs(2);
 pub(super) struct RangeLimit {
     /// Whose each read in progress is.
     readers: Vec<AccountId>,
-    spent: Allowances,
+    spent: FileLimiter,
 }
 
 impl RangeLimit {

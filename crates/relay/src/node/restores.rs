@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::capture::Capture;
 use super::job::{Job, Work};
 use super::service::Service;
+use super::shard_snapshot::ShardSnapshot;
 use super::{Node, NodeError};
 use crate::link::Update;
 
@@ -29,7 +29,7 @@ pub(super) struct Restore {
 
 enum Stage {
     Decoding,
-    Decoded(Result<Box<Capture>, NodeError>),
+    Decoded(Result<Box<ShardSnapshot>, NodeError>),
     Installed,
 }
 
@@ -79,7 +79,7 @@ impl Node {
         &mut self,
         shard: u16,
         index: u64,
-        capture: Result<Box<Capture>, NodeError>,
+        capture: Result<Box<ShardSnapshot>, NodeError>,
     ) {
         match &mut self.shards[usize::from(shard)].restore {
             Some(Restore { index: wanted, stage: stage @ Stage::Decoding, .. })
@@ -101,7 +101,7 @@ impl Node {
             };
             if let Stage::Decoded(capture) = std::mem::replace(&mut restore.stage, Stage::Installed)
             {
-                let Capture { sequencer, archive, stored_at, .. } = *capture?;
+                let ShardSnapshot { sequencer, archive, stored_at, .. } = *capture?;
                 self.shards[usize::from(shard)].stored_at = stored_at;
                 self.archive.restore(hawser_archive::ShardId(shard), archive);
                 self.sequencer.restore(self.now, shard, sequencer);

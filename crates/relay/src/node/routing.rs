@@ -12,11 +12,11 @@ use hawser_protocol::wire::{Notice, Reason, Request, Retry, Subject, request::Ki
 use hawser_sequencer::{Origin, Route};
 
 use super::Node;
-use super::congestion::Congestion;
 use super::datagram::Datagram;
+use super::replication_window::ReplicationWindow;
 use crate::link::{Caller, SessionId, Update};
 use crate::overload::{Overload, is_removal};
-use crate::shares::footprint;
+use crate::queue_quota::footprint;
 
 /// How long a request may wait for a leader, and how many bytes of them may wait in a shard.
 const HOLD: Duration = Duration::from_secs(1);
@@ -24,7 +24,7 @@ const HELD_BYTES: usize = 4 << 20;
 /// A session that used a shard this recently is told when its leader changes.
 const RECENT: Duration = Duration::from_secs(3);
 /// How long a log may stay over its limit, as one large entry takes it, before this is overload.
-const PATIENCE: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_millis(300);
 /// With this many of the sequencer's jobs unfinished, requests that would add more are refused.
 const JOBS: usize = 2048;
 
@@ -36,7 +36,7 @@ pub(super) struct Traffic {
     recent: VecDeque<(Instant, Caller)>,
     /// Since when the log has had more uncommitted than it should.
     strained_since: Option<Instant>,
-    pub(super) congestion: Congestion,
+    pub(super) replication_window: ReplicationWindow,
 }
 
 impl Traffic {
@@ -118,11 +118,15 @@ impl Node {
         }
         if let Some(shard) = shard.filter(|_| is_post) {
             let (uncommitted, round_trip) = (self.uncommitted(shard), self.cluster.round_trip());
-            let congestion = &mut self.shards[usize::from(shard)].traffic.congestion;
-            if let Err(patience) =
-                congestion.admit(self.now.instant, round_trip, uncommitted, footprint(&request))
-            {
-                return self.put_off(origin, request.about(), Overload::UncommittedLog, patience);
+            let replication_window =
+                &mut self.shards[usize::from(shard)].traffic.replication_window;
+            if let Err(timeout) = replication_window.admit(
+                self.now.instant,
+                round_trip,
+                uncommitted,
+                footprint(&request),
+            ) {
+                return self.put_off(origin, request.about(), Overload::UncommittedLog, timeout);
             }
         }
         if !is_post && self.stats.sequencing_jobs >= (slack * JOBS) as u64 {
@@ -154,7 +158,7 @@ impl Node {
         let bytes = self.uncommitted(shard);
         let since = &mut self.shards[usize::from(shard)].traffic.strained_since;
         *since = (bytes > limit).then(|| since.unwrap_or(now));
-        let lasting = since.is_some_and(|since| since + PATIENCE <= now);
+        let lasting = since.is_some_and(|since| since + TIMEOUT <= now);
         bytes > slack * limit * if lasting { 1 } else { 8 }
     }
 
@@ -176,10 +180,10 @@ impl Node {
         self.put_off(origin, about, why, 1.0);
     }
 
-    fn put_off(&mut self, origin: Origin, about: About, why: Overload, patience: f64) {
+    fn put_off(&mut self, origin: Origin, about: About, why: Overload, timeout: f64) {
         self.stats.overloads += 1;
         // Each device has its own wait, so that they do not all come back together.
-        let wait = Duration::from_millis(250 + origin.device.low % 750).mul_f64(patience);
+        let wait = Duration::from_millis(250 + origin.device.low % 750).mul_f64(timeout);
         let refusal = self.stats.refusals.refuse(about, why, wait);
         self.notify(origin, refusal.into());
     }

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use hawser_archive::ShardId;
 
 use super::Node;
-use super::capture::Capture;
 use super::job::{Job, Work};
+use super::shard_snapshot::ShardSnapshot;
 
 /// A node's turn lasts as long as encoding and saving the snapshot would at 128 MiB a second.
 const BYTES_PER_MS: usize = (128 << 20) / 1000;
@@ -32,7 +32,7 @@ pub(super) struct Schedule {
     snapshot_bytes: usize,
     /// History has expired since the last capture, and the log may still hold some of it.
     pub(super) expired: bool,
-    captured: Option<Box<Capture>>,
+    captured: Option<Box<ShardSnapshot>>,
     /// When this node's turn to encode the capture comes. It is set once the capture is safe.
     turn: Option<Instant>,
     encoding: bool,
@@ -67,7 +67,7 @@ impl Node {
         {
             let (sequencer, stored_at) =
                 (self.sequencer.snapshot(shard), self.stored_at(shard).clone());
-            let capture = Capture { index, sequencer, archive, stored_at };
+            let capture = ShardSnapshot { index, sequencer, archive, stored_at };
             let schedule = &mut self.shards[usize::from(shard)].snapshots;
             (schedule.log_bytes, schedule.expired) = (0, false);
             schedule.captured = Some(Box::new(capture));
@@ -86,7 +86,7 @@ impl Node {
 
     pub(super) fn queue_if_safe(&mut self, shard: u16) {
         let schedule = &mut self.shards[usize::from(shard)].snapshots;
-        let is_safe = |it: &Capture| self.archive.is_safe(ShardId(shard), &it.archive);
+        let is_safe = |it: &ShardSnapshot| self.archive.is_safe(ShardId(shard), &it.archive);
         if schedule.turn.is_none() && schedule.captured.as_deref().is_some_and(is_safe) {
             let (me, nodes) = (self.cluster.id(), self.cluster.members().count());
             let place = self.cluster.members().take_while(|node| node.id != me).count();

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use hawser_archive::{DiskSpace, ShardId, SpaceLevel};
-use hawser_cluster::{NodeId, Standing};
+use hawser_cluster::{NodeId, NodeState};
 use hawser_protocol::wire::{Need, Reason, Refusal, Request, request::Kind};
 
 use super::datagram::Datagram;
@@ -62,7 +62,7 @@ impl Node {
         let mut live = self.cluster.members().map(|node| node.id).collect::<Vec<_>>();
         live.retain(|node| self.cluster.is_live(*node));
 
-        let votes = |node: &NodeId| self.cluster.standing(*node) != Some(Standing::Joining);
+        let votes = |node: &NodeId| self.cluster.standing(*node) != Some(NodeState::Joining);
         let voters = self.cluster.members().filter(|node| votes(&node.id)).count();
         let level = |node| self.disk_space(node).map(|it| it.level()).unwrap_or_default();
         let levels = live.iter().copied().filter(votes).map(level).collect();

@@ -12,10 +12,10 @@ use crate::latency::Stage;
 use crate::link::Command;
 use crate::node::{Deferred, Node};
 use crate::overload::{Overload, is_removal};
-use crate::shares::{Charge, NODE_BYTES, Shares, footprint};
+use crate::queue_quota::{Charge, NODE_BYTES, QueueQuota, footprint};
 
 /// While people wait longer than this for a first turn, new requests are refused.
-const PATIENCE: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_millis(300);
 
 enum Work {
     Command(Command),
@@ -26,7 +26,7 @@ enum Work {
 pub(super) struct Backlog {
     waiting: FairQueue<(Work, Charge)>,
     /// For deferred requests, with their weight in all. Each gateway has its own for its commands.
-    shares: Shares,
+    queue_quota: QueueQuota,
     deferred_bytes: usize,
     next_tidying: Option<Instant>,
     is_late: bool,
@@ -51,13 +51,13 @@ impl Backlog {
         let (payer, bytes) =
             (node.payer(deferred.origin.device, deferred.request()), footprint(deferred.request()));
         let is_urgent = is_removal(deferred.request(), payer.device);
-        self.shares.is_short = self.deferred_bytes > NODE_BYTES;
+        self.queue_quota.is_short = self.deferred_bytes > NODE_BYTES;
         if self.is_late && !is_urgent {
             node.refuse_deferred(&deferred, Overload::NodeThread);
-        } else if !self.shares.admits(payer, bytes) {
+        } else if !self.queue_quota.admits(payer, bytes) {
             node.refuse_deferred(&deferred, Overload::Person);
         } else {
-            let charge = self.shares.charge(payer, bytes);
+            let charge = self.queue_quota.charge(payer, bytes);
             self.deferred_bytes += charge.weight();
             self.waiting.push(now, payer, is_urgent, (Work::Deferred(deferred), charge));
         }
@@ -84,14 +84,14 @@ impl Backlog {
             last - before
         });
         if self.next_tidying.is_none_or(|due| due <= began) {
-            self.next_tidying = Some(began + PATIENCE);
-            self.shares.forget_idle();
+            self.next_tidying = Some(began + TIMEOUT);
+            self.queue_quota.forget_idle();
         }
     }
 
     /// Tells gateways, at the end of a round, whether the node has fallen behind.
     pub(super) fn judge(&mut self, began: Instant, shared: &Shared) {
-        self.is_late = self.waiting.waiting_since().is_some_and(|since| began - since > PATIENCE);
+        self.is_late = self.waiting.waiting_since().is_some_and(|since| began - since > TIMEOUT);
         shared.set_late(self.is_late);
     }
 }

@@ -22,7 +22,7 @@ use crate::formats;
 
 const DAY_S: u64 = 86_400;
 /// How long a running relay is given to say how it stands.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// The file in `data_dir` that names the addresses on which the last relay to start listened.
 const LISTENING: &str = "listening";
 /// How far below the log's directory its files lie.
@@ -125,8 +125,8 @@ fn running_status(mut admin: SocketAddr) -> Option<Status> {
         admin.set_ip(Ipv4Addr::LOCALHOST.into());
     }
     let (mut socket, mut answer) =
-        (TcpStream::connect_timeout(&admin, PATIENCE).ok()?, String::new());
-    socket.set_read_timeout(Some(PATIENCE)).ok()?;
+        (TcpStream::connect_timeout(&admin, TIMEOUT).ok()?, String::new());
+    socket.set_read_timeout(Some(TIMEOUT)).ok()?;
     socket.write_all(b"GET /status HTTP/1.1\r\n\r\n").ok()?;
     socket.read_to_string(&mut answer).ok()?;
     serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use hawser_protocol::{AccountId, DeviceId};
 
-use crate::shares::{Payer, Pool};
+use crate::queue_quota::{Payer, Pool};
 
 /// The time in each round for each lane.
 const SHARE: Duration = Duration::from_millis(20);

@@ -9,7 +9,7 @@ use socket2::Socket;
 use super::error::RelayError;
 
 /// How long a thread may take to notice that the relay has stopped.
-const PATIENCE: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(super) struct Listener {
     socket: Socket,
@@ -21,7 +21,7 @@ impl Listener {
     pub(super) fn bind(key: &'static str, address: SocketAddr) -> Result<Self, RelayError> {
         let bind = || -> io::Result<Socket> {
             let socket = Socket::from(hawser_net::listen(address)?);
-            socket.set_read_timeout(Some(PATIENCE))?;
+            socket.set_read_timeout(Some(TIMEOUT))?;
             Ok(socket)
         };
         let socket = bind().map_err(|error| RelayError::Listen(key, address, error))?;
@@ -41,7 +41,7 @@ impl Listener {
                 if !std::mem::replace(&mut self.failing, true) {
                     tracing::warn!(%error, "cannot accept connections for now");
                 }
-                std::thread::sleep(PATIENCE);
+                std::thread::sleep(TIMEOUT);
             }
         }
         None

@@ -13,9 +13,9 @@ mod check;
 pub(crate) mod devices;
 mod error;
 mod fair_queue;
+mod handshake_limiter;
 mod kernel;
 mod listener;
-mod lobby;
 mod mailbox;
 mod members;
 mod ordering;
@@ -53,7 +53,7 @@ use crate::push::{Vapid, VapidKey};
 pub struct Relay {
     threads: Threads,
     certificate: Arc<Certificate>,
-    witness: Option<PathBuf>,
+    restart_marker: Option<PathBuf>,
 }
 
 /// Controls a [`Relay`] from any thread.
@@ -117,7 +117,7 @@ impl Relay {
 
         let polls = (0..config.gateways()).map(|_| devices::poll());
         let (polls, mailboxes): (Vec<_>, _) = polls.collect::<Result<_, _>>()?;
-        let (waker, witness) = (driver.waker(), driver.witness().map(PathBuf::from));
+        let (waker, restart_marker) = (driver.waker(), driver.restart_marker().map(PathBuf::from));
         let mut threads = Threads::new(Shared::new(Mailbox::new(move || waker.wake()), mailboxes));
 
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
@@ -155,12 +155,12 @@ impl Relay {
             port.serve(admin, shared);
             Ok(())
         })?;
-        Ok(Self { threads, certificate, witness })
+        Ok(Self { threads, certificate, restart_marker })
     }
 
-    /// The file that a panic hook [must delete](Driver::witness) if it ends the process.
-    pub fn witness(&self) -> Option<PathBuf> {
-        self.witness.clone()
+    /// The file that a panic hook [must delete](Driver::restart_marker) if it ends the process.
+    pub fn restart_marker(&self) -> Option<PathBuf> {
+        self.restart_marker.clone()
     }
 
     /// A handle by which to control it.

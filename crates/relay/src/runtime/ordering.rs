@@ -51,7 +51,8 @@ pub(super) fn run(
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
     {
         driver.flush(node.cluster_mut());
-        let rested = node.deadline().min(began + rest.min(node.pulse().saturating_sub(BRISK) / 5));
+        let rested =
+            node.deadline().min(began + rest.min(node.batch_interval().saturating_sub(BRISK) / 5));
         std::thread::sleep(rested.saturating_duration_since(Instant::now()).min(rest));
         let idle = backlog.is_empty() && shared.node.may_sleep();
         let deadline = if idle { node.deadline() } else { Instant::now() };

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use hawser_sequencer::{Now, Push, PushOutcome};
 
-use super::lobby::{Occupant, Place};
+use super::handshake_limiter::{Occupant, Place};
 use super::mailbox::Mailbox;
 use crate::flow::Class;
 use crate::latency::Latencies;
 use crate::link::{Command, Publication, Update};
-use crate::shares::{COMMAND_BYTES, Charge, NODE_BYTES};
+use crate::queue_quota::{COMMAND_BYTES, Charge, NODE_BYTES};
 use crate::{gateway, node};
 
 /// With commands of this weight waiting for the node, gateways refuse everybody's requests. No one
@@ -20,7 +20,7 @@ use crate::{gateway, node};
 const CONGESTION: usize = 1 << 30;
 
 /// A node that takes longer than this to get to a visit is stuck.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Shared {
     pub(super) node: Mailbox<NodeMail>,
@@ -171,7 +171,7 @@ impl Shared {
     ) -> Option<T> {
         let (sender, outcome) = mpsc::channel();
         self.node.post([NodeMail::Visit(Box::new(move |node| drop(sender.send(visit(node)))))]);
-        (!self.is_stopped()).then(|| outcome.recv_timeout(PATIENCE).ok())?
+        (!self.is_stopped()).then(|| outcome.recv_timeout(TIMEOUT).ok())?
     }
 
     /// Also releases the visitors that wait, whose time never runs out if the clock has gone back.

@@ -44,7 +44,7 @@ struct Cost {
     /// The most that the node's thread did for one input.
     steps: usize,
     /// Jobs and reads of history that were outstanding at once.
-    errands: usize,
+    operations: usize,
     /// The most that was ahead of others' messages in the log.
     logged: usize,
     /// Requests that waited for the node, and answers that were left unread.
@@ -197,7 +197,7 @@ fn population() -> (Vec<Identity>, Identity, Bytes) {
 struct Relay {
     rig: Rig,
     host: Host,
-    errands: VecDeque<Output>,
+    operations: VecDeque<Output>,
     cost: Cost,
 }
 
@@ -208,8 +208,8 @@ impl Relay {
         while host.poll().is_some() {}
         host.sequencer.restore(host.now, 0, Snapshot::decode(snapshot).unwrap());
         host.sequencer.lead(host.now, 0);
-        let (errands, cost) = Default::default();
-        let mut relay = Self { rig, host, errands, cost };
+        let (operations, cost) = Default::default();
+        let mut relay = Self { rig, host, operations, cost };
         relay.drain();
         Self { cost: Cost::default(), ..relay }
     }
@@ -226,11 +226,11 @@ impl Relay {
                     self.update(Update::Notify(caller, notice));
                 }
                 Output::Propose { entry, .. } => self.host.uncommitted.push_back(entry),
-                Output::Job(_) | Output::Read { .. } => self.errands.push_back(output),
+                Output::Job(_) | Output::Read { .. } => self.operations.push_back(output),
                 _ => {}
             }
         }
-        self.cost.errands = self.cost.errands.max(self.errands.len());
+        self.cost.operations = self.cost.operations.max(self.operations.len());
         result
     }
 
@@ -286,13 +286,13 @@ impl Relay {
     /// Runs the jobs, fails the reads and commits the log, until nothing is left to do.
     fn drain(&mut self) {
         loop {
-            let (errands, host) = (std::mem::take(&mut self.errands), &self.host);
+            let (operations, host) = (std::mem::take(&mut self.operations), &self.host);
             let is_due = host.sequencer.deadline() <= host.now.instant;
-            if errands.is_empty() && host.uncommitted.is_empty() && !is_due {
+            if operations.is_empty() && host.uncommitted.is_empty() && !is_due {
                 return;
             }
-            for errand in errands {
-                self.input(|it| match errand {
+            for operation in operations {
+                self.input(|it| match operation {
                     Output::Job(job) => it.sequencer.handle_done(it.now, job.run()),
                     Output::Read { ticket, .. } => it.sequencer.handle_read(it.now, ticket, vec![]),
                     _ => unreachable!("only those are kept"),
@@ -355,10 +355,10 @@ fn no_flood_of_one_kind_from_the_largest_account_costs_more_than_its_row_says() 
         let row = table.lines().find(|line| line.starts_with(&format!("| {name} |")));
         let cells = row.unwrap_or_else(|| panic!("SECURITY.md has no row for {name}")).split('|');
         let bounds = cells.rev().skip(1).map(|cell| cell.trim().replace(',', "").parse().unwrap());
-        let [held, logged, errands, steps]: [usize; 4] =
+        let [held, logged, operations, steps]: [usize; 4] =
             Vec::from_iter(bounds.take(4)).try_into().unwrap();
         let is_within = cost.steps <= steps
-            && cost.errands <= errands
+            && cost.operations <= operations
             && cost.logged <= logged * MIB
             && cost.held <= held * MIB;
         over.extend((!is_within).then_some((name, cost)));

@@ -204,12 +204,16 @@ fn small_live_records_do_not_wait_behind_large_ones_or_history() {
 }
 
 #[test]
-fn a_canvass_names_only_followers_that_are_up_to_date() {
+fn a_presence_query_names_only_followers_that_are_up_to_date() {
     let (mut rig, members) = group_of(12);
     rig.chatter(5, 10);
     let live: Vec<_> = members[..8].iter().map(|who| rig.follow(who, 1, PLENTY)).collect();
     members[8..].iter().for_each(|who| _ = rig.follow(who, 1, 0));
-    rig.updates.extend([3, 64].map(|count| Update::Canvass { asker: 2, group: GROUP, count }));
+    rig.updates.extend([3, 64].map(|count| Update::PresenceQuery {
+        asker: 2,
+        group: GROUP,
+        count,
+    }));
     rig.settle();
     assert_eq!(rig.passed_on.len(), 2);
     for (command, count) in rig.passed_on.iter().zip([3, 8]) {

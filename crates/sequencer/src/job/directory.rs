@@ -86,13 +86,13 @@ impl ListRequest {
         keys.trust.verify_event(&self.event)?;
         self.entry.event = Some(self.event.clone());
         match self.event.clone() {
-            Event::Invited(grant) => self.take_grant(&grant),
+            Event::Invited(grant) => self.take_turn_terms(&grant),
             Event::Enrolled(enrolment) => {
                 let certificate = Certificate::parse(enrolment.certificate)?;
                 if certificate.device() != sender {
                     return Err(Reason::BadCredential.because("it is another device's certificate"));
                 }
-                self.take_grant(&certificate.grant)
+                self.take_turn_terms(&certificate.grant)
             }
             Event::Amended(amendment) => {
                 self.account = amendment.account;
@@ -105,7 +105,7 @@ impl ListRequest {
     }
 
     /// An account outside its handle's partition would escape the test for look-alikes.
-    fn take_grant(&mut self, grant: &Grant) -> Result<(), Denial> {
+    fn take_turn_terms(&mut self, grant: &Grant) -> Result<(), Denial> {
         handle::check(&grant.handle)?;
         (self.account, self.skeleton) = (grant.account, handle::skeleton(&grant.handle));
         match grant.account.partition() == handle::partition(&self.skeleton) {

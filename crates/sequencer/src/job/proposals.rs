@@ -6,8 +6,8 @@ use hawser_protocol::rules::judge_proposal;
 use hawser_protocol::wire::{Propose, Reason};
 use hawser_protocol::{About, Denial, Trust};
 
-use crate::grant::ForeignAdd;
 use crate::origin::Origin;
+use crate::turn_terms::ForeignAdd;
 
 /// A Propose for the current epoch.
 pub(crate) struct Proposals {

@@ -7,23 +7,24 @@ use hawser_protocol::wire::Addition;
 use hawser_protocol::{Denial, GroupId};
 
 use super::Sequencer;
-use crate::grant::ForeignAdd;
 use crate::history::Stream;
 use crate::output::{Output, Purpose, Ticket};
 use crate::state::ClaimId;
 use crate::trees::Tree;
+use crate::turn_terms::ForeignAdd;
 
 impl Sequencer {
     /// Judges each addition that has been abandoned, and looks for its key package.
     pub(super) fn adopt_additions(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
         let now = self.now;
-        let (desk, state) = self.desk_and_state(group)?;
-        desk.additions
-            .drop_revoked(|device| state.has_ended(device) || desk.tip.has_revocation(device));
-        for addition in desk.abandoned_additions(now.instant) {
+        let (scheduler, state) = self.scheduler_and_state(group)?;
+        scheduler
+            .additions
+            .drop_revoked(|device| state.has_ended(device) || scheduler.tip.has_revocation(device));
+        for addition in scheduler.abandoned_additions(now.instant) {
             let Addition { asker, device, claim, .. } = addition;
             if judge_addition(&tree.public, &addition).is_err() {
-                self.desk(group)?.additions.forget(&addition);
+                self.scheduler(group)?.additions.forget(&addition);
                 continue;
             }
             match self.state.claimed(ClaimId { device, claimer: asker, id: claim }, now.wall_ms) {
@@ -55,10 +56,10 @@ impl Sequencer {
             let add = ForeignAdd::new(addition.asker, addition.device, &parsed);
             self.check_foreign_add(&add, until_ms).ok().map(|()| (package, add))
         });
-        let Ok(desk) = self.desk(group) else { return };
+        let Ok(scheduler) = self.scheduler(group) else { return };
         match checked {
-            Some((package, add)) => desk.additions.supply(addition, package, add),
-            None => desk.additions.forget(addition),
+            Some((package, add)) => scheduler.additions.supply(addition, package, add),
+            None => scheduler.additions.forget(addition),
         }
     }
 }

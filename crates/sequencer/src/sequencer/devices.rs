@@ -66,14 +66,14 @@ impl Sequencer {
             None => {
                 let Hello { certificate, link, list_length, .. } = hello;
                 let payer = Payer::Newcomers(Certificate::parse(certificate.clone())?.account());
-                if self.rations.is_spent(payer) {
+                if self.job_quota.is_spent(payer) {
                     return Err(Reason::Overloaded.because("too many devices are enrolling"));
                 }
                 let event = Event::Enrolled(Enrolment { certificate, link });
                 let (request, time_ms) =
                     (DeviceRequest::list(event, list_length), self.now.wall_ms);
                 let debt = Some((payer, origin.device, 0));
-                self.rations.lend(debt);
+                self.job_quota.lend(debt);
                 self.start_charged(Work::Check { origin, about, request, time_ms }, debt);
             }
         }
@@ -113,7 +113,7 @@ impl Sequencer {
         claim: Claim,
     ) -> Result<(), Denial> {
         let (person, now) = (Owner::from(self.owner(origin.device)?), self.now.instant);
-        let claims = &mut self.reign(self.state.layout.device_shard(claim.device))?.claims;
+        let claims = &mut self.leadership(self.state.layout.device_shard(claim.device))?.claims;
         if claims.wait(person, CLAIM_BURST, now).is_some() {
             return Err(
                 Reason::Unavailable.because("this person is claiming too many key packages")
@@ -166,18 +166,20 @@ impl Sequencer {
     /// Logs which endings this node has applied, if it leads the shard. One such entry is in flight
     /// at a time, so many endings at once cost no more than a few.
     pub(super) fn acknowledge_endings(&mut self, shard: ShardId) {
-        let reign = self.reigns[usize::from(shard)].as_mut();
-        let Some(reign) = reign.filter(|reign| !reign.is_acknowledging) else { return };
+        let leadership = self.leaderships[usize::from(shard)].as_mut();
+        let Some(leadership) = leadership.filter(|leadership| !leadership.is_acknowledging) else {
+            return;
+        };
         let marks = self.state.unacknowledged_endings(shard);
         if !marks.is_empty() {
-            reign.is_acknowledging = true;
+            leadership.is_acknowledging = true;
             self.propose_behind(Fence::Predecessors, shard, Action::AcknowledgeEndings(marks));
         }
     }
 
     pub(super) fn endings_acknowledged(&mut self, shard: ShardId) {
-        if let Ok(reign) = self.reign(shard) {
-            reign.is_acknowledging = false;
+        if let Ok(leadership) = self.leadership(shard) {
+            leadership.is_acknowledging = false;
             self.acknowledge_endings(shard);
         }
     }
@@ -198,8 +200,9 @@ impl Sequencer {
         let (shard, action) = match request.clone() {
             DeviceRequest::List(request) => {
                 let shard = layout.account_shard(request.account);
-                let reign = self.reigns[usize::from(shard)].as_mut().ok_or_else(not_leading)?;
-                if !reign.lists.admit(origin.device, &request, &self.state, self.now)? {
+                let leadership =
+                    self.leaderships[usize::from(shard)].as_mut().ok_or_else(not_leading)?;
+                if !leadership.lists.admit(origin.device, &request, &self.state, self.now)? {
                     self.answer_listed(origin, *request)?;
                     self.answer_revokers();
                     return Ok(());
@@ -217,20 +220,20 @@ impl Sequencer {
             }
         };
         self.propose(shard, action);
-        let reign = self.reign(shard)?;
-        reign.unanswered.push_back((reign.proposed, origin, about, request));
+        let leadership = self.leadership(shard)?;
+        leadership.unanswered.push_back((leadership.proposed, origin, about, request));
         Ok(())
     }
 
     /// Counts an applied entry, and answers the request that it came from, if one is waiting.
     /// `refusal` is why a device list did not take the entry, if one did not.
     pub(super) fn answer_applied(&mut self, shard: ShardId, refusal: Option<Denial>) {
-        let Some(reign) = &mut self.reigns[usize::from(shard)] else { return };
-        reign.applied += 1;
-        let applied = reign.applied;
-        let waiting = reign.unanswered.pop_front_if(|u| u.0 == applied);
+        let Some(leadership) = &mut self.leaderships[usize::from(shard)] else { return };
+        leadership.applied += 1;
+        let applied = leadership.applied;
+        let waiting = leadership.unanswered.pop_front_if(|u| u.0 == applied);
         if let Some((.., DeviceRequest::List(request))) = &waiting {
-            reign.lists.note_applied(request.account);
+            leadership.lists.note_applied(request.account);
         }
         if let Some((_, origin, about, request)) = waiting
             && let Some(denial) = refusal.or_else(|| self.answer(origin, about, request).err())

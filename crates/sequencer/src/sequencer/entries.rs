@@ -7,7 +7,7 @@ use hawser_protocol::wire::{Enter, Reason};
 use hawser_protocol::{About, Denial};
 
 use super::Sequencer;
-use super::loading::Errand;
+use super::loading::Operation;
 use crate::history::Stream;
 use crate::job::Work;
 use crate::origin::Origin;
@@ -32,7 +32,7 @@ impl Sequencer {
         let is_loading = self.loads.contains_key(&(enter.group, epoch));
         let bytes = if is_loading { 0 } else { group.checkpoints.tree_bytes() as usize };
         let debt = self.lend(to.device, bytes);
-        self.with_tree(enter.group, epoch, Errand::Enter { to, about, welcomed, debt });
+        self.with_tree(enter.group, epoch, Operation::Enter { to, about, welcomed, debt });
         Ok(())
     }
 

@@ -67,15 +67,17 @@ impl Sequencer {
     /// Begins to halt the groups of these devices, which are one person's and have ended, in a
     /// shard that this node may lead.
     pub(super) fn expel(&mut self, shard: ShardId, devices: &[DeviceId]) {
-        let (Some(reign), state) = (&mut self.reigns[usize::from(shard)], &self.state) else {
+        let (Some(leadership), state) = (&mut self.leaderships[usize::from(shard)], &self.state)
+        else {
             return;
         };
         let is_known = |it: &DeviceId| state.spans_in_shard(shard, *it, None).next().is_some();
         let mut devices = Vec::from_iter(devices.iter().copied().filter(is_known));
         let Some(person) = devices.first().and_then(|device| state.person(*device)) else { return };
-        let place = reign.expulsions.iter().position(|it| it.person == person);
+        let place = leadership.expulsions.iter().position(|it| it.person == person);
         let new = Expulsion { person, devices: VecDeque::new(), next: None, work: 0, until: 0 };
-        let mut expulsion = place.and_then(|place| reign.expulsions.remove(place)).unwrap_or(new);
+        let mut expulsion =
+            place.and_then(|place| leadership.expulsions.remove(place)).unwrap_or(new);
         devices.retain(|device| !expulsion.devices.contains(device));
         expulsion.devices.extend(devices);
         self.continue_slice(shard, expulsion);
@@ -89,7 +91,10 @@ impl Sequencer {
     /// Does at most one slice of departures, and one of confirmations.
     pub(super) fn continue_expulsions(&mut self) {
         while let Some(shard) = self.shard_to_expel_from() {
-            let expulsion = self.reign(shard).ok().and_then(|reign| reign.expulsions.pop_front());
+            let expulsion = self
+                .leadership(shard)
+                .ok()
+                .and_then(|leadership| leadership.expulsions.pop_front());
             if let Some(expulsion) = expulsion.filter(|it| !it.devices.is_empty()) {
                 self.continue_slice(shard, Expulsion { work: 0, ..expulsion });
                 break;
@@ -99,8 +104,8 @@ impl Sequencer {
     }
 
     fn shard_to_expel_from(&self) -> Option<ShardId> {
-        let place = self.reigns.iter().position(|reign| {
-            reign
+        let place = self.leaderships.iter().position(|leadership| {
+            leadership
                 .as_ref()
                 .is_some_and(|it| it.expulsions.front().is_some_and(|e| e.until <= it.applied))
         })?;
@@ -121,8 +126,8 @@ impl Sequencer {
             }
         }
         // It is kept even if it is finished, so that this person's next devices share the slice.
-        if let Ok(reign) = self.reign(shard) {
-            reign.expulsions.push_back(Expulsion { until: reign.proposed, ..expulsion });
+        if let Ok(leadership) = self.leadership(shard) {
+            leadership.expulsions.push_back(Expulsion { until: leadership.proposed, ..expulsion });
         }
     }
 
@@ -130,16 +135,17 @@ impl Sequencer {
     /// others, which are the same person's, go into the same record. Returns the work that it took.
     pub(super) fn expel_from(&mut self, group: GroupId, devices: &[DeviceId]) -> usize {
         let now = self.now.instant;
-        let Ok((desk, state)) = self.desk_and_state(group) else { return 0 };
+        let Ok((scheduler, state)) = self.scheduler_and_state(group) else { return 0 };
         // It is logged even for a device that is departing, in case members doubt that warrant.
-        let is_due =
-            |it: &&DeviceId| desk.tip.find_seat(**it).is_some() && !desk.tip.has_expelled(**it);
+        let is_due = |it: &&DeviceId| {
+            scheduler.tip.find_seat(**it).is_some() && !scheduler.tip.has_expelled(**it)
+        };
         let Some(owner) = devices.first().filter(is_due).map(|it| Owner::of(state, *it)) else {
             return 0;
         };
         let due = devices.iter().filter(is_due);
         let revocations = Vec::from_iter(due.filter_map(|device| state.revocation(*device)));
-        revocations.iter().for_each(|_| desk.note_ended(owner, now));
+        revocations.iter().for_each(|_| scheduler.note_ended(owner, now));
         let work = DEPARTURE + REVOCATION * revocations.len();
         self.depart(group, Warrants { removals: Vec::new(), revocations });
         self.schedule(group);

@@ -9,12 +9,12 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
-use crate::desk::Desk;
 use crate::entry::Action;
 use crate::origin::Now;
 use crate::output::Fence;
 use crate::owner::Owner;
 use crate::reseats::Reseats;
+use crate::scheduler::CommitScheduler;
 
 /// A halt that is younger than this blocks nobody yet: a commit is probably on its way.
 const SETTLING_MS: u64 = 3000;
@@ -99,21 +99,25 @@ pub struct NamedDevice {
 impl Sequencer {
     /// Counts the halted groups that this node leads.
     pub fn count_halts(&self) -> HaltCounts {
-        let blocked = self.halted().filter(|(_, desk)| self.is_blocked(desk));
+        let blocked = self.halted().filter(|(_, scheduler)| self.is_blocked(scheduler));
         HaltCounts { halted: self.halted().count() as u64, blocked: blocked.count() as u64 }
     }
 
     /// Describes some of the halted groups that this node leads: the blocked first, then the oldest.
     pub fn list_halts(&self) -> Vec<HaltReport> {
         let mut halted = Vec::from_iter(self.halted());
-        halted.sort_by_key(|(_, desk)| (!self.is_blocked(desk), desk.tip.departure.since_ms));
+        halted.sort_by_key(|(_, scheduler)| {
+            (!self.is_blocked(scheduler), scheduler.tip.departure.since_ms)
+        });
         halted.truncate(LISTED_GROUPS);
-        halted.into_iter().map(|(group, desk)| self.report_halt(group, desk)).collect()
+        halted.into_iter().map(|(group, scheduler)| self.report_halt(group, scheduler)).collect()
     }
 
     /// Describes a group's halt, if this node leads the group and it is halted.
     pub(super) fn inspect_halt(&self, id: GroupId) -> Option<HaltReport> {
-        self.halted().find(|(group, _)| *group == id).map(|(_, desk)| self.report_halt(id, desk))
+        self.halted()
+            .find(|(group, _)| *group == id)
+            .map(|(_, scheduler)| self.report_halt(id, scheduler))
     }
 
     /// Bars a member's owner from committing in a group until this time, in place of any earlier
@@ -131,39 +135,45 @@ impl Sequencer {
         let unknown = || Reason::Invalid.because("there is no such group");
         let saved = self.state.group(group).ok_or_else(unknown)?.reseats();
         let (owner, shard) = (Owner::of(&self.state, device), self.state.layout.group_shard(group));
-        let Ok((desk, state)) = self.desk_and_state(group) else { return Ok(false) };
+        let Ok((scheduler, state)) = self.scheduler_and_state(group) else { return Ok(false) };
         let is_as_ordered = |Reseats { suspended, .. }| {
             let own = suspended.into_iter().filter(|(other, _)| Owner::of(state, *other) == owner);
             own.map(|(_, end_ms)| end_ms).fold(now.wall_ms, u64::max) == until_ms.max(now.wall_ms)
         };
-        let earlier = desk.recovery.suspended(now.wall_ms);
+        let earlier = scheduler.recovery.suspended(now.wall_ms);
         let lifted = Vec::from_iter(earlier.filter(|other| Owner::of(state, *other) == owner));
         // A suspension outlasts its seat, so it may be lifted by any device that there has been.
         let is_known = state.person(device).is_some() || !lifted.is_empty();
-        if desk.tip.seat(device).is_err() && (until_ms > now.wall_ms || !is_known) {
+        if scheduler.tip.seat(device).is_err() && (until_ms > now.wall_ms || !is_known) {
             return Err(Reason::Invalid.because("the device is not a member of that group"));
         }
         // An earlier order may be on its way into the log.
-        if is_as_ordered(saved) && is_as_ordered(desk.tip.reseats()) {
+        if is_as_ordered(saved) && is_as_ordered(scheduler.tip.reseats()) {
             // So may an order and its opposite, of which the next leader could have only the first.
-            return self.reign(shard).map(|reign| reign.last_suspension <= reign.applied);
+            return self
+                .leadership(shard)
+                .map(|leadership| leadership.last_suspension <= leadership.applied);
         }
         let changes = lifted.into_iter().map(|other| (other, 0)).chain([(device, until_ms)]);
         let until = Vec::from_iter(changes);
-        desk.suspend(owner, &until, now.wall_ms);
+        scheduler.suspend(owner, &until, now.wall_ms);
         self.propose_behind(Fence::Predecessors, shard, Action::Suspend { group, until });
-        let reign = self.reign(shard)?;
-        reign.last_suspension = reign.proposed;
+        let leadership = self.leadership(shard)?;
+        leadership.last_suspension = leadership.proposed;
         self.schedule(group);
         Ok(false)
     }
 
     /// Keeps the list of halted groups up to date, after a group's departure may have changed.
     pub(super) fn note_halt(&mut self, group: GroupId) {
-        let Ok(reign) = self.reign(self.state.layout.group_shard(group)) else { return };
-        match reign.desks.get(&group).is_some_and(|it| it.tip.is_halted() && !it.tip.is_over()) {
-            true => reign.halted.insert(group),
-            false => reign.halted.remove(&group),
+        let Ok(leadership) = self.leadership(self.state.layout.group_shard(group)) else { return };
+        match leadership
+            .schedulers
+            .get(&group)
+            .is_some_and(|it| it.tip.is_halted() && !it.tip.is_over())
+        {
+            true => leadership.halted.insert(group),
+            false => leadership.halted.remove(&group),
         };
     }
 
@@ -172,31 +182,34 @@ impl Sequencer {
         NamedDevice { device: device.to_string(), person }
     }
 
-    fn halted(&self) -> impl Iterator<Item = (GroupId, &Desk)> {
-        self.reigns.iter().flatten().flat_map(|reign| {
-            reign.halted.iter().filter_map(|group| Some((*group, &**reign.desks.get(group)?)))
+    fn halted(&self) -> impl Iterator<Item = (GroupId, &CommitScheduler)> {
+        self.leaderships.iter().flatten().flat_map(|leadership| {
+            leadership
+                .halted
+                .iter()
+                .filter_map(|group| Some((*group, &**leadership.schedulers.get(group)?)))
         })
     }
 
-    fn is_blocked(&self, desk: &Desk) -> bool {
-        desk.turned_away.is_recent(self.now.instant)
-            && self.now.wall_ms >= desk.tip.departure.since_ms + SETTLING_MS
+    fn is_blocked(&self, scheduler: &CommitScheduler) -> bool {
+        scheduler.turned_away.is_recent(self.now.instant)
+            && self.now.wall_ms >= scheduler.tip.departure.since_ms + SETTLING_MS
     }
 
-    fn report_halt(&self, group: GroupId, desk: &Desk) -> HaltReport {
-        let departure = &desk.tip.departure;
+    fn report_halt(&self, group: GroupId, scheduler: &CommitScheduler) -> HaltReport {
+        let departure = &scheduler.tip.departure;
         let revoked = departure.warrants.revocations.iter().map(|it| {
             (it.device, true, Certificate::parse(it.revoker.clone()).ok().map(|by| by.device()))
         });
         let removed = departure.warrants.removals.iter().flat_map(|removal| {
-            desk.tip.targets(removal).map(|device| (device, false, Some(removal.asker)))
+            scheduler.tip.targets(removal).map(|device| (device, false, Some(removal.asker)))
         });
         let departures =
             revoked.chain(removed).take(LISTED_DEVICES).map(|(device, revoked, by)| {
                 let by = by.map(|by| self.name_device(by));
                 DepartureReport { member: self.name_device(device), revoked, by }
             });
-        let mut tried = Vec::from_iter(desk.failed_turns());
+        let mut tried = Vec::from_iter(scheduler.failed_turns());
         tried.sort_by_key(|(_, tried)| std::cmp::Reverse(tried.turns));
         let failed_turns = tried.iter().take(LISTED_DEVICES).map(|(device, tried)| FailedTurns {
             member: self.name_device(*device),
@@ -206,9 +219,9 @@ impl Sequencer {
         HaltReport {
             group: group.to_string(),
             halted_ms: self.now.wall_ms.saturating_sub(departure.since_ms),
-            blocked: self.is_blocked(desk),
-            refused_messages: desk.turned_away.count(),
-            cause: match (&desk.tree_search, tried.is_empty()) {
+            blocked: self.is_blocked(scheduler),
+            refused_messages: scheduler.turned_away.count(),
+            cause: match (&scheduler.tree_search, tried.is_empty()) {
                 (Some(_), _) => HaltCause::TreeUnreadable,
                 (None, true) => HaltCause::NobodyOnline,
                 (None, false) => HaltCause::TurnsFailed,

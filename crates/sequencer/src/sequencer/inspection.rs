@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
 use super::halts::{HaltReport, NamedDevice};
-use super::loading::Errand;
+use super::loading::Operation;
 use super::lookups::accounts_from;
 use crate::layout::ShardId;
 use crate::origin::Now;
@@ -169,16 +169,19 @@ impl ShutOutChecks {
 impl Sequencer {
     /// Whether this node leads the group, and waits for a commit that removes somebody from it.
     pub fn has_pending_removal(&self, group: GroupId) -> bool {
-        let reign = self.reigns[usize::from(self.state.layout.group_shard(group))].as_ref();
-        let desk = reign.and_then(|reign| reign.desks.get(&group));
-        desk.is_some_and(|desk| !desk.removals.is_empty() || !desk.tip.departure.devices.is_empty())
+        let leadership =
+            self.leaderships[usize::from(self.state.layout.group_shard(group))].as_ref();
+        let scheduler = leadership.and_then(|leadership| leadership.schedulers.get(&group));
+        scheduler.is_some_and(|scheduler| {
+            !scheduler.removals.is_empty() || !scheduler.tip.departure.devices.is_empty()
+        })
     }
 
     /// Describes a group, and starts loading its latest tree for the next call.
     pub fn inspect_group(&mut self, now: Now, id: GroupId) -> Option<GroupReport> {
         self.now = now;
         let group = self.state.group(id)?.clone();
-        self.with_tree(id, group.epoch(), Errand::Inspect);
+        self.with_tree(id, group.epoch(), Operation::Inspect);
         let tree = self.trees.nearest(id, group.epoch(), now.instant).map(|tree| TreeReport {
             epoch: tree.epoch(),
             members: tree.public.member_count(),

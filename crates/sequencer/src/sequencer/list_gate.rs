@@ -12,10 +12,10 @@ use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Certificate, Enrolment, Grant, ListEntry, Reason, amendment};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId};
 
-use crate::desk::Buckets;
 use crate::job::ListRequest;
 use crate::origin::Now;
 use crate::owner::Owner;
+use crate::scheduler::Buckets;
 use crate::state::State;
 
 /// An account may have one doubtful entry logged this often, after a burst of 32.

@@ -15,7 +15,7 @@ use crate::trees::Tree;
 
 /// What a tree is wanted for. A request's wait for it is charged as its job will be, or any number
 /// could wait and then start at once.
-pub(super) enum Errand {
+pub(super) enum Operation {
     Schedule,
     /// Only to charge the load to the device whose request had the group scheduled.
     Charge(Debt),
@@ -34,7 +34,7 @@ pub(super) enum Errand {
 
 /// A tree on its way. Everything that wants it shares the one load.
 pub(super) struct Load {
-    errands: Vec<Errand>,
+    operations: Vec<Operation>,
     /// The checkpoint's number, and what to replay onto once it is read.
     checkpoint: u64,
     base: Option<Base>,
@@ -44,30 +44,30 @@ pub(super) struct Load {
 }
 
 impl Sequencer {
-    /// Runs an errand on the tree of an applied epoch, now or when it has been loaded.
-    pub(super) fn with_tree(&mut self, group: GroupId, epoch: u64, errand: Errand) {
+    /// Runs an operation on the tree of an applied epoch, now or when it has been loaded.
+    pub(super) fn with_tree(&mut self, group: GroupId, epoch: u64, operation: Operation) {
         let cached = self.trees.nearest(group, epoch, self.now.instant);
         if let Some(tree) = cached.clone().filter(|tree| tree.epoch() == epoch) {
-            return self.run_errand(group, errand, Ok(tree));
+            return self.run_operation(group, operation, Ok(tree));
         }
         if let Some(load) = self.loads.get_mut(&(group, epoch)) {
-            let is_schedule = |errand: &Errand| matches!(errand, Errand::Schedule);
-            if !(is_schedule(&errand) && load.errands.iter().any(is_schedule)) {
-                load.errands.push(errand);
+            let is_schedule = |operation: &Operation| matches!(operation, Operation::Schedule);
+            if !(is_schedule(&operation) && load.operations.iter().any(is_schedule)) {
+                load.operations.push(operation);
             }
             return;
         }
         let Some(mark) = self.state.group(group).and_then(|state| state.checkpoints.base(epoch))
         else {
             let denial = Reason::Expired.because("that epoch has expired; rejoin");
-            return self.run_errand(group, errand, Err(denial));
+            return self.run_operation(group, operation, Err(denial));
         };
         let cached = cached.filter(|tree| tree.epoch() >= mark.epoch);
-        let asker = self.asker.filter(|_| matches!(errand, Errand::Schedule));
+        let asker = self.asker.filter(|_| matches!(operation, Operation::Schedule));
         let bytes = self.state.group(group).map_or(0, |it| it.checkpoints.tree_bytes() as usize);
-        let charge = asker.map(|device| Errand::Charge(self.lend(device, bytes)));
+        let charge = asker.map(|device| Operation::Charge(self.lend(device, bytes)));
         let load = Load {
-            errands: charge.into_iter().chain([errand]).collect(),
+            operations: charge.into_iter().chain([operation]).collect(),
             checkpoint: mark.number,
             reached: cached.as_ref().map_or(mark.epoch, |tree| tree.epoch()),
             base: cached.map(Base::Tree),
@@ -127,41 +127,50 @@ impl Sequencer {
     pub(super) fn loaded(&mut self, group: GroupId, epoch: u64, tree: Result<Arc<Tree>, Denial>) {
         if let Ok(tree) = &tree {
             self.trees.keep(group, tree.clone(), self.now.instant);
-            if let Some(desk) = self.open_desk(group).filter(|desk| desk.tip.epoch() == epoch) {
-                desk.tree_search = None;
+            if let Some(scheduler) =
+                self.open_scheduler(group).filter(|scheduler| scheduler.tip.epoch() == epoch)
+            {
+                scheduler.tree_search = None;
             }
         }
-        for errand in self.loads.remove(&(group, epoch)).into_iter().flat_map(|load| load.errands) {
-            self.run_errand(group, errand, tree.clone());
+        for operation in
+            self.loads.remove(&(group, epoch)).into_iter().flat_map(|load| load.operations)
+        {
+            self.run_operation(group, operation, tree.clone());
         }
     }
 
-    fn run_errand(&mut self, group: GroupId, errand: Errand, tree: Result<Arc<Tree>, Denial>) {
-        if let Errand::Enter { debt, .. }
-        | Errand::Judge(_, debt)
-        | Errand::Proposals(_, debt)
-        | Errand::Charge(debt) = errand
+    fn run_operation(
+        &mut self,
+        group: GroupId,
+        operation: Operation,
+        tree: Result<Arc<Tree>, Denial>,
+    ) {
+        if let Operation::Enter { debt, .. }
+        | Operation::Judge(_, debt)
+        | Operation::Proposals(_, debt)
+        | Operation::Charge(debt) = operation
         {
-            self.rations.repay(debt);
+            self.job_quota.repay(debt);
         }
-        match (errand, tree) {
+        match (operation, tree) {
             // An error here means only that this node has stopped leading.
-            (Errand::Schedule, Ok(tree)) => self.make_move(group, &tree).unwrap_or_default(),
-            (Errand::Schedule, Err(_)) => self.tree_failed(group),
-            (Errand::Judge(offer, _), Ok(tree)) => self.start(Work::Judge(offer, tree)),
-            (Errand::Judge(offer, _), Err(denial)) => self.judged(offer, Err(denial)),
-            (Errand::Proposals(proposals, _), Ok(tree)) => {
+            (Operation::Schedule, Ok(tree)) => self.make_move(group, &tree).unwrap_or_default(),
+            (Operation::Schedule, Err(_)) => self.tree_failed(group),
+            (Operation::Judge(offer, _), Ok(tree)) => self.start(Work::Judge(offer, tree)),
+            (Operation::Judge(offer, _), Err(denial)) => self.judged(offer, Err(denial)),
+            (Operation::Proposals(proposals, _), Ok(tree)) => {
                 self.start(Work::Proposals(proposals, tree))
             }
-            (Errand::Proposals(it, _), Err(denial)) => self.refuse(it.origin, it.about, denial),
-            (Errand::Enter { to, about, welcomed, .. }, Ok(tree)) => {
+            (Operation::Proposals(it, _), Err(denial)) => self.refuse(it.origin, it.about, denial),
+            (Operation::Enter { to, about, welcomed, .. }, Ok(tree)) => {
                 self.admit(to, about, welcomed, tree)
             }
-            (Errand::Enter { to, about, .. }, Err(denial)) => self.refuse(to, about, denial),
-            (Errand::Checkpoint, Ok(tree)) => self.start(Work::Export(group, tree)),
+            (Operation::Enter { to, about, .. }, Err(denial)) => self.refuse(to, about, denial),
+            (Operation::Checkpoint, Ok(tree)) => self.start(Work::Export(group, tree)),
             // The next sweep will find it still stale.
-            (Errand::Checkpoint, Err(_)) => self.refresh_failed(group),
-            (Errand::Inspect | Errand::Charge(_), _) => {}
+            (Operation::Checkpoint, Err(_)) => self.refresh_failed(group),
+            (Operation::Inspect | Operation::Charge(_), _) => {}
         }
     }
 }

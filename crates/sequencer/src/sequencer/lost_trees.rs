@@ -12,11 +12,11 @@ use hawser_protocol::wire::{Create, TreeWanted};
 use hawser_protocol::{About, GroupId};
 
 use super::Sequencer;
-use crate::desk::TreeSearch;
 use crate::entry::Action;
 use crate::job::Work;
 use crate::origin::Origin;
 use crate::output::Output;
+use crate::scheduler::TreeSearch;
 use crate::trees::Tree;
 
 /// How soon a leader tries again to load a tree, at the earliest.
@@ -26,16 +26,16 @@ impl Sequencer {
     /// The leader needed the group's current tree, and could not load it.
     pub(super) fn tree_failed(&mut self, group: GroupId) {
         let now = self.now.instant;
-        let Ok(desk) = self.desk(group) else { return };
-        let search = desk.tree_search.get_or_insert_with(|| TreeSearch::new(now));
+        let Ok(scheduler) = self.scheduler(group) else { return };
+        let search = scheduler.tree_search.get_or_insert_with(|| TreeSearch::new(now));
         let had_begun = search.has_begun();
-        let canvass = search.note_failure(desk.tip.members().len(), now);
+        let presence_query = search.note_failure(scheduler.tip.members().len(), now);
         // A removal that is waiting must soon be logged.
-        let retry = search.next_canvass().filter(|_| desk.removals.is_empty());
+        let retry = search.next_presence_query().filter(|_| scheduler.removals.is_empty());
         self.set_alarm(group, retry.max(Some(now + RETRY)));
-        if canvass {
+        if presence_query {
             self.out.extend((!had_begun).then_some(Output::TreeUnreadable(group)));
-            self.out.push_back(Output::Canvass(group));
+            self.out.push_back(Output::PresenceQuery(group));
         }
         self.log_overdue_removals(group);
     }
@@ -48,8 +48,8 @@ impl Sequencer {
             let action = Action::RefreshFailed { group, checkpoint: mark.number };
             let shard = self.state.layout.group_shard(group);
             self.propose(shard, action);
-            if let Some(reign) = &mut self.reigns[usize::from(shard)] {
-                reign.has_failed |= reign.batch.contains(&group);
+            if let Some(leadership) = &mut self.leaderships[usize::from(shard)] {
+                leadership.has_failed |= leadership.batch.contains(&group);
             }
         }
         self.tree_failed(group);
@@ -57,18 +57,20 @@ impl Sequencer {
 
     /// Asks one of these online members for the tree, if it is wanted.
     pub(super) fn ask_for_tree(&mut self, group: GroupId, present: &[Origin]) {
-        let Ok(desk) = self.desk(group) else { return };
-        let epoch = desk.tip.epoch();
-        if let Some(member) = desk.tree_search.as_mut().and_then(|search| search.choose(present)) {
+        let Ok(scheduler) = self.scheduler(group) else { return };
+        let epoch = scheduler.tip.epoch();
+        if let Some(member) =
+            scheduler.tree_search.as_mut().and_then(|search| search.choose(present))
+        {
             self.notify(member, TreeWanted { group, epoch });
         }
     }
 
     /// Whether this device's Create is an answer to a `TreeWanted`.
     pub(super) fn wants_tree_from(&mut self, origin: Origin, group: GroupId) -> bool {
-        self.desk(group).is_ok_and(|desk| {
-            desk.tree_search.as_ref().is_some_and(TreeSearch::has_begun)
-                && desk.tip.seat(origin.device).is_ok()
+        self.scheduler(group).is_ok_and(|scheduler| {
+            scheduler.tree_search.as_ref().is_some_and(TreeSearch::has_begun)
+                && scheduler.tip.seat(origin.device).is_ok()
         })
     }
 
@@ -80,7 +82,7 @@ impl Sequencer {
 
     /// A member's tree has been found to be the one that the log describes.
     pub(super) fn tree_supplied(&mut self, group: GroupId, tree: Arc<Tree>, checkpoint: Bytes) {
-        if self.desk(group).is_ok_and(|desk| desk.tree_search.take().is_some()) {
+        if self.scheduler(group).is_ok_and(|scheduler| scheduler.tree_search.take().is_some()) {
             let action = Action::Checkpoint { group, epoch: tree.epoch(), checkpoint };
             self.propose(self.state.layout.group_shard(group), action);
             self.trees.keep(group, tree, self.now.instant);

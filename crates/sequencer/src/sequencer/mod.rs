@@ -7,6 +7,8 @@ mod entries;
 mod expulsions;
 mod halts;
 mod inspection;
+mod job_quota;
+mod leadership;
 mod list_gate;
 mod loading;
 mod lookups;
@@ -16,8 +18,6 @@ mod posts;
 mod proposals;
 mod push;
 mod quota;
-mod rations;
-mod reign;
 mod reseats;
 mod retention;
 mod review;
@@ -45,14 +45,13 @@ use self::inspection::ShutOutChecks;
 pub use self::inspection::{
     AccountQuery, AccountReport, DeviceReport, GroupReport, InvitationReport, TreeReport,
 };
+use self::job_quota::JobQuota;
+use self::leadership::LeaderState;
 use self::loading::Load;
 pub use self::offers::OfferScan;
 pub use self::quota::DAILY_BYTES;
 use self::quota::Quota;
-use self::rations::Rations;
-use self::reign::Reign;
 use crate::continuity::StampKey;
-use crate::desk::{Desk, GROUP_BYTES_PER_S};
 use crate::entry::{Action, LogEntry};
 use crate::format::{self, Unreadable};
 use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Payer, Work};
@@ -60,11 +59,12 @@ use crate::layout::{Layout, Route, ShardId};
 use crate::origin::{Now, Origin};
 use crate::output::{Fence, Output, Purpose, Ticket};
 use crate::push::Dispatcher;
+use crate::scheduler::{CommitScheduler, GROUP_BYTES_PER_S};
 use crate::state::{Applied, Snapshot, Span, State, stranger};
 use crate::trees::Trees;
 
-/// How many devices each node should name in answer to an [`Output::Canvass`].
-pub const CANVASS_SAMPLE: usize = 64;
+/// How many devices each node should name in answer to an [`Output::PresenceQuery`].
+pub const PRESENCE_QUERY_SAMPLE: usize = 64;
 
 /// Why a committed entry had no effect.
 #[derive(Debug, thiserror::Error)]
@@ -93,8 +93,8 @@ pub struct Sequencer {
     trees: Trees,
     loads: HashMap<(GroupId, u64), Load>,
     /// For each shard, if this node leads it.
-    reigns: Vec<Option<Reign>>,
-    reigns_begun: u64,
+    leaderships: Vec<Option<LeaderState>>,
+    terms_begun: u64,
     time_in_doubt: bool,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
@@ -102,7 +102,7 @@ pub struct Sequencer {
     spare_stamp_key: StampKey,
     alarms: BTreeSet<(Instant, GroupId)>,
     upkeep_at: Instant,
-    rations: Rations,
+    job_quota: JobQuota,
     /// The device whose request is being handled. It pays for any tree that this has loaded.
     asker: Option<DeviceId>,
     quota: Quota,
@@ -122,14 +122,14 @@ impl Sequencer {
             state: State::new(layout),
             trees: Trees::default(),
             loads: HashMap::default(),
-            reigns: (0..layout.shards()).map(|_| None).collect(),
-            reigns_begun: 0,
+            leaderships: (0..layout.shards()).map(|_| None).collect(),
+            terms_begun: 0,
             time_in_doubt: false,
             short_of_room: false,
             spare_stamp_key: StampKey::default(),
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
-            rations: Rations::default(),
+            job_quota: JobQuota::default(),
             asker: None,
             quota: Quota::new(),
             group_rate: GROUP_BYTES_PER_S,
@@ -166,12 +166,12 @@ impl Sequencer {
     pub fn handle_request(&mut self, now: Now, origin: Origin, request: Request) {
         self.now = now;
         let about = request.about();
-        if self.is_over_ration(origin.device, about.group, &request) {
+        if self.is_over_job_quota(origin.device, about.group, &request) {
             if let Some(Kind::Ask(ask)) = request.kind {
                 self.halt_for_removals(origin.device, ask).unwrap_or_default();
             }
             let denial = Reason::Overloaded.because("earlier requests are still being checked");
-            let retry_after_ms = rations::RETRY.as_millis() as u32;
+            let retry_after_ms = job_quota::RETRY.as_millis() as u32;
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
         } else if let Some(wait_ms) = self.quota_wait_ms(origin.device, about.subject) {
             let denial = Reason::Overloaded.because("this person has stored too much today");
@@ -193,21 +193,21 @@ impl Sequencer {
 
     /// Each device may always have one Amendment checked or one tree loaded, or a thief could use up
     /// the share of the phone's owner.
-    fn is_over_ration(&self, device: DeviceId, group: GroupId, request: &Request) -> bool {
+    fn is_over_job_quota(&self, device: DeviceId, group: GroupId, request: &Request) -> bool {
         use Kind::{Amend, Ask, Commit, Create, DatedPost, Enter, Post, Propose, Register, Stock};
-        let is_rationed = match request.kind {
+        let is_limited = match request.kind {
             Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Register(_) | Stock(_)) => true,
-            Some(Amend(_)) => self.rations.has_job(device),
-            Some(Ask(_)) => self.rations.has_job(device) && self.lacks_tree(group),
+            Some(Amend(_)) => self.job_quota.has_job(device),
+            Some(Ask(_)) => self.job_quota.has_job(device) && self.lacks_tree(group),
             Some(Post(_) | DatedPost(_)) => {
-                self.rations.has_job(device)
+                self.job_quota.has_job(device)
                     && self.state.group(group).is_some_and(|it| it.is_halted())
                     && self.lacks_tree(group)
             }
             _ => false,
         };
-        let is_spent = |person| self.rations.is_spent(Payer::Person(person));
-        is_rationed && self.state.person(device).is_some_and(is_spent)
+        let is_spent = |person| self.job_quota.is_spent(Payer::Person(person));
+        is_limited && self.state.person(device).is_some_and(is_spent)
     }
 
     /// Someone who is over the quota can still read, leave, remove others and revoke.
@@ -219,7 +219,7 @@ impl Sequencer {
 
     fn dispatch(&mut self, origin: Origin, about: About, request: Request) -> Result<(), Denial> {
         if let Route::Leader(shard) = self.state.layout.route(&request, origin.device) {
-            self.reign(shard)?;
+            self.leadership(shard)?;
         }
         match request.kind {
             Some(Kind::Post(post)) => self.post(origin, post),
@@ -258,8 +258,8 @@ impl Sequencer {
     pub fn apply(&mut self, now: Now, shard: ShardId, entry: &[u8]) -> Result<(), ApplyError> {
         self.now = now;
         let applied = self.state.apply(shard, format::decode(entry)?, &mut self.out);
-        if let Some(reign) = &mut self.reigns[usize::from(shard)] {
-            reign.note_applied(self.state.shard(shard).time_ms, now, self.time_in_doubt);
+        if let Some(leadership) = &mut self.leaderships[usize::from(shard)] {
+            leadership.note_applied(self.state.shard(shard).time_ms, now, self.time_in_doubt);
         }
         let refusal = match &applied {
             Ok(Applied::Listed(Err(denial))) => Some(denial.clone()),
@@ -327,7 +327,7 @@ impl Sequencer {
         self.discard(old);
         snapshot.debts.into_iter().for_each(|debt| self.quota.inherit(debt));
         // The entries that the snapshot skips may have revoked members of any group.
-        self.reigns.iter_mut().flatten().for_each(Reign::restart_review);
+        self.leaderships.iter_mut().flatten().for_each(LeaderState::restart_review);
         self.push.restart_reviews();
         self.acknowledge_endings_everywhere();
         self.answer_revokers();
@@ -340,7 +340,7 @@ impl Sequencer {
         let item = |wanted| items.iter().find(|(n, _)| *n == wanted).map(|(_, item)| item.clone());
         match ticket.0 {
             Purpose::Welcome { to, about, tree, debt } => {
-                self.rations.repay(debt);
+                self.job_quota.repay(debt);
                 let welcomes = item(tree.epoch());
                 self.welcome_read(to, about, tree, welcomes);
             }
@@ -362,7 +362,7 @@ impl Sequencer {
     /// Takes the result of an [`Output::Job`].
     pub fn handle_done(&mut self, now: Now, done: Done) {
         self.now = now;
-        self.rations.repay(done.1);
+        self.job_quota.repay(done.1);
         match done.0 {
             Outcome::Nothing => {}
             Outcome::Notice(to, notice) => self.notify(to, *notice),
@@ -437,36 +437,45 @@ impl Sequencer {
         self.state.group(group).map(|group| group.next_record)
     }
 
-    fn reign(&mut self, shard: ShardId) -> Result<&mut Reign, Denial> {
-        self.reigns[usize::from(shard)].as_mut().ok_or_else(not_leading)
+    fn leadership(&mut self, shard: ShardId) -> Result<&mut LeaderState, Denial> {
+        self.leaderships[usize::from(shard)].as_mut().ok_or_else(not_leading)
     }
 
-    fn desk(&mut self, group: GroupId) -> Result<&mut Desk, Denial> {
-        self.desk_and_state(group).map(|(desk, _)| desk)
+    fn scheduler(&mut self, group: GroupId) -> Result<&mut CommitScheduler, Denial> {
+        self.scheduler_and_state(group).map(|(scheduler, _)| scheduler)
     }
 
-    /// A group's desk, if this reign has used it.
-    fn open_desk(&mut self, group: GroupId) -> Option<&mut Desk> {
-        let reign = self.reign(self.state.layout.group_shard(group)).ok()?;
-        reign.desks.get_mut(&group).map(Box::as_mut)
+    /// A group's scheduler, if this leadership has used it.
+    fn open_scheduler(&mut self, group: GroupId) -> Option<&mut CommitScheduler> {
+        let leadership = self.leadership(self.state.layout.group_shard(group)).ok()?;
+        leadership.schedulers.get_mut(&group).map(Box::as_mut)
     }
 
-    /// A group's desk, opened on first use.
-    fn desk_and_state(&mut self, group: GroupId) -> Result<(&mut Desk, &State), Denial> {
-        let reign = self.reigns[usize::from(self.state.layout.group_shard(group))].as_mut();
-        let desk = match reign.ok_or_else(not_leading)?.desks.entry(group) {
-            Occupied(desk) => desk.into_mut(),
+    /// A group's scheduler, opened on first use.
+    fn scheduler_and_state(
+        &mut self,
+        group: GroupId,
+    ) -> Result<(&mut CommitScheduler, &State), Denial> {
+        let leadership =
+            self.leaderships[usize::from(self.state.layout.group_shard(group))].as_mut();
+        let scheduler = match leadership.ok_or_else(not_leading)?.schedulers.entry(group) {
+            Occupied(scheduler) => scheduler.into_mut(),
             Vacant(place) => {
                 let applied = self.state.group(group).ok_or_else(stranger)?;
-                place.insert(Box::new(Desk::new(applied.as_ref().clone(), self.now.instant)))
+                place.insert(Box::new(CommitScheduler::new(
+                    applied.as_ref().clone(),
+                    self.now.instant,
+                )))
             }
         };
-        Ok((desk, &self.state))
+        Ok((scheduler, &self.state))
     }
 
     /// The time that the shard's next entry will carry.
     fn log_time_ms(&self, shard: ShardId) -> u64 {
-        let proposed_ms = self.reigns[usize::from(shard)].as_ref().map_or(0, |reign| reign.time_ms);
+        let proposed_ms = self.leaderships[usize::from(shard)]
+            .as_ref()
+            .map_or(0, |leadership| leadership.time_ms);
         proposed_ms.max(self.now.wall_ms)
     }
 
@@ -487,11 +496,11 @@ impl Sequencer {
 
     fn propose_behind(&mut self, fence: Fence, shard: ShardId, action: Action) {
         let time_ms = self.log_time_ms(shard);
-        if let Ok(reign) = self.reign(shard) {
-            reign.time_ms = time_ms;
-            let in_flight = (reign.applied < reign.proposed).then_some(time_ms);
-            let delayed_ms = reign.delayed_ms.take().max(in_flight);
-            reign.proposed += 1;
+        if let Ok(leadership) = self.leadership(shard) {
+            leadership.time_ms = time_ms;
+            let in_flight = (leadership.applied < leadership.proposed).then_some(time_ms);
+            let delayed_ms = leadership.delayed_ms.take().max(in_flight);
+            leadership.proposed += 1;
             let entry = format::encode(&LogEntry { time_ms, delayed_ms, action });
             self.out.push_back(Output::Propose { shard, entry, fence });
         }
@@ -506,10 +515,10 @@ impl Sequencer {
         self.out.push_back(Output::Job(Job::new(Arc::clone(&self.keys), work, debt)));
     }
 
-    /// Charges work to the ration of a device's owner, until the debt is repaid.
+    /// Charges work to the quota of a device's owner, until the debt is repaid.
     fn lend(&mut self, device: DeviceId, bytes: usize) -> Debt {
         let debt = Some((Payer::Person(self.state.person(device)?), device, bytes));
-        self.rations.lend(debt);
+        self.job_quota.lend(debt);
         debt
     }
 

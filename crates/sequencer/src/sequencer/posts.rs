@@ -36,8 +36,8 @@ impl Sequencer {
     pub(super) fn fan_out_wait(&mut self, device: DeviceId, about: About) -> Option<Duration> {
         let (now, group) =
             (self.now.instant, (about.subject == Subject::Post).then_some(about.group)?);
-        let (desk, state) = self.desk_and_state(group).ok()?;
-        desk.fan_out.wait(Owner::of(state, device), now)
+        let (scheduler, state) = self.scheduler_and_state(group).ok()?;
+        scheduler.fan_out.wait(Owner::of(state, device), now)
     }
 
     pub(super) fn post_by(&mut self, origin: Origin, dated: DatedPost) -> Result<(), Denial> {
@@ -63,44 +63,44 @@ impl Sequencer {
         if names_another(&post.ciphertext, sender) {
             return Err(Reason::Malformed.because("it is another device's message"));
         }
-        let (desk, state) = self.desk_and_state(group)?;
-        if header.sequence < desk.tip.seat(sender)?.sequence {
+        let (scheduler, state) = self.scheduler_and_state(group)?;
+        if header.sequence < scheduler.tip.seat(sender)?.sequence {
             // A repeat. Its answer is the record that the first one made.
             return Ok(());
         }
-        if desk.tip.is_over() {
+        if scheduler.tip.is_over() {
             return self.restate_end(group, sender);
         }
-        desk.repair.note_activity(now.instant);
-        if desk.tip.is_halted() {
-            desk.turned_away.note(now.instant);
-            desk.volunteer(Candidate::new(state, origin), state, now.wall_ms);
+        scheduler.repair.note_activity(now.instant);
+        if scheduler.tip.is_halted() {
+            scheduler.turned_away.note(now.instant);
+            scheduler.volunteer(Candidate::new(state, origin), state, now.wall_ms);
             self.schedule(group);
-        } else if desk.tip.policy.post() == Who::Admins
+        } else if scheduler.tip.policy.post() == Who::Admins
             && Purpose::of(&post.ciphertext) == Purpose::Message
         {
             let person = self.owner(sender)?;
-            if !self.desk(group)?.tip.policy.may_post(person) {
+            if !self.scheduler(group)?.tip.policy.may_post(person) {
                 return Err(Reason::Forbidden.because("only admins may post in this group"));
             }
         }
         let (sequence, epoch) = (header.sequence, header.epoch);
         let bytes = post.ciphertext.len();
         let message = MessageBody { sender, sequence, epoch, ciphertext: post.ciphertext };
-        if !self.desk(group)?.latecomers.admits(sender, sequence, now.instant) {
+        if !self.scheduler(group)?.starved_senders.admits(sender, sequence, now.instant) {
             return Err(Reason::Halted.because("a removal must be committed first"));
         }
         let alert = post.alert.then(|| self.alert(group, sender, post.mentions)).transpose()?;
         let (taken, rate) =
             (self.append_with(group, Body::Message(message), None, alert), self.group_rate);
-        let (desk, state) = self.desk_and_state(group)?;
+        let (scheduler, state) = self.scheduler_and_state(group)?;
         if taken.as_ref().is_err_and(|denial| denial.reason == Reason::WrongEpoch) {
-            desk.latecomers.note_refused(sender, sequence, now.instant);
+            scheduler.starved_senders.note_refused(sender, sequence, now.instant);
         }
         taken?;
-        let members = desk.tip.member_count();
-        desk.fan_out.charge(Owner::of(state, sender), bytes, members, rate, now.instant);
-        if desk.latecomers.note_taken(sender, sequence, now.instant) {
+        let members = scheduler.tip.member_count();
+        scheduler.fan_out.charge(Owner::of(state, sender), bytes, members, rate, now.instant);
+        if scheduler.starved_senders.note_taken(sender, sequence, now.instant) {
             self.schedule(group);
         }
         Ok(())
@@ -131,7 +131,7 @@ impl Sequencer {
             Body::Commit(commit) if commit.removed.is_empty() => Fence::None,
             _ => Fence::Predecessors,
         };
-        let tip = &mut self.desk(group)?.tip;
+        let tip = &mut self.scheduler(group)?.tip;
         let record = Record { group, number: tip.next_record, time_ms, time_tag, body: Some(body) };
         let encoded = record.encode_to_vec();
         // The limits on each kind of record imply this one. It is here so that none can be missed.

@@ -8,11 +8,11 @@ use hawser_protocol::wire::{Certificate, Message, Need, Propose, Reason};
 use hawser_protocol::{About, Denial};
 
 use super::Sequencer;
-use super::loading::Errand;
-use crate::grant::ForeignAdd;
+use super::loading::Operation;
 use crate::job::Proposals;
 use crate::origin::Origin;
 use crate::owner::Candidate;
+use crate::turn_terms::ForeignAdd;
 
 impl Sequencer {
     pub(super) fn take_proposals(
@@ -27,22 +27,22 @@ impl Sequencer {
         }
         let (group, epoch, now) = (propose.group, propose.epoch, self.now);
         let time_ms = self.log_time_ms(self.state.layout.group_shard(group));
-        let (desk, state) = self.desk_and_state(group)?;
+        let (scheduler, state) = self.scheduler_and_state(group)?;
         let author = Candidate::new(state, origin);
-        desk.tip.seat(origin.device)?;
-        let is_current = epoch == desk.tip.epoch() && desk.proposed.is_none();
-        if !(is_current && desk.may_only_propose(author, state, now)) {
-            desk.check_may_commit(author.owner, state, now)?;
+        scheduler.tip.seat(origin.device)?;
+        let is_current = epoch == scheduler.tip.epoch() && scheduler.proposed.is_none();
+        if !(is_current && scheduler.may_only_propose(author, state, now)) {
+            scheduler.check_may_commit(author.owner, state, now)?;
         }
         match (is_current, propose.proposals.is_empty()) {
             (true, false) => {
                 let debt = self.lend(origin.device, propose.encoded_len());
                 let proposals = Box::new(Proposals { origin, about, propose, time_ms });
-                self.with_tree(group, epoch, Errand::Proposals(proposals, debt));
+                self.with_tree(group, epoch, Operation::Proposals(proposals, debt));
                 return Ok(());
             }
-            (true, true) => desk.turns.ask(author, Need::Nothing, now.instant),
-            (false, false) => desk.turns.ask(author, Need::Proposal, now.instant),
+            (true, true) => scheduler.turns.ask(author, Need::Nothing, now.instant),
+            (false, false) => scheduler.turns.ask(author, Need::Proposal, now.instant),
             (false, true) => {}
         }
         self.schedule(group);
@@ -62,16 +62,16 @@ impl Sequencer {
             adds.iter().try_for_each(|add| self.check_foreign_add(add, until_ms)).map(|()| adds)
         });
         let now = self.now;
-        let Ok((desk, state)) = self.desk_and_state(group) else { return };
+        let Ok((scheduler, state)) = self.scheduler_and_state(group) else { return };
         // If the epoch has ended meanwhile, the author asks again when it reads that.
-        if epoch != desk.tip.epoch() {
+        if epoch != scheduler.tip.epoch() {
             return;
         }
         let author = Candidate::new(state, origin);
         let queued = match verdict {
-            Ok(adds) => desk.propose(author, proposals, adds, state, now),
+            Ok(adds) => scheduler.propose(author, proposals, adds, state, now),
             Err(denial) => {
-                desk.turns.blame(origin.device, author.owner, now.instant);
+                scheduler.turns.blame(origin.device, author.owner, now.instant);
                 Err(denial)
             }
         };

@@ -41,10 +41,11 @@ impl Sequencer {
         sender: DeviceId,
         mut mentions: Vec<DeviceId>,
     ) -> Result<Alert, Denial> {
-        let (desk, state) = self.desk_and_state(group)?;
+        let (scheduler, state) = self.scheduler_and_state(group)?;
         let sender = state.person(sender).unwrap_or_default();
-        mentions
-            .retain(|it| desk.tip.find_seat(*it).is_some() && state.person(*it) != Some(sender));
+        mentions.retain(|it| {
+            scheduler.tip.find_seat(*it).is_some() && state.person(*it) != Some(sender)
+        });
         Ok(Alert { sender, mentions })
     }
 

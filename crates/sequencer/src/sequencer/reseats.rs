@@ -4,9 +4,9 @@ use bytes::Bytes;
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
-use crate::desk::ReseatPackages;
 use crate::history::Stream;
 use crate::output::{Output, Purpose, Ticket};
+use crate::scheduler::ReseatPackages;
 use crate::trees::Tree;
 
 /// How many of a member's one-time packages are read.
@@ -16,7 +16,7 @@ impl Sequencer {
     /// Begins to choose the packages for a reseat that is due.
     pub(super) fn prepare_reseat(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
         let (now, epoch) = (self.now, tree.epoch());
-        if !self.desk(group)?.recovery.needs_packages(epoch) {
+        if !self.scheduler(group)?.recovery.needs_packages(epoch) {
             return Ok(());
         }
         let mut packages = ReseatPackages::new(&tree.public, &self.state, now.instant);
@@ -34,7 +34,7 @@ impl Sequencer {
                 numbers: first..=unclaimed.end - 1,
             });
         }
-        self.desk(group)?.recovery.packages = Some(packages);
+        self.scheduler(group)?.recovery.packages = Some(packages);
         Ok(())
     }
 
@@ -45,7 +45,8 @@ impl Sequencer {
         device: DeviceId,
         items: Vec<(u64, Bytes)>,
     ) {
-        let packages = self.desk(group).ok().and_then(|desk| desk.recovery.packages.as_mut());
+        let packages =
+            self.scheduler(group).ok().and_then(|scheduler| scheduler.recovery.packages.as_mut());
         if let Some(packages) = packages.filter(|it| it.epoch() == epoch) {
             packages.supply(device, items.into_iter().map(|(_, package)| package).collect());
         }

@@ -16,18 +16,19 @@ const SCHEDULE_MEMBERS: usize = 64;
 
 impl Sequencer {
     pub(super) fn shard_to_review(&self) -> Option<ShardId> {
-        let mut reigns = self.reigns.iter();
-        let place = reigns.position(|it| it.as_ref().is_some_and(|it| it.unreviewed.is_some()))?;
+        let mut leaderships = self.leaderships.iter();
+        let place =
+            leaderships.position(|it| it.as_ref().is_some_and(|it| it.unreviewed.is_some()))?;
         Some(place as ShardId)
     }
 
     pub(super) fn review_slice(&mut self, shard: ShardId) {
-        let Some(reign) = &mut self.reigns[usize::from(shard)] else { return };
-        let Some(first) = reign.unreviewed.take() else { return };
+        let Some(leadership) = &mut self.leaderships[usize::from(shard)] else { return };
+        let Some(first) = leadership.unreviewed.take() else { return };
         let (mut work, mut unsettled) = (0, Vec::new());
         for (id, group) in self.state.shard(shard).groups_from(first) {
             if work >= SLICE_MEMBERS {
-                reign.unreviewed = Some(id);
+                leadership.unreviewed = Some(id);
                 break;
             }
             let is_revoked = |it: &DeviceId| self.state.has_ended(*it) && !group.has_expelled(*it);

@@ -9,12 +9,14 @@ use hawser_protocol::wire::{
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
-use super::loading::Errand;
+use super::loading::Operation;
 use super::seat_queries::list_seats;
-use crate::desk::{Move, Task, check_removal, check_siblings, check_targets, find_siblings, split};
 use crate::origin::{Now, Origin};
 use crate::output::Output;
 use crate::owner::Candidate;
+use crate::scheduler::{
+    Move, Task, check_removal, check_siblings, check_targets, find_siblings, split,
+};
 use crate::trees::Tree;
 
 /// The least time before the end of a group is logged again, and how much more for each byte of it.
@@ -25,17 +27,19 @@ const RECORD_BYTES: usize = 128;
 const SIGNATURE_BYTES: usize = 64;
 
 impl Sequencer {
-    /// Takes one node's answer to an [`Output::Canvass`].
+    /// Takes one node's answer to an [`Output::PresenceQuery`].
     pub fn handle_present(&mut self, now: Now, group: GroupId, present: &[Origin]) {
         self.now = now;
         let can_spare = |origin: &Origin| self.can_spare(origin.device);
         let mut helpers: Vec<Origin> = present.iter().copied().filter(can_spare).collect();
-        if let Ok((desk, state)) = self.desk_and_state(group) {
+        if let Ok((scheduler, state)) = self.scheduler_and_state(group) {
             // A node that is behind may name a device that has been removed.
-            helpers.retain(|origin| desk.tip.seat(origin.device).is_ok());
-            desk.note_present(present, state, now);
-            desk.additions.note_present(&helpers);
-            desk.accused.note_present(helpers.iter().map(|it| Candidate::new(state, *it)));
+            helpers.retain(|origin| scheduler.tip.seat(origin.device).is_ok());
+            scheduler.note_present(present, state, now);
+            scheduler.additions.note_present(&helpers);
+            scheduler
+                .suspended_proposals
+                .note_present(helpers.iter().map(|it| Candidate::new(state, *it)));
             self.ask_for_tree(group, &helpers);
             self.schedule(group);
         }
@@ -59,51 +63,51 @@ impl Sequencer {
         }
         let (group, need, time, now) = (ask.group, ask.need(), self.now, self.now.instant);
         let reporter = self.state.person(origin.device).filter(|_| ask.unreadable > 0);
-        let (desk, state) = self.desk_and_state(group)?;
+        let (scheduler, state) = self.scheduler_and_state(group)?;
         let member = Candidate::new(state, origin);
-        let seated = desk.tip.seat(origin.device)?.epoch;
+        let seated = scheduler.tip.seat(origin.device)?.epoch;
         if let Some(person) = reporter {
-            desk.recovery.count_people(&desk.tip, state);
-            desk.recovery.report(member, person, ask.unreadable);
+            scheduler.recovery.count_people(&scheduler.tip, state);
+            scheduler.recovery.report(member, person, ask.unreadable);
         } else if let Some(person) = state.person(origin.device).filter(|_| need == Need::Rejoin) {
-            desk.recovery.excuse_newcomer(member, person, seated);
+            scheduler.recovery.excuse_newcomer(member, person, seated);
         }
-        if desk.tip.is_over() {
+        if scheduler.tip.is_over() {
             return self.restate_end(group, origin.device);
         }
         // A slow device has yet to read the reseat. If that leaves it without keys, it asks again.
         let is_answered =
-            need == Need::Rejoin && desk.recovery.has_reseated(seated, ask.unreadable);
+            need == Need::Rejoin && scheduler.recovery.has_reseated(seated, ask.unreadable);
         let need = if is_answered { Need::Nothing } else { need };
         let (need, volunteers) =
             if need == Need::Departure { (Need::Nothing, true) } else { (need, false) };
         // A person who may not commit can still have others removed, and perhaps propose.
-        let collect = (need == Need::Proposal && desk.may_only_propose(member, state, time))
-            .then(|| Collect { group, epoch: desk.tip.epoch() });
+        let collect = (need == Need::Proposal && scheduler.may_only_propose(member, state, time))
+            .then(|| Collect { group, epoch: scheduler.tip.epoch() });
         let wants_more = need != Need::Nothing || !ask.additions.is_empty();
         let mut outcome =
-            if wants_more { desk.check_may_commit(member.owner, state, time) } else { Ok(()) };
+            if wants_more { scheduler.check_may_commit(member.owner, state, time) } else { Ok(()) };
         let need = if outcome.is_ok() { need } else { Need::Nothing };
-        desk.turns.ask(member, need, now);
+        scheduler.turns.ask(member, need, now);
         match (ask.removals.is_empty(), need) {
-            (true, _) if volunteers && desk.tip.is_halted() => {
+            (true, _) if volunteers && scheduler.tip.is_halted() => {
                 // A device that has read the departure holds its message back, and says so thus.
-                desk.turned_away.note(now);
-                desk.volunteer(member, state, time.wall_ms)
+                scheduler.turned_away.note(now);
+                scheduler.volunteer(member, state, time.wall_ms)
             }
             (true, _) if volunteers => {}
-            (true, Need::Nothing) if !wants_more => desk.turns.pass(member, now),
+            (true, Need::Nothing) if !wants_more => scheduler.turns.pass(member, now),
             (true, _) | (false, Need::Rejoin) => {}
-            (false, _) => desk.volunteer(member, state, time.wall_ms),
+            (false, _) => scheduler.volunteer(member, state, time.wall_ms),
         }
         // They are judged only if they come to be needed, but their size must be bounded now.
         let own =
             |it: &Addition| it.asker == origin.device && it.signature.len() == SIGNATURE_BYTES;
         for addition in ask.additions.into_iter().filter(own).filter(|_| outcome.is_ok()) {
-            desk.additions.add(addition, now);
-            desk.note_claiming(origin.device);
+            scheduler.additions.add(addition, now);
+            scheduler.note_claiming(origin.device);
         }
-        if let Some(turn) = desk.turns.repeat_for(origin) {
+        if let Some(turn) = scheduler.turns.repeat_for(origin) {
             self.notify(origin, *turn);
         }
         if let Some(collect) = collect {
@@ -125,7 +129,7 @@ impl Sequencer {
         query: &SeatQuery,
         removals: Vec<Removal>,
     ) -> Result<(), Denial> {
-        let seat = self.desk(group)?.tip.seat(origin.device);
+        let seat = self.scheduler(group)?.tip.seat(origin.device);
         if let Some(list) = list_seats(&self.state, group, origin.device, query) {
             self.notify(origin, list);
         }
@@ -136,12 +140,12 @@ impl Sequencer {
     }
 
     /// Logs the removals of an Ask that must wait for its group's tree. That takes no tree, and no
-    /// ration puts off a removal.
+    /// quota puts off a removal.
     pub(super) fn halt_for_removals(&mut self, asker: DeviceId, ask: Ask) -> Result<(), Denial> {
         if !(1..=ASK_REMOVALS).contains(&ask.removals.len()) {
             return Ok(());
         }
-        self.desk(ask.group)?.tip.seat(asker)?;
+        self.scheduler(ask.group)?.tip.seat(asker)?;
         let taken = self.take_removals(ask.group, asker, ask.removals);
         self.log_removals(ask.group);
         taken
@@ -173,19 +177,19 @@ impl Sequencer {
         mut removal: Removal,
     ) -> Result<(), Denial> {
         let now = self.now;
-        let (desk, state) = self.desk_and_state(id)?;
-        find_siblings(&mut removal, &desk.tip, state);
+        let (scheduler, state) = self.scheduler_and_state(id)?;
+        find_siblings(&mut removal, &scheduler.tip, state);
         // A device that is on its way out removes nobody: of two that name each other, one stays.
-        if desk.removals.is_going(asker, &desk.tip) {
+        if scheduler.removals.is_going(asker, &scheduler.tip) {
             return Ok(());
         }
-        check_siblings(&removal, &desk.tip, state)?;
-        if desk.removals.covers(&removal, &desk.tip) {
-            if removal.asker != asker || check_removal(&removal, &desk.tip, state).is_err() {
+        check_siblings(&removal, &scheduler.tip, state)?;
+        if scheduler.removals.covers(&removal, &scheduler.tip) {
+            if removal.asker != asker || check_removal(&removal, &scheduler.tip, state).is_err() {
                 return Ok(());
             }
-            let names_new_owner = desk.removals.names_new_owner(&removal, &desk.tip);
-            desk.removals.note_owners(&removal, &desk.tip);
+            let names_new_owner = scheduler.removals.names_new_owner(&removal, &scheduler.tip);
+            scheduler.removals.note_owners(&removal, &scheduler.tip);
             if !names_new_owner {
                 return Ok(());
             }
@@ -194,13 +198,13 @@ impl Sequencer {
         if removal.asker != asker {
             return Err(forged());
         }
-        check_targets(&removal, &desk.tip)?;
-        check_removal(&removal, &desk.tip, state)?;
+        check_targets(&removal, &scheduler.tip)?;
+        check_removal(&removal, &scheduler.tip, state)?;
         if !removal.is_signed_by(id, &state.certificate(state.vouched(asker)?)) {
             return Err(forged());
         }
-        desk.check_may_remove(&removal, state, now)?;
-        desk.take_removal(removal, state, now.instant)
+        scheduler.check_may_remove(&removal, state, now)?;
+        scheduler.take_removal(removal, state, now.instant)
     }
 
     /// A member does not know that its group is over: the departures expired before it read them.
@@ -208,13 +212,13 @@ impl Sequencer {
     pub(super) fn restate_end(&mut self, group: GroupId, asker: DeviceId) -> Result<(), Denial> {
         let (Now { instant: now, wall_ms }, person) = (self.now, self.state.person(asker));
         let has_quota = self.quota.wait_ms(|| person, wall_ms).is_none();
-        let desk = self.desk(group)?;
-        let bytes = desk.tip.departure.warrants.encoded_len();
-        let copies = desk.restated.entry(asker).or_default();
+        let scheduler = self.scheduler(group)?;
+        let bytes = scheduler.tip.departure.warrants.encoded_len();
+        let copies = scheduler.restated.entry(asker).or_default();
         let interval = (RESTATE + RESTATE_PER_BYTE * bytes as u32) * (1 << (*copies).min(20));
-        if has_quota && desk.departed.is_none_or(|at| at + interval <= now) {
+        if has_quota && scheduler.departed.is_none_or(|at| at + interval <= now) {
             *copies += 1;
-            let warrants = desk.tip.departure.warrants.clone();
+            let warrants = scheduler.tip.departure.warrants.clone();
             self.depart(group, warrants);
             person.into_iter().for_each(|it| self.quota.charge(it, RECORD_BYTES + bytes, wall_ms));
         }
@@ -227,9 +231,9 @@ impl Sequencer {
             let logged = self.append(group, Body::Departure(warrants), None);
             debug_assert!(logged.is_ok(), "the gate takes any departure that fits a frame");
         }
-        if let Ok(desk) = self.desk(group) {
-            desk.departed = Some(now);
-            desk.dismiss_the_going();
+        if let Ok(scheduler) = self.scheduler(group) {
+            scheduler.departed = Some(now);
+            scheduler.dismiss_the_going();
         }
         self.note_halt(group);
     }
@@ -237,57 +241,58 @@ impl Sequencer {
     /// Moves a group on, if this node leads it and it is not waiting for something.
     pub(super) fn schedule(&mut self, group: GroupId) {
         let now = self.now.instant;
-        let Ok(desk) = self.desk(group) else { return };
+        let Ok(scheduler) = self.scheduler(group) else { return };
         // A reseat can take seconds, and a removal must take effect sooner than that.
-        if desk.turns.is_reseating() && !desk.removals.is_empty() {
+        if scheduler.turns.is_reseating() && !scheduler.removals.is_empty() {
             self.log_removals(group);
             return self.schedule(group);
         }
-        let epoch = desk.tip.epoch();
-        if let Some(Move::Wait(until)) = desk.under_way(now) {
+        let epoch = scheduler.tip.epoch();
+        if let Some(Move::Wait(until)) = scheduler.under_way(now) {
             return self.set_alarm(group, until);
         }
         // So can a load, behind other people's.
-        if !desk.removals.is_empty() && !self.trees.has(group, epoch) {
+        if !scheduler.removals.is_empty() && !self.trees.has(group, epoch) {
             self.log_overdue_removals(group);
-            let overdue_at = self.desk(group).ok().and_then(|desk| desk.removals.overdue_at());
+            let overdue_at =
+                self.scheduler(group).ok().and_then(|scheduler| scheduler.removals.overdue_at());
             self.set_alarm(group, overdue_at);
         }
-        self.with_tree(group, epoch, Errand::Schedule);
+        self.with_tree(group, epoch, Operation::Schedule);
     }
 
     /// The rest of [`Self::schedule`], once the tree is at hand.
     pub(super) fn make_move(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
         let (time, now) = (self.now, self.now.instant);
-        let desk = self.desk(group)?;
-        let epoch = desk.tip.epoch();
-        if epoch != tree.epoch() || desk.under_way(now).is_some() {
+        let scheduler = self.scheduler(group)?;
+        let epoch = scheduler.tip.epoch();
+        if epoch != tree.epoch() || scheduler.under_way(now).is_some() {
             return Ok(());
         }
-        if let Some(until) = desk.stretch_gap(now) {
+        if let Some(until) = scheduler.stretch_gap(now) {
             self.set_alarm(group, Some(until));
             return Ok(());
         }
         self.log_overdue_removals(group);
         self.adopt_additions(group, tree)?;
         self.prepare_reseat(group, tree)?;
-        let (desk, state) = self.desk_and_state(group)?;
-        match desk.next(tree, state, time) {
+        let (scheduler, state) = self.scheduler_and_state(group)?;
+        match scheduler.next(tree, state, time) {
             Move::Wait(until) => self.set_alarm(group, until),
             Move::Collect(crowd) => {
                 crowd.into_iter().for_each(|to| self.notify(to, Collect { group, epoch }));
                 self.schedule(group);
             }
-            Move::Canvass { until } => {
-                self.out.push_back(Output::Canvass(group));
+            Move::PresenceQuery { until } => {
+                self.out.push_back(Output::PresenceQuery(group));
                 self.set_alarm(group, Some(until));
             }
             Move::Invite(holder, task) => {
                 let spent = task == Task::Change && !self.can_spare(holder.device);
                 let task = if spent { Task::Own } else { task };
-                let (desk, state) = self.desk_and_state(group)?;
-                let others = Vec::from_iter(desk.turns.other_sessions(holder));
-                let turn = desk.invite(group, holder, task, tree, state, time);
+                let (scheduler, state) = self.scheduler_and_state(group)?;
+                let others = Vec::from_iter(scheduler.turns.other_sessions(holder));
+                let turn = scheduler.invite(group, holder, task, tree, state, time);
                 others.into_iter().for_each(|other| self.notify(other, turn.clone()));
                 self.notify(holder, turn);
                 self.schedule(group);
@@ -299,28 +304,28 @@ impl Sequencer {
     /// Halts the group for the removals that no member has committed in time.
     pub(super) fn log_overdue_removals(&mut self, group: GroupId) {
         let now = self.now.instant;
-        let Ok(desk) = self.desk(group) else { return };
-        if desk.removals.are_overdue(now) {
+        let Ok(scheduler) = self.scheduler(group) else { return };
+        if scheduler.removals.are_overdue(now) {
             self.log_removals(group);
         }
     }
 
     /// Halts the group for all the removals that are waiting.
     fn log_removals(&mut self, group: GroupId) {
-        let Ok((desk, state)) = self.desk_and_state(group) else { return };
+        let Ok((scheduler, state)) = self.scheduler_and_state(group) else { return };
         // They go into the log after any commit that is on its way, and members judge them as of then.
-        if desk.proposed.is_some() {
-            desk.removals.prune(&desk.tip, state);
+        if scheduler.proposed.is_some() {
+            scheduler.removals.prune(&scheduler.tip, state);
         }
-        let warrants = desk.removals.take();
+        let warrants = scheduler.removals.take();
         if !warrants.removals.is_empty() {
             self.depart(group, warrants);
         }
     }
 
     pub(super) fn set_alarm(&mut self, group: GroupId, at: Option<Instant>) {
-        let Ok(desk) = self.desk(group) else { return };
-        if let Some(old) = std::mem::replace(&mut desk.alarm, at) {
+        let Ok(scheduler) = self.scheduler(group) else { return };
+        if let Some(old) = std::mem::replace(&mut scheduler.alarm, at) {
             self.alarms.remove(&(old, group));
         }
         self.alarms.extend(at.map(|at| (at, group)));

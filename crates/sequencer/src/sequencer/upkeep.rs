@@ -12,7 +12,7 @@ use bytes::Bytes;
 use hawser_protocol::GroupId;
 
 use super::Sequencer;
-use super::loading::Errand;
+use super::loading::Operation;
 use crate::entry::Action;
 use crate::layout::ShardId;
 use crate::state::Swept;
@@ -42,21 +42,21 @@ impl Sequencer {
             // This comes first, so that no sweep goes by a period that has since been lengthened.
             self.copy_retention(shard);
             let stale = self.next_to_refresh(shard);
-            let Some(reign) = &self.reigns[usize::from(shard)] else { continue };
-            let overdue = self.now.wall_ms >= next_sweep_ms(reign.swept_ms, shard, shards);
+            let Some(leadership) = &self.leaderships[usize::from(shard)] else { continue };
+            let overdue = self.now.wall_ms >= next_sweep_ms(leadership.swept_ms, shard, shards);
             // Nothing is freed while the oldest is left, as it is if it cannot be read.
-            let would_free_more = reign.refreshed
+            let would_free_more = leadership.refreshed
                 && !self.state.shard(shard).sweep.is_under_way()
-                && !reign.batch.first().is_some_and(|group| self.is_stale(*group));
+                && !leadership.batch.first().is_some_and(|group| self.is_stale(*group));
             if stale.is_empty()
                 && (overdue || would_free_more)
-                && let Some(reign) = &mut self.reigns[usize::from(shard)]
+                && let Some(leadership) = &mut self.leaderships[usize::from(shard)]
             {
-                (reign.swept_ms, reign.refreshed, reign.has_failed) =
+                (leadership.swept_ms, leadership.refreshed, leadership.has_failed) =
                     (self.now.wall_ms, false, false);
                 // This sweep will find the rest again.
-                if !std::mem::take(&mut reign.batch).is_empty() {
-                    reign.stale.clear();
+                if !std::mem::take(&mut leadership.batch).is_empty() {
+                    leadership.stale.clear();
                 }
                 self.propose(shard, Action::Sweep);
             }
@@ -65,7 +65,7 @@ impl Sequencer {
             }
             for group in stale {
                 if let Some(epoch) = self.state.group(group).map(|group| group.epoch()) {
-                    self.with_tree(group, epoch, Errand::Checkpoint);
+                    self.with_tree(group, epoch, Operation::Checkpoint);
                 }
             }
         }
@@ -75,16 +75,17 @@ impl Sequencer {
     fn next_to_refresh(&mut self, shard: ShardId) -> Vec<GroupId> {
         let (state, short) = (self.state.shard(shard), self.short_of_room);
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        let Some(reign) = &mut self.reigns[usize::from(shard)] else { return batch };
+        let Some(leadership) = &mut self.leaderships[usize::from(shard)] else { return batch };
         // Which is the oldest is known only once the sweep is over.
-        let waits = state.sweep.is_under_way() || !reign.batch.is_empty() && !reign.has_failed;
-        if reign.stale.is_empty() || short && waits {
+        let waits =
+            state.sweep.is_under_way() || !leadership.batch.is_empty() && !leadership.has_failed;
+        if leadership.stale.is_empty() || short && waits {
             return batch;
         }
         let cutoff_ms = state.retention.setting.cutoff_ms(state.time_ms);
         while batch.len() < REFRESHES
             && bytes < REFRESH_BYTES
-            && let Some((time_ms, id)) = reign.stale.pop_first()
+            && let Some((time_ms, id)) = leadership.stale.pop_first()
         {
             let Some(group) = self.state.group(id) else { continue };
             if !short || time_ms < cutoff_ms && !group.checkpoints.is_lost() {
@@ -92,8 +93,8 @@ impl Sequencer {
                 batch.push(id);
             }
         }
-        if short && reign.batch.is_empty() {
-            reign.batch.clone_from(&batch);
+        if short && leadership.batch.is_empty() {
+            leadership.batch.clone_from(&batch);
         }
         batch
     }
@@ -108,8 +109,9 @@ impl Sequencer {
     /// room for it yet.
     pub(super) fn exported(&mut self, group: GroupId, epoch: u64, checkpoint: Bytes) {
         let shard = self.state.layout.group_shard(group);
-        let reign = self.reigns[usize::from(shard)].as_ref();
-        let has_room = !self.short_of_room || reign.is_some_and(|it| it.batch.contains(&group));
+        let leadership = self.leaderships[usize::from(shard)].as_ref();
+        let has_room =
+            !self.short_of_room || leadership.is_some_and(|it| it.batch.contains(&group));
         if has_room && self.is_stale(group) {
             self.propose(shard, Action::Checkpoint { group, epoch, checkpoint });
         }
@@ -118,29 +120,29 @@ impl Sequencer {
     /// A slice of a sweep has been applied. The leader proposes the next only now, so that other
     /// entries come between them.
     pub(super) fn note_swept(&mut self, shard: ShardId, swept: Swept) {
-        let Some(reign) = &mut self.reigns[usize::from(shard)] else { return };
+        let Some(leadership) = &mut self.leaderships[usize::from(shard)] else { return };
         let state = self.state.shard(shard);
         for id in swept.groups {
             let Some(group) = self.state.group(id) else { continue };
             if group.checkpoints.is_stale(state.time_ms, &state.retention.setting) {
-                reign.stale.extend(group.checkpoints.newest().map(|mark| (mark.time_ms, id)));
+                leadership.stale.extend(group.checkpoints.newest().map(|mark| (mark.time_ms, id)));
             }
-            if let Some(desk) = reign.desks.get_mut(&id) {
+            if let Some(scheduler) = leadership.schedulers.get_mut(&id) {
                 match group.is_disbanded() {
-                    true => drop(desk.tip.disband()),
-                    false => desk.tip.checkpoints.expire(swept.retained_ms),
+                    true => drop(scheduler.tip.disband()),
+                    false => scheduler.tip.checkpoints.expire(swept.retained_ms),
                 }
             }
         }
         match state.sweep.is_under_way() {
             true => self.propose(shard, Action::Sweep),
-            false => reign.swept_ms = state.sweep.finished_as_of_ms(),
+            false => leadership.swept_ms = state.sweep.finished_as_of_ms(),
         }
     }
 
     pub(super) fn note_refreshed(&mut self, shard: ShardId) {
-        if let Some(reign) = &mut self.reigns[usize::from(shard)] {
-            reign.refreshed = true;
+        if let Some(leadership) = &mut self.leaderships[usize::from(shard)] {
+            leadership.refreshed = true;
         }
     }
 }

@@ -185,7 +185,7 @@ fn a_package_that_was_stocked_late_in_its_life_is_not_handed_out_once_it_has_exp
     }
 }
 
-/// Changes to device lists are neither rationed nor charged to a quota, and any key can sign one.
+/// Changes to device lists are neither limited nor charged to a quota, and any key can sign one.
 #[test]
 fn a_padded_change_to_a_device_list_does_not_enter_the_log() {
     let mut dock = Dock::open(2);

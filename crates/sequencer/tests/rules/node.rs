@@ -6,7 +6,7 @@ use std::time::Duration;
 use hawser_protocol::wire::{Message, Notice, Record, Request, notice::Kind};
 use hawser_protocol::{Authority, DeviceId};
 use hawser_sequencer::Origin;
-use hawser_sequencer::sim::{Errand, Host};
+use hawser_sequencer::sim::{Host, Operation};
 
 /// Few, so that reads have to be continued.
 const PAGE: usize = 3;
@@ -14,7 +14,7 @@ const PAGE: usize = 3;
 pub(crate) struct Node {
     pub(crate) host: Host,
     pub(crate) records: Vec<Record>,
-    /// Those who answer a canvass.
+    /// Those who answer a presence query.
     pub(crate) online: Vec<DeviceId>,
     notices: HashMap<DeviceId, Vec<Notice>>,
 }
@@ -82,18 +82,18 @@ impl Node {
     }
 
     fn settle(&mut self) {
-        while let Some(errand) = self.host.poll() {
-            match errand {
-                Errand::Publish(it) => self.records.push(Record::decode(it.record).unwrap()),
-                Errand::Notify(to, notice) => {
+        while let Some(operation) = self.host.poll() {
+            match operation {
+                Operation::Publish(it) => self.records.push(Record::decode(it.record).unwrap()),
+                Operation::Notify(to, notice) => {
                     self.notices.entry(to.device).or_default().push(*notice)
                 }
-                Errand::Canvass(group) => {
+                Operation::PresenceQuery(group) => {
                     let present: Vec<Origin> = self.online.iter().copied().map(origin).collect();
                     self.host.sequencer.handle_present(self.host.now, group, &present);
                 }
-                Errand::Push(..) => {}
-                Errand::Revoked(device) => self.online.retain(|online| *online != device),
+                Operation::Push(..) => {}
+                Operation::Revoked(device) => self.online.retain(|online| *online != device),
             }
         }
     }

@@ -78,7 +78,7 @@ fn an_addition_that_goes_bad_costs_its_author_and_not_the_committer() {
     assert!(dock.only_turn().1.proposals.is_empty());
     dock.ask(3, Need::Turn);
     dock.ask(2, Need::Turn);
-    assert_eq!(pass(&mut dock, 4).0, 2, "the author asked first, but is on the bench");
+    assert_eq!(pass(&mut dock, 4).0, 2, "the author asked first, but is in backoff");
 }
 
 #[test]

@@ -329,7 +329,7 @@ fn removal_behind_loads(groups: u64) -> Dock {
 }
 
 #[test]
-fn a_removal_takes_effect_although_its_asker_has_used_up_the_ration_of_loads() {
+fn a_removal_takes_effect_although_its_asker_has_used_up_the_quota_of_loads() {
     let mut dock = removal_behind_loads(100);
     assert_eq!(dock.post(1, 1), Some(Reason::Halted), "the removal was put off");
     dock.node.resume_reads();
@@ -350,7 +350,8 @@ fn a_removal_takes_effect_although_its_groups_tree_is_slow_to_load() {
 }
 
 /// Phone 1's commit is on its way into the log. Its owner has the leader drop the group's tree and use
-/// up the ration of loads, and then sends an Ask that is put off, so that all waiting removals are logged.
+/// up the quota of loads, and then sends an Ask that is put off, so that all waiting removals are
+/// logged.
 fn log_removals_behind(dock: &mut Dock, commit: Commit) {
     dock.node.host.stalled = true;
     assert_eq!(dock.refusal(1, commit), None);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_protocol::wire::{Ask, Commit, Need, Reason, Stock, Who, notice::Kind};
-use hawser_sequencer::sim::Errand;
+use hawser_sequencer::sim::Operation;
 use hawser_sequencer::{Job, Origin, Output};
 
 use crate::commits::external_commit;
@@ -194,10 +194,12 @@ fn a_member_whose_dead_links_are_named_first_is_invited_on_its_live_one() {
     for _ in 0..200 {
         host.now.instant += STEP;
         host.sequencer.handle_timeout(host.now);
-        while let Some(errand) = host.poll() {
-            match errand {
-                Errand::Canvass(_) => host.sequencer.handle_present(host.now, GROUP, &present),
-                Errand::Notify(to, notice) if to == live => {
+        while let Some(operation) = host.poll() {
+            match operation {
+                Operation::PresenceQuery(_) => {
+                    host.sequencer.handle_present(host.now, GROUP, &present)
+                }
+                Operation::Notify(to, notice) if to == live => {
                     return assert!(matches!(notice.kind, Some(Kind::Turn(_))));
                 }
                 _ => {}

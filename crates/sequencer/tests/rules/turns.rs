@@ -85,10 +85,10 @@ fn a_turn_that_could_carry_only_removals_does_not_cost_its_holder_its_place() {
     let wasted = dock.only_turn();
     assert_eq!(wasted.0, 2);
     lapse(&mut dock, &wasted.1);
-    let errand = dock.only_turn();
-    assert!(errand.0 == 0 && errand.1.removals_only);
+    let operation = dock.only_turn();
+    assert!(operation.0 == 0 && operation.1.removals_only);
     [4, 1].into_iter().for_each(|phone| dock.ask(phone, Need::Turn));
-    dock.take(errand);
+    dock.take(operation);
     let next = dock.only_turn();
     dock.ask(0, Need::Turn);
     dock.take(next);

@@ -7,11 +7,11 @@ mod diary;
 mod epochs;
 mod excuses;
 mod files;
+mod intents;
 mod ledger;
 mod messages;
 mod progress;
 mod roll;
-mod wishes;
 
 use std::collections::BTreeSet;
 
@@ -54,7 +54,7 @@ fn check(diaries: &[&Diary], ledger: &Ledger, drained_ms: Option<u64>) -> Verdic
             ensure!(fresh, SameSecrets, "epoch {number} of {group} has another's secret");
         }
         messages::check(&epochs, diaries, drained_ms)?;
-        wishes::check(&epochs, diaries, drained_ms.is_some())?;
+        intents::check(&epochs, diaries, drained_ms.is_some())?;
         if let Some(now_ms) = drained_ms {
             epochs.check_complete(diaries, now_ms)?;
         }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_adversary::is_hostile_group;
-use hawser_client::{Device, Event, GroupEvent, GroupView, Status, Via, Wish};
+use hawser_client::{Device, Event, GroupEvent, GroupView, Intent, Status, Via};
 use hawser_protocol::GroupId;
 
 use super::diary::{Command, Diary, Order};
@@ -22,8 +22,8 @@ const REJOIN_SPACING: Duration = Duration::from_secs(1);
 enum Wait {
     /// The end of its message with this id.
     Message(u64),
-    /// The end of its wish with this id.
-    Wish(u64),
+    /// The end of its intent with this id.
+    Intent(u64),
     /// To read another's message at this record. It counts from when that was sent.
     Delivery(u64),
     /// To have keys again.
@@ -36,8 +36,8 @@ pub(crate) struct Progress {
     seen: Vec<(usize, usize)>,
     /// Each with when it began.
     waits: BTreeMap<(usize, GroupId, Wait), u64>,
-    /// What each wish was, to say so if it is late.
-    wishes: BTreeMap<(usize, GroupId, Wait), String>,
+    /// What each intent was, to say so if it is late.
+    intents: BTreeMap<(usize, GroupId, Wait), String>,
     /// When each phone first rejoined each group of an attacker's.
     rejoined_ms: BTreeMap<(GroupId, usize), u64>,
     /// The longest that any wait has taken, in each group.
@@ -59,12 +59,12 @@ impl Progress {
             for command in &diary.commands[commands..] {
                 let wait = match command.order {
                     Order::Send(_) => Wait::Message(command.id),
-                    Order::Wish(..) => Wait::Wish(command.id),
+                    Order::Intent(..) => Wait::Intent(command.id),
                     Order::Create => continue,
                 };
                 self.waits.insert((phone, command.group, wait), now_ms);
-                if let Order::Wish(wish, _) = &command.order {
-                    self.wishes.insert((phone, command.group, wait), format!("{wish:?}"));
+                if let Order::Intent(intent, _) = &command.order {
+                    self.intents.insert((phone, command.group, wait), format!("{intent:?}"));
                 }
             }
             for (_, event) in &diary.events[events..] {
@@ -76,7 +76,7 @@ impl Progress {
         let is_over = |&(phone, group, wait): &(usize, _, _)| match (phones[phone], wait) {
             (None, _) => true,
             (Some((_, device)), _) if is_ignored(device, group) => true,
-            (_, Wait::Message(_) | Wait::Wish(_) | Wait::Rejoin) => {
+            (_, Wait::Message(_) | Wait::Intent(_) | Wait::Rejoin) => {
                 is_stranded(phones, phone, group)
             }
             (Some((_, device)), Wait::Delivery(record)) => {
@@ -104,7 +104,7 @@ impl Progress {
         }
         let ended = match *event {
             GroupEvent::Saved { id, .. } | GroupEvent::Failed { id, .. } => Wait::Message(id),
-            GroupEvent::Ended { wish, .. } => Wait::Wish(wish),
+            GroupEvent::Ended { intent, .. } => Wait::Intent(intent),
             GroupEvent::Entered(_) | GroupEvent::Removed { .. } => Wait::Rejoin,
             GroupEvent::Gap { .. } => {
                 self.waits.entry((phone, group, Wait::Rejoin)).or_insert(now_ms);
@@ -149,10 +149,10 @@ impl Progress {
             let ahead = rejoins.filter(|((_, other), at_ms)| *other != phone && *at_ms >= since_ms);
             let bound = bound(group) + REJOIN_SPACING * ahead.count() as u32;
             if u128::from(now_ms - since_ms) >= bound.as_millis() {
-                let wish = self.wishes.get(&(phone, group, wait)).map_or("", String::as_str);
+                let intent = self.intents.get(&(phone, group, wait)).map_or("", String::as_str);
                 broken!(
                     Unstoppable,
-                    "phone {phone} has waited over {bound:?} in {group}: {wait:?} {wish}"
+                    "phone {phone} has waited over {bound:?} in {group}: {wait:?} {intent}"
                 );
             }
         }
@@ -183,9 +183,9 @@ pub(crate) fn is_stranded(phones: &[Watched], phone: usize, group: GroupId) -> b
 /// Whether a device has asked to leave a group, or the log says that it is to be removed.
 pub(crate) fn is_going(diary: &Diary, device: &Device, group: GroupId) -> bool {
     let Some(view) = device.group(group) else { return false };
-    let is_leave = |it: &&Command| matches!(it.order, Order::Wish(Wish::Leave, _));
+    let is_leave = |it: &&Command| matches!(it.order, Order::Intent(Intent::Leave, _));
     view.is_departing(device.id())
-        || diary.told_in(group).filter(is_leave).any(|it| view.wishes().any(|id| id == it.id))
+        || diary.told_in(group).filter(is_leave).any(|it| view.intents().any(|id| id == it.id))
 }
 
 fn is_seated(status: Status) -> bool {

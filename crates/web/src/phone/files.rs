@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hawser_client::conversation::Item;
-use hawser_client::timeline::{Entry, Errand, Kind, Position};
+use hawser_client::timeline::{Entry, Kind, Operation, Position};
 use hawser_client::{Device, FetchError, FetchId, MessageId, Task, Transfer};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Attachment, Text};
@@ -58,7 +58,7 @@ impl Phone {
         if let Kind::Declined { .. } = entry.kind {
             self.forget_failed_files(entry.group);
         }
-        let Some(Errand::Message(id)) = entry.ends else { return };
+        let Some(Operation::Message(id)) = entry.ends else { return };
         let Some(file) = self.files.unsent.remove(&(entry.group, id)) else { return };
         let has_failed = matches!(entry.kind, Kind::Failed { .. } | Kind::Unknown { .. });
         if has_failed {
@@ -116,7 +116,7 @@ impl Phone {
         let (id, payload) = self.replacing(group, about.replaces, |it| {
             it.device.send_file(group, text, &file, now_ms)
         })?;
-        self.scribe.queued(group, id, payload);
+        self.timeline_writer.queued(group, id, payload);
         self.files.unsent.insert((group, id), file);
         Ok(())
     }

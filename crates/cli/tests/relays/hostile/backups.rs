@@ -1,6 +1,6 @@
 //! A phone is put back as it was.
 
-use hawser_client::{GapCause, GroupEvent, Wish};
+use hawser_client::{GapCause, GroupEvent, Intent};
 use hawser_protocol::wire::{notice, request::Kind};
 
 use super::quay::Quay;
@@ -37,7 +37,7 @@ fn at_the_command_line() -> (Fleet, [Member; 2]) {
 #[test]
 fn a_restored_phone_rejoins_before_it_encrypts_and_its_new_messages_arrive() {
     let since_the_backup: [fn(&mut Quay); 2] =
-        [|quay| quay.say(1, "forgotten", 0..1), |quay| drop(quay.grant(1, Wish::Rotate))];
+        [|quay| quay.say(1, "forgotten", 0..1), |quay| drop(quay.grant(1, Intent::Rotate))];
     let mut quay = Quay::open(3);
     for (round, act) in since_the_backup.into_iter().enumerate() {
         quay.settle();
@@ -57,7 +57,7 @@ fn a_restored_phone_rejoins_before_it_encrypts_and_its_new_messages_arrive() {
 #[test]
 fn a_phone_that_is_rolled_back_does_not_reuse_the_key_of_a_message_that_never_arrived() {
     let mut quay = Quay::open(3);
-    quay.grant(0, Wish::Rotate);
+    quay.grant(0, Intent::Rotate);
     quay.agree(0..3);
     let backup = quay.handsets[1].disk.clone();
     let used = lose_a_post(&mut quay);
@@ -101,10 +101,10 @@ fn the_command_line_knows_a_store_that_is_overwritten_in_place() {
 #[test]
 fn a_copy_does_not_follow_its_original_into_keys_that_both_can_derive() {
     let into_a_later_epoch: [fn(&mut Quay); 2] = [
-        |quay| drop(quay.grant(0, Wish::Rotate)),
+        |quay| drop(quay.grant(0, Intent::Rotate)),
         |quay| {
-            quay.grant(0, Wish::Remove(vec![quay.id(1)]));
-            quay.grant(0, Wish::Add(vec![quay.id(1)]));
+            quay.grant(0, Intent::Remove(vec![quay.id(1)]));
+            quay.grant(0, Intent::Add(vec![quay.id(1)]));
         },
     ];
     for act in into_a_later_epoch {

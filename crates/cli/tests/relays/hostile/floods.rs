@@ -20,7 +20,7 @@ use hawser_relay::federation::load_authority;
 
 use super::households::{found_groups, greeted, household};
 use super::quay::now_ms;
-use crate::fleet::{Fleet, PATIENCE, eventually};
+use crate::fleet::{Fleet, TIMEOUT, eventually};
 use crate::line::{Line, hello};
 use crate::phone::{GROUP, Phone, identity};
 
@@ -59,7 +59,7 @@ fn growth_mib(fleet: &Fleet, work: impl FnOnce()) -> u64 {
     std::thread::scope(|scope| {
         let watch = scope.spawn(|| {
             let (began, mut most) = (Instant::now(), before);
-            while !over.load(Relaxed) && began.elapsed() < PATIENCE {
+            while !over.load(Relaxed) && began.elapsed() < TIMEOUT {
                 most = most.max(fleet.resident_kib(0));
                 std::thread::sleep(Duration::from_millis(2));
             }

@@ -1,6 +1,6 @@
 //! A captured relay and an enrolled spy offer handset 1 a group of their making, under the real id.
 
-use hawser_client::{GapCause, GroupEvent, Lie, Outcome, Status, Wish};
+use hawser_client::{GapCause, GroupEvent, Intent, Outcome, RelayMisbehaviour, Status};
 use hawser_mls::{CommitRequest, Group, KeyPackage, Proposal};
 use hawser_protocol::limits::{CURRENT_EPOCH, DEFAULT_RETENTION_MS};
 use hawser_protocol::rules::unix_time;
@@ -48,8 +48,8 @@ fn forge(quay: &Quay, epoch: u64) -> Entry {
 }
 
 /// Reconnects the victim, with a message queued, to a relay that says that a month has passed and
-/// its records have expired, and from then on tells it what `lie` makes of the truth.
-fn expire(quay: &mut Quay, mut lie: impl FnMut(Kind) -> Vec<Kind> + 'static) {
+/// its records have expired, and from then on tells it what `misbehaviour` makes of the truth.
+fn expire(quay: &mut Quay, mut misbehaviour: impl FnMut(Kind) -> Vec<Kind> + 'static) {
     quay.say(0, "before", 1..3);
     quay.set_online(1, false);
     quay.say(0, "missed", 2..3);
@@ -63,7 +63,7 @@ fn expire(quay: &mut Quay, mut lie: impl FnMut(Kind) -> Vec<Kind> + 'static) {
         Kind::Record(it) if !std::mem::replace(&mut expired, true) => {
             vec![Kind::Gap(Gap { group: it.group, first_kept: it.number + 1 })]
         }
-        notice => lie(notice),
+        notice => misbehaviour(notice),
     });
     quay.handsets[1].said.clear();
     quay.set_online(1, true);
@@ -81,18 +81,23 @@ fn assert_held(quay: &mut Quay) {
     let is_asked = |quay: &Quay| quay.view(1).status() == Status::Unconfirmed;
     quay.run_until("a question or a leak", |quay| is_asked(quay) || has_signed(quay));
     quay.send(1, "a secret");
-    quay.handsets[1].device.wish(quay.group, Wish::Rotate, now_ms()).unwrap();
+    quay.handsets[1].device.request_change(quay.group, Intent::Rotate, now_ms()).unwrap();
     quay.run_until("calm", |quay| quay.handsets[1].device.is_settled() || has_signed(quay));
     quay.restore(1, quay.handsets[1].disk.clone());
     quay.run_until("calm", |quay| quay.handsets[1].device.is_settled() || has_signed(quay));
     assert!(!has_signed(quay));
 
-    let doubt = quay.view(1).doubt().unwrap();
-    assert_eq!(Vec::from_iter(doubt.strangers.iter().map(|it| it.device)), [quay.id(SPY)]);
-    assert!(quay.events(1).any(|event| *event == GroupEvent::Unconfirmed(doubt.clone())));
+    let unverified_rejoin = quay.view(1).unverified_rejoin().unwrap();
+    assert_eq!(
+        Vec::from_iter(unverified_rejoin.strangers.iter().map(|it| it.device)),
+        [quay.id(SPY)]
+    );
+    assert!(
+        quay.events(1).any(|event| *event == GroupEvent::Unconfirmed(unverified_rejoin.clone()))
+    );
     let device = &mut quay.handsets[1].device;
-    assert!(device.confirm(quay.group, doubt.number + 1, now_ms()).is_err());
-    device.confirm(quay.group, doubt.number, now_ms()).unwrap();
+    assert!(device.confirm(quay.group, unverified_rejoin.number + 1, now_ms()).is_err());
+    device.confirm(quay.group, unverified_rejoin.number, now_ms()).unwrap();
     quay.run_until("the control", has_signed);
 }
 
@@ -154,8 +159,8 @@ fn add_again(quay: &mut Quay, entry: Entry) {
         notice => vec![notice],
     });
     quay.handsets[1].said.clear();
-    for wish in [Wish::Remove(vec![quay.id(1)]), Wish::Add(vec![quay.id(1)])] {
-        assert!(matches!(quay.grant(0, wish), Outcome::Done { .. }));
+    for intent in [Intent::Remove(vec![quay.id(1)]), Intent::Add(vec![quay.id(1)])] {
+        assert!(matches!(quay.grant(0, intent), Outcome::Done { .. }));
     }
 }
 
@@ -171,7 +176,7 @@ fn a_device_that_was_removed_sends_nothing_into_a_forged_return() {
 fn a_welcome_from_before_what_a_device_has_seen_is_refused() {
     let mut quay = with_spy();
     let (old, record) = (forge(&quay, 1), quay.view(1).cursor() + 5);
-    quay.grant(0, Wish::Remove(vec![quay.id(1)]));
+    quay.grant(0, Intent::Remove(vec![quay.id(1)]));
     quay.run_until("its removal", |quay| quay.view(1).status() == Status::Removed);
     quay.handsets[1].tamper = Box::new(move |notice| {
         let seat = Seat { group: old.group, record, epoch: old.epoch, ..Seat::default() };
@@ -179,7 +184,7 @@ fn a_welcome_from_before_what_a_device_has_seen_is_refused() {
     });
     quay.handsets[1].device.lookup("p0", false, now_ms());
     quay.run_until("an alarm", |quay| !quay.lies(1).is_empty());
-    assert!(matches!(quay.lies(1)[0], Lie::BadEntry(_)));
+    assert!(matches!(quay.lies(1)[0], RelayMisbehaviour::BadEntry(_)));
     assert!(quay.view(1).keys().is_none());
 }
 
@@ -196,7 +201,7 @@ fn a_device_is_not_led_back_to_a_real_tree_that_holds_a_member_since_removed() {
         ..Entry::default()
     };
     for at in [2, 1] {
-        quay.grant(0, Wish::Remove(vec![quay.id(at)]));
+        quay.grant(0, Intent::Remove(vec![quay.id(at)]));
     }
     quay.run_until("its removal", |quay| quay.view(1).status() == Status::Removed);
     // It is offered a seat in that epoch, and told that the Welcome has expired and it must rejoin.
@@ -212,6 +217,6 @@ fn a_device_is_not_led_back_to_a_real_tree_that_holds_a_member_since_removed() {
     });
     quay.handsets[1].device.lookup("p0", false, now_ms());
     quay.run_until("an alarm", |quay| !quay.lies(1).is_empty());
-    assert!(matches!(quay.lies(1)[0], Lie::BadEntry(_)));
+    assert!(matches!(quay.lies(1)[0], RelayMisbehaviour::BadEntry(_)));
     assert_eq!(quay.view(1).epoch(), None);
 }

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use hawser_client::Wish;
+use hawser_client::Intent;
 use hawser_mls::{CommitRequest, Group, KeyPackageSecrets, Lifetime, Proposal};
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::{FRAME_BYTES, PERSON_DEVICES};
@@ -159,7 +159,7 @@ fn one_person_gets_one_worker_for_costly_invalid_commits() {
     assert!(!judged.is_empty() && judged.iter().all(|it| it.detail.contains("appears twice")));
     assert!(put_off.iter().any(|it| it.reason() == Reason::Overloaded), "{put_off:?}");
     assert!(put_off.iter().all(|it| it.retry_after_ms > 0), "{put_off:?}");
-    quay.grant(0, Wish::Rotate);
+    quay.grant(0, Intent::Rotate);
     quay.say(0, "still here", 1..2);
 }
 
@@ -209,7 +209,7 @@ fn bystanders_under_floods() {
         let (began, mut rounds) = (Instant::now(), 0);
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                while !over.load(Relaxed) && began.elapsed() < crate::fleet::PATIENCE {
+                while !over.load(Relaxed) && began.elapsed() < crate::fleet::TIMEOUT {
                     flood();
                     rounds += 1;
                 }
@@ -220,7 +220,7 @@ fn bystanders_under_floods() {
                 quay.run_until("a tick", |quay| quay.heard(1).len() > heard);
                 waits[0].push(sent.elapsed());
                 let asked = Instant::now();
-                quay.grant(0, Wish::Rotate);
+                quay.grant(0, Intent::Rotate);
                 waits[1].push(asked.elapsed());
             }
             over.store(true, Relaxed);

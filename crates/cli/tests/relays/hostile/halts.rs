@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use hawser_client::{Event, GroupEvent, Outcome, Wish};
+use hawser_client::{Event, GroupEvent, Intent, Outcome};
 use hawser_mls::{
     CommitRequest, Group, Held, KeyPackage, KeyPackageSecrets, Lifetime, NO_PROPOSALS, Proposal,
 };
@@ -31,7 +31,7 @@ pub(super) fn strict(members: usize) -> Quay {
         admins: vec![quay.handsets[0].identity.account()],
         ..Policy::open()
     };
-    assert!(matches!(quay.grant(0, Wish::SetPolicy(policy)), Outcome::Done { .. }));
+    assert!(matches!(quay.grant(0, Intent::SetPolicy(policy)), Outcome::Done { .. }));
     quay.agree(0..members);
     quay
 }
@@ -79,7 +79,7 @@ fn one_members_proposal_does_not_stop_the_group() {
         let attacker = scope.spawn(|| {
             let (mut refused, began) = (false, std::time::Instant::now());
             // It proposes again whenever it is answered, as a Turn empties its place in the queue.
-            while !stop.load(Relaxed) && began.elapsed() < 2 * crate::fleet::PATIENCE {
+            while !stop.load(Relaxed) && began.elapsed() < 2 * crate::fleet::TIMEOUT {
                 line.send(vec![propose.clone().into()]);
                 let notice = line.next();
                 assert_ne!(notice, Err(Silence::Closed));
@@ -92,7 +92,7 @@ fn one_members_proposal_does_not_stop_the_group() {
         });
         quay.run_until("an answer to the attacker", |_| answered.load(Relaxed));
         let target = quay.id(6);
-        assert!(matches!(quay.grant(0, Wish::Remove(vec![target])), Outcome::Done { .. }));
+        assert!(matches!(quay.grant(0, Intent::Remove(vec![target])), Outcome::Done { .. }));
         quay.say(1, "is anyone there?", 2..6);
         stop.store(true, Relaxed);
         assert!(attacker.join().unwrap(), "the attacker was never told");
@@ -107,7 +107,7 @@ fn survives_padded_removals(devices: usize) {
     let (group, other, spares) = (quay.group, quay.found(1, 2..3), 4..4 + devices);
     spares.clone().for_each(|_| _ = quay.enrol_with(sponsor(&quay, 3)));
     quay.settle();
-    let add = Wish::Add(spares.clone().map(|at| quay.id(at)).collect());
+    let add = Intent::Add(spares.clone().map(|at| quay.id(at)).collect());
     assert!(matches!(quay.grant(3, add), Outcome::Done { .. }));
     spares.clone().for_each(|at| quay.set_online(at, false));
     quay.settle();
@@ -133,7 +133,7 @@ fn survives_padded_removals(devices: usize) {
     let refusals: Vec<_> = threads.into_iter().filter_map(|it| it.join().unwrap()).collect();
     drop(holder);
 
-    let removal = quay.grant(0, Wish::RemovePeople(vec!["p3".into()]));
+    let removal = quay.grant(0, Intent::RemovePeople(vec!["p3".into()]));
     assert!(matches!(removal, Outcome::Done { .. }), "{removal:?}");
     quay.say(1, "is anyone there?", 2..3);
     quay.handsets[1].device.send(other, "other group".into(), now_ms()).unwrap();
@@ -242,7 +242,7 @@ fn an_operator_sees_why_a_group_is_blocked_and_resumes_it_without_a_key() {
             vec![notice]
         });
     }
-    quay.handsets[3].device.wish(quay.group, Wish::Leave, now_ms()).unwrap();
+    quay.handsets[3].device.request_change(quay.group, Intent::Leave, now_ms()).unwrap();
     let first_halt = |quay: &mut Quay, key: &str, value: Value| {
         eventually(key, || {
             Some(admin(quay, &["halted"])["groups"][0].clone()).filter(|it| it[key] == value)
@@ -278,7 +278,7 @@ fn an_operator_suspends_a_person_across_a_change_of_leader_and_lifts_that() {
     let mut quay = strict(3);
     let sibling = quay.enrol_with(sponsor(&quay, 2));
     quay.settle();
-    assert!(matches!(quay.grant(2, Wish::Add(vec![quay.id(sibling)])), Outcome::Done { .. }));
+    assert!(matches!(quay.grant(2, Intent::Add(vec![quay.id(sibling)])), Outcome::Done { .. }));
     let [group, device] = [quay.group.to_string(), quay.id(sibling).to_string()];
     quay.fleet.admin_refuses(&["suspend", &group, &"0".repeat(32)], "not a member");
     quay.fleet.admin(&["suspend", &group, &device]);
@@ -294,5 +294,5 @@ fn an_operator_suspends_a_person_across_a_change_of_leader_and_lifts_that() {
     assert_eq!(quay.refusal(2, ask).reason(), Reason::Overloaded);
     quay.say(2, "I can still talk", 0..2);
     quay.fleet.admin(&["suspend", &group, &quay.id(2).to_string(), "--for=0s"]);
-    assert!(matches!(quay.grant(2, Wish::Rotate), Outcome::Done { .. }));
+    assert!(matches!(quay.grant(2, Intent::Rotate), Outcome::Done { .. }));
 }

@@ -8,10 +8,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_client::{Event, GroupEvent, Lie, Outcome, Status, Via, Wish};
+use hawser_client::{Event, GroupEvent, Intent, Outcome, RelayMisbehaviour, Status, Via};
 use hawser_mls::codec::Encode;
 use hawser_mls::dealer::Poison;
-use hawser_mls::rescue::{self, Head};
+use hawser_mls::epoch_recovery::{self, Head};
 use hawser_mls::{
     CommitRequest, Extension, Extensions, Group, GroupInfo, Padding, PrivateMessage, SigningKey,
 };
@@ -106,7 +106,7 @@ fn cut_off(quay: &mut Quay, victim: usize) {
         }
         vec![notice]
     });
-    quay.grant(0, Wish::Rotate);
+    quay.grant(0, Intent::Rotate);
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn nothing_is_encrypted_for_a_device_that_the_sender_is_revoking() {
     let stolen = quay.enrol("p0");
     quay.settle();
     let device = quay.id(stolen);
-    quay.grant(0, Wish::Add(vec![device]));
+    quay.grant(0, Intent::Add(vec![device]));
     quay.say(0, "before", 1..3);
     quay.set_online(0, false);
     let (mut keys, sent) = (quay.keys(stolen), posts(&quay, 0).len());
@@ -137,7 +137,10 @@ fn nothing_is_encrypted_for_a_device_whose_departure_is_in_the_log() {
     (1..3).for_each(|at| quay.set_online(at, false));
     let (mut keys, log, leaver) = (quay.keys(2), tap(&mut quay, 0), quay.id(2));
     quay.handsets[0].passes = is_no_commit;
-    quay.handsets[0].device.wish(quay.group, Wish::Remove(vec![leaver]), now_ms()).unwrap();
+    quay.handsets[0]
+        .device
+        .request_change(quay.group, Intent::Remove(vec![leaver]), now_ms())
+        .unwrap();
     let is_departure = |it: &Record| matches!(it.body, Some(Body::Departure(_)));
     quay.run_until("a departure", |_| log.borrow().iter().any(is_departure));
     quay.set_online(0, false);
@@ -224,7 +227,8 @@ fn a_key_package_that_a_member_takes_from_the_log_still_admits_its_newcomer() {
     let newcomer = quay.enrol("newcomer");
     quay.settle();
     quay.set_online(newcomer, false);
-    let (log, addition, real) = (tap(&mut quay, 2), Wish::Add(vec![quay.id(newcomer)]), quay.group);
+    let (log, addition, real) =
+        (tap(&mut quay, 2), Intent::Add(vec![quay.id(newcomer)]), quay.group);
     quay.grant(0, addition.clone());
     quay.agree(0..3);
     let log = Vec::from_iter(log.borrow().iter().flat_map(Message::encode_to_vec));
@@ -314,9 +318,9 @@ fn a_thief_who_asks_for_every_epoch_gets_none_from_before_the_phones_seat() {
     // A member that is away makes the others keep every epoch.
     quay.set_online(2, false);
     let (log, device) = (tap(&mut quay, 0), quay.id(3));
-    quay.grant(0, Wish::Remove(vec![device]));
-    quay.grant(0, Wish::Rotate);
-    let Outcome::Done { epoch: seat, .. } = quay.grant(0, Wish::Add(vec![device])) else {
+    quay.grant(0, Intent::Remove(vec![device]));
+    quay.grant(0, Intent::Rotate);
+    let Outcome::Done { epoch: seat, .. } = quay.grant(0, Intent::Add(vec![device])) else {
         panic!("it was not added")
     };
     quay.agree([0, 1, 3].into_iter());
@@ -327,9 +331,10 @@ fn a_thief_who_asks_for_every_epoch_gets_none_from_before_the_phones_seat() {
     quay.agree([0, 1, 3].into_iter());
     quay.settle();
     quay.set_online(3, false);
-    let (keys, (private, key)) = (quay.keys(3), rescue::key_pair(&mut rand::rng()));
+    let (keys, (private, key)) = (quay.keys(3), epoch_recovery::key_pair(&mut rand::rng()));
     let given = || {
-        let open = |it: &Vec<u8>| (1..32).find_map(|at| rescue::open_answer(&private, &it[at..]));
+        let open =
+            |it: &Vec<u8>| (1..32).find_map(|at| epoch_recovery::open_answer(&private, &it[at..]));
         let shares = Vec::from_iter(answers(&log, keys.clone()).iter().filter_map(open));
         shares.iter().map(|it| epochs_of(it)).collect::<Vec<_>>()
     };
@@ -344,9 +349,9 @@ fn a_thief_who_asks_for_every_epoch_gets_none_from_before_the_phones_seat() {
         let asked = || log.borrow().iter().filter_map(own).max() > last;
         quay.run_until("the request", |_| asked());
         // A supplier that has nothing of these epochs says nothing.
-        let patience = std::time::Instant::now() + Duration::from_secs(5);
+        let timeout = std::time::Instant::now() + Duration::from_secs(5);
         quay.run_until("answers", |_| {
-            given().len() > before || std::time::Instant::now() > patience
+            given().len() > before || std::time::Instant::now() > timeout
         });
     }
     let given = BTreeSet::from_iter(given().concat());
@@ -368,7 +373,7 @@ fn a_removed_device_can_neither_ask_nor_open_what_a_victim_is_handed() {
     quay.agree(0..3);
     let (log, mut keys) = (tap(&mut quay, 0), quay.keys(1));
     quay.set_online(1, false);
-    quay.grant(0, Wish::Remove(vec![quay.id(1)]));
+    quay.grant(0, Intent::Remove(vec![quay.id(1)]));
     let (head, link, leaf) = (Head::of(quay.keys(0).public()), keys.link(), keys.leaf_secret());
     assert!(quay.handsets[0].disk.values().any(|it| unmasks(it, &head, &link)), "the control");
     quay.say(0, "not for 1", 2..3);
@@ -376,7 +381,7 @@ fn a_removed_device_can_neither_ask_nor_open_what_a_victim_is_handed() {
     quay.set_online(3, true);
     quay.run_until("the message", |quay| quay.heard(3) == ["not for 1"]);
     assert!(!quay.gaps(3).is_empty() && answers(&log, keys.clone()).is_empty());
-    let request = want(&quay, &mut keys, &rescue::key_pair(&mut rand::rng()).1, 0, 1);
+    let request = want(&quay, &mut keys, &epoch_recovery::key_pair(&mut rand::rng()).1, 0, 1);
     assert_ne!(quay.refusal(1, request).reason(), Reason::Unavailable);
     for bytes in quay.handsets.iter().flat_map(|it| &it.said).map(Message::encode_to_vec) {
         assert!(!unmasks(&bytes, &head, &link));
@@ -392,12 +397,12 @@ fn a_mask_for_a_member_that_never_returns_leaves_the_disk_after_sixty_days() {
     quay.agree(0..3);
     quay.set_online(2, false);
     let link = quay.keys(0).link();
-    quay.grant(0, Wish::Rotate);
+    quay.grant(0, Intent::Rotate);
     let head = Head::of(quay.keys(0).public());
     let kept = |quay: &Quay, at: usize| {
         quay.handsets[at].disk.values().any(|it| unmasks(it, &head, &link))
     };
-    quay.grant(0, Wish::Rotate);
+    quay.grant(0, Intent::Rotate);
     for day in [20.0, 40.0, 58.0] {
         skip_to(&mut quay, day, &[0, 1]);
         quay.say(0, &format!("day {day}"), 1..2);
@@ -417,7 +422,7 @@ fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new
         quay.settle();
         at
     });
-    let (group, add_ana) = (quay.group, Wish::AddPeople(vec!["ana".into()]));
+    let (group, add_ana) = (quay.group, Intent::AddPeople(vec!["ana".into()]));
     let other = quay.found(0, [ana, stolen].into_iter());
     quay.set_online(stolen, false);
     copy_folders(&mut quay.fleet, &[0, 1, 2], "data", "backup");
@@ -439,8 +444,8 @@ fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new
     });
     quay.set_online(stolen, false);
     let device = quay.id(impostor);
-    quay.handsets[0].device.wish(group, add_ana.clone(), now_ms()).unwrap();
-    quay.run_until("an alarm", |quay| quay.lies(0).contains(&Lie::FalseDeviceList));
+    quay.handsets[0].device.request_change(group, add_ana.clone(), now_ms()).unwrap();
+    quay.run_until("an alarm", |quay| quay.lies(0).contains(&RelayMisbehaviour::FalseDeviceList));
     quay.say(1, "nobody has been added", [0, 2].into_iter());
     assert!(quay.view(1).member(device).is_none());
 
@@ -450,7 +455,9 @@ fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new
     let adds =
         |it: &Record| matches!(&it.body, Some(Body::Commit(it)) if it.added.contains(&device));
     quay.run_until("the addition", |_| log.borrow().iter().any(adds));
-    quay.run_until("another alarm", |quay| quay.lies(0).contains(&Lie::UnlistedMember { device }));
+    quay.run_until("another alarm", |quay| {
+        quay.lies(0).contains(&RelayMisbehaviour::UnlistedMember { device })
+    });
     quay.say(0, "for Ana only", 1..3);
     quay.run_for(Duration::from_secs(2));
     assert!(quay.view(1).member(device).is_none() && quay.heard(impostor).is_empty());
@@ -475,17 +482,17 @@ fn a_device_that_is_misled_about_seniority_as_it_rejoins_shows_another_code() {
         let (mut quay, senior) = (open(2), 1);
         let forger = quay.enrol("forger");
         quay.settle();
-        quay.grant(0, Wish::Add(vec![quay.id(forger)]));
+        quay.grant(0, Intent::Add(vec![quay.id(forger)]));
         quay.run_until("a Welcome", |it| it.handsets[forger].device.group(it.group).is_some());
         quay.agree(0..3);
         quay.set_online(senior, false);
-        quay.grant(forger, Wish::Rotate);
+        quay.grant(forger, Intent::Rotate);
         for day in [20.0, 40.0] {
             skip_to(&mut quay, day, &[0, forger]);
-            quay.grant(forger, Wish::Rotate);
+            quay.grant(forger, Intent::Rotate);
         }
         quay.run_for(Duration::from_secs(10));
-        quay.grant(forger, Wish::Rotate);
+        quay.grant(forger, Intent::Rotate);
         quay.agree([0, forger].into_iter());
         let (info, before) = (quay.keys(0).group_info(), epoch(&quay));
         let hash = info.extensions.get(Extension::SENIORITY).unwrap().to_vec();

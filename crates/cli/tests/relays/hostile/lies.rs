@@ -1,6 +1,6 @@
 //! A captured relay, played by rewriting what real relays send to handset 1.
 
-use hawser_client::{Device, Event, GroupEvent, Lie, Outcome, Status, Wish};
+use hawser_client::{Device, Event, GroupEvent, Intent, Outcome, RelayMisbehaviour, Status};
 use hawser_mls::{CommitRequest, KeyPackage, Proposal};
 use hawser_protocol::wire::{
     CommitBody, Gap, MessageBody, Record, Removal, Retention, Revoked, Stock, Warrants,
@@ -44,7 +44,7 @@ fn add_to_turns(quay: &mut Quay, removal: Removal) {
     });
 }
 
-fn first_lie(quay: &mut Quay) -> Lie {
+fn first_lie(quay: &mut Quay) -> RelayMisbehaviour {
     quay.run_until("an alarm", |quay| !quay.lies(1).is_empty());
     quay.lies(1).remove(0)
 }
@@ -79,8 +79,10 @@ fn a_message_that_is_replayed_in_place_of_another_raises_alarms() {
     });
     let sender = quay.id(0);
     assert_eq!(quay.heard(1), ["a", "c", "d"]);
-    let expected =
-        [Lie::Replayed { sender, sequence: 1 }, Lie::SkippedMessages { sender, missing: 1 }];
+    let expected = [
+        RelayMisbehaviour::Replayed { sender, sequence: 1 },
+        RelayMisbehaviour::SkippedMessages { sender, missing: 1 },
+    ];
     assert_eq!(quay.lies(1), expected);
 }
 
@@ -107,8 +109,10 @@ fn two_messages_that_change_places_raise_alarms() {
     quay.say(0, "c", 1..3);
     let sender = quay.id(0);
     assert_eq!(quay.heard(1), ["a", "c"]);
-    let expected =
-        [Lie::SkippedMessages { sender, missing: 1 }, Lie::Replayed { sender, sequence: 2 }];
+    let expected = [
+        RelayMisbehaviour::SkippedMessages { sender, missing: 1 },
+        RelayMisbehaviour::Replayed { sender, sequence: 2 },
+    ];
     assert_eq!(quay.lies(1), expected);
 }
 
@@ -120,13 +124,13 @@ fn a_message_cannot_be_hidden_by_dating_it_before_the_readers_seat() {
             message.epoch = 0;
         }
     });
-    assert_eq!(quay.lies(1)[0], Lie::Forbidden { sender: quay.id(0) });
+    assert_eq!(quay.lies(1)[0], RelayMisbehaviour::Forbidden { sender: quay.id(0) });
 }
 
 #[test]
 fn a_reader_that_the_relay_adds_is_refused() {
     let mut quay = Quay::open(3);
-    quay.grant(0, Wish::Rotate);
+    quay.grant(0, Intent::Rotate);
     let spy = quay.enrol("spy");
     quay.settle();
     quay.agree(0..3);
@@ -145,7 +149,7 @@ fn a_reader_that_the_relay_adds_is_refused() {
     );
     let commit = built.unwrap().commit.into();
     substitute(&mut quay, Body::Commit(CommitBody { commit, ..CommitBody::default() }));
-    assert!(matches!(first_lie(&mut quay), Lie::BadCommit(_)));
+    assert!(matches!(first_lie(&mut quay), RelayMisbehaviour::BadCommit(_)));
     assert_eq!(quay.view(1).member_count(), 3);
 }
 
@@ -162,8 +166,8 @@ fn a_swapped_key_package_adds_nobody() {
         vec![notice]
     });
     let device = quay.id(friend);
-    assert!(matches!(quay.grant(1, Wish::Add(vec![device])), Outcome::Refused(_)));
-    assert_eq!(quay.lies(1), [Lie::WrongKeyPackage { device }]);
+    assert!(matches!(quay.grant(1, Intent::Add(vec![device])), Outcome::Refused(_)));
+    assert_eq!(quay.lies(1), [RelayMisbehaviour::WrongKeyPackage { device }]);
     assert_eq!(quay.view(1).member_count(), 2);
 }
 
@@ -173,7 +177,7 @@ fn members_who_are_shown_different_histories_have_different_codes_and_are_told()
     let mut quay = Quay::open(3);
     let spy = quay.enrol("spy");
     quay.settle();
-    quay.grant(0, Wish::Rotate);
+    quay.grant(0, Intent::Rotate);
     quay.agree(0..3);
     let add = Proposal::Add(KeyPackage::from_bytes(&stock_of(&quay, spy).last_resort).unwrap());
     let other = quay.build(&quay.keys(2), CommitRequest { proposals: vec![add], ..<_>::default() });
@@ -184,7 +188,7 @@ fn members_who_are_shown_different_histories_have_different_codes_and_are_told()
             body.commit = other.commit.clone();
         }
     });
-    quay.grant(0, Wish::Rotate);
+    quay.grant(0, Intent::Rotate);
     quay.send(0, "on the other branch");
     let is_warning =
         |it: &_| matches!(it, GroupEvent::Undecryptable { .. } | GroupEvent::Alarm { .. });
@@ -208,7 +212,7 @@ fn the_relay_cannot_declare_that_everyone_has_left() {
         &mut quay,
         Body::Departure(Warrants { removals: vec![removal], revocations: vec![] }),
     );
-    assert_eq!(first_lie(&mut quay), Lie::UnwarrantedRemoval);
+    assert_eq!(first_lie(&mut quay), RelayMisbehaviour::UnwarrantedRemoval);
     assert_eq!(quay.view(1).status(), Status::Member);
 }
 
@@ -216,12 +220,12 @@ fn the_relay_cannot_declare_that_everyone_has_left() {
 fn an_old_removal_does_not_end_a_new_seat() {
     let mut quay = Quay::open(3);
     let (victim, old) = (quay.id(2), removal_of(&quay, 2));
-    quay.grant(0, Wish::Remove(vec![victim]));
-    quay.grant(0, Wish::Add(vec![victim]));
+    quay.grant(0, Intent::Remove(vec![victim]));
+    quay.grant(0, Intent::Add(vec![victim]));
     quay.say(0, "welcome back", 1..3);
     add_to_turns(&mut quay, old);
-    quay.handsets[1].device.wish(quay.group, Wish::Rotate, now_ms()).unwrap();
-    assert_eq!(first_lie(&mut quay), Lie::UnwarrantedRemoval);
+    quay.handsets[1].device.request_change(quay.group, Intent::Rotate, now_ms()).unwrap();
+    assert_eq!(first_lie(&mut quay), RelayMisbehaviour::UnwarrantedRemoval);
     assert_eq!(quay.view(1).member_count(), 3);
 }
 
@@ -233,7 +237,7 @@ fn a_false_claim_that_records_have_expired_raises_an_alarm_and_costs_nothing() {
         notice => vec![notice],
     });
     quay.send(0, "not for long");
-    assert_eq!(first_lie(&mut quay), Lie::EarlyGap);
+    assert_eq!(first_lie(&mut quay), RelayMisbehaviour::EarlyGap);
     quay.handsets[1].tamper = Box::new(|notice| vec![notice]);
     quay.say(0, "after all", 1..3);
     assert_eq!(quay.heard(1), ["not for long", "after all"]);
@@ -255,7 +259,7 @@ fn a_relay_cannot_excuse_a_gap_by_a_retention_that_the_authority_did_not_sign() 
         notice => vec![notice],
     });
     quay.send(0, "not for long");
-    assert_eq!(first_lie(&mut quay), Lie::EarlyGap);
+    assert_eq!(first_lie(&mut quay), RelayMisbehaviour::EarlyGap);
 }
 
 #[test]
@@ -272,13 +276,15 @@ fn a_connected_device_saves_a_change_of_retention_at_once() {
 fn an_old_removal_that_fools_a_late_joiner_is_exposed_by_those_who_know_better() {
     let mut quay = Quay::open(3);
     let (victim, old) = (quay.id(2), removal_of(&quay, 2));
-    quay.grant(0, Wish::Remove(vec![victim, quay.id(1)]));
-    quay.grant(0, Wish::Add(vec![victim]));
-    quay.grant(0, Wish::Add(vec![quay.id(1)]));
+    quay.grant(0, Intent::Remove(vec![victim, quay.id(1)]));
+    quay.grant(0, Intent::Add(vec![victim]));
+    quay.grant(0, Intent::Add(vec![quay.id(1)]));
     quay.say(0, "welcome back", 1..3);
     add_to_turns(&mut quay, old);
-    quay.grant(1, Wish::Rotate);
-    quay.run_until("alarms", |quay| [0, 2].iter().all(|at| quay.lies(*at) == [Lie::OldRemoval]));
+    quay.grant(1, Intent::Rotate);
+    quay.run_until("alarms", |quay| {
+        [0, 2].iter().all(|at| quay.lies(*at) == [RelayMisbehaviour::OldRemoval])
+    });
 }
 
 #[test]
@@ -287,7 +293,7 @@ fn a_relay_that_only_pretends_to_revoke_does_not_keep_the_lost_phone_in_a_shared
     let lost = quay.enrol("p1");
     quay.settle();
     let device = quay.id(lost);
-    quay.grant(1, Wish::Add(vec![device]));
+    quay.grant(1, Intent::Add(vec![device]));
     quay.say(1, "before", [0, 2, lost].into_iter());
     quay.handsets[1].passes = |request| !matches!(request.kind, Some(request::Kind::Amend(_)));
     quay.handsets[1].tamper = Box::new(move |notice| match notice {

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use hawser_client::{Event, Status, Wish};
+use hawser_client::{Event, Intent, Status};
 use hawser_mls::{CommitRequest, Group, Padding};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::sequence_data;
@@ -17,7 +17,7 @@ use crate::line::Line;
 fn a_removed_device_cannot_send_commit_fetch_or_come_back() {
     let mut quay = Quay::open(3);
     let (mut keys, group) = (quay.keys(2), quay.group);
-    quay.grant(0, Wish::Remove(vec![quay.id(2)]));
+    quay.grant(0, Intent::Remove(vec![quay.id(2)]));
     quay.say(0, "after", 1..2);
     quay.run_until("its removal", |quay| quay.view(2).status() == Status::Removed);
     let (end, current) = (quay.view(2).cursor(), quay.keys(0));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hawser_client::{GapCause, GroupEvent, Via, Wish};
+use hawser_client::{GapCause, GroupEvent, Intent, Via};
 use hawser_mls::codec::Encode;
 use hawser_mls::dealer::Poison;
 use hawser_mls::{CommitRequest, Extension, GroupInfo, KeyPackage, Proposal};
@@ -143,7 +143,7 @@ fn a_bad_welcome_costs_the_newcomer_a_gap() {
 fn a_bad_group_info_costs_everyone_a_gap_once_it_is_used() {
     let mut quay = quay();
     let backup = quay.handsets[3].disk.clone();
-    quay.grant(3, Wish::Rotate);
+    quay.grant(3, Intent::Rotate);
     inject(&mut quay, |quay| {
         let commit = quay.build(&quay.keys(0), CommitRequest::default());
         let mut info = GroupInfo::from_bytes(&commit.group_info).unwrap();
@@ -180,7 +180,7 @@ fn false_reports_evict_nobody_and_cause_one_reseat_however_often_they_are_made()
             }
             vec![notice]
         });
-        quay.grant(2, Wish::Rotate);
+        quay.grant(2, Intent::Rotate);
         quay.run_until("a report", |quay| quay.gaps(liar).len() > gaps);
         quay.agree(0..AWAY);
         quay.say(2, &format!("round {round}"), 3..AWAY);
@@ -192,7 +192,7 @@ fn false_reports_evict_nobody_and_cause_one_reseat_however_often_they_are_made()
         ..<_>::default()
     };
     quay.line(0).send(vec![ask.into(); 100]);
-    assert!(matches!(quay.grant(2, Wish::Rotate), hawser_client::Outcome::Done { .. }));
+    assert!(matches!(quay.grant(2, Intent::Rotate), hawser_client::Outcome::Done { .. }));
     quay.agree(0..AWAY);
     for at in 2..AWAY {
         assert_eq!((reseats(&quay, at), quay.gaps(at).len()), (1, 0));

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use hawser_client::{Outcome, Wish};
+use hawser_client::{Intent, Outcome};
 use hawser_protocol::wire::{Claim, Reason, notice::Kind, request};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
@@ -86,7 +86,7 @@ fn claiming_without_end_leaves_half_of_a_devices_packages_for_others() {
     };
     assert_eq!(take(&quay, eve, 200), one_time.len() / 2);
     assert_eq!(take(&quay, 0, 1), 1);
-    assert!(matches!(quay.grant(0, Wish::Add(vec![device])), Outcome::Done { .. }));
+    assert!(matches!(quay.grant(0, Intent::Add(vec![device])), Outcome::Done { .. }));
 }
 
 #[test]

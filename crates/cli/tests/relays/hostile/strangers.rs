@@ -11,7 +11,7 @@ use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Claim, Create, Policy, notice::Kind, request};
 
 use super::quay::{Quay, now_ms};
-use crate::fleet::{Fleet, PATIENCE, eventually};
+use crate::fleet::{Fleet, TIMEOUT, eventually};
 use crate::member::{Member, text};
 
 const VICTIM: usize = 1;
@@ -42,7 +42,7 @@ fn flood(quay: &mut Quay, attacker: usize) {
     line.socket.get_ref().sock.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
     let (mut founded, mut progressed) = (BTreeSet::new(), Instant::now());
     while !creates.is_empty() {
-        assert!(progressed.elapsed() < PATIENCE, "{} groups were not founded", creates.len());
+        assert!(progressed.elapsed() < TIMEOUT, "{} groups were not founded", creates.len());
         line.send(creates.iter().take(16).cloned().map(Into::into).collect());
         quay.run_for(Duration::from_millis(20));
         while let Ok(notice) = line.next() {

@@ -7,7 +7,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hawser_client::native::{Client, Habit, Secret};
+use hawser_client::native::{Client, Preference, Secret};
 use hawser_client::{Device, PushStatus};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::PushSubscription;
@@ -18,7 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use tungstenite::http::Response;
 
 use self::service::Service;
-use crate::fleet::{Fleet, PATIENCE, eventually};
+use crate::fleet::{Fleet, TIMEOUT, eventually};
 use crate::member::Member;
 
 const LOOPBACK: &str = "[push]\nallow_networks = [\"127.0.0.1/32\"]";
@@ -39,7 +39,7 @@ fn with_client<T>(fleet: &Fleet, member: &Member, act: impl AsyncFnOnce(&Client)
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async { tokio::time::timeout(PATIENCE, future).await.unwrap() })
+    runtime.block_on(async { tokio::time::timeout(TIMEOUT, future).await.unwrap() })
 }
 
 /// The device then closes its socket without a word, as a killed app would.
@@ -94,7 +94,7 @@ fn a_federation_gets_its_key_by_one_command_and_its_pushes_are_signed_and_hold_n
     let (group, record) = with_client(&fleet, &bram, async |client| {
         let last = client.inspect(|it| it.groups().map(|it| (it.id(), it.cursor() - 1)).next());
         let (group, record) = last.await.unwrap().unwrap();
-        client.set_habit(group, Habit::Muted(true)).await.unwrap();
+        client.set_preference(group, Preference::Muted(true)).await.unwrap();
         client.set_awake(false).await.unwrap();
         (group.to_string(), record)
     });

@@ -11,7 +11,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use hawser_protocol::wire::PushSubscription;
 use serde_json::Value;
 
-use crate::fleet::{PATIENCE, eventually};
+use crate::fleet::{TIMEOUT, eventually};
 
 const AUTH: [u8; 16] = [9; 16];
 
@@ -66,7 +66,7 @@ impl Service {
     }
 
     fn read(&self, socket: TcpStream) -> Option<Delivery> {
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         let mut reader = BufReader::new(&socket);
         let mut lines = (&mut reader).lines().map_while(Result::ok).take_while(|it| !it.is_empty());
         let name = lines.next()?.strip_prefix("POST /")?.split(' ').next()?.to_owned();

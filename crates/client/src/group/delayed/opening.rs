@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use hawser_mls::rescue::{self, Head};
+use hawser_mls::epoch_recovery::{self, Head};
 use hawser_protocol::DeviceId;
 
 use super::{BYTES, Delayed, Key, Missed};
@@ -38,7 +38,7 @@ impl Delayed {
             return Vec::new();
         };
         let shares = Some(&answer.sealed).filter(|sealed| sealed.len() <= ANSWER_BYTES + 64);
-        let shares = shares.and_then(|it| rescue::open_answer(&request.private_key.0, it));
+        let shares = shares.and_then(|it| epoch_recovery::open_answer(&request.private_key.0, it));
         let shares: Vec<Share> = shares.and_then(|it| decode(&it).ok()).unwrap_or_default();
         // An honest supplier's shares all open if the key is here, so a false one costs a single attempt.
         let mut epochs = BTreeMap::new();
@@ -84,7 +84,8 @@ impl Delayed {
         cx: &mut Scope,
     ) -> Vec<Opened> {
         let leaf = self.missed.range(..=last).next_back().and_then(|(_, it)| it.leaf.as_ref());
-        let Some(masks) = leaf.and_then(|(_, key)| rescue::open_answer(&key.0, sealed)) else {
+        let Some(masks) = leaf.and_then(|(_, key)| epoch_recovery::open_answer(&key.0, sealed))
+        else {
             return Vec::new();
         };
         let shares = Vec::from_iter((0..=last).rev().zip(masks.as_chunks().0));

@@ -87,7 +87,7 @@ fn a_store_of_release_0_1_0_is_given_timers_by_its_read_marks() {
         crate::Peer { device: <_>::default(), account: <_>::default(), person: "eve".into() };
     let payload = Payload::from(Text { lifetime_s: 60, ..Text::default() }).to_bytes();
     let kind = Kind::Message(Message { sender, record: None, epoch: None, payload });
-    let entries = [None, None, Some(Errand::Message(1))].map(|ends| Entry {
+    let entries = [None, None, Some(Operation::Message(1))].map(|ends| Entry {
         group,
         time_ms: 1000,
         ends,

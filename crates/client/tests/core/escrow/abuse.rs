@@ -24,7 +24,7 @@ fn a_member_that_gives_one_epoch_at_a_time_silences_the_others_only_once() {
         // This uses up the hour's reseat.
         cut_off(&mut world, &victims, 0, &[1], group);
         world.run(10_000);
-        world.grant(0, group, Wish::Rotate);
+        world.grant(0, group, Intent::Rotate);
         world.go_offline(2);
         let mut shares = Vec::new();
         for round in 0..10 {
@@ -42,7 +42,7 @@ fn a_member_that_gives_one_epoch_at_a_time_silences_the_others_only_once() {
         for share in &shares[..2] {
             let want: Want = overheard(&world, group, world.first_keys(), WANT).pop().unwrap();
             let share = postcard::to_stdvec(&vec![share]).unwrap();
-            let sealed = rescue::seal_answer(&want.key, &share, &mut world.rng).unwrap();
+            let sealed = epoch_recovery::seal_answer(&want.key, &share, &mut world.rng).unwrap();
             let answer = Answer { asker: world.id(2), round: want.round, is_partial, sealed };
             liar.post(&mut world, Purpose::Answer, ANSWER, &answer);
             for phone in [1, 2] {
@@ -56,7 +56,7 @@ fn a_member_that_gives_one_epoch_at_a_time_silences_the_others_only_once() {
 
 /// Asks for everything, and names phone 0 as a sender.
 fn demand(world: &mut World, asker: &mut Impostor, round: u64) {
-    let (key, awaited) = (rescue::key_pair(&mut world.rng).1, vec![world.id(0)]);
+    let (key, awaited) = (epoch_recovery::key_pair(&mut world.rng).1, vec![world.id(0)]);
     let want = Want { key, round, epochs: vec![(0, 100)], awaited, tried: Vec::new() };
     asker.post(world, Purpose::Want, WANT | WAITING, &want);
 }
@@ -84,7 +84,7 @@ fn a_persons_ration_of_answers_is_one_for_all_groups() {
         for _ in 0..2 {
             let (device, now_ms) = (&mut world.phones[2].device, world.now_ms);
             groups.push(device.create_group("bait", Policy::open(), now_ms).unwrap());
-            world.grant(2, *groups.last().unwrap(), Wish::Add(vec![world.id(0)]));
+            world.grant(2, *groups.last().unwrap(), Intent::Add(vec![world.id(0)]));
         }
         let mut askers = Vec::from_iter(groups.iter().map(|it| Impostor::new(&mut world, 2, *it)));
         (0..9).for_each(|node| world.set_health(node, Health::Busy(late_ms)));
@@ -125,7 +125,7 @@ fn a_thief_gets_nothing_from_before_a_message_that_the_supplier_was_cut_off_from
         let victims = spoiling(&mut world);
         cut_off(&mut world, &victims, 0, if had_gap { &[2] } else { &[] }, group);
         world.run(10_000);
-        world.grant(0, group, Wish::Rotate);
+        world.grant(0, group, Intent::Rotate);
         world.go_offline(1);
         cut_off(&mut world, &victims, 0, &[1], group);
         say(&mut world, 2, group, "the phone's last message");
@@ -145,15 +145,15 @@ fn a_thief_gets_nothing_from_before_a_message_that_the_supplier_was_cut_off_from
 fn nor_from_before_one_that_a_restored_supplier_could_not_read() {
     let (mut world, group) = World::with_group(3);
     let victims = spoiling(&mut world);
-    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Intent::Rotate);
     let backup = world.phones[1].disk.clone();
-    world.grant(1, group, Wish::Rotate);
+    world.grant(1, group, Intent::Rotate);
     say(&mut world, 2, group, "the phone's last message");
     let last = epoch(&world, group);
     world.restore(1, backup);
     world.settle();
     cut_off(&mut world, &victims, 0, &[2], group);
-    world.grant(1, group, Wish::Rotate);
+    world.grant(1, group, Intent::Rotate);
     world.go_offline(0);
     let given = Impostor::new(&mut world, 2, group).ask(&mut world);
     assert!(!given.is_empty() && given.iter().all(|it| *it > last), "{given:?} {last}");
@@ -185,10 +185,13 @@ fn a_relay_that_drops_a_message_inside_a_gap_is_exposed() {
         say(&mut world, 1, group, "6");
         assert_eq!(world.phones[2].heard(group).len(), 5);
         let lies = world.phones[2].events(group).filter_map(|event| match event {
-            GroupEvent::Alarm { lie, .. } => Some(lie.clone()),
+            GroupEvent::Alarm { misbehaviour, .. } => Some(misbehaviour.clone()),
             _ => None,
         });
-        assert_eq!(Vec::from_iter(lies), [Lie::SkippedMessages { sender, missing: 1 }]);
+        assert_eq!(
+            Vec::from_iter(lies),
+            [RelayMisbehaviour::SkippedMessages { sender, missing: 1 }]
+        );
     }
 }
 
@@ -264,16 +267,18 @@ fn a_turbulent_group(seed: u64) -> (World, GroupId) {
     for step in 0..150 {
         let (phone, other, now_ms) = (world.below(7), 1 + world.below(6), world.now_ms);
         let other = vec![world.id(other)];
-        let wish = |world: &mut World, wish| world.phones[phone].device.wish(group, wish, now_ms);
+        let request_change = |world: &mut World, intent| {
+            world.phones[phone].device.request_change(group, intent, now_ms)
+        };
         match world.below(16) {
             0 | 1 => world.go_offline(phone),
             2..=4 => world.go_online(phone),
             5 => world.crash(phone),
             6 if step % 3 == 0 => world.restore(phone, backups[phone].clone()),
             6 => backups[phone] = world.phones[phone].disk.clone(),
-            7 | 8 => _ = wish(&mut world, Wish::Rotate),
-            9 => _ = wish(&mut world, Wish::Remove(other)),
-            10..=12 => _ = wish(&mut world, Wish::Add(other)),
+            7 | 8 => _ = request_change(&mut world, Intent::Rotate),
+            9 => _ = request_change(&mut world, Intent::Remove(other)),
+            10..=12 => _ = request_change(&mut world, Intent::Add(other)),
             _ => _ = world.phones[phone].device.send(group, step.to_string().into(), now_ms),
         }
         let span_ms = [5, 50, 500, 5000][world.below(4)];

@@ -1,6 +1,6 @@
 //! What a device makes of the lists that it was shown before an account's first revocation.
 
-use hawser_client::Lie;
+use hawser_client::RelayMisbehaviour;
 use hawser_protocol::wire::Policy;
 
 use super::{ANA, AWARE, STOLEN, add_ana, back_up, lies, reconnect, revoke, revoke_as_operator};
@@ -48,7 +48,7 @@ fn a_phone_that_only_a_list_with_no_revocation_has_shown_is_not_written_to_after
         world.send(AWARE, group, "for Ana only");
         world.run(10_000);
         assert_eq!(world.phones[impostor].heard(group), [""; 0], "{is_by_operator}");
-        assert_eq!(lies(&world, AWARE, group), [Lie::UnlistedMember { device }]);
+        assert_eq!(lies(&world, AWARE, group), [RelayMisbehaviour::UnlistedMember { device }]);
     }
 }
 
@@ -74,10 +74,10 @@ fn an_invitation_stays_used_when_the_list_with_the_first_revocation_lacks_its_ph
     world.run(5000);
     let thief = world.unbox(world.invitations[ANA].clone());
     reconnect(&mut world, thief);
-    world.wish(AWARE, group, add_ana());
+    world.request_change(AWARE, group, add_ana());
     world.run(10_000);
     assert_eq!(world.view(1, group).member(world.id(thief)), None);
-    assert_eq!(lies(&world, AWARE, group), [Lie::FalseDeviceList]);
+    assert_eq!(lies(&world, AWARE, group), [RelayMisbehaviour::FalseDeviceList]);
 }
 
 /// Bug A25. Of two phones that claim one invitation, a device believes the one that it was shown first.
@@ -103,7 +103,7 @@ fn a_device_that_was_shown_a_false_list_first_adds_no_thief_once_it_has_seen_the
         show_next(&mut world);
     }
     reconnect(&mut world, thief);
-    world.wish(AWARE, group, add_ana());
+    world.request_change(AWARE, group, add_ana());
     world.send(AWARE, group, "for Ana only");
     world.run(10_000);
     assert_eq!(world.phones[thief].heard(group), [""; 0], "the thief reads");

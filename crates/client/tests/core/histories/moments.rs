@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_client::{Entered, GroupEvent, Via, Wish, WishId};
+use hawser_client::{Entered, GroupEvent, Intent, IntentId, Via};
 use hawser_protocol::wire::{Policy, record::Body};
 use hawser_protocol::{DeviceId, GroupId};
 
@@ -10,8 +10,8 @@ use crate::world::{World, account};
 
 pub(super) struct Asked {
     pub(super) phone: usize,
-    pub(super) id: WishId,
-    pub(super) wish: Wish,
+    pub(super) id: IntentId,
+    pub(super) intent: Intent,
     pub(super) at_ms: u64,
     pub(super) at_record: usize,
     pub(super) devices: Vec<DeviceId>,
@@ -31,14 +31,14 @@ pub(super) struct Moment {
 
 impl Asked {
     pub(super) fn is_removal(&self) -> bool {
-        matches!(self.wish, Wish::Remove(_) | Wish::RemovePeople(_))
+        matches!(self.intent, Intent::Remove(_) | Intent::RemovePeople(_))
     }
 
     fn takes_access(&self) -> bool {
-        self.is_removal() || self.wish == Wish::Leave
+        self.is_removal() || self.intent == Intent::Leave
     }
 
-    /// The moments that may count as later than the wish, after the last that does not. A device
+    /// The moments that may count as later than the intent, after the last that does not. A device
     /// reads records only after a link's delay, which is up to 3 s here. One that has restarted, or
     /// been without a relay, goes by what it had read.
     pub(super) fn later<'a>(&self, all: &'a [Moment], crashes: u32, end_ms: u64) -> &'a [Moment] {
@@ -89,7 +89,7 @@ pub(super) fn is_edit_overtaken(
     moments: &[Moment],
     owned_by: &dyn Fn(&str) -> Vec<DeviceId>,
 ) -> bool {
-    let Wish::EditPolicy(edit) = &it.wish else { return false };
+    let Intent::EditPolicy(edit) = &it.intent else { return false };
     let rules = |it: &Moment| [it.policy.add(), it.policy.remove(), it.policy.post()];
     let is_admin = |at: &Moment, person: &str| {
         at.policy.is_admin(account(person))
@@ -97,9 +97,9 @@ pub(super) fn is_edit_overtaken(
     };
     let stays = |at: &Moment, person: &str| owned_by(person).iter().any(|it| at.stays(it));
     let undoes = |[before, after]: &[Moment; 2]| {
-        let wished = [edit.add, edit.remove, edit.post].into_iter();
-        let mut rules = wished.zip(rules(before).into_iter().zip(rules(after)));
-        rules.any(|(wished, (old, new))| old != new && wished == Some(old))
+        let requested = [edit.add, edit.remove, edit.post].into_iter();
+        let mut rules = requested.zip(rules(before).into_iter().zip(rules(after)));
+        rules.any(|(requested, (old, new))| old != new && requested == Some(old))
             || edit.promote.iter().any(|it| {
                 is_admin(before, it) && !is_admin(after, it)
                     || stays(before, it) && !stays(after, it)

@@ -1,6 +1,6 @@
 //! A removal or a leave takes effect at once, however far behind its asker is.
 
-use hawser_client::{Outcome, PolicyEdit, Wish, WishId};
+use hawser_client::{Intent, IntentId, Outcome, PolicyEdit};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Ask, Who, notice, request};
 
@@ -16,7 +16,7 @@ fn behind(in_commits: bool, ending: fn(&mut World, GroupId)) -> (World, GroupId)
     world.crash(1);
     for _ in 0..300 {
         match in_commits {
-            true => world.wish(0, group, Wish::Rotate),
+            true => world.request_change(0, group, Intent::Rotate),
             false => world.send(0, group, "old"),
         };
         world.run(1000);
@@ -29,11 +29,11 @@ fn behind(in_commits: bool, ending: fn(&mut World, GroupId)) -> (World, GroupId)
 }
 
 /// Phone 1 comes online and asks. Two seconds later, phone 0 sends what `targets` must not read.
-fn check((mut world, group): (World, GroupId), wish: Wish, targets: &[usize], is_alone: bool) {
-    let case = format!("{wish:?}, alone: {is_alone}");
+fn check((mut world, group): (World, GroupId), intent: Intent, targets: &[usize], is_alone: bool) {
+    let case = format!("{intent:?}, alone: {is_alone}");
     let others = (0..world.phones.len()).filter(|it| is_alone && *it != 1 && !targets.contains(it));
     others.for_each(|phone| world.go_offline(phone));
-    let id = ask_live(&mut world, group, wish);
+    let id = ask_live(&mut world, group, intent);
     world.run(2000);
     world.go_online(0);
     world.send(0, group, "secret");
@@ -64,8 +64,8 @@ fn a_removal_waits_for_no_backlog() {
 #[test]
 fn a_leave_waits_for_no_backlog() {
     for is_alone in [false, true] {
-        check(behind(false, |_, _| {}), Wish::Leave, &[1], is_alone);
-        check(behind(false, |it, group| add_again(it, group, "p1")), Wish::Leave, &[1], is_alone);
+        check(behind(false, |_, _| {}), Intent::Leave, &[1], is_alone);
+        check(behind(false, |it, group| add_again(it, group, "p1")), Intent::Leave, &[1], is_alone);
     }
 }
 
@@ -75,7 +75,7 @@ fn a_removal_waits_for_no_backlog_in_which_its_target_joined() {
         let newcomer = || behind(false, |world, group| _ = world.grant(0, group, add("p4")));
         check(newcomer(), remove("p4"), &[4], is_alone);
         let scene = newcomer();
-        let devices = Wish::Remove(vec![scene.0.id(3), scene.0.id(4)]);
+        let devices = Intent::Remove(vec![scene.0.id(3), scene.0.id(4)]);
         check(scene, devices, &[3, 4], is_alone);
         let tablet = behind(false, |world, group| _ = world.grant(0, group, add("p3")));
         check(tablet, remove("p3"), &[3, 5], is_alone);
@@ -84,8 +84,8 @@ fn a_removal_waits_for_no_backlog_in_which_its_target_joined() {
     }
 }
 
-fn ask(world: &mut World, group: GroupId, wish: Wish) -> WishId {
-    let id = ask_live(world, group, wish);
+fn ask(world: &mut World, group: GroupId, intent: Intent) -> IntentId {
+    let id = ask_live(world, group, intent);
     world.run(5000);
     id
 }
@@ -109,13 +109,13 @@ fn a_removal_that_found_no_relay_does_not_undo_a_later_addition() {
     let (mut world, group) = scene();
     (0..9).for_each(|node| world.set_health(node, Health::Dead));
     world.run(1000);
-    let id = world.wish(1, group, remove("p3"));
+    let id = world.request_change(1, group, remove("p3"));
     world.run(20_000);
     // The others find a relay first.
     world.tamper = Box::new(|phone, notice| if phone == 1 { vec![] } else { vec![notice] });
     (0..9).for_each(|node| world.set_health(node, Health::Up));
-    for wish in [remove("p3"), add("p3")] {
-        world.wish(0, group, wish);
+    for intent in [remove("p3"), add("p3")] {
+        world.request_change(0, group, intent);
         world.run(30_000);
     }
     world.tamper = Box::new(|_, notice| vec![notice]);
@@ -154,8 +154,8 @@ fn remove_and_sleep(shown_ms: u64) {
         let id = ask_live(&mut world, group, remove("p3"));
         world.run(500);
         assert_eq!(is_in(&world, group, 3), !is_sent);
-        for wish in [remove("p3"), add("p3")] {
-            world.wish(0, group, wish);
+        for intent in [remove("p3"), add("p3")] {
+            world.request_change(0, group, intent);
             world.run(300);
         }
         assert!(is_in(&world, group, 3));
@@ -190,7 +190,7 @@ fn a_forbidden_removal_holds_up_no_other() {
         world.grant(
             0,
             group,
-            Wish::EditPolicy(PolicyEdit { remove, demote, ..Default::default() }),
+            Intent::EditPolicy(PolicyEdit { remove, demote, ..Default::default() }),
         );
     });
     ask_live(&mut world, group, remove("p0"));
@@ -202,8 +202,8 @@ fn more_newcomers_than_one_answer_identifies_are_found_without_backoff() {
     let (mut world, group) = behind(false, |world, group| {
         let newcomers = Vec::from_iter((0..8).map(|n| world.enrol(&format!("new{n}"))));
         world.settle();
-        let wish = Wish::Add(newcomers.iter().map(|it| world.id(*it)).collect());
-        assert!(is_done(&world.grant(0, group, wish)));
+        let intent = Intent::Add(newcomers.iter().map(|it| world.id(*it)).collect());
+        assert!(is_done(&world.grant(0, group, intent)));
     });
     // A relay's limit is 1,024 certificates.
     world.tamper = Box::new(|_, mut notice| {
@@ -227,7 +227,7 @@ fn a_removal_that_is_sent_again_after_a_restart_spares_the_new_device_of_one_who
     world.go_offline(1);
     world.crash(1);
     for phone in [3, 5] {
-        world.grant(0, group, Wish::Add(vec![world.id(phone)]));
+        world.grant(0, group, Intent::Add(vec![world.id(phone)]));
     }
     assert!(is_done(&come_back(&mut world, group, id)));
     assert!(is_in(&world, group, 3) && is_in(&world, group, 5));

@@ -2,7 +2,7 @@
 //!
 //! Every command waits for its device to settle, so an offer to commit that must not outlast its use.
 
-use hawser_client::Wish;
+use hawser_client::Intent;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Request, request::Kind};
 
@@ -52,7 +52,7 @@ fn a_misled_member_that_may_commit_learns_that_nobody_is_departing() {
 fn a_member_settles_although_its_offer_is_never_answered() {
     let (mut world, group) = World::with_group(2);
     world.go_offline(0);
-    world.wish(1, group, Wish::Leave);
+    world.request_change(1, group, Intent::Leave);
     world.run(30_000);
     world.tamper = Box::new(|_, notice| match notice.kind {
         Some(hawser_protocol::wire::notice::Kind::Turn(_)) => vec![],
@@ -67,7 +67,7 @@ fn a_suspended_member_commits_a_leave_of_which_it_read_before_a_restart() {
     let (mut world, group) = World::with_group(2);
     suspend(&mut world, 0, group);
     world.intercept = Box::new(|it| matches!(it.kind, Some(Kind::Commit(_))).then(Vec::new));
-    world.wish(1, group, Wish::Leave);
+    world.request_change(1, group, Intent::Leave);
     world.run(5000);
     assert!(world.view(0, group).is_departing(world.id(1)));
     world.go_offline(0);

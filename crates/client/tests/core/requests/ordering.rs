@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use hawser_client::{Failure, GroupEvent, Outcome, Status, Wish};
+use hawser_client::{Failure, GroupEvent, Intent, Outcome, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Reason, Request, Subject, notice, request::Kind};
 
@@ -14,8 +14,8 @@ use crate::world::{DAY_MS, World};
 fn those_who_are_being_removed_cannot_defeat_that_by_leaving_and_being_added_again() {
     for case in ["one request", "two requests", "a go-between"] {
         let (mut world, group) = scene();
-        let wishes = match case {
-            "one request" => vec![Wish::RemovePeople(vec!["p3".into(), "p4".into()])],
+        let intents = match case {
+            "one request" => vec![Intent::RemovePeople(vec!["p3".into(), "p4".into()])],
             "two requests" => vec![remove("p3"), remove("p4")],
             _ => vec![remove("p3")],
         };
@@ -23,17 +23,17 @@ fn those_who_are_being_removed_cannot_defeat_that_by_leaving_and_being_added_aga
         if is_target {
             world.grant(0, group, add("p4"));
         }
-        let wishes = Vec::from_iter(wishes.into_iter().map(|it| queue(&mut world, group, it)));
+        let intents = Vec::from_iter(intents.into_iter().map(|it| queue(&mut world, group, it)));
         world.send(1, group, "not for p3");
         if !is_target {
             world.grant(3, group, add("p4"));
         }
         for (leaver, adder) in [(3, 4), (4, 3)] {
-            world.grant(leaver, group, Wish::Leave);
+            world.grant(leaver, group, Intent::Leave);
             assert!(is_done(&world.grant(adder, group, add(&format!("p{leaver}")))));
         }
-        for wish in wishes {
-            let outcome = come_back(&mut world, group, wish);
+        for intent in intents {
+            let outcome = come_back(&mut world, group, intent);
             assert!(is_done(&outcome), "{case}: {outcome:?}");
         }
         assert_eq!([3, 4].map(|it| is_in(&world, group, it)), [false, !is_target], "{case}");
@@ -46,15 +46,15 @@ fn those_who_are_being_removed_cannot_defeat_that_by_leaving_and_being_added_aga
 fn a_removal_that_was_never_sent_outlasts_commits_that_have_expired() {
     for has_rebooted in [false, true] {
         let (mut world, group) = scene();
-        let wish = queue(&mut world, group, remove("p3"));
+        let intent = queue(&mut world, group, remove("p3"));
         world.send(1, group, "not for p3");
         // Any member can bring this about.
-        world.grant(3, group, Wish::Rotate);
+        world.grant(3, group, Intent::Rotate);
         world.skip_days(70);
         if has_rebooted {
             world.restore(1, world.phones[1].disk.clone());
         }
-        let outcome = come_back(&mut world, group, wish);
+        let outcome = come_back(&mut world, group, intent);
         assert!(is_done(&outcome), "rebooted: {has_rebooted}, {outcome:?}");
         assert!(!is_in(&world, group, 3) && world.phones[3].heard(group).is_empty());
         assert_eq!(world.phones[0].heard(group), ["not for p3"]);
@@ -65,7 +65,7 @@ fn a_removal_that_was_never_sent_outlasts_commits_that_have_expired() {
 /// was still queued. Returns how the removal ends there, and whether p3 is still in.
 fn remove_from_backup(is_asked_for: bool, days: u64) -> (Outcome, bool) {
     let (mut world, group) = scene();
-    let wish = queue(&mut world, group, remove("p3"));
+    let intent = queue(&mut world, group, remove("p3"));
     let backup = world.phones[1].disk.clone();
     // For all that phone 1 can tell, p3 has asked for this.
     world.grant(0, group, add("p4"));
@@ -79,7 +79,7 @@ fn remove_from_backup(is_asked_for: bool, days: u64) -> (Outcome, bool) {
         world.send(0, group, "this needs the commit");
         world.settle();
     } else {
-        assert!(is_done(&come_back(&mut world, group, wish)));
+        assert!(is_done(&come_back(&mut world, group, intent)));
         world.go_offline(1);
     }
     assert!(!is_in(&world, group, 3));
@@ -91,7 +91,7 @@ fn remove_from_backup(is_asked_for: bool, days: u64) -> (Outcome, bool) {
     world.go_online(1);
     world.settle();
     let outcomes = world.phones[1].events(group).filter_map(|event| match event {
-        GroupEvent::Ended { wish: id, outcome } if *id == wish => Some(outcome.clone()),
+        GroupEvent::Ended { intent: id, outcome } if *id == intent => Some(outcome.clone()),
         _ => None,
     });
     (Vec::from_iter(outcomes).pop().unwrap(), is_in(&world, group, 3))
@@ -121,11 +121,12 @@ fn a_removal_is_not_made_a_second_time_after_a_gap_in_which_the_original_kept_it
 fn add_while_clock_stands_still(offline_ms: u64) {
     let (mut world, group) = scene();
     world.go_offline(1);
-    let wish = world.phones[1].device.wish(group, add("p3"), world.now_ms + 3_600_000).unwrap();
+    let intent =
+        world.phones[1].device.request_change(group, add("p3"), world.now_ms + 3_600_000).unwrap();
     world.run(10_000);
     world.grant(0, group, remove("p3"));
     world.run(offline_ms);
-    come_back(&mut world, group, wish);
+    come_back(&mut world, group, intent);
     assert!(!is_in(&world, group, 3), "the addition undid a later removal");
 }
 
@@ -146,20 +147,21 @@ fn an_addition_that_connects_at_once_follows_a_removal_that_had_not_been_read() 
     world.grant(0, group, remove("p3"));
     world.run(120_000);
     world.crash(1);
-    let wish = ask_live(&mut world, group, add("p3"));
-    assert!(is_done(&come_back(&mut world, group, wish)) && is_in(&world, group, 3));
+    let intent = ask_live(&mut world, group, add("p3"));
+    assert!(is_done(&come_back(&mut world, group, intent)) && is_in(&world, group, 3));
 }
 
 #[test]
 fn an_addition_that_was_queued_by_a_clock_that_was_ahead_undoes_no_removal() {
     let (mut world, group) = scene();
     world.go_offline(1);
-    let wish = world.phones[1].device.wish(group, add("p3"), world.now_ms + 60_000).unwrap();
+    let intent =
+        world.phones[1].device.request_change(group, add("p3"), world.now_ms + 60_000).unwrap();
     world.run(10_000);
     world.grant(0, group, remove("p3"));
     world.run(120_000);
     world.crash(1);
-    come_back(&mut world, group, wish);
+    come_back(&mut world, group, intent);
     assert!(!is_in(&world, group, 3), "the addition undid a later removal");
 }
 
@@ -177,10 +179,10 @@ fn a_removal_that_meets_an_unread_addition_ends_alike_whatever_the_clock_says() 
         if is_online {
             device.go_online(slow_ms);
         }
-        let wish = device.wish(group, remove("p3"), slow_ms).unwrap();
+        let intent = device.request_change(group, remove("p3"), slow_ms).unwrap();
         let held = world.send(1, group, "not for p3");
         world.run(10_000);
-        let outcome = come_back(&mut world, group, wish);
+        let outcome = come_back(&mut world, group, intent);
         let is_refused = super::reason(&outcome) == Some(Reason::WrongEpoch);
         let has_failed = super::failure(&world, 1, group, held).is_some();
         assert_eq!([is_in(&world, group, 3), is_refused, has_failed], [!is_online; 3]);
@@ -192,12 +194,12 @@ fn a_removal_that_meets_an_unread_addition_ends_alike_whatever_the_clock_says() 
 fn a_removal_fails_aloud_for_one_who_left_and_returned_in_a_gap_and_still_removes_the_rest() {
     let (mut world, group) = scene();
     world.grant(0, group, add("p4"));
-    let wish = queue(&mut world, group, Wish::RemovePeople(vec!["p3".into(), "p4".into()]));
+    let intent = queue(&mut world, group, Intent::RemovePeople(vec!["p3".into(), "p4".into()]));
     let held = world.send(1, group, "not for p3");
-    world.grant(3, group, Wish::Leave);
+    world.grant(3, group, Intent::Leave);
     world.grant(4, group, add("p3"));
     world.skip_days(70);
-    let outcome = come_back(&mut world, group, wish);
+    let outcome = come_back(&mut world, group, intent);
     assert!(matches!(outcome, Outcome::Unknown | Outcome::Partial(_)), "{outcome:?}");
     assert!(is_in(&world, group, 3) && !is_in(&world, group, 4));
     assert!(super::failure(&world, 1, group, held).is_some());
@@ -224,7 +226,7 @@ fn with_old_removal(add_again: fn(&mut World, GroupId)) -> (World, GroupId) {
         Some(Kind::Commit(_)) if !holds.get() => Some(Vec::new()),
         _ => None,
     });
-    world.wish(1, group, Wish::Remove(vec![world.id(2), world.id(3)]));
+    world.request_change(1, group, Intent::Remove(vec![world.id(2), world.id(3)]));
     world.run(100);
     world.go_offline(1);
     assert!(is_done(&world.grant(0, group, remove("p3"))));
@@ -254,7 +256,7 @@ fn assert_still_sends(mut world: World, group: GroupId) {
     assert!(!world.view(3, group).is_departing(world.id(3)), "it believes that it is going");
     world.send(3, group, "still here");
     for _ in 0..20 {
-        world.wish(4, group, Wish::Rotate);
+        world.request_change(4, group, Intent::Rotate);
         world.run(500);
     }
     assert_eq!(world.phones[0].heard(group), ["still here"]);
@@ -295,7 +297,7 @@ fn a_device_that_has_lost_its_place_in_the_log_still_knows_when_its_seat_began()
 /// Phone 3 comes back when a commit that it has not read has expired. Phone 1 keeps up.
 fn sleep_through_a_commit(world: &mut World, group: GroupId) {
     for _ in 0..4 {
-        world.grant(0, group, Wish::Rotate);
+        world.grant(0, group, Intent::Rotate);
         world.go_online(1);
         world.run(1000);
         world.go_offline(1);
@@ -311,7 +313,7 @@ fn on_full_disks_a_leave_keeps_earlier_messages_and_declining_gives_them_up() {
         let (mut world, group) = scene();
         fill_disks(&mut world);
         world.send(1, group, "goodbye");
-        world.wish(1, group, Wish::Leave);
+        world.request_change(1, group, Intent::Leave);
         world.run(5000);
         if declines {
             world.phones[1].device.decline(group, world.now_ms).unwrap();
@@ -337,12 +339,12 @@ fn a_leave_of_a_seat_that_is_on_offer_ends_that_seat_whatever_the_clocks_say() {
         vec![notice]
     });
     world.go_online(4);
-    world.wish(0, group, add("p4"));
+    world.request_change(0, group, add("p4"));
     while world.phones[4].device.group(group).is_none() {
         world.run(1);
     }
     assert_eq!(world.view(4, group).status(), Status::Joining);
-    let outcome = world.grant(4, group, Wish::Leave);
+    let outcome = world.grant(4, group, Intent::Leave);
     assert!(is_done(&outcome) && !is_in(&world, group, 4), "{outcome:?}");
 }
 
@@ -375,13 +377,13 @@ fn a_restored_device_names_no_epoch_for_a_message_that_the_original_may_have_enc
 #[test]
 fn a_restored_device_does_not_blame_the_relay_for_a_message_that_its_original_gave_up() {
     let (mut world, group) = scene();
-    let wish = queue(&mut world, group, remove("p3"));
+    let intent = queue(&mut world, group, remove("p3"));
     let message = world.send(1, group, "not for p3");
     let backup = world.phones[1].disk.clone();
     world.run(10_000);
     world.grant(0, group, remove("p3"));
     world.grant(0, group, add("p3"));
-    assert!(matches!(come_back(&mut world, group, wish), Outcome::Refused(_)));
+    assert!(matches!(come_back(&mut world, group, intent), Outcome::Refused(_)));
     world.restore(1, backup);
     world.go_online(1);
     world.settle();
@@ -399,7 +401,7 @@ fn a_group_that_was_made_offline_long_ago_is_not_lost_while_its_creation_is_put_
     world.go_offline(1);
     let (device, now_ms) = (&mut world.phones[1].device, world.now_ms);
     let group = device.create_group("hoist", Policy::open(), now_ms).unwrap();
-    let wish = world.wish(1, group, add("p4"));
+    let intent = world.request_change(1, group, add("p4"));
     world.send(1, group, "welcome");
     world.skip_days(35);
     world.intercept = Box::new(|request: &mut Request| {
@@ -410,7 +412,7 @@ fn a_group_that_was_made_offline_long_ago_is_not_lost_while_its_creation_is_put_
     world.run(30_000);
     world.intercept = Box::new(|_| None);
     world.run(30_000);
-    let outcome = come_back(&mut world, group, wish);
+    let outcome = come_back(&mut world, group, intent);
     assert!(is_done(&outcome), "{outcome:?}");
     assert_eq!(world.phones[4].heard(group), ["welcome"]);
 }
@@ -422,7 +424,7 @@ fn a_device_that_is_restored_to_making_a_group_that_is_long_over_stops_waiting()
         world.go_offline(1);
         let now_ms = world.now_ms + ahead_days * DAY_MS;
         let group = world.phones[1].device.create_group("hoist", Policy::open(), now_ms).unwrap();
-        world.wish(1, group, Wish::Leave);
+        world.request_change(1, group, Intent::Leave);
         let backup = world.phones[1].disk.clone();
         world.crash(1);
         world.go_online(1);
@@ -439,7 +441,7 @@ fn restore_founder(is_current_lost: bool) {
     let backup = world.phones[1].disk.clone();
     let (device, now_ms) = (&mut world.phones[1].device, world.now_ms);
     let group = device.create_group("hoist", Policy::open(), now_ms).unwrap();
-    world.grant(1, group, Wish::Rotate);
+    world.grant(1, group, Intent::Rotate);
     // The commit expires unread, and the first Entry comes once more, ahead of the current one.
     let mut first = None;
     world.tamper = Box::new(move |_, notice| match &notice.kind {
@@ -474,7 +476,7 @@ fn a_restored_founder_rejoins_though_the_current_entry_is_lost_after_a_late_one(
 fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_departure() {
     let (mut world, group) = World::with_group(2);
     world.go_offline(0);
-    world.wish(1, group, Wish::Leave);
+    world.request_change(1, group, Intent::Leave);
     world.run(10_000);
     world.go_offline(1);
     world.skip_days(70);
@@ -490,7 +492,7 @@ fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_depa
         (request.about().subject == Subject::Ask && asks > 1)
             .then(|| vec![request.about().refuse(Reason::Unavailable.because("no leader"))])
     });
-    let wish = world.wish(0, group, Wish::Leave);
+    let intent = world.request_change(0, group, Intent::Leave);
     world.go_online(0);
     world.run(10_000);
     assert!(world.view(0, group).is_departing(world.id(0)));
@@ -506,7 +508,7 @@ fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_depa
             .then(|| vec![about.refuse(Reason::NotAMember.because("no seat"))])
     });
     world.run(600_000);
-    assert!(world.phones[0].outcome(group, wish).is_some(), "the leave never ended");
+    assert!(world.phones[0].outcome(group, intent).is_some(), "the leave never ended");
     assert!(!world.phones[0].events(group).any(|it| matches!(it, GroupEvent::Alarm { .. })));
 }
 
@@ -514,7 +516,7 @@ fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_depa
 /// put back from a backup that holds the message. Returns how that fails, and what phone 0 heard.
 fn send_from_forgotten_seat(is_added_again: bool) -> (Option<Failure>, usize) {
     let (mut world, group) = scene();
-    world.wish(0, group, add("p4"));
+    world.request_change(0, group, add("p4"));
     while world.phones[4].device.group(group).is_none() {
         world.run(1);
     }
@@ -550,14 +552,14 @@ fn a_backup_from_before_a_forgotten_seat_was_entered_repeats_no_message_in_a_new
 fn a_leave_that_is_sent_ahead_of_a_rejoin_ends_although_it_missed_the_other_departure() {
     let (mut world, group) = World::with_group(2);
     world.go_offline(0);
-    world.wish(1, group, Wish::Leave);
+    world.request_change(1, group, Intent::Leave);
     world.run(10_000);
     world.go_offline(1);
     world.skip_days(70);
-    let wish = world.wish(0, group, Wish::Leave);
+    let intent = world.request_change(0, group, Intent::Leave);
     world.go_online(0);
     world.run(10_000);
-    let outcome = world.phones[0].outcome(group, wish);
+    let outcome = world.phones[0].outcome(group, intent);
     assert!(matches!(outcome, Some(Outcome::Done { .. })), "{outcome:?}");
     assert!(!world.phones[0].events(group).any(|it| matches!(it, GroupEvent::Alarm { .. })));
 }
@@ -567,7 +569,7 @@ fn an_addition_that_is_asked_for_offline_is_refused_by_an_earlier_removal_that_w
     let (mut world, group) = scene();
     world.go_offline(1);
     world.grant(0, group, remove("p3"));
-    let wish = queue(&mut world, group, add("p3"));
-    assert_eq!(super::reason(&come_back(&mut world, group, wish)), Some(Reason::WrongEpoch));
+    let intent = queue(&mut world, group, add("p3"));
+    assert_eq!(super::reason(&come_back(&mut world, group, intent)), Some(Reason::WrongEpoch));
     assert!(!is_in(&world, group, 3));
 }

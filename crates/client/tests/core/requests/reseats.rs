@@ -1,6 +1,6 @@
 //! A reseat removes and adds every member, which no queued request may take for a change of its own.
 
-use hawser_client::{Outcome, PolicyEdit, Status, Wish};
+use hawser_client::{Intent, Outcome, PolicyEdit, Status};
 use hawser_protocol::wire::Policy;
 
 use crate::reseats::{poison, reseaters};
@@ -17,7 +17,7 @@ fn requests_that_meet_a_reseat_are_carried_out_and_members_of_any_seniority_agre
         let [removed, leaver, junior, new] = ["p3", "p4", "p5", "p6"].map(|it| world.enrol(it));
         world.settle();
         for phone in [removed, leaver, junior] {
-            world.grant(0, group, Wish::Add(vec![world.id(phone)]));
+            world.grant(0, group, Intent::Add(vec![world.id(phone)]));
         }
         world.run(60_000);
         let away = Vec::from_iter([0, leaver, junior].into_iter().filter(|_| world.below(3) == 0));
@@ -34,23 +34,23 @@ fn requests_that_meet_a_reseat_are_carried_out_and_members_of_any_seniority_agre
             }
         };
         step(&mut world);
-        let removal = world.wish(0, group, Wish::RemovePeople(vec!["p3".into()]));
+        let removal = world.request_change(0, group, Intent::RemovePeople(vec!["p3".into()]));
         world.send(0, group, "before");
         step(&mut world);
-        let addition = world.wish(0, group, Wish::AddPeople(vec!["p6".into()]));
+        let addition = world.request_change(0, group, Intent::AddPeople(vec!["p6".into()]));
         world.send(0, group, "after");
         step(&mut world);
         let edit = PolicyEdit { promote: vec!["p5".into()], ..PolicyEdit::default() };
-        let promotion = world.wish(0, group, Wish::EditPolicy(edit));
-        let leave = world.wish(leaver, group, Wish::Leave);
+        let promotion = world.request_change(0, group, Intent::EditPolicy(edit));
+        let leave = world.request_change(leaver, group, Intent::Leave);
         step(&mut world);
         world.run(5000);
         away.iter().for_each(|phone| world.go_online(*phone));
         world.run(120_000);
 
-        for (phone, wish) in [(0, removal), (0, addition), (0, promotion), (leaver, leave)] {
-            let outcome = world.phones[phone].outcome(group, wish);
-            assert!(matches!(outcome, Some(Outcome::Done { .. })), "{seed}: {wish}: {outcome:?}");
+        for (phone, intent) in [(0, removal), (0, addition), (0, promotion), (leaver, leave)] {
+            let outcome = world.phones[phone].outcome(group, intent);
+            assert!(matches!(outcome, Some(Outcome::Done { .. })), "{seed}: {intent}: {outcome:?}");
         }
         let heard = [removed, new, 2, junior].map(|phone| world.phones[phone].heard(group));
         let both = vec!["before", "after"];

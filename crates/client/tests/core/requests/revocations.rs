@@ -1,6 +1,6 @@
 //! A relay that tries to be rid of a queued revocation.
 
-use hawser_client::Wish;
+use hawser_client::Intent;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{DeviceList, ListEntry, Reason, Revoked, Subject, list_entry, notice};
 use hawser_protocol::{Account, GroupId};
@@ -17,7 +17,7 @@ fn scene() -> (World, GroupId, Account) {
     let before = world.phones[1].device.device_list().clone();
     world.enrol_sibling(1);
     let device = world.id(STOLEN);
-    world.grant(1, group, Wish::Add(vec![device]));
+    world.grant(1, group, Intent::Add(vec![device]));
     world.go_offline(1);
     world.phones[1].device.revoke(device, world.now_ms);
     world.pump(1);

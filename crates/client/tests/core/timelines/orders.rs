@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hawser_client::Wish;
+use hawser_client::Intent;
 use hawser_client::conversation::{Conversation, Item, Words};
 use hawser_client::history::{Changes, History, Missing, SegmentId};
-use hawser_client::timeline::{Entry, Kind, Scribe};
+use hawser_client::timeline::{Entry, Kind, TimelineWriter};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Policy};
 
-use crate::rescue::{come_back, spoiling};
+use crate::epoch_recovery::{come_back, spoiling};
 use crate::world::World;
 
 /// Each message's words, whether it was edited, and its reactions, by record.
@@ -97,7 +97,7 @@ fn run(seed: u64) -> usize {
     let group = world.form_group(3, Policy::open());
     let siblings = [1, 1, 2].map(|phone| (phone, world.enrol_sibling(phone)));
     for (phone, sibling) in siblings {
-        world.grant(phone, group, Wish::Add(vec![world.id(sibling)]));
+        world.grant(phone, group, Intent::Add(vec![world.id(sibling)]));
     }
     let (victims, phones) = (spoiling(&mut world), world.phones.len());
     // Phone 0 is never poisoned, and reads it all in order at the end.
@@ -118,7 +118,7 @@ fn run(seed: u64) -> usize {
                     let epoch = world.view(phone, group).epoch().unwrap() + 1;
                     let spoilt = (1..phones).filter(|it| *it != phone && world.below(5) > 0);
                     victims.borrow_mut().entry(epoch).or_insert(spoilt.collect());
-                    world.wish(phone, group, Wish::Rotate);
+                    world.request_change(phone, group, Intent::Rotate);
                 }
                 _ => {
                     let next = world.relay.records(group).last().unwrap().number + 1;
@@ -141,11 +141,11 @@ fn run(seed: u64) -> usize {
     let (mut on_time, mut overtakers) = (None, 0);
     for phone in 0..phones {
         let (device, history) = (&world.phones[phone].device, &world.phones[phone].history);
-        let mut scribe = Scribe::new(device);
+        let mut timeline_writer = TimelineWriter::new(device);
         for (_, id, payload) in sent.iter().filter(|it| it.0 == phone) {
-            scribe.queued(group, *id, payload.clone());
+            timeline_writer.queued(group, *id, payload.clone());
         }
-        let entries = scribe.write(device, history, world.now_ms);
+        let entries = timeline_writer.write(device, history, world.now_ms);
         let is_lost = |it: &Entry| matches!(it.kind, Kind::Undecryptable { .. });
         assert!(!entries.iter().any(is_lost), "seed {seed}, phone {phone}");
         overtakers += entries.iter().filter(|it| matches!(it.kind, Kind::Reapplied(_))).count();

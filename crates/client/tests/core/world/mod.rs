@@ -8,7 +8,7 @@ mod relay;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hawser_client::{CommandError, Config, Device, GroupView, Outcome, Wish, WishId};
+use hawser_client::{CommandError, Config, Device, GroupView, Intent, IntentId, Outcome};
 use hawser_mls::SigningKey;
 use hawser_mls::rand_core::{Rng, SeedableRng};
 use hawser_protocol::wire::{self, Federation, Invitation, Notice, Policy, Request};
@@ -115,7 +115,7 @@ impl World {
         }
         self.settle();
         let group = self.phones[0].device.create_group("dock 7", policy, self.now_ms).unwrap();
-        self.grant(0, group, Wish::Add((1..members).map(|phone| self.id(phone)).collect()));
+        self.grant(0, group, Intent::Add((1..members).map(|phone| self.id(phone)).collect()));
         group
     }
 
@@ -198,17 +198,22 @@ impl World {
         self.command(phone, (group, Some(payload.clone())), send)
     }
 
-    pub(crate) fn wish(&mut self, phone: usize, group: GroupId, wish: Wish) -> WishId {
+    pub(crate) fn request_change(
+        &mut self,
+        phone: usize,
+        group: GroupId,
+        intent: Intent,
+    ) -> IntentId {
         self.command(phone, (group, None), |device, now_ms| {
-            device.wish(group, wish.clone(), now_ms)
+            device.request_change(group, intent.clone(), now_ms)
         })
     }
 
-    /// Makes a wish, and waits for its end.
-    pub(crate) fn grant(&mut self, phone: usize, group: GroupId, wish: Wish) -> Outcome {
-        let wish = self.wish(phone, group, wish);
+    /// Queues an intent, and waits for its end.
+    pub(crate) fn grant(&mut self, phone: usize, group: GroupId, intent: Intent) -> Outcome {
+        let intent = self.request_change(phone, group, intent);
         self.settle();
-        self.phones[phone].outcome(group, wish).unwrap().clone()
+        self.phones[phone].outcome(group, intent).unwrap().clone()
     }
 
     /// Gives a command, again if the phone dies on the spot without it, as a user would.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hawser_client::{Batch, Config, Device, Event, GroupEvent, Outcome, WishId};
+use hawser_client::{Batch, Config, Device, Event, GroupEvent, IntentId, Outcome};
 use hawser_protocol::GroupId;
 
 pub(crate) type Disk = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -31,7 +31,7 @@ pub(crate) struct Phone {
     pub(crate) shown: Vec<(u64, Event)>,
     /// The events that it saved, or all of them if it has no disk.
     pub(crate) history: Vec<Event>,
-    /// The commands that it took, by group: each message's payload, or `None` for a wish.
+    /// The commands that it took, by group: each message's payload, or `None` for an intent.
     pub(crate) commands: Vec<(GroupId, Option<Bytes>)>,
     /// How many of those are on disk.
     pub(super) durable: usize,
@@ -91,9 +91,9 @@ impl Phone {
         self.events(group).filter_map(text).collect()
     }
 
-    pub(crate) fn outcome(&self, group: GroupId, id: WishId) -> Option<&Outcome> {
+    pub(crate) fn outcome(&self, group: GroupId, id: IntentId) -> Option<&Outcome> {
         self.events(group).find_map(|event| match event {
-            GroupEvent::Ended { wish, outcome } if *wish == id => Some(outcome),
+            GroupEvent::Ended { intent, outcome } if *intent == id => Some(outcome),
             _ => None,
         })
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hawser_protocol::wire::request::Kind;
 use hawser_protocol::wire::*;
 use hawser_protocol::{About, Authority, Trust};
-use hawser_sequencer::sim::{Errand, Host};
+use hawser_sequencer::sim::{Host, Operation};
 use hawser_sequencer::{Now, Origin, RangeRead, Stream};
 
 #[derive(Default)]
@@ -159,8 +159,8 @@ impl Relay {
     }
 
     fn settle(&mut self) {
-        while let Some(errand) = self.host.poll() {
-            self.run(errand);
+        while let Some(operation) = self.host.poll() {
+            self.run(operation);
         }
         self.ready_sessions().into_iter().for_each(|id| self.serve(id));
     }
@@ -185,9 +185,9 @@ impl Relay {
         }
     }
 
-    fn run(&mut self, errand: Errand) {
-        match errand {
-            Errand::Publish(published) => {
+    fn run(&mut self, operation: Operation) {
+        match operation {
+            Operation::Publish(published) => {
                 let (group, record, epoch) = (published.group, published.number, published.epoch);
                 for id in self.ready_sessions() {
                     let (device, sequencer) = (self.sessions[&id].device, &self.host.sequencer);
@@ -198,28 +198,28 @@ impl Relay {
                     }
                 }
             }
-            Errand::Notify(to, notice) => {
+            Operation::Notify(to, notice) => {
                 let ready = matches!(notice.kind, Some(notice::Kind::Ready(_)));
                 self.tell(to.session, *notice);
                 if ready {
                     self.welcome(to.session);
                 }
             }
-            Errand::Canvass(group) => {
+            Operation::PresenceQuery(group) => {
                 let head = self.host.sequencer.head(group);
                 let present = |id: &u64| self.sessions[id].cursors.get(&group).copied() == head;
                 let present = self.ready_sessions().into_iter().filter(present);
                 let present: Vec<Origin> = present.map(|id| self.origin(id)).collect();
                 self.host.sequencer.handle_present(self.host.now, group, &present);
             }
-            Errand::Push(device, notice) => {
+            Operation::Push(device, notice) => {
                 for id in self.ready_sessions() {
                     if self.sessions[&id].device == device {
                         self.tell(id, Notice::clone(&notice));
                     }
                 }
             }
-            Errand::Revoked(device) => {
+            Operation::Revoked(device) => {
                 for id in self.ready_sessions() {
                     if self.sessions[&id].device == device {
                         let denial = Reason::Revoked.because("revoked");

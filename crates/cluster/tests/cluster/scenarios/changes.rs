@@ -41,18 +41,18 @@ fn votes_change_only_when_the_application_completes_the_changes() {
         [0, 3].map(|node| (nodes[node].standing, nodes[node].votes))
     };
     world.run(secs(10));
-    assert_eq!(ends(&mut world), [(Standing::Leaving, 2), (Standing::Joining, 0)]);
+    assert_eq!(ends(&mut world), [(NodeState::Leaving, 2), (NodeState::Joining, 0)]);
     assert!(world.cluster(NodeId(3)).status().shards.iter().all(|shard| shard.applied > 0));
 
     // A cold start gives the joiner no vote either.
     ids(0..4).into_iter().for_each(|id| world.cut_power(id));
     ids(0..4).into_iter().for_each(|id| world.start(id));
     world.run(secs(10));
-    assert_eq!(ends(&mut world), [(Standing::Leaving, 2), (Standing::Joining, 0)]);
+    assert_eq!(ends(&mut world), [(NodeState::Leaving, 2), (NodeState::Joining, 0)]);
 
     world.holds_changes = false;
     world.run(secs(3));
-    assert_eq!(ends(&mut world), [(Standing::Removed, 0), (Standing::Active, 2)]);
+    assert_eq!(ends(&mut world), [(NodeState::Removed, 0), (NodeState::Active, 2)]);
     world.stop(NodeId(0));
     world.drain(&ids(1..4), secs(1));
 }
@@ -120,7 +120,8 @@ fn changes_that_make_no_sense_are_refused() {
     assert_eq!(refusal(Change::Move(node(5))), ChangeError::Unknown(NodeId(5)));
 }
 
-/// The node that is to summon the others may have that last entry, and not know it as committed.
+/// The node that is to ask for the votes of the others may have that last entry, and not know it as
+/// committed.
 #[test]
 fn a_removed_node_is_not_waited_for_once_any_other_knows_that_it_has_gone() {
     for latency_ms in [1, 10, 30, 100, 200] {
@@ -148,7 +149,7 @@ fn a_removed_node_with_the_best_log_can_summon_an_emptied_one() {
         world.hardware.disk(NodeId(1)).latency = ms(200);
         world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(4))).unwrap();
         world.run_until("it is removed", secs(10), |world| {
-            world.processes[&NodeId(0)].cluster.standing(NodeId(4)) == Some(Standing::Removed)
+            world.processes[&NodeId(0)].cluster.standing(NodeId(4)) == Some(NodeState::Removed)
         });
         world.run(ms(later_ms));
         ids(0..5).into_iter().for_each(|id| world.cut_power(id));
@@ -187,14 +188,14 @@ fn a_withdrawn_change_that_is_recorded_all_the_same_is_undone() {
     world.partition(&[NodeId(0)], false, true);
     world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(2))).unwrap();
     world.run(secs(5));
-    assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(Standing::Leaving));
+    assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(NodeState::Leaving));
     assert_eq!(call_off(world.cluster(NodeId(0))), 1);
     world.hardware.heal();
     world.run(secs(5));
     assert_eq!(world.cluster(NodeId(0)).status().called_off_in, 0, "it named an old version");
     call_off(world.cluster(NodeId(0)));
     world.run(secs(5));
-    assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(Standing::Active));
+    assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(NodeState::Active));
 }
 
 #[test]
@@ -255,7 +256,7 @@ fn return_with_an_old_order(
     give: impl FnOnce(&mut Cluster),
     later: &[Change],
     holds_last: bool,
-) -> [(Standing, String); 2] {
+) -> [(NodeState, String); 2] {
     let mut world = World::serving(27, 5, 1);
     world.start(NodeId(5));
     world.partition(&[NodeId(4)], true, true);
@@ -277,10 +278,10 @@ fn return_with_an_old_order(
 fn an_order_that_waited_on_a_cut_off_node_does_not_undo_a_later_one() {
     let moved = |address: &str| Change::Move(Node { address: address.into(), ..node(1) });
     for (id, [first, last], standing, address) in [
-        (5, [Change::Add(node(5)), Change::Remove(NodeId(5))], Standing::Removed, ""),
-        (1, [Change::Remove(NodeId(1)), Change::Add(node(1))], Standing::Active, ""),
-        (1, [Change::Drain(NodeId(1)), Change::Add(node(1))], Standing::Active, ""),
-        (1, [moved("old"), moved("new")], Standing::Active, "new"),
+        (5, [Change::Add(node(5)), Change::Remove(NodeId(5))], NodeState::Removed, ""),
+        (1, [Change::Remove(NodeId(1)), Change::Add(node(1))], NodeState::Active, ""),
+        (1, [Change::Drain(NodeId(1)), Change::Add(node(1))], NodeState::Active, ""),
+        (1, [moved("old"), moved("new")], NodeState::Active, "new"),
     ] {
         let give = |cluster: &mut Cluster| cluster.change_nodes(first.clone()).unwrap();
         let entries = return_with_an_old_order(id, give, &[first.clone(), last], false);
@@ -304,7 +305,7 @@ fn an_addition_that_waited_on_a_cut_off_node_does_not_undo_a_later_move() {
         world.hardware.heal();
         world.run(secs(10));
         let entry = world.cluster(NodeId(0)).status().nodes.remove(1);
-        let standing = if is_removed { Standing::Removed } else { Standing::Draining };
+        let standing = if is_removed { NodeState::Removed } else { NodeState::Draining };
         assert_eq!((entry.node.address.as_str(), entry.standing), ("new", standing));
     }
 }
@@ -324,7 +325,7 @@ fn an_addition_that_waited_does_not_undo_a_move_that_was_made_while_the_node_was
     world.holds_changes = false;
     world.run(secs(10));
     let entry = world.cluster(NodeId(0)).status().nodes.remove(1);
-    assert_eq!((entry.node.address.as_str(), entry.standing), ("new", Standing::Removed));
+    assert_eq!((entry.node.address.as_str(), entry.standing), ("new", NodeState::Removed));
     world.hardware.heal();
     world.run(secs(10));
     let entry = world.cluster(NodeId(0)).status().nodes.remove(1);
@@ -389,7 +390,7 @@ fn an_order_that_was_withdrawn_on_a_cut_off_node_does_not_call_off_a_later_one()
     };
     let later = [Change::Drain(NodeId(1)), Change::Remove(NodeId(1))];
     let entries = return_with_an_old_order(1, give, &later, true);
-    assert_eq!(entries.map(|it| it.0), [Standing::Leaving; 2]);
+    assert_eq!(entries.map(|it| it.0), [NodeState::Leaving; 2]);
 }
 
 /// The operator has had second thoughts twice. The last order is recorded in the very version that
@@ -398,9 +399,9 @@ fn an_order_that_was_withdrawn_on_a_cut_off_node_does_not_call_off_a_later_one()
 fn an_order_that_was_withdrawn_on_one_node_is_not_undone_if_it_is_given_again_on_another() {
     let moved = Change::Move(Node { address: "new".into(), ..node(1) });
     for (change, standing, address) in [
-        (moved, Standing::Active, "new"),
-        (Change::Drain(NodeId(1)), Standing::Draining, ""),
-        (Change::Remove(NodeId(1)), Standing::Leaving, ""),
+        (moved, NodeState::Active, "new"),
+        (Change::Drain(NodeId(1)), NodeState::Draining, ""),
+        (Change::Remove(NodeId(1)), NodeState::Leaving, ""),
     ] {
         let give = |cluster: &mut Cluster| {
             cluster.change_nodes(change.clone()).unwrap();
@@ -423,7 +424,7 @@ fn an_order_that_was_recorded_and_withdrawn_is_not_undone_if_it_is_given_again()
     let drained = [(); 2].map(|()| {
         world.run(secs(5));
         world.hardware.heal();
-        world.cluster(NodeId(1)).standing(NodeId(2)) == Some(Standing::Draining)
+        world.cluster(NodeId(1)).standing(NodeId(2)) == Some(NodeState::Draining)
     });
     assert!(drained[0]);
     assert!(drained[1], "the repeated order has been undone");
@@ -442,7 +443,7 @@ fn a_node_that_is_drained_while_it_leaves_stays_drained_when_it_is_kept() {
             world.run(secs(5));
             world.cluster(NodeId(1)).standing(NodeId(2)).unwrap()
         });
-    assert_eq!(standings, [Standing::Leaving, Standing::Leaving, Standing::Draining]);
+    assert_eq!(standings, [NodeState::Leaving, NodeState::Leaving, NodeState::Draining]);
 }
 
 /// Nodes 1 and 2 give way to 3 and 4. Node 0 is then emptied. A relay configures the nodes that it last knew.

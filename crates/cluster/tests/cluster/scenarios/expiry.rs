@@ -86,7 +86,7 @@ fn only_a_majority_of_new_nodes_waits_and_the_operator_can_skip_that() {
     add(&mut world, 6..7);
     world.run(secs(5));
     let status = world.cluster(NodeId(0)).status();
-    assert_eq!(status.nodes[6].standing, Standing::Joining);
+    assert_eq!(status.nodes[6].standing, NodeState::Joining);
     assert!(status.completion_delay > secs(10));
     world.cluster(NodeId(0)).change_nodes(Change::SkipWait(NodeId(6))).unwrap();
     world.drain(&ids(0..7), secs(5));

@@ -14,7 +14,7 @@ fn a_cold_start_waits_for_a_missing_node_until_it_is_declared_dead() {
     world.cluster(NodeId(4)).change_nodes(Change::DeclareDead(NodeId(0))).unwrap();
     world.drain(&ids(1..5), secs(3));
     world.run(secs(1));
-    assert_eq!(world.cluster(NodeId(1)).standing(NodeId(0)), Some(Standing::Dead));
+    assert_eq!(world.cluster(NodeId(1)).standing(NodeId(0)), Some(NodeState::Dead));
 }
 
 #[test]

@@ -59,17 +59,17 @@ fn only_messages_that_were_refused_with_their_removal_are_sent_again() {
     for is_removal_refused in [true, false] {
         let (mut seat, mut notes) = (Seat::new(GroupId(0), Default::default()), Notes::new());
         let stamp = |n| Stamp { n, at: Time::PAST };
-        seat.wishes.push_back((1, RequestId(removal as u32)));
+        seat.intents.push_back((1, RequestId(removal as u32)));
         seat.sends.extend([(1, stamp(1)), (2, stamp(2))]);
-        seat.held.push_back((Errand::Send(stamp(3)), 0));
-        let refusal = GroupEvent::Ended { wish: 1, outcome: Outcome::Refused(why()) };
+        seat.held.push_back((Operation::Send(stamp(3)), 0));
+        let refusal = GroupEvent::Ended { intent: 1, outcome: Outcome::Refused(why()) };
         let failures = [1, 2].map(|id| GroupEvent::Failed { id, failure: Failure::Refused(why()) });
         for event in is_removal_refused.then_some(refusal).into_iter().chain(failures) {
             seat.witness(event, DeviceId(0), &device, &around, &mut notes);
             seat.resume(false);
         }
-        let to_send = seat.held.iter().filter_map(|(errand, _)| match errand {
-            Errand::Send(stamp) => Some(stamp.n),
+        let to_send = seat.held.iter().filter_map(|(operation, _)| match operation {
+            Operation::Send(stamp) => Some(stamp.n),
             _ => None,
         });
         let faults = notes.iter().filter(|(_, _, it)| matches!(it, Event::Failed { .. }));

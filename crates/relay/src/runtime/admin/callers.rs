@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Shutdown, TcpStream};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::runtime::lobby::subscriber;
+use crate::runtime::handshake_limiter::subscriber;
 
 /// Callers at once. Other machines get only half the places, so this one is never shut out.
 const CALLERS: usize = 64;

@@ -10,7 +10,7 @@ use serde::Serialize;
 /// Enough for one order to add some 200 nodes.
 const REQUEST_BYTES: usize = 64 << 10;
 /// How long a caller has for its whole request, and then for taking each part of the answer.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A socket that will not be read from for long, however the bytes trickle in.
 pub(super) struct Hurried<'a> {
@@ -21,9 +21,9 @@ pub(super) struct Hurried<'a> {
 impl<'a> Hurried<'a> {
     pub(super) fn new(socket: &'a TcpStream) -> io::Result<Self> {
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(PATIENCE))?;
-        socket.set_write_timeout(Some(PATIENCE))?;
-        Ok(Self { socket, until: Instant::now() + PATIENCE })
+        socket.set_read_timeout(Some(TIMEOUT))?;
+        socket.set_write_timeout(Some(TIMEOUT))?;
+        Ok(Self { socket, until: Instant::now() + TIMEOUT })
     }
 
     pub(super) fn peek(&self) -> io::Result<u8> {

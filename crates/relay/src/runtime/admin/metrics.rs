@@ -3,7 +3,7 @@
 use hawser_archive::{DiskSpace, SpaceLevel};
 
 use super::report::Report;
-use crate::admin::{NodeStatus, ShardStatus, Standing};
+use crate::admin::{NodeState, NodeStatus, ShardStatus};
 use crate::flow::Class;
 use crate::latency::{BOUNDS_US, Stage};
 use crate::runtime::shared::Figures;
@@ -16,7 +16,7 @@ const NODE: &[Metric<Report>] = &[
     ("member_nodes", "Nodes that are neither removed nor dead.", |it| members(it, |_| true)),
     ("live_nodes", "Members in touch with this one, itself included.", |it| members(it, |node| node.live)),
     ("changing_nodes", "Nodes that are joining or leaving.",
-        |it| members(it, |node| matches!(node.standing, Standing::Joining | Standing::Leaving))),
+        |it| members(it, |node| matches!(node.standing, NodeState::Joining | NodeState::Leaving))),
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("led_shards", "Shards that this node leads.",
         |it| shards(it, |shard| shard.leader.as_ref() == Some(&it.status.name))),

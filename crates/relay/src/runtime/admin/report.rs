@@ -189,7 +189,7 @@ impl Inside {
     }
 
     fn why_not_ready(&self, config: &Config) -> String {
-        use hawser_cluster::Standing::{Dead, Draining, Joining, Leaving, Removed};
+        use hawser_cluster::NodeState::{Dead, Draining, Joining, Leaving, Removed};
         let me = self.cluster.nodes.iter().find(|it| it.node.name == config.file.name);
         let slow = self.cluster.nodes.iter().filter(|it| it.slow_disk);
         let slow = Vec::from_iter(slow.map(|it| it.node.name.as_str()));

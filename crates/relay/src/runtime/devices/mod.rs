@@ -16,8 +16,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub(super) use self::server::{Server, poll};
 pub(crate) use self::site::Site;
+use super::handshake_limiter::{HandshakeLimiter, Occupant};
 use super::listener::Listener;
-use super::lobby::{Lobby, Occupant};
 use super::shared::{GatewayMail, Shared};
 
 /// Descriptors that devices may never take, so that the log and the peers always have some. Strangers
@@ -47,7 +47,7 @@ pub(super) fn make_room(connections: &mut usize) -> usize {
 
 /// Gives each new connection to the gateway that has fewest, until the relay stops.
 pub(super) fn accept(mut listener: Listener, sockets: usize, handshakes: usize, shared: &Shared) {
-    let lobby = Lobby::new(handshakes);
+    let handshake_limiter = HandshakeLimiter::new(handshakes);
     while !shared.is_stopped() {
         let Some(socket) = listener.accept() else { continue };
         let open: usize = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
@@ -58,7 +58,8 @@ pub(super) fn accept(mut listener: Listener, sockets: usize, handshakes: usize, 
                 .iter()
                 .for_each(|it| it.mailbox.post([GatewayMail::Evict(occupant.clone())]));
         };
-        let Some(place) = lobby.enter(peer.ip(), sockets.saturating_sub(open), evict) else {
+        let Some(place) = handshake_limiter.enter(peer.ip(), sockets.saturating_sub(open), evict)
+        else {
             shared.shut_out.fetch_add(1, Relaxed);
             continue;
         };

@@ -23,10 +23,10 @@ use crate::flow::{Budget, Class, Lag};
 use crate::gateway::{Gateway, Lane};
 use crate::latency::Stage;
 use crate::link::{Command, SessionId};
-use crate::runtime::lobby::Place;
+use crate::queue_quota::Charge;
+use crate::runtime::handshake_limiter::Place;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
-use crate::shares::Charge;
 
 const WAKER: Token = Token(usize::MAX);
 /// The least time in each round for each kind of work that can wait.

@@ -11,7 +11,7 @@ fn a_device_that_connected_briefly_reads_a_message_although_the_commits_before_i
     world.set_online(1, false);
     (0..600).for_each(|_| _ = say(world, 0, group, "old", 50));
     for _ in 0..3 {
-        wish(world, 0, group, Wish::Rotate);
+        request_change(world, 0, group, Intent::Rotate);
         assert!(say(world, 0, group, "expires", 5000));
     }
     world.set_online(0, false);

@@ -68,7 +68,7 @@ fn an_addition_just_after_accepting_a_flooded_request_is_made_within_ten_seconds
         let group = world.ledger.groups()[0];
         let phone = (0..2).find(|it| world.phones[*it].device.group(group).is_some()).unwrap();
         world.with_device(phone, |it, now_ms| it.device.accept(group, now_ms)).unwrap();
-        wish(world, phone, group, Wish::Add(ids(world, 1 - phone..2 - phone)));
+        request_change(world, phone, group, Intent::Add(ids(world, 1 - phone..2 - phone)));
         run_for(world, 10_000);
         world.phones[1 - phone].device.group(group).is_some()
     };

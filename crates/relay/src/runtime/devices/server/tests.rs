@@ -19,7 +19,7 @@ use super::*;
 use crate::config::Web;
 use crate::gateway::{Limits, Settings};
 use crate::link::{Access, Content, Page, Position, Update};
-use crate::runtime::lobby::Lobby;
+use crate::runtime::handshake_limiter::HandshakeLimiter;
 use crate::runtime::shared::NodeMail;
 
 const GROUP: GroupId = GroupId::from_bytes([1; 16]);
@@ -32,7 +32,7 @@ struct Bench {
     /// How many Commits have reached the node.
     commits: usize,
     /// Only so that a failure ends.
-    patience: Instant,
+    timeout: Instant,
 }
 
 impl Bench {
@@ -51,13 +51,13 @@ impl Bench {
         let (poll, mailbox) = poll().unwrap();
         let server = Server::new(0, gateway, poll, tls.into(), site.into());
         let shared = Shared::new(Mailbox::new(|| ()), vec![mailbox]);
-        let patience = now.instant + Duration::from_secs(600);
-        Self { server, shared, now, authority, commits: 0, patience }
+        let timeout = now.instant + Duration::from_secs(600);
+        Self { server, shared, now, authority, commits: 0, timeout }
     }
 
     /// One round, and the answers of a node whose only group has one record.
     fn turn(&mut self) {
-        assert!(Instant::now() < self.patience, "the device is still waiting");
+        assert!(Instant::now() < self.timeout, "the device is still waiting");
         let (mut events, mut mail) = (Events::with_capacity(64), Vec::new());
         self.server.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
         self.server.round(self.now, &events, &self.shared);
@@ -114,7 +114,11 @@ impl Bench {
         for socket in [&near, &far] {
             socket.set_nonblocking(true).and(socket.set_nodelay(true)).unwrap();
         }
-        self.server.open(self.now, far, Lobby::new(2).enter(address.ip(), 2, drop).unwrap());
+        self.server.open(
+            self.now,
+            far,
+            HandshakeLimiter::new(2).enter(address.ip(), 2, drop).unwrap(),
+        );
         near.write_all(first).unwrap();
         near
     }
@@ -280,7 +284,7 @@ fn one_persons_connections_take_one_turn_at_a_gateways_thread() {
     }
     bench.server.read_queued(bench.now, Intake::Live, Duration::MAX);
     while bench.server.gateway.poll_command(bench.now).is_none() {
-        assert!(Instant::now() < bench.patience, "the commit is still waiting");
+        assert!(Instant::now() < bench.timeout, "the commit is still waiting");
         bench.server.read_queued(bench.now, Intake::Bulk, Duration::ZERO);
     }
     let pings = bench.server.gateway.stats().pings as usize;

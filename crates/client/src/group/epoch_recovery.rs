@@ -1,0 +1,382 @@
+//! Turning the loss of a poisoned epoch's messages into a delay.
+//!
+//! Every member puts each epoch's secret in [escrow](super::escrow). One that a commit or Welcome cuts
+//! off [holds](super::delayed) what it cannot read, gets new keys as usual, and then posts a
+//! [`Want`](super::want::Want). Any member that was there answers it.
+
+use bytes::Bytes;
+use hawser_mls::wire::LeafSource;
+use hawser_mls::{SecretBytes, SignatureCache, UpdateSecret};
+use hawser_protocol::wire::{MessageBody, Post, Reason, Record, record::Body};
+use hawser_protocol::{DeviceId, Purpose, planted};
+
+use super::content::Content;
+use super::delayed::Opened;
+use super::held::{Heading, Held, State, Unread};
+use super::intents::overtaken;
+use super::outbox::AHEAD;
+use super::want::{AWAITED, Answer};
+use super::{Group, Membership, parting};
+use crate::context::Scope;
+use crate::event::{GroupEvent, Received, RelayMisbehaviour};
+use crate::roster::{Verdict, peer};
+use crate::shelf::Shelf;
+
+/// What the device has of an epoch that a commit is about to end.
+pub(super) struct Exit {
+    link: SecretBytes,
+    leaf: hawser_mls::Member,
+    leaf_secret: SecretBytes,
+}
+
+impl Group {
+    /// `None` if the device has no keys for the current epoch.
+    pub(super) fn exit(&mut self) -> Option<Exit> {
+        let is_current = self.has_current_keys();
+        let keys = &self.keys_mut().filter(|_| is_current)?.keys;
+        Some(Exit {
+            link: keys.link(),
+            leaf: keys.own_member().clone(),
+            leaf_secret: keys.leaf_secret(),
+        })
+    }
+
+    /// The roster has moved to a new epoch, by a commit or else by an Entry, whether or not the
+    /// device has its keys.
+    pub(super) fn note_epoch(
+        &mut self,
+        time_ms: u64,
+        commit: Option<(&Verdict, Option<Exit>)>,
+        shelf: &Shelf,
+        cx: &mut Scope,
+    ) {
+        let Some(roster) = self.roster().cloned() else { return };
+        let (verdict, exit) = commit.unzip();
+        let mut exit = exit.flatten();
+        if !self.has_current_keys() {
+            let hawser_mls::Held { commits, updates, .. } = self.pending_commits.held();
+            let find = |key: &[u8]| {
+                let own = exit.as_ref().filter(|it| it.leaf.encryption_key() == key);
+                let update = updates.iter().find(|it| it.encryption_key() == key);
+                own.map(|it| it.leaf_secret.clone())
+                    .or(update.map(UpdateSecret::leaf_secret))
+                    .or_else(|| commits.iter().find_map(|it| it.leaf_secret(key)))
+                    .or_else(|| shelf.leaf_secret(key))
+            };
+            let (link, closes) = (
+                exit.as_ref().map(|it| it.link.clone()),
+                verdict.is_some_and(|it| it.closes_window),
+            );
+            return self.delayed.miss(&roster, (time_ms, closes), link, find, cx);
+        }
+        let has_rejoined =
+            verdict.is_some_and(|it| it.is_rejoin && it.change.committer == cx.device.id);
+        if exit.is_none() || has_rejoined {
+            self.delayed.resume(cx);
+        }
+        if has_rejoined && self.escrow.since.is_none() {
+            // It may be the only one to enter this epoch, so it supplies whatever its settings.
+            (self.escrow.since, exit) = (Some(roster.epoch()), None);
+        }
+        let Some(secret) = self.keys_mut().and_then(|it| it.keys.take_epoch_secret()) else {
+            return;
+        };
+        if self.is_replaying_without_messages() {
+            return;
+        }
+        // The secret of a key package outlasts its leaf, and opens the Welcome. So the chain of masks
+        // ends with that leaf, or this device's disk would open every epoch since.
+        let is_packaged = |it: &hawser_mls::Member| {
+            matches!(it.node().fields().source, LeafSource::KeyPackage(_))
+        };
+        let is_chained = |exit: &&Exit| {
+            !is_packaged(&exit.leaf) || roster.member(cx.device.id).is_some_and(is_packaged)
+        };
+        let from = exit.as_ref().filter(is_chained).zip(verdict);
+        let from = from.map(|(exit, verdict)| (&exit.link[..], &verdict.change.added[..]));
+        self.escrow.keep(&secret, &roster, from, time_ms, cx);
+    }
+
+    /// Takes another's message for an epoch that the device has no keys for. The gate takes none for
+    /// an epoch from before a change of leaves, so the current roster tells who may have sent it.
+    pub(super) fn hold_message(&mut self, record: &Record, message: &MessageBody, cx: &mut Scope) {
+        let MessageBody { sender, sequence, epoch, .. } = *message;
+        let Some(roster) = self.roster().cloned() else { return };
+        if roster.contains(sender) && epoch <= roster.epoch() {
+            self.escrow.note_message(sender, epoch, true, roster.public().member_count(), cx);
+        }
+        let Some(window) = self.delayed.window() else {
+            return self.senders.miss(sender, cx);
+        };
+        let Record { number, time_ms, .. } = *record;
+        let purpose = Purpose::of(&message.ciphertext);
+        let header =
+            Post { group: cx.group, ciphertext: message.ciphertext.clone(), ..Default::default() }
+                .header();
+        if !window.admits(epoch, time_ms) {
+            // It may have raced the addition of this device, which then knows none of its numbers.
+            if self.senders.is_counted(sender) {
+                self.senders.pass_over(sender, sequence, cx);
+                cx.event(GroupEvent::Undecryptable { record: number, sender, author: None });
+            }
+            return;
+        }
+        let Some(member) =
+            roster.member(sender).filter(|_| !self.senders.has_outlived(sender, epoch))
+        else {
+            return cx.alarm(number, RelayMisbehaviour::Forbidden { sender });
+        };
+        let at = Heading { record: number, time_ms, author: peer(member), sequence, epoch };
+        if header.is_none_or(|it| (it.epoch, it.sequence) != (epoch, sequence)) {
+            return cx.alarm(number, RelayMisbehaviour::WrongSender);
+        }
+        if purpose == Purpose::Message && !roster.policy().may_post(at.author.account) {
+            return cx.alarm(number, RelayMisbehaviour::Forbidden { sender });
+        }
+        if let Some(misbehaviour) = self.senders.replay(sender, sequence) {
+            return cx.alarm(number, misbehaviour);
+        }
+        self.disown_from(&at, cx);
+        if let Some(misbehaviour) = self.senders.await_keys(sender, sequence, cx) {
+            cx.alarm(number, misbehaviour);
+        }
+        // These are never shown, so a relay could hide any message by passing it off as one.
+        let cache = cx.device.config.shared.as_deref().map(|shared| shared as &dyn SignatureCache);
+        let key = member.node().signature_key();
+        if purpose != Purpose::Message
+            && roster.policy().may_post(at.author.account)
+            && !Purpose::is_vouched(&message.ciphertext, cx.group, key, cache)
+        {
+            self.delayed.pass_over(epoch, cx);
+            cx.event(GroupEvent::Undecryptable { record: number, sender, author: None });
+        } else if purpose == Purpose::Message
+            || (purpose == Purpose::Want && self.escrow.owes(sender))
+        {
+            let unread = Unread::new(&message.ciphertext, member, roster.may_rename(sender));
+            self.delayed.hold(at, unread, roster.public().member_count(), cx);
+            self.release([sender], false, cx);
+        } else {
+            self.delayed.pass_over(epoch, cx);
+        }
+    }
+
+    /// An unread message rests on the relay's word, so a later record that has its number, or a lower
+    /// one, takes its place. A pending message may have been encrypted twice, and the relay has
+    /// both.
+    fn disown_from(&mut self, at: &Heading, cx: &mut Scope) {
+        let (sender, sequence) = (at.author.device, at.sequence);
+        let clashes =
+            |it: &Heading| it.sequence >= sequence && !self.senders.has_outlived(sender, it.epoch);
+        if self.delayed.disown(sender, clashes, cx) {
+            cx.alarm(at.record, RelayMisbehaviour::Replayed { sender, sequence });
+        }
+    }
+
+    /// Acts on an authentic message that has just been read from the log.
+    pub(super) fn take_content(&mut self, at: Heading, content: Content, cx: &mut Scope) {
+        let sender = at.author.device;
+        self.disown_from(&at, cx);
+        match content {
+            Content::Payload(payload) => match self.delayed.pass(&at, payload, cx) {
+                Some(payload) => self.show(at, payload, Vec::new(), cx),
+                None => self.release([sender], false, cx),
+            },
+            Content::Answer(answer) => self.take_answer(&answer, sender, cx),
+            content => self.take_notice(&at, content, None, cx),
+        }
+    }
+
+    /// Acts on what is not for the user to read, and so waits for nothing. If it was delayed,
+    /// `could_rename` says whether its sender could name the group then.
+    fn take_notice(
+        &mut self,
+        at: &Heading,
+        content: Content,
+        could_rename: Option<bool>,
+        cx: &mut Scope,
+    ) {
+        let (Some(roster), sender) = (self.roster().cloned(), at.author.device) else { return };
+        match content {
+            Content::Revocation(revocation) => self.hear_of(&[*revocation], cx),
+            Content::Label(texts) => self.name.hear(&texts, at.epoch, &roster, cx),
+            Content::Name(name) if could_rename.unwrap_or_else(|| roster.may_rename(sender)) => {
+                let set = self.name.hear_signed(name, at, &roster, cx);
+                self.intents.refuse_renames(|_, half| Some(half) == set, &overtaken(), cx);
+            }
+            Content::Want(want) if self.is_seated(at) => {
+                self.escrow.hear_want(want, sender, (at.record, at.time_ms), &roster, cx);
+            }
+            _ => {}
+        }
+    }
+
+    fn take_answer(&mut self, answer: &Answer, supplier: DeviceId, cx: &mut Scope) {
+        let Some(roster) = self.roster().cloned() else { return };
+        if answer.asker != cx.device.id {
+            return self.escrow.hear_answer(answer, supplier, &roster, cx);
+        }
+        for opened in self.delayed.take(answer, supplier, &roster, cx) {
+            self.take_opened(opened, cx);
+        }
+        self.release(self.delayed.senders(), false, cx);
+    }
+
+    /// A commit that removes the device may bring the keys that it can no longer ask for. Returns
+    /// whether the commit must be read again, after what was left with the relays has been fetched.
+    pub(super) fn take_parting(&mut self, verdict: &Verdict, cx: &mut Scope) -> bool {
+        if verdict.change.removed.binary_search(&cx.device.id).is_err() {
+            return false;
+        }
+        for (last, sealed) in parting::find(verdict.commit.authenticated_data(), cx.device.id) {
+            for opened in self.delayed.take_parting(&sealed, last, cx) {
+                self.take_opened(opened, cx);
+            }
+        }
+        self.release(self.delayed.senders(), false, cx);
+        self.delayed.first_due().is_some()
+    }
+
+    fn take_opened(&mut self, opened: Opened, cx: &mut Scope) {
+        let Opened { at, content, could_rename, was_waiting } = opened;
+        if self.is_seated(&at) {
+            let members = self.roster().map_or(0, |roster| roster.public().member_count());
+            self.senders.hear_late(at.author.device, at.sequence, cx);
+            self.escrow.note_message(at.author.device, at.epoch, was_waiting, members, cx);
+        }
+        self.take_notice(&at, content, Some(could_rename), cx);
+    }
+
+    /// Takes a record while messages that were left with the relays are being fetched. New records
+    /// wait for that, as one of them could end the seat.
+    pub(super) fn take_fetched(&mut self, record: &Record, cx: &mut Scope) {
+        self.feed.has_turned_back = true;
+        if self.feed.again != Some(record.number) {
+            return;
+        }
+        self.feed.again = record.number.checked_add(1);
+        let ciphertext = match &record.body {
+            _ if self.delayed.first_due() != Some(record.number) => return,
+            Some(Body::Message(message)) => &message.ciphertext,
+            _ => &Bytes::new(),
+        };
+        let Some((sender, opened)) = self.delayed.take_fetched(ciphertext, cx) else { return };
+        opened.into_iter().for_each(|opened| self.take_opened(opened, cx));
+        self.release([sender], false, cx);
+    }
+
+    /// The relays have been asked for a message that was left with them, and it has expired.
+    pub(super) fn give_up_left(&mut self, first_kept: u64, cx: &mut Scope) {
+        self.delayed.expire_left(first_kept, cx);
+        self.release(self.delayed.senders(), false, cx);
+        self.delayed.forget_needless(cx);
+        self.feed.restart();
+    }
+
+    /// Whether a message's sender still has the seat that it had then.
+    fn is_seated(&self, at: &Heading) -> bool {
+        self.has_member(at.author.device) && !self.senders.has_outlived(at.author.device, at.epoch)
+    }
+
+    /// The members that may have a missed epoch in escrow, unless they are too many for a request to
+    /// name. One that has taken its seat since has none.
+    fn few_suppliers(&self, cx: &Scope) -> Option<Vec<DeviceId>> {
+        let (epoch, roster) = self.delayed.last_missed().zip(self.roster())?;
+        let members = roster.public().members().map(|it| DeviceId::from(it.id()));
+        let others =
+            members.filter(|it| *it != cx.device.id && !self.senders.has_outlived(*it, epoch));
+        Some(Vec::from_iter(others.take(AWAITED + 1))).filter(|it| it.len() <= AWAITED)
+    }
+
+    /// Shows what [need wait no longer](super::delayed::Delayed::release).
+    fn release(&mut self, senders: impl IntoIterator<Item = DeviceId>, all: bool, cx: &mut Scope) {
+        let suppliers = self.few_suppliers(cx);
+        let gone = self.delayed.release(senders, all, suppliers.as_deref(), cx);
+        for Held { at, state, amendments } in gone {
+            match state {
+                State::Read(payload) => self.show(at, payload, amendments, cx),
+                State::Unread(_) | State::Undecryptable => cx.event(GroupEvent::Undecryptable {
+                    record: at.record,
+                    sender: at.author.device,
+                    author: Some(at.author),
+                }),
+            }
+        }
+    }
+
+    fn show(
+        &mut self,
+        at: Heading,
+        payload: Bytes,
+        amendments: Vec<(Heading, Bytes)>,
+        cx: &mut Scope,
+    ) {
+        let record = at.record;
+        if planted("loss") && record == 20 {
+            return;
+        }
+        self.accept_if_own(at.author.device, cx);
+        self.delayed.note_shown(&at, &payload, cx);
+        let overtaken_by = amendments.into_iter().map(|(at, it)| received(at, it)).collect();
+        let received = Received { overtaken_by, ..received(at, payload) };
+        if planted("duplicate") && record == 20 {
+            cx.event(GroupEvent::Received(received.clone()));
+        }
+        cx.event(GroupEvent::Received(received));
+    }
+
+    /// The log breaks off here, so the device can neither ask nor tell any longer who may.
+    pub(super) fn end_epoch_recovery(&mut self, cx: &mut Scope) {
+        if self.delayed.is_active() {
+            self.release([], true, cx);
+        }
+        self.escrow.clear(cx);
+    }
+
+    /// Gives up what is too old, and works out when to look again.
+    pub(super) fn expire_epoch_recovery(&mut self, cx: &mut Scope) {
+        if self.is_caught_up() {
+            self.release([], false, cx);
+        }
+        self.epoch_recovery_ms =
+            self.escrow.expire(cx).into_iter().chain(self.delayed.deadline(cx)).min();
+    }
+
+    /// Queues this device's request, or an answer to another's, if one is due. Nothing is given while
+    /// a member is known to be going. Returns whether the pending messages in flight are in the
+    /// way.
+    pub(super) fn speak_for_epoch_recovery(&mut self, cx: &mut Scope) -> bool {
+        let Membership::Member(_) = self.membership else { return false };
+        let is_held = self.first_hold().is_some();
+        if is_held
+            && self.outbox.pending(AHEAD).is_some_and(|it| matches!(it.content, Content::Answer(_)))
+        {
+            self.outbox.withdraw(AHEAD, Reason::Halted.because("a member may be going"), cx);
+        }
+        let wants = self.delayed.is_due(cx.device.now_ms);
+        let asker = self.escrow.due(cx.device.now_ms).filter(|_| !is_held);
+        if !(wants || asker.is_some()) {
+            return false;
+        }
+        if !self.outbox.has_room_ahead() {
+            return self.outbox.first() != Some(AHEAD);
+        }
+        let content = match asker.filter(|_| !wants) {
+            Some(asker) => self.escrow.answer(asker, cx).map(Content::Answer),
+            None => {
+                let want = self.delayed.want(self.few_suppliers(cx).as_deref(), cx);
+                self.release(self.delayed.senders(), false, cx);
+                Some(Content::Want(want))
+            }
+        };
+        match content {
+            Some(content) => !self.outbox.push_ahead(content, cx),
+            None => self.speak_for_epoch_recovery(cx),
+        }
+    }
+}
+
+fn received(at: Heading, payload: Bytes) -> Received {
+    let Heading { record, time_ms, author, sequence, epoch } = at;
+    let (sender, overtaken_by) = (author.device, Vec::new());
+    Received { record, time_ms, sender, author, sequence, epoch, payload, overtaken_by }
+}

@@ -1,0 +1,598 @@
+//! A group's intents, from being made to their end.
+//!
+//! An intent *begins* once the device is up to date and no earlier intent stands in its way. It is
+//! then judged against the roster, and from there on only the log moves it: each commit strikes
+//! out what it did, whoever made it.
+//!
+//! An intent yields to an opposite change that is [later](super::asked) than it, and is then
+//! refused. But a removal yields to no addition that may be the work of those to be removed, so it
+//! can undo an honest one. Removals and leaves are sent [ahead of a backlog](early), as another
+//! copy of the device may have sent them too. They then begin at the record that shows that.
+
+mod aim;
+mod early;
+mod records;
+mod renames;
+
+use std::collections::BTreeSet;
+
+use hawser_protocol::handle::selects;
+use hawser_protocol::wire::{Policy, Reason};
+use hawser_protocol::{Denial, DeviceId};
+use serde::{Deserialize, Serialize};
+
+use super::asked::Asked;
+use super::targets::Entrants;
+use crate::absence::add_failure;
+use crate::context::Scope;
+use crate::event::{GroupEvent, MessageId, Peer};
+use crate::intent::{Hold, IntentId, Outcome};
+use crate::roster::Roster;
+use crate::store::Part;
+pub(super) use aim::Aim;
+use early::{Early, SeatQueries};
+pub(super) use records::losses;
+
+/// The most intents that wait in one group.
+const INTENTS: usize = 4096;
+/// An intent is refused once this many commits that carried it were. An addition must first take
+/// back what it has signed, and goes on trying to for as long as that takes.
+const STRIKES: u8 = 3;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Pending {
+    pub(super) id: IntentId,
+    pub(super) aim: Aim,
+    /// The newest pending message when it was made.
+    after: MessageId,
+    asked: Asked,
+    /// Set when it begins. A rotation counts only if it leads to a later epoch than this.
+    begun: Option<u64>,
+    /// Once some of it is done, an epoch by which all that has been struck out was.
+    done: Option<u64>,
+    /// Why some of it cannot be done.
+    #[serde(with = "crate::store::denial")]
+    snag: Option<Denial>,
+    /// Whether this device, or another copy of it, may have sent anything for it.
+    may_be_sent: bool,
+    /// Whether commits that may be later than it have expired unread.
+    is_blind: bool,
+    #[serde(skip)]
+    early: Early,
+    #[serde(skip)]
+    strikes: u8,
+    /// For a change of policy, what it comes to in this epoch.
+    #[serde(skip)]
+    pub(super) draft: Option<Policy>,
+    /// Whether it was made since the device was loaded, so that its asker may still be waiting.
+    #[serde(skip)]
+    is_awaited: bool,
+    /// Whether the relay has not been asked how far the log reaches since the intent was made.
+    #[serde(skip)]
+    is_unchecked: bool,
+    /// For a leave or a removal: the seat that is ending may have ended before the intent was made.
+    #[serde(skip)]
+    outlasts_seat: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Intents {
+    pub(super) last_id: IntentId,
+    pub(super) pending: Vec<Pending>,
+    /// The earliest removal that has just failed. The messages that it held must not be sent.
+    pub(super) failed_removal: Option<(IntentId, Denial)>,
+    /// A removal from an earlier run has failed, and the user may not know. Nothing that is written
+    /// in the belief that it is still queued may be sent.
+    pub(super) is_failure_untold: bool,
+    pub(super) queries: SeatQueries,
+}
+
+/// What an intent is judged against.
+pub(super) struct Grounds<'a> {
+    pub(super) roster: &'a Roster,
+    pub(super) departing: &'a BTreeSet<DeviceId>,
+    pub(super) first_pending_message: Option<MessageId>,
+    /// The last epoch for which this device has already made a key.
+    pub(super) keyed_epoch: u64,
+    /// Whether nothing may be encrypted for the present members, as one is being revoked.
+    pub(super) is_held: bool,
+}
+
+impl Intents {
+    pub(super) fn is_full(&self) -> bool {
+        self.pending.len() >= INTENTS
+    }
+
+    pub(super) fn push(
+        &mut self,
+        aim: Aim,
+        asked: Asked,
+        after: MessageId,
+        cx: &mut Scope,
+    ) -> IntentId {
+        if let Aim::Remove(leavers) = &aim {
+            for earlier in &mut self.pending {
+                if let Aim::Add(entrants) = &mut earlier.aim
+                    && leavers.bar_from(entrants)
+                {
+                    earlier.drop_barred(|_, _| false);
+                    cx.touch(Part::Intent(earlier.id));
+                }
+            }
+        }
+        self.last_id += 1;
+        let id = self.last_id;
+        self.pending.push(Pending {
+            id,
+            aim,
+            after,
+            asked,
+            begun: None,
+            done: None,
+            snag: None,
+            may_be_sent: false,
+            is_blind: false,
+            early: Early::default(),
+            strikes: 0,
+            draft: None,
+            is_awaited: cx.device.config.awaits_intents,
+            is_unchecked: true,
+            outlasts_seat: false,
+        });
+        cx.touch(Part::Header);
+        cx.touch(Part::Intent(id));
+        id
+    }
+
+    pub(super) fn begun(&self) -> impl Iterator<Item = &Pending> {
+        self.pending.iter().filter(|intent| intent.begun.is_some())
+    }
+
+    /// The targets of the additions that have begun.
+    pub(super) fn additions(&self) -> impl Iterator<Item = &Entrants> {
+        self.begun().filter_map(Pending::entrants)
+    }
+
+    /// The earliest addition or removal that has not ended. Later messages wait for it.
+    pub(super) fn first_hold(&self) -> Option<(IntentId, Hold)> {
+        self.pending.iter().find_map(|intent| Some((intent.id, intent.hold()?)))
+    }
+
+    pub(super) fn has_leave(&self) -> bool {
+        self.pending.iter().any(|intent| matches!(intent.aim, Aim::Leave))
+    }
+
+    /// Whether this device, or another copy of it, may have sent anything for any of them.
+    pub(super) fn may_be_sent(&self) -> bool {
+        self.pending.iter().any(|intent| intent.may_be_sent)
+    }
+
+    pub(super) fn is_adding(&self, person: &str) -> bool {
+        self.pending.iter().filter_map(Pending::entrants).any(|it| it.names_person(person))
+    }
+
+    /// Whether an addition is waiting for a departure to be committed.
+    pub(super) fn await_departure(
+        &self,
+        roster: &Roster,
+        departing: &BTreeSet<DeviceId>,
+        cx: &Scope,
+    ) -> bool {
+        let succeeds = self.await_succession(roster, departing, cx);
+        self.pending
+            .iter()
+            .any(|it| it.begun.is_none() && it.awaits_departure(roster, departing, succeeds))
+    }
+
+    /// Whether there are intents, and the last admin's departure will give this device the rights.
+    fn await_succession(
+        &self,
+        roster: &Roster,
+        departing: &BTreeSet<DeviceId>,
+        cx: &Scope,
+    ) -> bool {
+        !self.pending.is_empty() && roster.is_successor(cx.device.identity.account(), departing)
+    }
+
+    /// Whether an intent would be found to be so already, by a roster that may be older than the
+    /// intent. A link can be silent for a while before that is noticed.
+    pub(super) fn need_fresh_roster(&self, roster: &Roster) -> bool {
+        let seems_done = |intent: &Pending| match &intent.aim {
+            Aim::Add(entrants) => entrants.devices.iter().any(|it| roster.contains(*it)),
+            Aim::Remove(leavers) => leavers.names_outsider(roster),
+            Aim::Policy(edit) => edit.holds_in(roster),
+            Aim::Leave | Aim::Rotate => false,
+        };
+        self.pending.iter().any(|it| it.is_unchecked && it.begun.is_none() && seems_done(it))
+    }
+
+    /// The relay is being asked how far the log reaches.
+    pub(super) fn note_follow(&mut self) {
+        self.pending.iter_mut().for_each(|intent| intent.is_unchecked = false);
+    }
+
+    /// People may have changed phones since they were looked up.
+    pub(super) fn look_again(&mut self, roster: &Roster, cx: &mut Scope) {
+        let may_add = roster.policy().may_add_others(cx.device.identity.account());
+        for intent in self.pending.iter_mut().filter(|_| may_add) {
+            if let Aim::Add(entrants) = &mut intent.aim {
+                entrants.look_again();
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+    }
+
+    pub(super) fn mark_copied(&mut self, cx: &mut Scope) {
+        for intent in &mut self.pending {
+            intent.may_be_sent = true;
+            cx.touch(Part::Intent(intent.id));
+        }
+    }
+
+    /// Begins the intents that can begin, and ends those that cannot go on.
+    pub(super) fn review(&mut self, grounds: &Grounds, cx: &mut Scope) {
+        let (mut index, count) = (0, self.pending.len());
+        let succeeds = self.await_succession(grounds.roster, grounds.departing, cx);
+        while index < self.pending.len() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let Some((intent, later)) = rest.split_first_mut() else { break };
+            intent.asked.fix();
+            let is_held = grounds.is_held && intent.aim.is_rename();
+            if intent.begun.is_none()
+                && !intent.must_wait(earlier, later, grounds.first_pending_message)
+                && !is_held
+                && !intent.awaits_departure(grounds.roster, grounds.departing, succeeds)
+            {
+                intent.begin(grounds.roster, grounds.keyed_epoch, cx);
+            }
+            match intent.outcome(earlier, grounds, cx) {
+                Some(outcome) => self.end(index, outcome, cx),
+                None => index += 1,
+            }
+        }
+        if self.pending.len() < count && self.has_leave() {
+            // It may have been waiting for a later removal.
+            self.review(grounds, cx);
+        }
+    }
+
+    /// The same for the removals alone, in a device that has yet to rejoin. A relay may put that
+    /// off, and another member can commit them meanwhile.
+    pub(super) fn review_removals(&mut self, grounds: &Grounds, cx: &mut Scope) {
+        let mut index = 0;
+        while index < self.pending.len() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let intent = &mut rest[0];
+            let is_removal = matches!(intent.aim, Aim::Remove(_));
+            if is_removal && intent.begun.is_none() {
+                intent.begin(grounds.roster, grounds.keyed_epoch, cx);
+            }
+            match is_removal.then(|| intent.outcome(earlier, grounds, cx)).flatten() {
+                Some(outcome) => self.end(index, outcome, cx),
+                None => index += 1,
+            }
+        }
+    }
+
+    /// Begins the rotations of a device that is about to rejoin, as that replaces its key too.
+    /// Otherwise each would need a second commit, which repeated poison could put off again and again.
+    pub(super) fn begin_rotations(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {
+        for index in 0..self.pending.len() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let intent = &mut rest[0];
+            let is_new = matches!(intent.aim, Aim::Rotate) && intent.begun.is_none();
+            if is_new && !intent.must_wait(earlier, &[], None) {
+                intent.begin(roster, keyed_epoch, cx);
+            }
+        }
+    }
+
+    /// Begins the leaves of a device that is in doubt, and so can do nothing else.
+    pub(super) fn begin_leaves(&mut self, roster: &Roster, cx: &mut Scope) {
+        for intent in &mut self.pending {
+            if matches!(intent.aim, Aim::Leave) && intent.begun.is_none() {
+                intent.begin(roster, roster.epoch(), cx);
+            }
+        }
+    }
+
+    /// The directory has said which devices a person has.
+    pub(super) fn resolve(
+        &mut self,
+        person: &str,
+        found: &Result<Vec<Peer>, Denial>,
+        roster: &Roster,
+        cx: &mut Scope,
+    ) {
+        for intent in self.pending.iter_mut().filter(|intent| intent.begun.is_some()) {
+            let Aim::Add(entrants) = &mut intent.aim else { continue };
+            if entrants.people.remove(person) {
+                for Peer { device, .. } in found.iter().flatten() {
+                    if !roster.contains(*device) {
+                        entrants.devices.insert(*device);
+                        entrants.learn_owner(*device, person);
+                    }
+                }
+                // Others may have added these while the answer was on its way.
+                intent.done = intent.done.and(Some(roster.epoch()));
+                if let Err(denial) = found {
+                    add_failure(&mut intent.snag, denial.clone());
+                }
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+    }
+
+    /// A key package has said whose a device is.
+    pub(super) fn learn_owner(&mut self, device: DeviceId, person: &str, cx: &mut Scope) {
+        for intent in &mut self.pending {
+            if let Aim::Add(entrants) = &mut intent.aim
+                && entrants.learn_owner(device, person)
+            {
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+    }
+
+    /// Gives up adding one device.
+    pub(super) fn give_up(&mut self, device: DeviceId, denial: &Denial, cx: &mut Scope) {
+        for intent in self.pending.iter_mut().filter(|intent| intent.begun.is_some()) {
+            if let Aim::Add(entrants) = &mut intent.aim
+                && entrants.devices.remove(&device)
+            {
+                let why = format!("\"{}\": {denial}", entrants.name_of(&device));
+                add_failure(&mut intent.snag, denial.reason.because(why));
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+    }
+
+    /// Something that carried these intents was refused for good. Returns the devices to give up.
+    pub(super) fn strike(
+        &mut self,
+        carried: &[IntentId],
+        denial: &Denial,
+        cx: &mut Scope,
+    ) -> Vec<DeviceId> {
+        let mut hopeless = Vec::new();
+        let judge = |intent: &mut Pending, _: &[Pending]| {
+            intent.strikes = intent.strikes.saturating_add(carried.contains(&intent.id).into());
+            match &intent.aim {
+                _ if intent.strikes < STRIKES => None,
+                Aim::Add(entrants) => {
+                    hopeless.extend(&entrants.devices);
+                    None
+                }
+                _ => Some(Outcome::Refused(denial.clone())),
+            }
+        };
+        self.end_if(judge, cx);
+        hopeless
+    }
+
+    /// Ends each intent for which `judge`, given it and those before it, has an outcome.
+    fn end_if(
+        &mut self,
+        mut judge: impl FnMut(&mut Pending, &[Pending]) -> Option<Outcome>,
+        cx: &mut Scope,
+    ) {
+        let mut index = 0;
+        while index < self.pending.len() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            match judge(&mut rest[0], earlier) {
+                Some(outcome) => self.end(index, outcome, cx),
+                None => index += 1,
+            }
+        }
+    }
+
+    fn end(&mut self, index: usize, outcome: Outcome, cx: &mut Scope) {
+        let Pending { id, aim, is_awaited, done, .. } = self.pending.remove(index);
+        let is_partial = done.is_some() && matches!(aim, Aim::Add(_) | Aim::Remove(_));
+        let outcome = match outcome {
+            Outcome::Refused(denial) if is_partial => Outcome::Partial(denial),
+            outcome => outcome,
+        };
+        let reason = match &outcome {
+            Outcome::Refused(denial) | Outcome::Partial(denial) => Some(denial.reason),
+            Outcome::Unknown => Some(Reason::Expired),
+            Outcome::Done { .. } | Outcome::Moot => None,
+        };
+        if let (Aim::Remove(_), Some(reason)) = (aim, reason) {
+            let first = self.failed_removal.take().map_or(id, |(first, _)| first.min(id));
+            let denial = reason.because("the removal that it was waiting for has failed");
+            self.refuse_renames(|later, _| later > id, &denial, cx);
+            self.failed_removal = Some((first, denial));
+            self.is_failure_untold |= !is_awaited;
+            cx.touch(Part::Header);
+        }
+        cx.touch(Part::Intent(id));
+        cx.event(GroupEvent::Ended { intent: id, outcome });
+    }
+}
+
+impl Pending {
+    /// Whether it may be why a commit was refused. One that is past its strikes adds nobody.
+    pub(super) fn is_suspect(&self) -> bool {
+        (1..STRIKES).contains(&self.strikes)
+    }
+
+    pub(super) fn is_removing(&self) -> bool {
+        matches!(&self.aim, Aim::Leave)
+            || matches!(&self.aim, Aim::Remove(it) if !it.devices.is_empty())
+    }
+
+    fn entrants(&self) -> Option<&Entrants> {
+        if let Aim::Add(entrants) = &self.aim { Some(entrants) } else { None }
+    }
+
+    fn hold(&self) -> Option<Hold> {
+        match self.aim {
+            Aim::Add(_) => Some(Hold::Addition),
+            Aim::Remove(_) => Some(Hold::Removal),
+            Aim::Leave | Aim::Rotate | Aim::Policy(_) => None,
+        }
+    }
+
+    fn must_wait(
+        &self,
+        earlier: &[Self],
+        later: &[Self],
+        first_pending_message: Option<MessageId>,
+    ) -> bool {
+        let in_the_way = |other: &Self| match (&other.aim, &self.aim) {
+            // A relay may put off anything but a removal, for as long as its disks are full.
+            (_, Aim::Remove(_)) | (Aim::Rotate, Aim::Leave) => false,
+            // Only a name that release 0.1.0 queued, before the leave, can come after one.
+            (Aim::Leave, aim) if aim.is_rename() => false,
+            (Aim::Leave | Aim::Policy(_), _) | (_, Aim::Leave | Aim::Policy(_)) => true,
+            (Aim::Remove(leavers), Aim::Add(entrants)) => leavers.may_meet(entrants),
+            // Giving up a device does so for every addition that has begun.
+            (Aim::Add(entrants), Aim::Add(_)) => entrants.has_bars(),
+            _ => false,
+        };
+        let unsent = first_pending_message.is_some_and(|pending| pending <= self.after);
+        let waits = match self.aim {
+            // Otherwise its devices would read what was written before they were asked for.
+            Aim::Add(_) => unsent,
+            // A device that is going removes nobody.
+            Aim::Leave => {
+                unsent
+                    || later.iter().any(|it| matches!(it.aim, Aim::Remove(_)) || it.aim.is_rename())
+            }
+            _ => false,
+        };
+        waits || earlier.iter().any(in_the_way)
+    }
+
+    /// A device that has left is still in the roster, and can be added only once it is out.
+    /// Likewise, a person who `succeeds` the last admin has the rights only then.
+    fn awaits_departure(
+        &self,
+        roster: &Roster,
+        departing: &BTreeSet<DeviceId>,
+        succeeds: bool,
+    ) -> bool {
+        if succeeds && !matches!(self.aim, Aim::Leave | Aim::Rotate) {
+            return true;
+        }
+        let mut going = departing.iter().filter_map(|device| roster.peer(*device));
+        self.entrants().is_some_and(|entrants| going.any(|peer| entrants.names(&peer)))
+    }
+
+    fn begin(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {
+        self.begun = Some(keyed_epoch);
+        self.asked.fix();
+        let sent_targets = if self.may_be_sent { self.aim.targets() } else { 0 };
+        self.may_be_sent |= !self.is_blind || self.aim.takes_access();
+        cx.touch(Part::Intent(self.id));
+        // What it did before a gap may not be all, and the rest may have been done inside it.
+        self.done = self.done.and(Some(roster.epoch()));
+        match &mut self.aim {
+            Aim::Add(entrants) => entrants.devices.retain(|device| !roster.contains(*device)),
+            Aim::Remove(leavers) => leavers.resolve(roster, cx.device.id),
+            Aim::Leave | Aim::Rotate | Aim::Policy(_) => {}
+        }
+        // It must not end as refused if some of it was done inside the gap.
+        if self.snag.is_some() && self.aim.targets() < sent_targets {
+            self.done = Some(roster.epoch());
+        }
+    }
+
+    /// Gives up those who are barred, but for devices that a signed Addition could still bring in.
+    fn drop_barred(&mut self, is_void: impl Fn(DeviceId, Option<&String>) -> bool) {
+        let unsigned = self.begun.is_none();
+        let Aim::Add(entrants) = &mut self.aim else { return };
+        for name in entrants.drop_barred(|it, owner| unsigned || is_void(it, owner)) {
+            let denial = overtaken();
+            add_failure(&mut self.snag, denial.reason.because(format!("\"{name}\": {denial}")));
+        }
+    }
+
+    /// Whether nothing is left to do, or nothing more may be done.
+    fn is_over(&self, earlier: &[Self]) -> bool {
+        match &self.aim {
+            Aim::Add(entrants) => entrants.is_empty(),
+            Aim::Remove(leavers) => {
+                let mut additions =
+                    earlier.iter().filter(|it| it.begun.is_some()).filter_map(Self::entrants);
+                self.begun.is_some()
+                    && leavers.devices.is_empty()
+                    && !additions.any(|it| leavers.awaits(it, self.done.is_some()))
+            }
+            Aim::Leave | Aim::Rotate | Aim::Policy(_) => self.done.is_some() || self.snag.is_some(),
+        }
+    }
+
+    /// How an intent ends without a further commit, if it does.
+    fn outcome(&mut self, earlier: &[Self], grounds: &Grounds, cx: &Scope) -> Option<Outcome> {
+        if self.is_over(earlier) {
+            return Some(self.conclusion());
+        }
+        self.begun?;
+        let Grounds { roster, departing, .. } = *grounds;
+        let (me, policy) = (cx.device.identity.account(), roster.policy());
+        let refused = |why| Some(Outcome::Refused(Reason::Forbidden.because(why)));
+        let is_protected = |device: &DeviceId| {
+            roster.peer(*device).is_some_and(|peer| !policy.may_remove(me, peer.account))
+        };
+        match &self.aim {
+            Aim::Leave | Aim::Rotate => None,
+            Aim::Policy(_) if self.draft.is_some() => None,
+            Aim::Policy(edit) if edit.holds_in(roster) => Some(Outcome::Moot),
+            _ if self.is_blind && !self.aim.takes_access() => Some(self.cut_short(
+                Reason::Expired.because("it was asked for before changes that have expired unread"),
+            )),
+            Aim::Add(entrants)
+                if !policy.may_add_others(me)
+                    && entrants
+                        .people
+                        .iter()
+                        .any(|them| !selects(them, cx.device.identity.handle())) =>
+            {
+                refused("only admins may add other people")
+            }
+            Aim::Remove(leavers)
+                if !policy.may_remove_others(me) && leavers.devices.iter().any(is_protected) =>
+            {
+                refused(policy.removal_rule())
+            }
+            Aim::Add(_) | Aim::Remove(_) => None,
+            aim if aim.is_rename() && !roster.may_rename(cx.device.id) => {
+                refused("only admins may rename the group")
+            }
+            aim if !aim.is_rename() && !policy.is_admin(me) => {
+                refused("only admins may change the policy")
+            }
+            Aim::Policy(edit) => match edit.apply(roster, departing) {
+                Ok(draft) => {
+                    self.draft = Some(draft);
+                    None
+                }
+                Err(denial) => Some(Outcome::Refused(denial)),
+            },
+        }
+    }
+
+    /// How it ends if the device cannot go on with it, and has not read all that it may have caused.
+    fn cut_short(&self, denial: Denial) -> Outcome {
+        if self.may_be_sent { Outcome::Unknown } else { Outcome::Refused(denial) }
+    }
+
+    fn conclusion(&self) -> Outcome {
+        match (&self.snag, self.done) {
+            (Some(denial), None) if denial.reason == Reason::Expired && self.aim.takes_access() => {
+                Outcome::Unknown
+            }
+            (Some(denial), _) => Outcome::Refused(denial.clone()),
+            (None, Some(epoch)) => Outcome::Done { epoch },
+            (None, None) => Outcome::Moot,
+        }
+    }
+}
+
+/// Why an intent yields to a later change.
+pub(super) fn overtaken() -> Denial {
+    Reason::WrongEpoch
+        .because("it would undo a change that this device had not seen when it was asked for")
+}

@@ -1,0 +1,50 @@
+//! What an intent is for, as it is kept.
+
+use serde::{Deserialize, Serialize};
+
+use crate::group::edit::Edit;
+use crate::group::targets::{Entrants, Leavers};
+use crate::intent::Intent;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::group) enum Aim {
+    Add(Entrants),
+    Remove(Leavers),
+    Leave,
+    Rotate,
+    Policy(Edit),
+}
+
+impl From<Intent> for Aim {
+    fn from(intent: Intent) -> Self {
+        match intent {
+            Intent::Add(devices) => Self::Add(Entrants::new(devices, Vec::new())),
+            Intent::AddPeople(people) => Self::Add(Entrants::new(Vec::new(), people)),
+            Intent::Remove(devices) => Self::Remove(Leavers::new(devices, Vec::new())),
+            Intent::RemovePeople(people) => Self::Remove(Leavers::new(Vec::new(), people)),
+            Intent::Leave => Self::Leave,
+            Intent::Rotate => Self::Rotate,
+            Intent::SetPolicy(policy) => Self::Policy(Edit::Whole(policy)),
+            Intent::EditPolicy(edit) => Self::Policy(edit.into()),
+        }
+    }
+}
+
+impl Aim {
+    pub(super) fn is_rename(&self) -> bool {
+        matches!(self, Self::Policy(Edit::Label(_)))
+    }
+
+    pub(in crate::group) fn takes_access(&self) -> bool {
+        matches!(self, Self::Remove(_) | Self::Leave)
+    }
+
+    /// How many devices are still to be struck out.
+    pub(super) fn targets(&self) -> usize {
+        match self {
+            Self::Add(entrants) => entrants.devices.len(),
+            Self::Remove(leavers) => leavers.devices.len(),
+            Self::Leave | Self::Rotate | Self::Policy(_) => 0,
+        }
+    }
+}

@@ -1,0 +1,357 @@
+//! What the log does to intents: its commits and departures, a gap in it, and the end of the seat.
+
+use std::collections::BTreeSet;
+
+use hawser_protocol::DeviceId;
+use hawser_protocol::wire::{Reason, Warrants};
+
+use super::{Aim, Intents, Pending, overtaken};
+use crate::context::Scope;
+use crate::event::{Change, MessageId, Peer};
+use crate::group::edit::Edit;
+use crate::group::targets::Loss;
+use crate::intent::{IntentId, Outcome};
+use crate::roster::{Roster, Verdict};
+use crate::store::Part;
+
+/// What the going of these members of `roster` comes to, where `stays` says whether an account has
+/// another device.
+pub(in crate::group) fn losses(
+    going: impl Iterator<Item = DeviceId>,
+    roster: &Roster,
+    stays: impl Fn(&Peer) -> bool,
+    warrants: &Warrants,
+    is_own: bool,
+    me: DeviceId,
+) -> Vec<Loss> {
+    let revoked = BTreeSet::from_iter(warrants.revocations.iter().map(|it| it.device));
+    let own = warrants.removals.iter().filter(|it| it.asker == me).flat_map(|removal| {
+        removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device))
+    });
+    let own = BTreeSet::from_iter(own);
+    let loss = |peer: Peer| Loss {
+        is_last: !revoked.contains(&peer.device) && !stays(&peer),
+        is_own_doing: is_own || own.contains(&peer.device),
+        peer,
+    };
+    going.filter_map(|device| roster.peer(device)).map(loss).collect()
+}
+
+impl Intents {
+    /// Whether any intent could undo a removal, or repeat one.
+    pub(in crate::group) fn heed_losses(&self) -> bool {
+        let heeds = |it: &Pending| matches!(it.aim, Aim::Add(_) | Aim::Policy(_));
+        self.pending.iter().any(|intent| heeds(intent) || intent.may_be_in_log())
+    }
+
+    /// Begins each removal or leave that a record shows this device, or another copy of it, to have
+    /// sent. The log then strikes it out, so that it is not made a second time.
+    pub(in crate::group) fn begin_traced(
+        &mut self,
+        losses: &[Loss],
+        roster: &Roster,
+        record: u64,
+        cx: &mut Scope,
+    ) {
+        let is_explained = |loss: &Loss| {
+            let device = loss.peer.device;
+            self.pending.iter().any(
+                |intent| matches!(&intent.aim, Aim::Remove(it) if it.devices.contains(&device)),
+            )
+        };
+        let traces =
+            Vec::from_iter(losses.iter().filter(|it| it.is_own_doing && !is_explained(it)));
+        for intent in &mut self.pending {
+            let is_traced = traces.iter().any(|it| intent.names(&it.peer, cx.device.id));
+            if is_traced && intent.may_be_in_log() && intent.asked.precedes(record) {
+                intent.begin(roster, roster.epoch(), cx);
+            }
+        }
+    }
+
+    /// This record is the first to say that these devices go.
+    pub(in crate::group) fn note_losses(&mut self, losses: &[Loss], record: u64, cx: &mut Scope) {
+        for index in 0..self.pending.len() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let intent = &mut rest[0];
+            intent.draft = None;
+            if !intent.precedes(record, cx) {
+                continue;
+            }
+            let was_asked_first = |loss: &&Loss| {
+                let names = |other: &Pending| matches!(&other.aim, Aim::Remove(it) if it.devices.contains(&loss.peer.device));
+                loss.is_own_doing && earlier.iter().any(names)
+            };
+            for loss in losses.iter().filter(|loss| !was_asked_first(loss)) {
+                let is_news = match &mut intent.aim {
+                    Aim::Add(entrants) => {
+                        (entrants.names(&loss.peer) && entrants.bar_device(loss.peer.device))
+                            | (loss.is_last && entrants.bar_person(&loss.peer.person))
+                    }
+                    Aim::Policy(edit) if edit.is_voided_by(loss) => {
+                        intent.snag.replace(overtaken()).is_none()
+                    }
+                    _ => false,
+                };
+                if is_news {
+                    cx.touch(Part::Intent(intent.id));
+                }
+            }
+            intent.drop_barred(|_, _| false);
+        }
+    }
+
+    /// The removals that this commit serves, each with the newest pending message when it was asked
+    /// for.
+    pub(in crate::group) fn served_by(&self, change: &Change) -> Vec<(IntentId, MessageId)> {
+        let is_served = |intent: &&Pending| match &intent.aim {
+            Aim::Remove(leavers) => change.removed.iter().any(|it| leavers.devices.contains(it)),
+            _ => false,
+        };
+        self.begun().filter(is_served).map(|intent| (intent.id, intent.after)).collect()
+    }
+
+    /// Strikes out what a commit did to `before`, and what it has made out of date.
+    pub(in crate::group) fn note(
+        &mut self,
+        before: &Roster,
+        verdict: &Verdict,
+        record: u64,
+        cx: &mut Scope,
+    ) {
+        if self.pending.is_empty() {
+            return;
+        }
+        let (change, after, me) = (&verdict.change, &verdict.next, cx.device.id);
+        let epoch = after.epoch();
+        let gone = Vec::from_iter(change.removed.iter().filter_map(|it| before.peer(*it)));
+        let gone_people = BTreeSet::from_iter(gone.iter().map(|it| &it.person));
+        // A commit does not say who asked for an addition, so this is who could have.
+        let targets = if change.added.is_empty() { Vec::new() } else { self.targets_in(before) };
+        let may_be_by_target = |newcomer: &Peer| {
+            targets.iter().any(|it| before.policy().may_add(it.account, newcomer.account))
+        };
+        // From the last to the first, so that each sees the earlier ones as they were.
+        for index in (0..self.pending.len()).rev() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let intent = &mut rest[0];
+            let precedes = intent.precedes(record, cx);
+            let is_own_addition = |peer: &Peer| {
+                earlier.iter().filter_map(Pending::entrants).any(|entrants| entrants.names(peer))
+            };
+            let is_own_edit = |other: &Pending| {
+                matches!(&other.aim, Aim::Policy(edit) if edit.holds_in(after))
+                    && other.begun.is_some()
+                    && change.committer == me
+            };
+            let (mut acted, mut is_overtaken, mut is_changed) = (false, false, false);
+            match (&mut intent.aim, intent.begun) {
+                (Aim::Add(entrants), Some(_)) => {
+                    acted = strike_out(&mut entrants.devices, &change.added);
+                    is_changed = entrants.barred().next().is_some();
+                }
+                (Aim::Remove(leavers), Some(_)) => {
+                    for peer in &change.newcomers {
+                        if leavers.accounts.contains(&peer.account)
+                            || (leavers.names(peer) && is_own_addition(peer))
+                        {
+                            leavers.take(peer);
+                            is_changed = true;
+                        }
+                    }
+                    acted = strike_out(&mut leavers.devices, &change.removed);
+                    if acted && !leavers.accounts.is_empty() {
+                        // Whoever is out has been removed, and may be added again.
+                        let left = leavers.devices.iter().filter_map(|it| after.peer(*it));
+                        leavers.accounts = left.map(|peer| peer.account).collect();
+                    }
+                }
+                (Aim::Remove(_), None) if change.removed.contains(&me) => {
+                    intent.outlasts_seat = !intent.asked.precedes(record + 1);
+                }
+                (Aim::Remove(leavers), None) if precedes => {
+                    for peer in change.newcomers.iter().filter(|it| !is_own_addition(it)) {
+                        if leavers.may_have_accomplice || may_be_by_target(peer) {
+                            leavers.may_have_accomplice |= !leavers.names(peer);
+                            is_changed = true;
+                        } else if leavers.would_undo(peer, before) {
+                            leavers.spare(peer);
+                            is_overtaken = true;
+                        }
+                    }
+                }
+                (Aim::Leave, begun) if change.removed.contains(&me) => {
+                    acted = begun.is_some();
+                    intent.outlasts_seat = !acted;
+                }
+                (Aim::Policy(edit), begun) if edit.is_touched(before, after) => {
+                    acted = begun.is_some() && edit.holds_in(after);
+                    // A whole policy is a copy of the one that the device knew, however old.
+                    is_overtaken = (precedes || matches!(edit, Edit::Whole(_)))
+                        && edit.would_undo(before, after)
+                        // Removing an admin changes the policy too. The lost seat is the reason then.
+                        && !change.removed.contains(&me)
+                        && !earlier.iter().any(is_own_edit);
+                }
+                _ => {}
+            }
+            intent.draft = None;
+            // No member acts on an Addition that is older than a removal from its device's account.
+            intent.drop_barred(|device, owner| {
+                change.removed.binary_search(&device).is_ok()
+                    || owner.is_some_and(|it| gone_people.contains(it))
+            });
+            if acted {
+                intent.done = Some(epoch);
+            }
+            if is_overtaken {
+                intent.snag.get_or_insert_with(overtaken);
+            }
+            if acted || is_overtaken || is_changed {
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+        self.end_if(|intent, earlier| intent.is_over(earlier).then(|| intent.conclusion()), cx);
+    }
+
+    /// The members whom this device's removals name, of those that have yet to begin.
+    fn targets_in(&self, roster: &Roster) -> Vec<Peer> {
+        let mut targets = Vec::new();
+        for intent in &self.pending {
+            if let (Aim::Remove(leavers), None) = (&intent.aim, intent.begun) {
+                targets.extend(roster.peers().filter(|it| leavers.names(it)));
+            }
+        }
+        targets
+    }
+
+    /// The device has entered this epoch with a new key of its own. A commit that it cannot use
+    /// ends no rotation, as a reseat may then give it an old key.
+    pub(in crate::group) fn note_new_key(&mut self, epoch: u64, cx: &mut Scope) {
+        let judge = |intent: &mut Pending, _: &[Pending]| {
+            let is_new = intent.begun.is_some_and(|begun| epoch > begun);
+            (matches!(intent.aim, Aim::Rotate) && is_new).then_some(Outcome::Done { epoch })
+        };
+        self.end_if(judge, cx);
+    }
+
+    /// The device cannot use its own commit. Trying again might only cut the others off again.
+    pub(in crate::group) fn refuse_rotations(&mut self, cx: &mut Scope) {
+        let denial = Reason::Invalid.because("this device's own key change was faulty");
+        let judge = |intent: &mut Pending, _: &[Pending]| {
+            let is_begun = matches!(intent.aim, Aim::Rotate) && intent.begun.is_some();
+            is_begun.then(|| Outcome::Refused(denial.clone()))
+        };
+        self.end_if(judge, cx);
+    }
+
+    /// Commits have been missed, so each intent must be judged against the roster again.
+    pub(in crate::group) fn suspend(&mut self, cx: &mut Scope) {
+        for intent in &mut self.pending {
+            (intent.begun, intent.draft) = (None, None);
+            cx.touch(Part::Intent(intent.id));
+        }
+    }
+
+    /// The relay says how far the log reaches. That may include what an intent has been sent for.
+    pub(in crate::group) fn note_head(&mut self, next: u64, cx: &mut Scope) {
+        for intent in self.pending.iter_mut().filter(|it| !it.may_be_sent) {
+            if intent.asked.is_live(cx.device) {
+                intent.asked.advance(next, cx.device);
+                cx.touch(Part::Intent(intent.id));
+            }
+            // A Head reaches only to the end of a seat, and a removal goes on to the next.
+            if !intent.aim.takes_access() {
+                intent.asked.fix();
+            }
+        }
+    }
+
+    /// The device will never read the commits after `epoch`, up to the record that led to this
+    /// roster. Any of them may have carried out an intent, and another undone it.
+    pub(in crate::group) fn note_unread(
+        &mut self,
+        epoch: u64,
+        roster: &Roster,
+        record: u64,
+        cx: &mut Scope,
+    ) {
+        for intent in &mut self.pending {
+            let precedes = intent.precedes(record, cx);
+            intent.is_blind |= precedes || matches!(intent.aim, Aim::Policy(Edit::Whole(_)));
+            if let Aim::Remove(leavers) = &mut intent.aim {
+                if precedes && leavers.spare_later_than(epoch, roster) {
+                    let why =
+                        "somebody whom it names was added in records that have expired unread";
+                    intent.snag.get_or_insert(Reason::Expired.because(why));
+                } else if intent.early.had_targets
+                    && !roster.peers().any(|it| leavers.is_about(&it))
+                {
+                    intent.done = Some(roster.epoch());
+                }
+            }
+            cx.touch(Part::Intent(intent.id));
+        }
+    }
+
+    /// The seat has ended at a time that is not known, and another has been offered.
+    pub(in crate::group) fn carry_leaves(&mut self) {
+        self.pending.iter_mut().for_each(|it| it.outlasts_seat = matches!(it.aim, Aim::Leave));
+    }
+
+    /// This record gave the device a seat. An earlier leave was not about that one.
+    pub(in crate::group) fn note_seat(&mut self, record: u64, cx: &mut Scope) {
+        let is_older = |it: &&Pending| matches!(it.aim, Aim::Leave) && it.precedes(record, cx);
+        let older = Vec::from_iter(self.pending.iter().filter(is_older).map(|it| it.id));
+        self.end_if(
+            |intent, _| older.contains(&intent.id).then(|| Outcome::Refused(overtaken())),
+            cx,
+        );
+    }
+
+    /// The relay says that the device has no seat to leave.
+    pub(in crate::group) fn end_leaves(&mut self, cx: &mut Scope) {
+        self.end_if(|intent, _| matches!(intent.aim, Aim::Leave).then_some(Outcome::Moot), cx);
+    }
+
+    /// Every member is departing, so the removals that were asked for have come about.
+    pub(in crate::group) fn note_disbanding(&mut self, epoch: u64, cx: &mut Scope) {
+        let judge = |intent: &mut Pending, _: &[Pending]| {
+            let is_asked = matches!(&intent.aim, Aim::Remove(it) if !it.devices.is_empty());
+            (is_asked && intent.begun.is_some()).then_some(Outcome::Done { epoch })
+        };
+        self.end_if(judge, cx);
+    }
+
+    /// The device lost its seat in `epoch`. If it is `blind`, it has not read the log up to there.
+    pub(in crate::group) fn end_all(&mut self, epoch: u64, blind: bool, cx: &mut Scope) {
+        let denial = Reason::NotAMember.because("this device was out of the group by then");
+        let judge = |intent: &mut Pending, _: &[Pending]| match intent.aim {
+            _ if std::mem::take(&mut intent.outlasts_seat) => None,
+            Aim::Leave => Some(Outcome::Done { epoch }),
+            _ if blind || intent.is_blind => Some(intent.cut_short(denial.clone())),
+            _ => Some(Outcome::Refused(denial.clone())),
+        };
+        self.end_if(judge, cx);
+        self.failed_removal = None;
+    }
+}
+
+impl Pending {
+    /// Whether it is a removal or a leave that has yet to begin, and that may have been sent.
+    fn may_be_in_log(&self) -> bool {
+        self.aim.takes_access() && self.may_be_sent && self.begun.is_none()
+    }
+
+    /// Whether a record that has just been read counts as later than the intent. None does while a
+    /// removal waits to hear its position.
+    fn precedes(&self, record: u64, cx: &Scope) -> bool {
+        let is_waiting = self.aim.takes_access() && self.asked.is_live(cx.device);
+        self.begun.is_some() || (self.asked.precedes(record) && !is_waiting)
+    }
+}
+
+/// Returns whether any was struck out.
+fn strike_out(targets: &mut BTreeSet<DeviceId>, devices: &[DeviceId]) -> bool {
+    devices.iter().filter(|device| targets.remove(device)).count() > 0
+}

@@ -1,0 +1,43 @@
+//! Preferences among the store's notes. Each has its own, so two processes never undo each other's.
+
+use hawser_protocol::GroupId;
+
+use super::Error;
+use super::store::Store;
+use crate::preferences::GroupPreferences;
+use crate::timeline::Position;
+
+const READ: &str = "bookmark";
+const MUTED: &str = "muted";
+const LIFETIME: &str = "lifetime";
+
+/// A change to a group's [`GroupPreferences`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Preference {
+    /// All up to here has been read, and so [shown](super::Client::mark_shown). The mark never
+    /// moves back.
+    Read(Position),
+    /// See [`GroupPreferences::muted`].
+    Muted(bool),
+    /// See [`GroupPreferences::lifetime_s`].
+    LifetimeS(u32),
+}
+
+pub(super) fn load(store: &Store, group: GroupId) -> Result<GroupPreferences, Error> {
+    let note = |name| store.note(&format!("{name}/{group}")).map(Option::unwrap_or_default);
+    Ok(GroupPreferences {
+        read: note(READ)?,
+        muted: note(MUTED)? != 0,
+        lifetime_s: note(LIFETIME)? as u32,
+    })
+}
+
+pub(super) fn save(store: &Store, group: GroupId, preference: Preference) -> Result<(), Error> {
+    let (name, number) = match preference {
+        Preference::Read(position) if position <= load(store, group)?.read => return Ok(()),
+        Preference::Read(position) => (READ, position),
+        Preference::Muted(muted) => (MUTED, muted.into()),
+        Preference::LifetimeS(seconds) => (LIFETIME, seconds.into()),
+    };
+    store.set_note(&format!("{name}/{group}"), number)
+}

@@ -1,0 +1,318 @@
+//! One process's spell of running the device, from loading it to letting go.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use hawser_protocol::wire::Invitation;
+use hawser_protocol::{Denial, DeviceId, GroupId};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use super::catch_up::{Backlogs, CatchUp};
+use super::clock::BootClock;
+use super::links::{Bell, Links, News};
+use super::seal::random;
+use super::store::{Notes, Store};
+use super::{Error, State};
+use crate::conversation::Clock;
+use crate::store::{decode, encode};
+use crate::timeline::{Operations, TimelineWriter};
+use crate::{
+    CommandError, Config, Device, Event, FetchId, GroupEvent, Listing, LookupId, MessageId,
+};
+
+const REGION: &str = "region";
+/// The note that is 1 from when a display name is refused, with nobody waiting, until that is told.
+pub(super) const REFUSED_NAME: &str = "refused name";
+/// The one pair that is not the device's. Notes will not do, as they are not sealed.
+const OPERATIONS: &[u8] = b"errands";
+/// How long unanswered questions may keep the device from another process.
+const LEASE: Duration = Duration::from_secs(2);
+/// The same for a part of a file, which would otherwise start again.
+const FETCH_LEASE: Duration = Duration::from_secs(15);
+
+pub(super) type Reply<T> = oneshot::Sender<Result<T, Error>>;
+
+/// What a caller waits to hear from the relay. If the session ends first, it asks again.
+pub(super) enum Question {
+    /// A relay offers seats just after it greets, so they have all come once it answers a lookup.
+    Seats(LookupId, CatchUp, Reply<()>),
+    CaughtUp(CatchUp, Reply<()>),
+    Lookup(LookupId, Reply<Listing>),
+    Revoke(DeviceId, Reply<()>),
+    Name(Reply<()>),
+    Fetch(FetchId, Reply<Bytes>),
+}
+
+pub(super) struct DeviceSession {
+    pub(super) device: Device,
+    pub(super) questions: Vec<Question>,
+    pub(super) operations: Operations,
+    saved_operations: Operations,
+    timeline_writer: TimelineWriter,
+    backlogs: Backlogs,
+    links: Links,
+    clock: BootClock,
+    /// What goes into the next transaction, and who is told once it is durable.
+    notes: Notes,
+    replies: Vec<Box<dyn FnOnce()>>,
+    rejected: Option<Denial>,
+}
+
+impl DeviceSession {
+    /// Saves a new device, unless the store has one.
+    pub(super) fn enrol(
+        store: &mut Store,
+        invitation: &Invitation,
+        region: u32,
+    ) -> Result<(), Error> {
+        let mut device = Device::enrol(invitation, Config::default(), random())?;
+        if let (true, Some(batch)) = (store.is_empty()?, device.poll_batch()) {
+            let notes = [(REGION.into(), region.into())];
+            store.save(batch.changes, &[], &notes.into(), Clock::default())?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn begin(
+        store: &Store,
+        awaits_intents: bool,
+        runtime: Handle,
+        bell: Bell,
+    ) -> Result<Self, Error> {
+        let region = store.note(REGION)?.and_then(|it| it.try_into().ok()).unwrap_or_default();
+        let load = if store.is_latest()? { Device::resume } else { Device::load };
+        let config = Config {
+            any_relay: true,
+            reads_pages: true,
+            awaits_intents,
+            ..Config::watchful(region)
+        };
+        let mut pairs = store.pairs()?;
+        let saved = pairs.extract_if(.., |(key, _)| key == OPERATIONS).next();
+        let operations: Operations =
+            saved.map(|(_, it)| decode(&it)).transpose()?.unwrap_or_default();
+        let device = load(pairs, config, random())?;
+        let mut session = Self {
+            saved_operations: operations.clone(),
+            operations,
+            timeline_writer: TimelineWriter::new(&device),
+            backlogs: Backlogs::load(store)?,
+            links: Links::new(device.federation(), runtime, bell),
+            device,
+            clock: BootClock::start(),
+            questions: Vec::new(),
+            notes: Notes::new(),
+            replies: Vec::new(),
+            rejected: None,
+        };
+        session.device.go_online(session.now_ms());
+        Ok(session)
+    }
+
+    pub(super) fn now_ms(&self) -> u64 {
+        self.clock.now_ms()
+    }
+
+    /// How long the device can be left alone.
+    pub(super) fn slack(&self) -> Duration {
+        if self.device.poll_read().is_some() {
+            return Duration::ZERO;
+        }
+        let wake_ms = self.device.poll_timeout().unwrap_or(u64::MAX);
+        Duration::from_millis(wake_ms.saturating_sub(self.now_ms()))
+    }
+
+    pub(super) fn may_end(&self) -> bool {
+        let fetching =
+            self.device.relay().is_some() && self.questions.iter().any(|it| it.fetch().is_some());
+        self.questions.is_empty()
+            || self.clock.elapsed() > if fetching { FETCH_LEASE } else { LEASE }
+    }
+
+    /// Replies once all that has been done so far is saved.
+    pub(super) fn reply<T: 'static>(&mut self, reply: Reply<T>, result: Result<T, Error>) {
+        self.replies.push(Box::new(|| drop(reply.send(result))));
+    }
+
+    /// Queues a message, unless one was queued under this note before.
+    pub(super) fn send(
+        &mut self,
+        store: &Store,
+        group: GroupId,
+        note: Option<String>,
+        send: impl FnOnce(&mut Device, u64) -> Result<(MessageId, Bytes), CommandError>,
+    ) -> Result<MessageId, Error> {
+        if let Some(note) = &note
+            && let Some(id) = self.notes.get(note).copied().or(store.note(note)?)
+        {
+            return Ok(id);
+        }
+        let now_ms = self.now_ms();
+        let (id, payload) = send(&mut self.device, now_ms)?;
+        self.timeline_writer.queued(group, id, payload);
+        self.notes.extend(note.map(|note| (note, id)));
+        Ok(id)
+    }
+
+    /// Saves what the device has changed, and only then acts for it.
+    pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
+        state.clock_skew_ms = self.device.clock_skew_ms(self.now_ms()).or(state.clock_skew_ms);
+        if let Some(key) = self.device.poll_read() {
+            self.device.handle_read(&key, store.value(&key)?.as_deref(), self.now_ms());
+        }
+        while let Some(mut batch) = self.device.poll_batch() {
+            let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let mut entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
+            entries.iter_mut().for_each(|entry| self.operations.explain(entry));
+            if self.operations != self.saved_operations {
+                self.saved_operations.clone_from(&self.operations);
+                batch.changes.push((OPERATIONS.into(), Some(encode(&self.operations))));
+            }
+            let is_refusal = |it: &Event| matches!(it, Event::Named { result: Err(_), .. });
+            let is_asker = |it: &Question| matches!(it, Question::Name(_)) && !it.is_abandoned();
+            if batch.events.iter().any(is_refusal) && !self.questions.iter().any(is_asker) {
+                self.notes.insert(REFUSED_NAME.into(), 1);
+            }
+            self.backlogs.update(&self.device, &entries, &mut self.notes);
+            let clock = Clock { now_ms: wall_ms, skew_ms: state.clock_skew_ms };
+            store.save(batch.changes, &entries, &std::mem::take(&mut self.notes), clock)?;
+            self.device.handle_saved();
+        }
+        let mut ended = Notes::new();
+        self.backlogs.update(&self.device, &[], &mut ended);
+        ended.iter().try_for_each(|(name, number)| store.set_note(name, *number))?;
+        while let Some(action) = self.device.poll_action() {
+            self.links.act(action);
+        }
+        while let Some(event) = self.device.poll_event() {
+            self.notice(event, state);
+        }
+        state.announcements = self.device.announcements().len();
+        self.replies.drain(..).for_each(|reply| reply());
+        self.review_questions();
+        state.dial_failures.clone_from(&self.links.failures.reasons());
+        state.transfers = self.device.transfers().collect();
+        Ok(())
+    }
+
+    /// Gives the device what has arrived, and the time.
+    pub(super) fn listen(&mut self) {
+        self.device.reseed(random());
+        for (link, news) in self.links.take_news() {
+            match news {
+                News::Frame(frame, _) => self.device.handle_frame(link, frame, self.now_ms()),
+                News::Oversized => self.device.handle_oversized(link, self.now_ms()),
+                News::Closed => self.device.handle_closed(link, self.now_ms()),
+            }
+        }
+        let now_ms = self.now_ms();
+        self.links.take_active().for_each(|link| self.device.handle_activity(link, now_ms));
+        if self.slack().is_zero() {
+            self.device.handle_timeout(now_ms);
+        }
+    }
+
+    fn notice(&mut self, event: Event, state: &mut State) {
+        let refused = |denial: Denial| Error::Refused(denial.detail);
+        match event {
+            Event::Connected { .. } | Event::Stalled(_) => {
+                state.relay = self.device.serving_relay().map(|relay| relay.name.clone());
+            }
+            Event::RelaysFull(full) => state.relays_full = full,
+            Event::Disconnected => (state.relay, state.backlogs) = Default::default(),
+            Event::Rejected(denial) => {
+                state.failure = Some(Error::Rejected(denial.clone()));
+                self.rejected = Some(denial);
+            }
+            Event::Group(group, GroupEvent::Progress { done, total }) => {
+                state.backlogs.insert(group, (done, total));
+                state.backlogs.retain(|_, (done, total)| done < total);
+            }
+            Event::Group(group, GroupEvent::Troubled(why)) => {
+                drop(state.troubled.insert(group, why))
+            }
+            Event::Group(group, GroupEvent::Recovered) => drop(state.troubled.remove(&group)),
+            Event::Found { id, result } => {
+                let asked = self.questions.extract_if(.., |it| it.lookup() == Some(id)).next();
+                match asked {
+                    Some(Question::Lookup(_, reply)) => drop(reply.send(result.map_err(refused))),
+                    Some(Question::Seats(_, on, reply)) => {
+                        self.questions.push(Question::CaughtUp(on, reply))
+                    }
+                    _ => {}
+                }
+            }
+            Event::Revoked { device, result } => {
+                let asked =
+                    |it: &mut _| matches!(it, Question::Revoke(asked, _) if *asked == device);
+                for question in self.questions.extract_if(.., asked) {
+                    question.conclude(result.clone().map_err(refused));
+                }
+            }
+            Event::Named { result, .. } => {
+                for question in self.questions.extract_if(.., |it| matches!(it, Question::Name(_)))
+                {
+                    question.conclude(result.clone().map_err(refused));
+                }
+            }
+            Event::Fetched { id, result } => {
+                let asked = self.questions.extract_if(.., |it| it.fetch() == Some(id)).next();
+                if let Some(Question::Fetch(_, reply)) = asked {
+                    drop(reply.send(result.map_err(Error::Fetch)));
+                }
+            }
+            Event::Group(..) | Event::Stocked | Event::PushStatusChanged | Event::Transfer(_) => {}
+        }
+    }
+
+    fn review_questions(&mut self) {
+        let abandoned = self.questions.extract_if(.., |question| question.is_abandoned());
+        abandoned.filter_map(|it| it.fetch()).for_each(|id| self.device.cancel_fetch(id));
+        if let Some(denial) = &self.rejected {
+            self.questions
+                .drain(..)
+                .for_each(|it| it.conclude(Err(Error::Rejected(denial.clone()))));
+        } else {
+            let answered =
+                |it: &mut _| matches!(it, Question::CaughtUp(on, _) if on.is_done(&self.device));
+            self.questions.extract_if(.., answered).for_each(|it| it.conclude(Ok(())));
+        }
+    }
+}
+
+impl Question {
+    fn lookup(&self) -> Option<LookupId> {
+        match self {
+            Self::Seats(id, ..) | Self::Lookup(id, _) => Some(*id),
+            Self::CaughtUp(..) | Self::Revoke(..) | Self::Name(_) | Self::Fetch(..) => None,
+        }
+    }
+
+    fn fetch(&self) -> Option<FetchId> {
+        if let Self::Fetch(id, _) = self { Some(*id) } else { None }
+    }
+
+    fn is_abandoned(&self) -> bool {
+        match self {
+            Self::Seats(.., reply)
+            | Self::CaughtUp(_, reply)
+            | Self::Revoke(_, reply)
+            | Self::Name(reply) => reply.is_closed(),
+            Self::Lookup(_, reply) => reply.is_closed(),
+            Self::Fetch(_, reply) => reply.is_closed(),
+        }
+    }
+
+    /// Ends it without a listing or a file.
+    fn conclude(self, result: Result<(), Error>) {
+        match self {
+            Self::Seats(.., reply)
+            | Self::CaughtUp(_, reply)
+            | Self::Revoke(_, reply)
+            | Self::Name(reply) => drop(reply.send(result)),
+            Self::Lookup(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
+            Self::Fetch(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
+        }
+    }
+}

@@ -1,0 +1,370 @@
+//! Resuming a shard in which too few replica ids survive to elect a leader, or founding one.
+//!
+//! It is an election that must be unanimous, among ids drawn for the purpose:
+//!
+//! 1. Every node that might hold a committed entry, and is not declared dead, reports that it has
+//!    no leader. The one with the best log asks for the votes of the rest to a term above all of
+//!    theirs.
+//! 2. Each gives up its id, so that no older membership can ever again find a quorum. It syncs the
+//!    term, and reports its new id, its pledge and where its log now ends.
+//! 3. With a pledge from all, and no log better than its own, the recovery candidate leads. Its
+//!    first entry makes the new ids the voters. A node that is known to lack something keeps its
+//!    retired id there, or a placeholder, unless too few others are left, and gets its vote as
+//!    after any restart.
+//!
+//! A committed entry was on a majority of disks, so it is in the best log unless a majority has
+//! been emptied, rolled back or declared dead. That is a majority of the newest list, so no node
+//! summons or pledges until others have had time to introduce a newer one than its own. In case none
+//! can reach it, an old list also [expires](crate::expiry).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::leader::Phase;
+use super::{Replica, tracker};
+use crate::context::Context;
+use crate::ids::{NodeId, ReplicaId};
+use crate::lane::Lane;
+use crate::membership::{Membership, majority};
+use crate::node_list::NodeState;
+use crate::status::ColdStart;
+use crate::wire::{Envelope, Item, Report, ShardItem};
+
+/// A shard that looks able to elect a leader, and has not in this many timeouts, starts cold.
+const TIMEOUT: u32 = 12;
+/// How many timeouts a ballot is given.
+const BALLOT_TIMEOUTS: u32 = 4;
+
+/// A cold start that this replica has pledged to. It is void once the term has passed.
+pub(super) struct Ballot {
+    term: u64,
+    recovery_candidate: ReplicaId,
+    /// No other is to be begun from here until this time.
+    until: Duration,
+    /// Whom the recovery candidate waits for, by the ids that they had.
+    asked_to_vote: Vec<ReplicaId>,
+    founding: bool,
+}
+
+impl Replica {
+    pub(super) fn pledge(&self) -> Option<ReplicaId> {
+        self.ballot
+            .as_ref()
+            .filter(|it| it.term == self.node.raft.term)
+            .map(|it| it.recovery_candidate)
+    }
+
+    pub(crate) fn last_cold_start(&self) -> Duration {
+        self.membership.last_cold_start.unwrap_or_default()
+    }
+
+    pub(crate) fn cold_start_status(&self, context: &Context) -> Option<ColdStart> {
+        let cold =
+            self.leader.is_none() && !context.disk_is_full && self.is_beyond_election(context);
+        cold.then(|| self.muster(context).err().unwrap_or(ColdStart::Resuming))
+    }
+
+    pub(super) fn start_cold(&mut self, context: &mut Context) {
+        if self.leader.is_some() || !self.is_at_rest() {
+            return;
+        }
+        if self.is_stranded(context) {
+            self.election.lack_quorum(context);
+        }
+        // Pledges that come late are as good as any, and a slow disk's always do.
+        self.pursue_ballot(context);
+        if self.leader.is_some() || self.ballot.as_ref().is_some_and(|it| context.awake < it.until)
+        {
+            return;
+        }
+        if !context.has_listened || !self.is_beyond_election(context) {
+            return;
+        }
+        let Ok(reports) = self.muster(context) else { return };
+        // A ballot needs every disk, so like an election it is not begun while one of those is busy.
+        if reports.values().any(|report| report.syncing) {
+            return;
+        }
+        let rank = |node| context.placement.ahead_of(self.shard, node).len();
+        let best = reports.values().max_by_key(|report| {
+            (report.end, std::cmp::Reverse((rank(report.id.node()), report.id)))
+        });
+        if best.is_some_and(|report| report.id == self.id()) {
+            let term = reports.values().map(|report| report.term).max().unwrap_or(0) + 1;
+            let others = reports.values().map(|report| report.id).filter(|id| *id != self.id());
+            let asked_to_vote = others.collect();
+            tracing::info!(shard = self.shard.0, term, "starting cold");
+            let founding = !reports.values().any(|report| report.used);
+            self.retire(term, None, asked_to_vote, founding, context);
+            self.pursue_ballot(context);
+        }
+    }
+
+    fn is_beyond_election(&self, context: &Context) -> bool {
+        let timeout = TIMEOUT * context.config.timing.election_timeout;
+        self.is_stranded(context)
+            || self.election.failing_for(context) >= timeout && !self.can_elect(context)
+    }
+
+    /// Whether the ids still running make a quorum of every membership that they may be going by.
+    /// Only a passing fault then keeps them from electing, and a pledge would give up a vote for good.
+    fn can_elect(&self, context: &Context) -> bool {
+        let running = |id| self.end_of(id, context).is_some();
+        let voters = self.election.reports(context).filter(|it| self.membership.contains(it.id));
+        let commit = voters.map(|it| it.commit.index).fold(self.state.commit, u64::min);
+        self.log().memberships_from(commit).all(|it| it.has_quorum(running))
+    }
+
+    /// Whether the ids still running make no quorum of any membership that could be in force.
+    fn is_stranded(&self, context: &Context) -> bool {
+        let running = |id| self.end_of(id, context).is_some();
+        !self.log().memberships_from(self.state.commit).any(|it| it.has_quorum(running))
+    }
+
+    /// Whether Raft could be restarted from the log without losing anything.
+    fn is_at_rest(&self) -> bool {
+        !self.dirty && self.writes.is_idle()
+    }
+
+    /// How much of this log anyone knows to be committed. A node that was removed by its last
+    /// entries may have been switched off on another's word.
+    fn known_commit(&self, context: &Context) -> u64 {
+        let (log, own) = (self.log(), self.state.commit);
+        let shares = |Report { commit, lineage, .. }: &&Report| {
+            (own..=self.end().index).contains(&commit.index)
+                && log.term_at(commit.index) == commit.term
+                && log.membership_at(commit.index).lineage == *lineage
+        };
+        self.election.reports(context).filter(shares).map(|it| it.commit.index).fold(own, u64::max)
+    }
+
+    /// The nodes that an operator has declared dead, whether or not the list shows it yet.
+    fn dead(&self, context: &Context) -> BTreeSet<NodeId> {
+        let node_list = &context.node_list;
+        let mut dead = BTreeSet::from_iter(context.declared_dead());
+        dead.extend(self.election.reports(context).flat_map(|report| &report.dead));
+        dead.extend(
+            node_list.nodes.keys().filter(|id| node_list.standing(**id) == Some(NodeState::Dead)),
+        );
+        dead
+    }
+
+    /// The reports of every node that a cold start must wait for, this one included.
+    fn muster(&self, context: &Context) -> Result<BTreeMap<NodeId, Report>, ColdStart> {
+        if context.is_outnumbered() {
+            return Err(ColdStart::Foreign(context.rivals()));
+        }
+        let (own, node_list, dead) =
+            (self.own_report(context), &context.node_list, self.dead(context));
+
+        // The configured nodes count too, in case all that this log knows of were rolled back.
+        let configured =
+            context.config.nodes.iter().filter(|it| node_list.standing(it.id).is_none());
+        let memberships = self.log().memberships_from(self.known_commit(context));
+        let voters = memberships.clone().flat_map(|it| it.replicas().map(ReplicaId::node));
+        let listed =
+            node_list.members().chain(configured).map(|node| node.id).chain(context.claimants());
+        let awaited: BTreeSet<_> = voters.chain(listed).chain([context.config.id]).collect();
+
+        let (mut reports, mut missing) = (BTreeMap::new(), Vec::new());
+        for &node in awaited.difference(&dead) {
+            let is_own = node == context.config.id;
+            match if is_own { Some(&own) } else { self.election.report(node, context) } {
+                Some(report) => drop(reports.insert(node, report.clone())),
+                None => missing.push(node),
+            }
+        }
+        if !missing.is_empty() {
+            return Err(ColdStart::Missing(missing));
+        }
+
+        let lineages = || reports.values().map(|it| it.lineage).filter(|lineage| *lineage != 0);
+        let lineage = if own.lineage != 0 { Some(own.lineage) } else { lineages().next() };
+        let foreign =
+            reports.iter().filter(|(_, it)| it.lineage != 0 && Some(it.lineage) != lineage);
+        let foreign: Vec<_> = foreign.map(|(node, _)| *node).collect();
+        if !foreign.is_empty() {
+            return Err(ColdStart::Foreign(foreign));
+        }
+        if !context.config.may_found && reports.values().all(|report| report.end.index == 0) {
+            return Err(ColdStart::Unfounded);
+        }
+
+        // Every founder's disk was marked as whole before the first entry was made.
+        if reports.values().any(|report| report.end.index > 0) {
+            let voters = memberships.clone().map(|it| it.established()).find(|it| !it.is_empty());
+            let holders = voters.map_or(awaited, |all| all.iter().map(|id| id.node()).collect());
+            let nodes = || holders.iter().copied();
+            let is_empty = |node: &NodeId| reports.get(node).is_some_and(|report| !report.whole);
+            // A node that has only had a placeholder has acknowledged nothing that it could lose.
+            let has_voted = |node: &NodeId| {
+                let mut ids = memberships.clone().flat_map(|it| it.replicas());
+                voters.is_none()
+                    || ids.any(|id| id.node() == *node && id != ReplicaId::placeholder(*node))
+            };
+            let emptied: Vec<_> = nodes().filter(is_empty).filter(has_voted).collect();
+            let lost = emptied.len() + nodes().filter(|node| dead.contains(node)).count();
+            if !emptied.is_empty() && lost >= majority(holders.len()) {
+                return Err(ColdStart::Emptied(emptied));
+            }
+        }
+        if context.expiry.has_expired(node_list) {
+            return Err(ColdStart::Expired);
+        }
+        Ok(reports)
+    }
+
+    pub(super) fn handle_recovery_vote_request(
+        &mut self,
+        vote_request: Envelope,
+        founding: bool,
+        context: &mut Context,
+    ) {
+        self.advance(context);
+        let current = vote_request.to == self.id() && vote_request.term > self.node.raft.term;
+        let dead = self.dead(context);
+        let is_free = context.has_listened
+            && !context.is_outnumbered()
+            && context.claimants().all(|node| dead.contains(&node));
+        if current && is_free && self.leader.is_none() && self.is_at_rest() {
+            self.retire(vote_request.term, Some(vote_request.from), Vec::new(), founding, context);
+        }
+    }
+
+    /// Gives up this replica's id for a new one, pledged to `recovery_candidate` or else to itself.
+    fn retire(
+        &mut self,
+        term: u64,
+        recovery_candidate: Option<ReplicaId>,
+        asked_to_vote: Vec<ReplicaId>,
+        founding: bool,
+        context: &mut Context,
+    ) {
+        let id = ReplicaId::fresh(context.config.id, &mut context.rng);
+        self.state.term = term;
+        self.state.whole |= founding;
+        self.writes.next();
+        self.restart(id, self.log().membership_at(self.applied).clone());
+        let timeout = context.config.timing.election_timeout;
+        let until = context.awake + BALLOT_TIMEOUTS * timeout + context.jitter(timeout);
+        self.ballot = Some(Ballot {
+            term,
+            recovery_candidate: recovery_candidate.unwrap_or(id),
+            until,
+            asked_to_vote,
+            founding,
+        });
+    }
+
+    fn restart(&mut self, id: ReplicaId, membership: Arc<Membership>) {
+        let log = self.node.mut_store().take();
+        self.node = tracker::start(id, log, self.state, self.applied, &membership);
+        self.membership = membership;
+        self.dirty = true;
+    }
+
+    /// A planted bug: takes the id that this replica had before its node restarted.
+    #[cfg(feature = "sim")]
+    pub(crate) fn impersonate(&mut self, former: &Self) {
+        self.restart(former.id(), self.membership.clone());
+    }
+
+    /// Asks for the votes of those who have not pledged, or takes over if all have.
+    fn pursue_ballot(&mut self, context: &mut Context) {
+        let Some(ballot) = self.ballot.as_ref().filter(|_| self.pledge() == Some(self.id())) else {
+            return;
+        };
+        let (mut pledged, mut sound) = (BTreeSet::from([self.id()]), BTreeSet::from([self.id()]));
+        for &to in &ballot.asked_to_vote {
+            let report = self.election.report(to.node(), context);
+            match report.filter(|it| it.pledge == Some(self.id()) && it.term == ballot.term) {
+                Some(report) if report.end > self.end() => return,
+                Some(report) => {
+                    pledged.insert(report.id);
+                    sound.extend((report.whole && !report.lacking).then_some(report.id));
+                }
+                None => {
+                    let envelope = Envelope { from: self.id(), to, term: ballot.term };
+                    let vote_request =
+                        ShardItem::RecoveryVoteRequest { envelope, founding: ballot.founding };
+                    if let Some(outbox) = context.outbox(to.node(), Lane::Log) {
+                        outbox.push(&Item::Replica(self.shard, vote_request));
+                    }
+                }
+            }
+        }
+        // A newer list may have come since the ballot began.
+        let dead = self.dead(context);
+        let is_counted = |node| dead.contains(&node) || pledged.iter().any(|id| id.node() == node);
+        let unanimous = pledged.len() > ballot.asked_to_vote.len()
+            && context.node_list.members().all(|node| is_counted(node.id));
+        if unanimous && self.is_at_rest() {
+            self.take_over(pledged, sound, context);
+        }
+    }
+
+    /// `sound` is `pledged`, but without the nodes that had better not vote yet.
+    fn take_over(
+        &mut self,
+        pledged: BTreeSet<ReplicaId>,
+        sound: BTreeSet<ReplicaId>,
+        context: &mut Context,
+    ) {
+        let last = self.log().membership_at(self.end().index);
+        let (mut node_list, mut lineage) = (last.node_list.clone(), last.lineage);
+        if lineage == 0 {
+            (node_list, lineage) = (context.node_list.clone(), context.rng.u64(1..));
+            // Only shard 0 makes versions of the list. The others will take up its first.
+            if self.shard.0 == 0 && node_list.version == 0 {
+                (node_list.version, node_list.lineage) = (1, lineage);
+                context.expiry.renew(&mut node_list);
+            }
+        }
+        let newest =
+            if context.node_list.succeeds(&node_list) { &context.node_list } else { &node_list };
+        let dead = self.dead(context);
+        let listed = BTreeSet::from_iter(newest.voters().filter(|node| !dead.contains(node)));
+        let with_self = &listed | &[context.config.id].into();
+        let [incoming, outgoing] = [&last.voters, &last.outgoing]
+            .map(|voters| BTreeSet::from_iter(voters.iter().map(|id| id.node())));
+        let voters_on = |nodes: &BTreeSet<NodeId>, ids: &BTreeSet<ReplicaId>| {
+            let voter = |node: &NodeId| ids.iter().copied().find(|id| id.node() == *node);
+            let voter = |node| voter(node).unwrap_or_else(|| last.voter_or_placeholder(*node));
+            BTreeSet::from_iter(nodes.iter().map(voter))
+        };
+        // The voters are the nodes of one list, the newest that can do without unsound ones.
+        let lists = [&listed, &incoming, &outgoing, &with_self];
+        let voters = lists.into_iter().map(|nodes| voters_on(nodes, &sound)).find(|voters| {
+            voters.contains(&self.id())
+                && voters.intersection(&sound).count() >= majority(voters.len())
+        });
+        let voters = voters.unwrap_or_else(|| voters_on(&with_self, &pledged));
+        // Neither a founding nor the first start after an upgrade from format 6 is suspected.
+        let is_suspect = context.expiry.is_on() && last.last_cold_start.is_some();
+        let last_cold_start = is_suspect.then(|| context.expiry.now());
+        let is_dated = context.expiry.is_on() && last.lineage == 0;
+        let founded_at = if is_dated { context.expiry.now() } else { last.founded_at };
+        let membership = Membership {
+            voters,
+            node_list,
+            lineage,
+            cold: true,
+            last_cold_start,
+            founded_at,
+            ..Default::default()
+        };
+        let entry = membership.to_entry();
+
+        // The pledges were this term's election, so Raft is only walked through the motions.
+        self.ballot = None;
+        self.restart(self.id(), Arc::new(membership));
+        self.node.raft.term -= 1;
+        self.node.raft.become_candidate();
+        self.node.raft.become_leader();
+        self.observe_role(context);
+        let index = self.append(entry);
+        self.node.raft.pending_conf_index = index;
+        self.set_phase(Phase::Opening(index), context);
+    }
+}

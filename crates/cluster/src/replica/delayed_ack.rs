@@ -1,0 +1,123 @@
+//! How long a replica may put off an append, a sync or an answer, without putting off any commit.
+//!
+//! When a majority takes in a distant region, the leader and its neighbours have a wide-area round
+//! trip in which to sync. Replicas that lie beyond the majority answer too late to matter, however
+//! they hurry. Entries for both can then ride on the notice of an earlier commit, and on a sync
+//! that some other shard needs, and their acknowledgements on a frame that is going anyway.
+
+use std::time::{Duration, Instant};
+
+use super::Replica;
+use crate::context::Context;
+use crate::ids::NodeId;
+
+/// The longest that a sync or an answer is put off, however slow commits are.
+const MOST: Duration = Duration::from_millis(20);
+/// More than the error in timing a round trip and a commit.
+const MARGIN: Duration = Duration::from_millis(3);
+
+/// Times one entry after another, from its arrival here to its commit.
+#[derive(Default)]
+pub(super) struct DelayedAck {
+    timing: Option<(u64, Instant)>,
+    /// Where the log ended when last noted.
+    last: u64,
+    /// The latest first.
+    commit_times: [Duration; 8],
+}
+
+impl DelayedAck {
+    pub(super) fn note(&mut self, last: u64, committed: u64, now: Instant) {
+        if let Some((_, since)) = self.timing.take_if(|(index, _)| *index <= committed) {
+            self.commit_times.rotate_right(1);
+            self.commit_times[0] = now - since;
+        }
+        // The log may have been cut below the entry.
+        self.timing = self.timing.filter(|(index, _)| *index <= last);
+        // An entry that came earlier would seem to commit sooner than it did.
+        if committed < last && self.last < last {
+            self.timing.get_or_insert((last, now));
+        }
+        self.last = last;
+    }
+
+    fn spare(&self) -> Duration {
+        MOST.min(self.commit_times[0] / 4)
+    }
+
+    /// Whether commits have lately been quicker than a replica at this distance could answer. If
+    /// the nearer ones fail or falter, one slow commit ends that.
+    fn is_beyond_the_majority(&self, distance: Duration) -> bool {
+        self.commit_times[..2].iter().all(|time| *time + MARGIN < distance)
+    }
+}
+
+impl Replica {
+    /// When entries that arrive now should be written, or those just written be acknowledged.
+    ///
+    /// Each spends only a quarter of the commit time. So where these replicas are a majority
+    /// themselves, and their own delay is what they time, it dies away.
+    pub(super) fn ack_deadline(&self, context: &Context) -> Instant {
+        let may_delay_ack =
+            self.leader.is_some_and(|leader| self.may_delay_ack_with(leader, context));
+        context.now + if may_delay_ack { self.delayed_ack.spare() } else { Duration::ZERO }
+    }
+
+    /// When a leader should send a follower the entries that are new now. It spends half as much.
+    pub(super) fn append_due(&self, follower: NodeId, context: &Context) -> Instant {
+        let may_delay_ack = self.may_delay_ack_with(follower, context);
+        context.now + if may_delay_ack { self.delayed_ack.spare() / 2 } else { Duration::ZERO }
+    }
+
+    /// What most recent commits took at least, if the shard is led from this region.
+    pub(crate) fn usual_commit_time(&self, context: &Context) -> Option<Duration> {
+        let mut times = self.delayed_ack.commit_times;
+        is_near(self.leader?, context).then(|| *times.select_nth_unstable(2).1)
+    }
+
+    /// Of this node and `other`, one leads.
+    fn may_delay_ack_with(&self, other: NodeId, context: &Context) -> bool {
+        let distance = || context.peers.get(&other)?.distance();
+        is_near(other, context)
+            || distance().is_some_and(|it| self.delayed_ack.is_beyond_the_majority(it))
+    }
+}
+
+fn is_near(node: NodeId, context: &Context) -> bool {
+    let region = |node| context.node_list.nodes.get(&node).map(|(node, _)| &node.region);
+    region(node) == region(context.config.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_far_replica_idles_only_while_commits_do_without_it() {
+        let (mut delayed_ack, start, ms) =
+            (DelayedAck::default(), Instant::now(), Duration::from_millis);
+        let mut index = 0;
+        let mut commit = |took_ms| {
+            index += 1;
+            delayed_ack.note(index, index - 1, start);
+            delayed_ack.note(index, index, start + ms(took_ms));
+            [70, 80].map(|distance| delayed_ack.is_beyond_the_majority(ms(distance)))
+        };
+        assert_eq!(commit(72), [false, true]);
+        assert_eq!(commit(60), [false, true], "one entry that came late proves nothing");
+        assert_eq!(commit(116), [false, false], "the nearer region has failed");
+        assert_eq!([commit(82), commit(82), commit(72)], [[false, false]; 3]);
+        assert_eq!(commit(72), [false, true], "it is back");
+    }
+
+    #[test]
+    fn an_entry_that_came_while_another_was_timed_makes_no_commit_look_quick() {
+        let (mut delayed_ack, start, ms) =
+            (DelayedAck::default(), Instant::now(), Duration::from_millis);
+        // One comes every 50 ms, and each takes 72.
+        for at in 0..1000 {
+            delayed_ack.note(at / 50 + 1, (at + 28).saturating_sub(50) / 50, start + ms(at));
+        }
+        assert_eq!(delayed_ack.commit_times, [ms(72); 8]);
+    }
+}

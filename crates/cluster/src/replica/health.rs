@@ -1,0 +1,104 @@
+//! How up to date a replica is, and what it can tell an operator.
+
+use std::time::Instant;
+
+use super::Replica;
+use crate::context::Context;
+use crate::ids::{NodeId, ReplicaId};
+use crate::node_list::NodeList;
+use crate::status::ShardStatus;
+
+/// Measures lag in time: the latest moment as of which everything committed has been applied.
+#[derive(Default)]
+pub(super) struct Freshness {
+    as_of: Option<Instant>,
+    /// A commit index not yet reached, and when it was current.
+    goal: Option<(u64, Instant)>,
+    highest_commit: u64,
+}
+
+impl Freshness {
+    /// `commit` is zero from a leader that does not know yet.
+    pub(super) fn hear_commit(&mut self, leader: NodeId, commit: u64, context: &Context) {
+        let peer = context.peers.get(&leader);
+        if commit > 0 && peer.is_some_and(|it| it.in_touch(context.now, &context.config.timing)) {
+            self.aim(commit, context.now);
+        }
+    }
+
+    pub(super) fn aim(&mut self, commit: u64, now: Instant) {
+        self.goal.get_or_insert((commit, now));
+        self.highest_commit = self.highest_commit.max(commit);
+    }
+
+    pub(super) fn reach(&mut self, applied: u64) {
+        if let Some((_, at)) = self.goal.take_if(|(commit, _)| *commit <= applied) {
+            self.as_of = Some(at);
+        }
+    }
+}
+
+impl Replica {
+    /// Whether this replica has its node's only vote, and was level with a leader after `since`.
+    pub(crate) fn is_current(&self, since: Option<Instant>) -> bool {
+        let id = self.id();
+        let sole = self.membership.replicas().all(|other| other == id || other.node() != id.node());
+        sole && self.membership.voters.contains(&id) && self.freshness.as_of > since
+    }
+
+    /// Whether this replica has no leader while too few others lack one to elect another. That is
+    /// no election: the shard is going on without it.
+    pub(crate) fn is_left_out(&self, context: &Context) -> bool {
+        self.leader.is_none()
+            && self.election.leaderless_for(context) > context.config.timing.election_timeout
+            && !self.membership.has_quorum(|id| self.end_of(id, context).is_some())
+    }
+
+    pub(crate) fn is_voter(&self) -> bool {
+        self.membership.contains(self.id())
+    }
+
+    pub(crate) fn is_founded(&self) -> bool {
+        self.applied > 0
+    }
+
+    /// Whether Raft is going by a membership from before this list.
+    pub(crate) fn predates(&self, node_list: &NodeList) -> bool {
+        node_list.succeeds(&self.membership.node_list)
+    }
+
+    pub(crate) fn has_quorum_on(&self, nodes: impl Fn(NodeId) -> bool) -> bool {
+        self.membership.has_quorum(|id| nodes(id.node()))
+    }
+
+    /// Whether the node has a vote in a membership that is, or may come to be, in force, even after a
+    /// restart: the operator switches a node off when this is false.
+    pub(crate) fn has_voter_on(&self, node: NodeId) -> bool {
+        self.log().memberships_from(self.writes.durable().commit).any(|it| it.has_voter_on(node))
+    }
+
+    /// A node that is live but has restarted is no help until it serves again.
+    pub(crate) fn spare_nodes(&self, context: &Context) -> i32 {
+        self.membership.spare(|id: ReplicaId| match id.node() {
+            node if node == context.config.id => id == self.id(),
+            node => context.peers.get(&node).is_some_and(|peer| peer.is_current()),
+        })
+    }
+
+    pub(crate) fn status(&self) -> ShardStatus {
+        ShardStatus {
+            shard: self.shard,
+            leader: self.leader,
+            term: self.node.raft.term,
+            voter: self.is_voter(),
+            first_index: self.log().base() + 1,
+            last_index: self.logged(),
+            applied: self.delivered,
+            lag: self
+                .freshness
+                .highest_commit
+                .max(self.state.commit)
+                .saturating_sub(self.delivered),
+        }
+    }
+}

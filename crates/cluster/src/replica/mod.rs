@@ -1,0 +1,276 @@
+//! This node's replica of one shard: a Raft node, and the rules around it.
+//!
+//! Raft's own timers are never ticked, and its configuration is only ever set to match a
+//! [`Membership`] from the log. The parts:
+//!
+//! - `ready`: what Raft has decided becomes writes, messages and events, in a safe order;
+//! - `delayed_ack`: how long a write or an acknowledgement can wait;
+//! - `election`: giving up on a leader, and standing in turn;
+//! - `cold_start`: resuming when no election can be won;
+//! - `leader`, `replication`, `reconfiguration`: leading, feeding followers, and changing who votes
+//!   and who leads;
+//! - `lease`: for how long a leader can rule out a successor;
+//! - `snapshot`: saving, sending and installing snapshots, and trimming;
+//! - `health`: how up to date this replica is;
+//! - `backports`: fixes that the `raft` crate has yet to release.
+
+mod backports;
+mod cold_start;
+mod delayed_ack;
+mod election;
+mod health;
+mod leader;
+mod lease;
+mod ready;
+mod reconfiguration;
+mod replication;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+mod tracker;
+
+use std::sync::Arc;
+
+use raft::RawNode;
+use raft::eraftpb::{Message, MessageType};
+
+use self::cold_start::Ballot;
+use self::delayed_ack::DelayedAck;
+use self::election::Election;
+use self::health::Freshness;
+use self::leader::Leadership;
+pub use self::leader::{MAX_ENTRY_BYTES, ProposeError};
+use self::ready::Writes;
+use self::snapshot::Snapshots;
+use crate::context::Context;
+use crate::event::Event;
+use crate::ids::{NodeId, ReplicaId, ShardId};
+use crate::log::Log;
+use crate::membership::Membership;
+use crate::storage::{DiskError, LogReader, ShardState, StoredShard};
+use crate::wire::{Position, ShardItem};
+
+pub(crate) struct Replica {
+    shard: ShardId,
+    node: RawNode<Log>,
+    /// The id that it took over from an earlier process, if any.
+    kept: Option<ReplicaId>,
+    /// As of the last `Ready`, so never ahead of the entries given to `writes`.
+    state: ShardState,
+    /// How far Raft has applied, which is never beyond what is durable here.
+    applied: u64,
+    /// How far the application has been given entries, which may be further, or less far if it
+    /// has no room for them.
+    delivered: u64,
+    /// How many more bytes of entries it will take. The last entry may overdraw this.
+    pub(crate) delivery_credit: usize,
+    /// The membership that Raft is going by.
+    membership: Arc<Membership>,
+    /// Whether there has been input since the last `advance`.
+    dirty: bool,
+    writes: Writes,
+    delayed_ack: DelayedAck,
+    snapshots: Snapshots,
+    election: Election,
+    ballot: Option<Ballot>,
+    leadership: Option<Leadership>,
+    /// How many `Leading` events the application has yet to poll.
+    unpolled_leadings: usize,
+    /// The leader that the application was last told of.
+    leader: Option<NodeId>,
+    freshness: Freshness,
+    /// The term and the stamp of the last heartbeat, for the answer to repeat.
+    echo: (u64, u64),
+}
+
+impl Replica {
+    /// Starts from what the disk holds, under a new id that has no vote, unless a restart marker
+    /// vouches for a `former` one that has.
+    pub(crate) fn recover(
+        shard: ShardId,
+        stored: StoredShard,
+        former: Option<ReplicaId>,
+        reader: Arc<dyn LogReader>,
+        context: &mut Context,
+    ) -> Result<Self, DiskError> {
+        let StoredShard { mut state, snapshot, last_index } = stored;
+        let mut log = Log::empty(shard, reader);
+        let snapshot = snapshot.map(|(meta, snapshot)| {
+            log.install(&meta);
+            context.events.push_back(Event::Restore { shard, index: meta.index, snapshot });
+            meta
+        });
+        log.scan(last_index)?;
+        let applied = log.base();
+        if state.commit > last_index.max(applied) {
+            return Err(DiskError::Damaged(format!("shard {shard} lacks committed entries")));
+        }
+        state.commit = state.commit.max(applied);
+        context.learn(&log.membership_at(state.commit).node_list);
+        let founded_at = log.memberships_from(state.commit).map(|it| it.founded_at);
+        context.expiry.founded_at = founded_at.fold(context.expiry.founded_at, Ord::max);
+
+        // A learner has nothing to keep, and must show afresh that it is complete.
+        let votes = |id: &ReplicaId| log.memberships_from(state.commit).any(|it| it.contains(*id));
+        let kept = former.filter(|id| id.node() == context.config.id).filter(votes);
+        let id = kept.unwrap_or_else(|| ReplicaId::fresh(context.config.id, &mut context.rng));
+        let membership = log.membership_at(applied).clone();
+        let mut recovered = Self {
+            shard,
+            kept,
+            node: tracker::start(id, log, state, applied, &membership),
+            state,
+            applied,
+            delivered: applied,
+            delivery_credit: usize::MAX,
+            membership,
+            dirty: true,
+            writes: Writes::new(state),
+            delayed_ack: DelayedAck::default(),
+            snapshots: Snapshots::new(snapshot, context),
+            election: Election::default(),
+            ballot: None,
+            leadership: None,
+            unpolled_leadings: 0,
+            leader: None,
+            freshness: Freshness::default(),
+            echo: (0, 0),
+        };
+        if kept.is_some() {
+            // It may have voted in this term, and votes are not written down.
+            recovered.node.raft.vote = id.0;
+            recovered.follow_membership(context);
+        }
+        Ok(recovered)
+    }
+
+    pub(crate) fn leader(&self) -> Option<NodeId> {
+        self.leader
+    }
+
+    pub(crate) fn handle(&mut self, from: NodeId, item: ShardItem, context: &mut Context) {
+        match item {
+            ShardItem::Raft(message) => self.step(message, context),
+            ShardItem::Commit(Position { term, index }) => {
+                if self.leader == Some(from) {
+                    self.dirty |= self.node.raft.raft_log.maybe_commit(index, term);
+                }
+            }
+            ShardItem::Report(report) => {
+                self.take_on(&report, context);
+                self.hear_report(report, context);
+            }
+            ShardItem::RecoveryVoteRequest { envelope, founding } => {
+                self.handle_recovery_vote_request(envelope, founding, context)
+            }
+            ShardItem::Snapshot(envelope, meta, data) => {
+                self.receive_snapshot(envelope, meta, data, context);
+            }
+        }
+    }
+
+    /// Does whatever goes by the clock.
+    pub(crate) fn beat(&mut self, context: &mut Context) {
+        self.advance(context);
+        self.trim(context);
+        if context.disk_is_full {
+            // No election has been tried meanwhile, so none has failed.
+            return self.election.lack_quorum(context);
+        }
+        if self.leadership.is_some() {
+            self.lead(context);
+        } else {
+            self.watch_leader(context);
+        }
+        if self.leader.is_none() {
+            self.stand_in_turn(context);
+            self.start_cold(context);
+            self.broadcast_report(context);
+        }
+    }
+
+    fn step(&mut self, message: Message, context: &mut Context) {
+        // This is what keeps a restarted node from voting or answering for its former self.
+        if message.to != self.id().0 {
+            return;
+        }
+        let log = &self.node.raft.raft_log;
+        let installing = log.applied + 1 < log.first_index();
+        let (kind, from) = (message.msg_type, ReplicaId(message.from));
+        if kind == MessageType::MsgTimeoutNow
+            && (installing || backports::campaign_would_read_disk(&self.node))
+        {
+            return;
+        }
+        // Only a machine that was put back with its memory can come to this. Halting ends the
+        // restart marker.
+        let forgot = kind == MessageType::MsgHeartbeat
+            && message.term >= self.node.raft.term
+            && message.commit > log.last_index();
+        if forgot && self.kept == Some(self.id()) {
+            let error = format!("shard {} lacks entries that it acknowledged", self.shard);
+            return self.halt(DiskError::Damaged(error), context);
+        }
+        let (term, index, caught_up) = (message.term, message.index, message.log_term > 0);
+        // Raft uses this field only in elections. In a heartbeat and its answer it is the lease's stamp.
+        let stamp = message.commit_term;
+        // The only error is an answer from a replica that is no longer a member.
+        let _ = self.node.step(message);
+        if kind == MessageType::MsgAppendResponse {
+            backports::keep_next_above_matched(&mut self.node, from);
+        }
+        self.dirty = true;
+        self.observe_role(context);
+        if term == self.node.raft.term {
+            self.hear_follower(from, context);
+            if kind == MessageType::MsgHeartbeatResponse {
+                self.note_answer(from, index > 0, stamp);
+            }
+            if self.node.raft.leader_id == from.0 {
+                self.election.hear_leader(context);
+                if kind == MessageType::MsgHeartbeat {
+                    self.echo = (term, stamp);
+                    self.freshness.hear_commit(from.node(), index, context);
+                    if caught_up {
+                        self.become_whole();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Catches up with a change in who leads. Must follow anything that could cause one, so that
+    /// `NotLeading` comes before any other leader's entries.
+    fn observe_role(&mut self, context: &mut Context) {
+        let raft = &self.node.raft;
+        let leads_in = (raft.leader_id == raft.id).then_some(raft.term);
+        if self.leadership.as_ref().map(Leadership::term) != leads_in {
+            self.end_leadership(context);
+            if leads_in.is_some() {
+                self.begin_leadership(context);
+            }
+        }
+        let id = self.node.raft.leader_id;
+        let node = (id != raft::INVALID_ID).then(|| ReplicaId(id).node());
+        if node != self.leader {
+            if node.is_none() {
+                self.election.lose_leader(context);
+            }
+            self.leader = node;
+            context.events.push_back(Event::LeaderChanged { shard: self.shard, node });
+        }
+    }
+
+    pub(crate) fn id(&self) -> ReplicaId {
+        ReplicaId(self.node.raft.id)
+    }
+
+    fn log(&self) -> &Log {
+        self.node.store()
+    }
+
+    fn end(&self) -> Position {
+        let log = &self.node.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+}

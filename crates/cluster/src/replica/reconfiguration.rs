@@ -1,0 +1,161 @@
+//! How a leader changes who votes, and passes leadership on.
+//!
+//! One rule covers restarts, new nodes and removals: each voting node's vote belongs to its replica that
+//! has caught up with where the log ended on its arrival, once that is complete. Every change of voters goes through joint consensus.
+//!
+//! The voting nodes are always those of one list. A mixture of the old list and the new, such as the
+//! nodes that are on both, would not outlast a minority of either.
+
+use std::collections::BTreeSet;
+
+use super::Replica;
+use super::leader::Phase;
+use crate::context::Context;
+use crate::ids::{NodeId, ReplicaId};
+use crate::membership::Membership;
+use crate::node_list::NodeList;
+use crate::request::Request;
+
+impl Replica {
+    /// Records a request in the list of nodes, unless it is void. For shard 0 only.
+    pub(crate) fn change_node_list(&mut self, request: &Request, context: &mut Context) {
+        // Recording a request that names a version still to come would not settle it.
+        if request.since <= context.node_list.version || request.is_death() {
+            self.replace_node_list(|node_list| request.apply(node_list).ok()?, context);
+        }
+    }
+
+    /// Completes the changes that the list now shows. For shard 0 only.
+    pub(crate) fn complete_node_list(&mut self, context: &mut Context) {
+        // Until the votes follow, a minority of the new list may be a majority of the voters.
+        let next = context.node_list.completed();
+        if next.is_some_and(|next| self.voters_on(next.voters()).is_some())
+            && context.expiry.completion_delay(&context.node_list).is_zero()
+        {
+            self.replace_node_list(NodeList::completed, context);
+        }
+    }
+
+    /// Proposes the version after the newest, if this replica leads. For shard 0 only.
+    pub(crate) fn replace_node_list(
+        &mut self,
+        next: impl FnOnce(&NodeList) -> Option<NodeList>,
+        context: &mut Context,
+    ) {
+        if self.is_steady()
+            && self.membership.node_list.version == context.node_list.version
+            && let Some(next) = next(&self.membership.node_list)
+        {
+            self.change_voters(Some(next), context);
+        }
+    }
+
+    /// Proposes the next membership, if one is called for and the last has been applied.
+    pub(super) fn change_voters(&mut self, node_list: Option<NodeList>, context: &mut Context) {
+        if !self.is_steady() {
+            return;
+        }
+        let current = &*self.membership;
+        let mut next = Membership { outgoing: BTreeSet::new(), cold: false, ..current.clone() };
+        if !current.is_joint() {
+            if context.node_list.succeeds(&next.node_list) {
+                next.node_list = context.node_list.clone();
+            }
+            if let Some(node_list) = node_list {
+                next.node_list = node_list;
+            }
+            if self.shard.0 == 0 {
+                context.expiry.renew(&mut next.node_list);
+            }
+            let voters = self.rightful_voters(context);
+            if voters != current.voters {
+                (next.voters, next.outgoing) = (voters, current.voters.clone());
+            }
+        }
+        let differs = current.is_joint() || next.is_joint() || next.node_list != current.node_list;
+        // A leader on its way out leaves the last step to its successor.
+        if differs && next.contains(self.id()) {
+            self.node.raft.pending_conf_index = self.append(next.to_entry());
+        }
+    }
+
+    /// Goes by a committed list of nodes, since a proposed one may come to nothing. The nodes that
+    /// vote now go on doing so until a majority of that list keeps up.
+    fn rightful_voters(&self, context: &Context) -> BTreeSet<ReplicaId> {
+        let own = &self.membership.node_list;
+        let node_list = if context.node_list.succeeds(own) { &context.node_list } else { own };
+        // On the same nodes only dead ids are replaced, which can cost no quorum.
+        let present = self.membership.voters.iter().map(|id| self.voter_on(id.node()));
+        self.voters_on(node_list.voters()).unwrap_or_else(|| present.collect())
+    }
+
+    /// A vote that is slow is better than none, and under load a replica may never draw level.
+    fn voter_on(&self, node: NodeId) -> ReplicaId {
+        match self.leadership.as_ref().and_then(|all| all.followers.get(&node)) {
+            _ if node == self.id().node() => self.id(),
+            Some(follower) if follower.complete && follower.caught_up => follower.id,
+            _ => self.membership.voter_or_placeholder(node),
+        }
+    }
+
+    /// A voter for each of these nodes, unless too few of them keep up to commit anything, which
+    /// would leave the shard stuck while joint.
+    fn voters_on(&self, nodes: impl Iterator<Item = NodeId>) -> Option<BTreeSet<ReplicaId>> {
+        self.leadership.as_ref()?;
+        let voters = nodes.map(|node| self.voter_on(node)).collect();
+        let proposed = Membership { voters, ..Membership::default() };
+        proposed
+            .has_quorum(|id| id == self.id() || self.is_keeping_up(id))
+            .then_some(proposed.voters)
+    }
+
+    pub(super) fn is_keeping_up(&self, id: ReplicaId) -> bool {
+        self.follower(id).is_some_and(|follower| follower.keeping_up)
+    }
+
+    /// Whether this leader is open, with no membership in its log still to be applied.
+    fn is_steady(&self) -> bool {
+        matches!(self.phase(), Some(Phase::Open { .. })) && !self.node.raft.has_pending_conf()
+    }
+
+    /// Hands leadership to a better node, if there is one.
+    pub(super) fn pass_on(&mut self, context: &mut Context) {
+        if matches!(self.phase(), Some(Phase::Transferring(until)) if until <= context.awake) {
+            self.node.raft.abort_leader_transfer();
+            self.set_phase(Phase::Opening(self.end().index), context);
+            self.election.back_off(context);
+        }
+        // An application that takes no entries keeps a leader from opening, perhaps for good.
+        let is_held_up = matches!(self.phase(), Some(Phase::Opening(index)) if index <= self.applied)
+            && !self.node.raft.has_pending_conf();
+        if let Some(heir) = self.heir(context).filter(|_| self.is_steady() || is_held_up) {
+            tracing::info!(shard = self.shard.0, to = heir.node().0, "handing over");
+            let until = context.awake + context.config.timing.election_timeout;
+            self.set_phase(Phase::Transferring(until), context);
+            self.node.transfer_leader(heir.0);
+        }
+    }
+
+    fn heir(&self, context: &Context) -> Option<ReplicaId> {
+        if self.election.is_backing_off(context) {
+            return None;
+        }
+        let followers = &self.leadership.as_ref()?.followers;
+        let outgoing = !self.membership.voters.contains(&self.id());
+        // A leader that does not hear another shard's cannot act on what that shard has logged.
+        let must_go = outgoing || context.is_reluctant() || context.is_forsaken;
+        let candidates = match must_go {
+            true => context.placement.order(self.shard),
+            false => context.placement.ahead_of(self.shard, context.config.id),
+        };
+        candidates.iter().find_map(|node| {
+            let (follower, peer) = (followers.get(node)?, context.peers.get(node)?);
+            // The first node of a region to come back must not be given all of the region's shards.
+            let is_first = context.placement.order(self.shard).first() == Some(node);
+            let settled = peer.is_settled(context.now, &context.config.timing)
+                && (is_first || context.is_region_settled(*node));
+            let able = follower.keeping_up && self.membership.voters.contains(&follower.id);
+            (able && (outgoing || settled || must_go && peer.is_fit())).then_some(follower.id)
+        })
+    }
+}

@@ -1,0 +1,216 @@
+//! How a leader feeds its followers, and judges them.
+//!
+//! Entries are not pushed as they are proposed. A follower's link is marked as wanting a frame,
+//! and when that frame is due it pulls one append for everything new, or else a commit notice.
+
+use std::time::Duration;
+
+use raft::ProgressState;
+
+use super::{Replica, tracker};
+use crate::context::Context;
+use crate::ids::{NodeId, ReplicaId};
+use crate::lane::Lane;
+use crate::wire::{Item, Position, Report, ShardItem};
+
+/// Bounds what one lagging shard can put ahead of the others, each tick.
+const APPENDS_PER_FRAME: usize = 2;
+/// For how many election timeouts a silent follower is expected back.
+const STRAGGLING_TIMEOUTS: u32 = 5;
+
+pub(super) struct Follower {
+    pub(super) id: ReplicaId,
+    heard: Duration,
+    /// Whether it has ever answered this leader.
+    answered: bool,
+    told_commit: u64,
+    /// The stamp of the latest heartbeat that it has answered.
+    pub(super) echo: u64,
+    /// Where the log ended when the follower last caught up, and when that was.
+    goal: (u64, Duration),
+    /// Whether it reached its last goal promptly, and still answers. The first goal is the end of
+    /// the log when it was taken on, which covers all that its node's former ids acknowledged.
+    pub(super) keeping_up: bool,
+    /// Whether it has reached its first goal, however slowly.
+    pub(super) caught_up: bool,
+    /// Whether it has said that its node is [complete](crate::Completeness), and that its disk is
+    /// marked as whole. A cold start takes a voter without that mark for one that was emptied.
+    pub(super) complete: bool,
+    /// No snapshot is to be sent before this time.
+    pub(super) snapshot_after: Duration,
+    /// The index of the last snapshot sent to it.
+    pub(super) snapshot_sent: u64,
+}
+
+impl Follower {
+    fn new(id: ReplicaId, end: u64, now: Duration) -> Self {
+        let goal = (end, now);
+        Self {
+            id,
+            heard: now,
+            answered: false,
+            told_commit: 0,
+            echo: 0,
+            goal,
+            keeping_up: false,
+            caught_up: false,
+            complete: false,
+            snapshot_after: now,
+            snapshot_sent: 0,
+        }
+    }
+
+    /// A follower answers a heartbeat with its own next node heartbeat, so allow two more for that.
+    pub(super) fn is_present(&self, context: &Context) -> bool {
+        let timing = &context.config.timing;
+        context.awake < self.heard + timing.election_timeout + 2 * timing.heartbeat
+    }
+
+    /// Whether it has only lately ceased to be present.
+    pub(super) fn is_straggling(&self, context: &Context) -> bool {
+        let timeout = STRAGGLING_TIMEOUTS * context.config.timing.election_timeout;
+        self.answered && !self.is_present(context) && context.awake < self.heard + timeout
+    }
+}
+
+impl Replica {
+    pub(super) fn follower(&self, id: ReplicaId) -> Option<&Follower> {
+        self.leadership.as_ref()?.followers.get(&id.node()).filter(|follower| follower.id == id)
+    }
+
+    /// Whether a replica is this one, or a follower that has answered lately.
+    pub(super) fn is_present(&self, id: ReplicaId, context: &Context) -> bool {
+        id == self.id() || self.follower(id).is_some_and(|follower| follower.is_present(context))
+    }
+
+    /// Whichever of a node's ids answered last is its follower. A late report from a dead id may
+    /// have displaced the living one, which still gets heartbeats and so would never report again.
+    pub(super) fn hear_follower(&mut self, id: ReplicaId, context: &Context) {
+        let (raft, now) = (&self.node.raft, context.awake);
+        let Some(leadership) = &mut self.leadership else { return };
+        match leadership.followers.get_mut(&id.node()) {
+            Some(follower) if follower.id == id => {
+                (follower.heard, follower.answered) = (now, true)
+            }
+            Some(follower) if raft.prs().get(id.0).is_some() => {
+                *follower = Follower::new(id, raft.raft_log.last_index(), now)
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn note_answer(&mut self, id: ReplicaId, complete: bool, echo: u64) {
+        let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&id.node()));
+        if let Some(follower) = follower.filter(|follower| follower.id == id) {
+            follower.complete |= complete;
+            follower.echo = follower.echo.max(echo);
+        }
+    }
+
+    /// Brings the followers into line with a new membership.
+    pub(super) fn enlist_voters(&mut self, context: &Context) {
+        let end = self.node.raft.raft_log.last_index();
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership
+            .followers
+            .retain(|_, follower| self.node.raft.prs().get(follower.id.0).is_some());
+        for id in self.membership.replicas().filter(|id| id.node() != context.config.id) {
+            let new = || Follower::new(id, end, context.awake);
+            leadership.followers.entry(id.node()).or_insert_with(new);
+        }
+    }
+
+    /// Starts sending to a replica that reports having no leader, as a learner if it has no vote.
+    pub(super) fn take_on(&mut self, report: &Report, context: &mut Context) {
+        let (id, node) = (report.id, report.id.node());
+        let ours = report.lineage == 0 || report.lineage == self.membership.lineage;
+        let wanted = context.node_list.is_member(node) || self.membership.has_voter_on(node);
+        if self.leadership.is_none() || self.follower(id).is_some() || !ours || !wanted {
+            return;
+        }
+        if self.node.raft.prs().get(id.0).is_none() {
+            // Raft allows no change while joint. The replica will report again.
+            if self.membership.is_joint() {
+                return;
+            }
+            tracker::add_learner(&mut self.node, id);
+        }
+        let follower = Follower::new(id, self.end().index, context.awake);
+        self.leadership.as_mut().map(|leadership| leadership.followers.insert(node, follower));
+        self.dirty = true;
+    }
+
+    pub(super) fn review_followers(&mut self, context: &mut Context) {
+        let (raft, now) = (&self.node.raft, context.awake);
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.followers.retain(|node, follower| {
+            let kept = context.node_list.is_member(*node) || self.membership.has_voter_on(*node);
+            let Some(progress) = raft.prs().get(follower.id.0).filter(|_| kept) else {
+                return false;
+            };
+            let (goal, since) = follower.goal;
+            let prompt = now <= since + context.config.timing.election_timeout;
+            let sound = prompt && follower.is_present(context);
+            if progress.matched >= goal && progress.state == ProgressState::Replicate {
+                (follower.keeping_up, follower.caught_up) = (sound, true);
+                follower.goal = (raft.raft_log.last_index(), now);
+            }
+            follower.keeping_up &= sound;
+            true
+        });
+        self.offer_snapshots(context);
+    }
+
+    /// Whether a follower can be sent entries now.
+    fn lacks_entries(&self, id: ReplicaId) -> bool {
+        let (raft, base) = (&self.node.raft, self.log().base());
+        let sendable = base + 1..=raft.raft_log.last_index();
+        raft.prs().get(id.0).is_some_and(|it| !it.is_paused() && sendable.contains(&it.next_idx))
+    }
+
+    pub(super) fn want_frames(&self, context: &mut Context) {
+        let commit = self.node.raft.raft_log.committed;
+        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
+        for (node, follower) in followers {
+            let due = match follower.told_commit < commit {
+                true => context.now,
+                false if self.lacks_entries(follower.id) => self.append_due(*node, context),
+                false => continue,
+            };
+            if let Some(outbox) = context.outbox(*node, Lane::Log) {
+                outbox.want_by(due);
+            }
+        }
+    }
+
+    /// Queues what `node` should have from this shard in the frame that is about to go.
+    pub(crate) fn fill(&mut self, node: NodeId, context: &mut Context) {
+        let commit = self.node.raft.raft_log.committed;
+        let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&node));
+        let Some(follower) = follower else { return };
+        let (id, told) = (follower.id, std::mem::replace(&mut follower.told_commit, commit));
+
+        let mut appends = 0;
+        self.node.mut_store().sending = true;
+        while appends < APPENDS_PER_FRAME && self.lacks_entries(id) {
+            self.node.raft.send_append(id.0);
+            appends += 1;
+        }
+        self.node.mut_store().sending = false;
+        if let Some(error) = self.log().failure() {
+            return self.halt(error.clone(), context);
+        }
+        for message in std::mem::take(&mut self.node.raft.msgs) {
+            self.dispatch(message, context);
+        }
+
+        let Some(outbox) = context.outbox(node, Lane::Log) else { return };
+        if appends == 0 && told < commit {
+            let position = Position { term: self.log().term_at(commit), index: commit };
+            outbox.push(&Item::Replica(self.shard, ShardItem::Commit(position)));
+        }
+        if self.lacks_entries(id) {
+            outbox.want();
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! One replica, fed by hand with what a simulated network would hardly ever bring about.
+
+use std::num::NonZeroU8;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+use bytes::Bytes;
+use raft::StateRole;
+use raft::eraftpb::{Entry, Message, MessageType};
+
+use super::Replica;
+use crate::config::{Config, Timing};
+use crate::context::Context;
+use crate::ids::{NodeId, ReplicaId, ShardId};
+use crate::membership::Membership;
+use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta, StoredShard};
+
+static DATA: [u8; 1024] = [1; 1024];
+
+/// An endless log, which notes the most entries that were read at once.
+#[derive(Default)]
+struct Reader(AtomicUsize);
+
+impl LogReader for Reader {
+    fn entries(&self, _: ShardId, range: Range<u64>, max: usize) -> Result<Vec<Entry>, DiskError> {
+        let entries = Vec::from_iter(range.map(entry).take(max.div_ceil(DATA.len())));
+        self.0.fetch_max(entries.len(), Relaxed);
+        Ok(entries)
+    }
+}
+
+fn entry(index: u64) -> Entry {
+    Entry { index, term: 1, data: Bytes::from_static(&DATA), ..Entry::default() }
+}
+
+fn voter(node: u16) -> ReplicaId {
+    ReplicaId::from_parts(NodeId(node), 2)
+}
+
+/// From voter 1 to voter 0.
+fn message(msg_type: MessageType, term: u64) -> Message {
+    Message { msg_type, term, from: voter(1).0, to: voter(0).0, ..Message::default() }
+}
+
+/// Voter 0 of three, restarted with its vote, with entries up to `last_index` yet to apply.
+fn restarted(last_index: u64) -> (Replica, Context, Arc<Reader>) {
+    let config = Config {
+        id: NodeId(0),
+        nodes: Vec::new(),
+        homes: vec![String::new()],
+        nodes_per_leader: NonZeroU8::MIN,
+        may_found: false,
+        timing: Timing::default(),
+    };
+    let (mut context, reader) = (Context::new(config, 0, Instant::now()), Arc::<Reader>::default());
+    let voters = (0..3).map(voter).collect();
+    let membership = Arc::new(Membership { voters, lineage: 1, ..Membership::default() });
+    let stored = StoredShard {
+        state: ShardState { term: 1, commit: last_index, whole: true },
+        snapshot: Some((SnapshotMeta { index: 1, term: 1, membership }, Bytes::new())),
+        last_index,
+    };
+    let shard = Replica::recover(ShardId(0), stored, Some(voter(0)), reader.clone(), &mut context);
+    (shard.unwrap(), context, reader)
+}
+
+#[test]
+fn a_handover_does_not_make_a_replaying_replica_read_its_whole_log_at_once() {
+    let (mut shard, mut context, reader) = restarted(50_000);
+    shard.step(message(MessageType::MsgTimeoutNow, 1), &mut context);
+    assert!(reader.0.load(Relaxed) <= 4096, "{:?} entries were read at once", reader.0);
+
+    while shard.has_backlog() {
+        shard.resume();
+        shard.advance(&mut context);
+    }
+    shard.step(message(MessageType::MsgTimeoutNow, 1), &mut context);
+    assert_eq!(shard.node.raft.state, StateRole::Candidate);
+}
+
+#[test]
+fn a_late_rejection_does_not_make_a_leader_probe_below_what_is_matched() {
+    let (mut shard, mut context, _) = restarted(10);
+    shard.node.raft.become_candidate();
+    shard.node.raft.become_leader();
+    let answer = Message { index: 10, ..message(MessageType::MsgAppendResponse, 2) };
+    shard.step(answer.clone(), &mut context);
+    for (index, reject_hint) in [(11, 10), (10, 4)] {
+        shard.step(Message { reject: true, index, reject_hint, ..answer.clone() }, &mut context);
+    }
+    let progress = shard.node.raft.prs().get(voter(1).0).unwrap();
+    assert_eq!((progress.matched, progress.next_idx), (10, 11));
+}
+
+#[test]
+fn a_burst_of_entries_leaves_no_large_buffer() {
+    let (mut shard, mut context, _) = restarted(1);
+    let (append, entries) = (message(MessageType::MsgAppend, 1), (2..50_000).map(entry).collect());
+    shard.step(Message { index: 1, log_term: 1, entries, ..append }, &mut context);
+    shard.advance(&mut context);
+    assert_eq!(shard.logged(), 49_999);
+    assert!(shard.node.raft.raft_log.unstable.entries.capacity() <= 1024);
+}

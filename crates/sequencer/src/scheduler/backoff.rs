@@ -1,0 +1,53 @@
+//! People who were given a turn and made nothing of it, or sent a proposal that was refused.
+//!
+//! The leader cannot tell a slow phone from a vanished or a spiteful one, so it treats them alike.
+//! For a while all the devices of such a person get only turns that nobody else wants, which makes
+//! hogging cost the group one lease however many devices take part. The person's next proper turn
+//! is longer, so that a slow phone gets through in the end.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+
+use crate::owner::Owner;
+
+/// The time in backoff after one wasted turn, after two, and after any more.
+const SPELLS: [Duration; 3] =
+    [Duration::from_secs(1), Duration::from_secs(4), Duration::from_secs(16)];
+/// The most that a lease is stretched.
+const STRETCH: u32 = 4;
+/// Wasted turns are forgiven this long after the last spell.
+const MEMORY: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub(super) struct TurnBackoff {
+    /// How many turns in a row each has wasted, and when its spell ends.
+    spells: HashMap<Owner, (usize, Instant)>,
+}
+
+impl TurnBackoff {
+    /// The person has wasted a turn.
+    pub(super) fn send(&mut self, owner: Owner, now: Instant) {
+        self.spells.retain(|_, (_, until)| now < *until + MEMORY);
+        let (wasted, until) = self.spells.entry(owner).or_insert((0, now));
+        // A turn that nobody else wanted has cost nobody anything.
+        if *until <= now {
+            *until = now + SPELLS[(*wasted).min(SPELLS.len() - 1)];
+            *wasted += 1;
+        }
+    }
+
+    /// The person has used a turn well.
+    pub(super) fn pardon(&mut self, owner: Owner) {
+        self.spells.remove(&owner);
+    }
+
+    pub(super) fn rejoin_priority(&self, owner: Owner, now: Instant) -> bool {
+        self.spells.get(&owner).is_some_and(|(_, until)| now < *until)
+    }
+
+    /// How many times the usual lease this person's next should be.
+    pub(super) fn stretch(&self, owner: Owner) -> u32 {
+        self.spells.get(&owner).map_or(1, |(wasted, _)| STRETCH.min(1 << (*wasted).min(8)))
+    }
+}
