@@ -7,7 +7,7 @@ Found by: the archive's table of losses; by whom is not recorded.
 **How it showed.** In the table of losses, whose log is trimmed at once, a restarted node had its arrival logged every second. Each time the others restored a snapshot, and could vouch for nothing
 until they had listed their disks. Two tests hid this by no longer trimming the log.
 
-**The cause.** A node learned of its [arrival](../crates/archive/src/arrival.rs) only by applying that entry, which it never does if it restores a later snapshot.
+**The cause.** A node learned of its [arrival](../crates/archive/src/replica/arrival.rs) only by applying that entry, which it never does if it restores a later snapshot.
 
 **The fix.** Snapshots carry each node's last arrival.
 

@@ -19,7 +19,7 @@ the reserve. All of those keep their votes, and can return without the segment.
 ## The fix
 
 With d of n nodes absent, a segment lies on n - d disks, so to outlast any f it must need at most n - d - f fragments. No code does better.
-[The rule](../crates/archive/src/redundancy.rs) now holds to that for every listed node, on both lists during a change. The budget may spend k's slack and no more.
+[The rule](../crates/archive/src/planning/redundancy.rs) now holds to that for every listed node, on both lists during a change. The budget may spend k's slack and no more.
 If that does not fit, the disks fill and messages wait. Status, a waiting `replace` or `remove`, and two alerts name `declare-dead` as the way out.
 
 Taking the vote from a node that returns would have lost the same segments in the same events. Declaring nodes dead after a timeout would let a timer decide what cannot be undone.

@@ -16,7 +16,7 @@ count of spare nodes stopped at zero. The alert went only by fragments that a re
 
 ## The fix
 
-Each node's report to a shard's leader now names the oldest 64 segments that it lacks. From those the leader [judges](../crates/archive/src/inventory_poll.rs), segment by segment, whether the voters that are up hold enough,
+Each node's report to a shard's leader now names the oldest 64 segments that it lacks. From those the leader [judges](../crates/archive/src/leader/inventory_poll.rs), segment by segment, whether the voters that are up hold enough,
 whether all nodes that are up hold too little, or whether it cannot tell yet.
 
 - `declare-dead` [waits](../crates/cli/src/admin/holdings.rs) for a verdict that is newer than the question, and wants `--accept-loss` unless history is readable without the nodes that are down.

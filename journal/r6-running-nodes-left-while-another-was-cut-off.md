@@ -14,7 +14,7 @@ A change of the list was allowed once history outlasted a minority that included
 
 ## The fix
 
-A change is [allowed](../crates/archive/src/redundancy.rs) only if the nodes that have reported their fragments outlast a whole minority of the next list, or if it takes away nothing but lost nodes.
+A change is [allowed](../crates/archive/src/planning/redundancy.rs) only if the nodes that have reported their fragments outlast a whole minority of the next list, or if it takes away nothing but lost nodes.
 The second case now also needs enough nodes to read every segment, and no two nodes of the next list may share a row.
 
 While running nodes are leaving, recoding counts no absent node as a holder, so the change still finishes where there is room. Where there is not, `hawser admin remove` refuses, and says to start

@@ -30,7 +30,7 @@ that "any minority" can mean:
 | The second for an hour, then the first (not built) | An hour is too long for a full cluster, and gives up the promise for nothing on an empty one |
 | **The second while it fits; otherwise the smallest k that fits, and at least the first** | |
 
-[`redundancy.rs`](../crates/archive/src/redundancy.rs) is that rule. "Fits" means four fifths of the space that history has on the smallest disk. k never rises above what a whole
+[`redundancy.rs`](../crates/archive/src/planning/redundancy.rs) is that rule. "Fits" means four fifths of the space that history has on the smallest disk. k never rises above what a whole
 list would use or history already has, so a cluster that is merely full refuses writes and gives up nothing.
 
 After 19 are declared dead, a majority is 11, and 39 TB / 11 does not fit. That is the one case in which history cannot last as long as the quorum. It gets k = 13, and

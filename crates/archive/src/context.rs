@@ -6,19 +6,19 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 
 use crate::{
-    budget::Inventory,
     cache::Cache,
-    catalog::Catalog,
     config::Config,
     disk::space::DiskSpace,
-    fragment::{Content, Fragment},
-    ids::{NodeId, SegmentId, ShardId},
-    layout::Manifest,
-    node_list::{Node, NodeList},
+    model::catalog::Catalog,
+    model::fragment::{Content, Fragment},
+    model::ids::{NodeId, SegmentId, ShardId},
+    model::layout::Manifest,
+    model::node_list::{Node, NodeList},
+    model::stamp::Stamp,
+    model::stats::Stats,
     output::Outbox,
+    planning::budget::Inventory,
     shard::Shard,
-    stamp::Stamp,
-    stats::Stats,
     transfer::Transfers,
 };
 

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 
 use crate::{
-    control::Control, format, fragment::Fragment, ids::ShardId, index, message::Message, run,
-    snapshot::Snapshot,
+    model::control::Control, model::format, model::fragment::Fragment, model::ids::ShardId,
+    model::index, model::message::Message, model::run, model::snapshot::Snapshot,
 };
 
 /// Gives the same bytes to each decoder. Any result will do but a panic or a large allocation.

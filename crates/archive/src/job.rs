@@ -5,13 +5,13 @@ use std::{fmt, io};
 use bytes::Bytes;
 
 use crate::{
+    coding::erasure,
     disk::{Disk, Durability},
-    erasure,
-    fragment::{self, Flaw, Fragment},
-    gather::Gathered,
-    ids::{Extent, NodeId, ShardId},
-    message::{Message, Piece},
-    segment::{Build, Built},
+    model::fragment::{self, Flaw, Fragment},
+    model::gather::Gathered,
+    model::ids::{Extent, NodeId, ShardId},
+    model::message::{Message, Piece},
+    model::segment::{Build, Built},
 };
 
 /// Work that may block. Run it once, and give the result to the archive that made it.

@@ -25,59 +25,25 @@
 //! [`Job`], to be run against a [`Disk`] on any thread. Its documentation has the calling contract.
 
 mod archive;
-mod arrival;
-mod blob;
-mod budget;
 mod cache;
-mod catalog;
+mod coding;
 mod config;
 mod context;
-mod control;
-mod coordinator;
-mod deposits;
 mod disk;
-mod erasure;
-mod fetch;
-mod forecast;
-mod format;
-mod fragment;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
-mod gather;
-mod holder;
-mod ids;
-mod index;
-mod inventory_poll;
 mod job;
-mod keeper;
-mod layout;
-mod local_inventory;
-mod locator;
-mod message;
-mod node_list;
+mod leader;
+mod model;
 mod output;
-mod page;
-mod placement;
+mod planning;
 mod rate_limiter;
-mod reads;
-mod redundancy;
-mod repair;
-mod run;
-mod scrub;
-mod segment;
+mod read;
+mod replica;
 mod shard;
-mod share;
-mod snapshot;
-mod stamp;
-mod startup_scrub;
-mod stats;
-mod tail;
 mod transfer;
-mod walk;
 
 pub use archive::Archive;
-pub use blob::{Blob, BlobName};
-pub use budget::{Inventory, space_to_fit};
 pub use config::Config;
 #[cfg(feature = "sim")]
 pub use disk::sim::SimDisk;
@@ -86,16 +52,18 @@ pub use disk::{
     files::FileDisk,
     space::{DiskSpace, SpaceLevel},
 };
-pub use forecast::{Forecast, Obstacle};
-pub use format::{FormatError, VERSION as FORMAT_VERSION};
-pub use ids::{NodeId, ShardId, Stream};
 pub use job::{Done, Job};
-pub use layout::Spreads;
-pub use message::VERSION as DATAGRAM_VERSION;
-pub use node_list::{Node, Role};
+pub use model::blob::{Blob, BlobName};
+pub use model::format::{FormatError, VERSION as FORMAT_VERSION};
+pub use model::ids::{NodeId, ShardId, Stream};
+pub use model::layout::Spreads;
+pub use model::message::VERSION as DATAGRAM_VERSION;
+pub use model::node_list::{Node, Role};
+pub use model::page::{Page, Read, Record, Ticket, Unavailable};
+pub use model::snapshot::Snapshot;
+pub use model::stats::{Health, Readability, Stats};
 pub use output::{Fault, Output};
-pub use page::{Page, Read, Record, Ticket, Unavailable};
-pub use redundancy::fragments_needed;
-pub use share::Share;
-pub use snapshot::Snapshot;
-pub use stats::{Health, Readability, Stats};
+pub use planning::budget::{Inventory, space_to_fit};
+pub use planning::forecast::{Forecast, Obstacle};
+pub use planning::redundancy::fragments_needed;
+pub use replica::share::Share;

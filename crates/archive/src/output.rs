@@ -5,12 +5,12 @@ use std::{collections::VecDeque, io};
 use bytes::Bytes;
 
 use crate::{
-    blob::BlobName,
-    control::Control,
-    ids::{NodeId, ShardId},
     job::{Job, Work},
-    message::Message,
-    page::{Page, Ticket, Unavailable},
+    model::blob::BlobName,
+    model::control::Control,
+    model::ids::{NodeId, ShardId},
+    model::message::Message,
+    model::page::{Page, Ticket, Unavailable},
 };
 
 /// One thing for the host to do or to know.

@@ -13,18 +13,18 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
-    blob::{Blob, Register},
-    catalog::Catalog,
-    ids::{NodeId, SegmentId, ShardId, Stream},
-    index::Index,
     job::Work,
-    layout::Manifest,
+    model::blob::{Blob, Register},
+    model::catalog::Catalog,
+    model::ids::{NodeId, SegmentId, ShardId, Stream},
+    model::index::Index,
+    model::layout::Manifest,
+    model::page::Record,
+    model::segment::{Build, Built, Segment},
+    model::snapshot::{Annex, IndexSlot, Snapshot},
+    model::stats::Stats,
+    model::tail::Tail,
     output::{Fault, Outbox, Output},
-    page::Record,
-    segment::{Build, Built, Segment},
-    snapshot::{Annex, IndexSlot, Snapshot},
-    stats::Stats,
-    tail::Tail,
 };
 
 /// A tail that has been sealed and not yet built.
@@ -47,7 +47,7 @@ pub(crate) struct Shard {
     /// Covers every segment before those in `sealed`.
     index: Arc<Index>,
     built: BTreeMap<u64, Segment>,
-    /// The process of each node whose [arrival](crate::arrival) was logged last.
+    /// The process of each node whose [arrival](crate::replica::arrival) was logged last.
     arrivals: BTreeMap<NodeId, u64>,
 }
 

@@ -15,9 +15,9 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
-    fragment::Fragment,
-    ids::NodeId,
-    message::{Message, Piece},
+    model::fragment::Fragment,
+    model::ids::NodeId,
+    model::message::{Message, Piece},
     output::Outbox,
 };
 
@@ -183,8 +183,8 @@ impl Transfers {
 mod tests {
     use super::*;
     use crate::{
-        fragment::Content,
-        ids::{SegmentId, ShardId},
+        model::fragment::Content,
+        model::ids::{SegmentId, ShardId},
     };
 
     #[test]

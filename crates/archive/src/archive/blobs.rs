@@ -4,12 +4,12 @@ use bytes::Bytes;
 
 use super::Archive;
 use crate::{
-    blob::{Blob, BlobName},
-    fetch::Operation,
-    fragment::Content,
-    ids::{Extent, SegmentId, ShardId},
+    model::blob::{Blob, BlobName},
+    model::fragment::Content,
+    model::ids::{Extent, SegmentId, ShardId},
+    model::page::Unavailable,
     output::Output,
-    page::Unavailable,
+    read::fetch::Operation,
 };
 
 impl Archive {

@@ -17,7 +17,7 @@ use std::{
 };
 
 use super::{Disk, Durability, space::DiskSpace};
-use crate::format::VERSION;
+use crate::model::format::VERSION;
 
 /// A [`Disk`] in a directory of its own.
 #[derive(Debug)]

@@ -1,0 +1,4 @@
+//! The erasure code.
+
+pub(crate) mod erasure;
+pub(crate) mod locator;

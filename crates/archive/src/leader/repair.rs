@@ -1,0 +1,146 @@
+//! Sharing out the work of rebuilding the fragments that a node lacks.
+//!
+//! To rebuild one fragment takes the whole segment, so a node that rebuilt its own disk would have
+//! to read all history. Instead it divides its segments among *helpers*, which the leader names in
+//! each round of its [survey](crate::leader::inventory_poll). All nodes divide them alike and start
+//! from the oldest, so that one helper's read of a segment serves every node that lacks it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use crate::{
+    context::Context,
+    model::format,
+    model::ids::{NodeId, SegmentId, ShardId},
+    model::message::Message,
+    model::stamp::Stamp,
+    replica::holder::Holder,
+    replica::local_inventory::LocalInventory,
+};
+
+/// The most segments of a shard that a node asks for in one round.
+const MAX_ASKED: usize = 256;
+
+/// Requests are renewed every second. One that is not has probably gone to another helper.
+const REQUEST_LIFE: Duration = Duration::from_millis(1500);
+
+/// Segments are divided afresh this often, so that a helper that is slow or stuck holds up none.
+const RESHUFFLE: Duration = Duration::from_secs(30);
+
+/// Draws from the node list for each segment, before it goes to the first helper.
+const DRAWS: u8 = 32;
+
+pub(crate) struct Repairs {
+    shards: Vec<ShardRepairs>,
+}
+
+#[derive(Default)]
+struct ShardRepairs {
+    /// Where this node's next request goes on from, if it lacks more than fits in one.
+    ask_from: u64,
+    /// What each node has asked of this one, and when.
+    requests: BTreeMap<NodeId, (BTreeSet<u64>, Duration)>,
+    /// Where the search among those goes on from.
+    serve_from: u64,
+}
+
+impl Repairs {
+    pub(crate) fn new(shards: u16) -> Self {
+        Self { shards: (0..shards).map(|_| ShardRepairs::default()).collect() }
+    }
+
+    /// Asks the helpers that a leader named in a call for what this node lacks of a shard.
+    pub(crate) fn ask(
+        &mut self,
+        shard: ShardId,
+        (helpers, called): (&[NodeId], Stamp),
+        local_inventory: &LocalInventory,
+        holder: &Holder,
+        context: &mut Context,
+    ) {
+        let shuffle = called.at.as_secs() / RESHUFFLE.as_secs();
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        for number in
+            self.shards[shard.index()].next_lacking(shard, local_inventory, holder, context)
+        {
+            // Drawing from the whole list moves few segments when one helper comes or goes.
+            let nodes = context.node_list.nodes();
+            let draw = |attempt: u8| {
+                let hash = format::stable_hash(&(shard, number, shuffle, attempt));
+                Some(nodes[hash.checked_rem(nodes.len() as u64)? as usize].id)
+            };
+            let drawn = (0..DRAWS).filter_map(draw).find(|node| helpers.contains(node));
+            if let Some(helper) = drawn.or(helpers.first().copied()) {
+                lists.entry(helper).or_default().push(number);
+            }
+        }
+        for (helper, segments) in lists {
+            context.outbox.send(helper, &Message::Rebuild { shard, segments });
+        }
+    }
+
+    pub(crate) fn requested(
+        &mut self,
+        shard: ShardId,
+        from: NodeId,
+        segments: Vec<u64>,
+        now: Duration,
+    ) {
+        self.shards[shard.index()].requests.insert(from, (segments.into_iter().collect(), now));
+    }
+
+    /// Notes that a node has synced its fragment of this segment since it asked.
+    pub(crate) fn repaired(&mut self, node: NodeId, segment: SegmentId) {
+        if let Some((asked, _)) = self.shards[segment.shard.index()].requests.get_mut(&node) {
+            asked.remove(&segment.number);
+        }
+    }
+
+    /// The next segment that this node was asked for, and who asked. After the last comes `None`,
+    /// and then the first again.
+    pub(crate) fn next(
+        &mut self,
+        shard: ShardId,
+        now: Duration,
+    ) -> Option<(SegmentId, BTreeSet<NodeId>)> {
+        let ShardRepairs { requests, serve_from, .. } = &mut self.shards[shard.index()];
+        requests.retain(|_, (_, at)| now <= *at + REQUEST_LIFE);
+        let firsts = requests.values().filter_map(|(asked, _)| asked.range(*serve_from..).next());
+        let first = firsts.min().copied();
+        *serve_from = first.and_then(|number| number.checked_add(1)).unwrap_or(0);
+        let number = first.filter(|_| *serve_from > 0)?;
+        let askers = requests.iter().filter(|(_, (asked, _))| asked.contains(&number));
+        Some((SegmentId { shard, number }, askers.map(|(node, _)| *node).collect()))
+    }
+}
+
+impl ShardRepairs {
+    /// The oldest segments that this node lacks and is not already seeing to.
+    fn next_lacking(
+        &mut self,
+        shard: ShardId,
+        local_inventory: &LocalInventory,
+        holder: &Holder,
+        context: &Context,
+    ) -> Vec<u64> {
+        let unbuilt = context.shards[shard.index()].first_unbuilt();
+        let unattended = |&number: &u64| {
+            let fragment = context.own_fragment(SegmentId { shard, number });
+            number < unbuilt && fragment.is_some_and(|it| !holder.is_busy_with(&it))
+        };
+        let mut lacking: Vec<_> = local_inventory
+            .repairable(shard, 0, context)
+            .filter(unattended)
+            .take(MAX_ASKED)
+            .collect();
+        // A few more take turns: the oldest may be stuck, and the lost may turn up.
+        let (first, oldest) = (self.ask_from, lacking.len());
+        let others = local_inventory.lacking(shard).skip_while(|&n| n < first).filter(unattended);
+        let others = others.filter(|number| lacking.binary_search(number).is_err());
+        lacking.extend(Vec::from_iter(others.take(MAX_ASKED / 8)));
+        self.ask_from = lacking[oldest..].last().map_or(0, |last| last + 1);
+        lacking
+    }
+}

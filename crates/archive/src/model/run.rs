@@ -1,0 +1,30 @@
+//! A run: consecutive records of one stream, as they lie in a segment.
+//!
+//! Each record is its number and time, as differences from the record before, then its length and
+//! its data. That costs about five bytes a record.
+
+use bytes::Bytes;
+
+use crate::{model::format, model::page::Record};
+
+pub(crate) fn write(out: &mut Vec<u8>, records: &[Record]) {
+    let (mut number, mut time_ms) = (0, 0u64);
+    for record in records {
+        let elapsed = record.time_ms.wrapping_sub(time_ms);
+        format::put(out, &(record.number - number, elapsed, record.data.len()));
+        out.extend_from_slice(&record.data);
+        (number, time_ms) = (record.number, record.time_ms);
+    }
+}
+
+/// The records of a run whose checksum has been verified.
+pub(crate) fn read(run: &Bytes) -> impl Iterator<Item = Record> {
+    let mut rest = &run[..];
+    let (mut number, mut time_ms) = (0u64, 0u64);
+    std::iter::from_fn(move || {
+        let (step, elapsed, length): (u64, u64, usize) = format::take(&mut rest)?;
+        let data = rest.split_off(..length)?;
+        (number, time_ms) = (number.checked_add(step)?, time_ms.wrapping_add(elapsed));
+        Some(Record { number, time_ms, data: run.slice_ref(data) })
+    })
+}

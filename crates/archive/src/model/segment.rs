@@ -1,0 +1,135 @@
+//! Building a segment from a sealed tail.
+//!
+//! A segment is a version byte, then each stream's runs and index pages, in order of stream. The
+//! result depends on nothing but replicated state, so every node builds the same bytes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{
+    model::format,
+    model::fragment::Content,
+    model::index::{self, FANOUT, Index, Pointer},
+    model::page::Record,
+    model::run,
+    model::tail::Tail,
+};
+
+/// A run is the unit of fetching and caching. It is no larger than this, unless one record is.
+const RUN_BYTES: usize = 64 << 10;
+
+#[derive(Clone)]
+pub(crate) struct Segment {
+    pub bytes: Bytes,
+    pub content: Content,
+}
+
+/// All that a build needs.
+pub(crate) struct Build {
+    /// Tells the builds begun before a restore from those after.
+    pub incarnation: u64,
+    pub number: u64,
+    /// The first segment that had not expired at the seal.
+    pub floor: u64,
+    pub tail: Arc<Tail>,
+    /// The index of all earlier segments.
+    pub index: Arc<Index>,
+}
+
+pub(crate) struct Built {
+    pub incarnation: u64,
+    pub segment: Segment,
+    pub index: Arc<Index>,
+}
+
+impl Build {
+    pub(crate) fn run(self) -> Built {
+        let out = Vec::with_capacity(self.tail.bytes());
+        let mut writer = Writer { number: self.number, floor: self.floor, out };
+        writer.out.push(format::VERSION);
+        let mut index = self.index.successor();
+        let spines =
+            self.index.iter().map(|(stream, spine)| (stream, index::pruned(spine, self.floor)));
+        let mut spines = spines.peekable();
+        for (stream, records) in self.tail.sorted() {
+            while let Some((idle, spine)) = spines.next_if(|(other, _)| *other < stream) {
+                index.push(idle, spine);
+            }
+            let spine = spines.next_if(|(other, _)| *other == stream).map_or(&[][..], |(_, s)| s);
+            index.push(stream, &writer.write_stream(spine, records));
+        }
+        spines.for_each(|(idle, spine)| index.push(idle, spine));
+
+        let mut bytes = writer.out;
+        bytes.shrink_to_fit();
+        let content = Content { length: bytes.len() as u32, checksum: format::checksum(&bytes) };
+        let segment = Segment { bytes: bytes.into(), content };
+        Built { incarnation: self.incarnation, segment, index: Arc::new(index) }
+    }
+}
+
+struct Writer {
+    number: u64,
+    floor: u64,
+    out: Vec<u8>,
+}
+
+impl Writer {
+    /// Writes a stream's new runs and the pages that they fill. Returns its new spine.
+    fn write_stream(&mut self, spine: &[u8], records: &[Record]) -> Vec<u8> {
+        let mut spine: Vec<Pointer> = index::pointers(spine).collect();
+        // What was pruned before an expired pointer must still show once that is inside a page.
+        if let Some(expired) = spine.first_mut().filter(|pointer| pointer.segment < self.floor) {
+            expired.first = 0;
+        }
+        let known = spine.last().map(|pointer| pointer.last);
+        let (stale, mut records) =
+            records.split_at(records.partition_point(|record| Some(record.number) <= known));
+        if !stale.is_empty() {
+            tracing::error!(count = stale.len(), "dropped records whose numbers did not rise");
+        }
+        while !records.is_empty() {
+            let (run, rest) = records.split_at(run_length(records));
+            let start = self.out.len();
+            run::write(&mut self.out, run);
+            spine.push(self.pointer(start, 0, run[0].number, run[run.len() - 1].number));
+            self.fold(&mut spine);
+            records = rest;
+        }
+        let mut encoded = Vec::new();
+        spine.iter().for_each(|pointer| format::put(&mut encoded, pointer));
+        encoded
+    }
+
+    /// Turns each full height at the end of a spine into a page. Heights never rise along a spine.
+    fn fold(&mut self, spine: &mut Vec<Pointer>) {
+        while let Some(&[first, .., last]) = spine.last_chunk::<FANOUT>()
+            && first.height == last.height
+        {
+            let start = self.out.len();
+            for pointer in spine.drain(spine.len() - FANOUT..) {
+                format::put(&mut self.out, &pointer);
+            }
+            spine.push(self.pointer(start, last.height + 1, first.first, last.last));
+        }
+    }
+
+    /// A pointer to all that was written from `start` on.
+    fn pointer(&self, start: usize, height: u8, first: u64, last: u64) -> Pointer {
+        let bytes = &self.out[start..];
+        let (offset, length, checksum) =
+            (start as u32, bytes.len() as u32, format::checksum(bytes));
+        Pointer { height, first, last, segment: self.number, offset, length, checksum }
+    }
+}
+
+/// How many of these records make the next run. A large record gets one to itself.
+fn run_length(records: &[Record]) -> usize {
+    let mut bytes = 0;
+    let fits = |record: &&Record| {
+        bytes += record.data.len() + 8;
+        bytes <= RUN_BYTES
+    };
+    records.iter().take_while(fits).count().max(1)
+}

@@ -1,0 +1,6 @@
+//! Answering reads: from memory, from the region's cache, or from fragments.
+
+pub(crate) mod fetch;
+pub(crate) mod keeper;
+pub(crate) mod reads;
+pub(crate) mod walk;

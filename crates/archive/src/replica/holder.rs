@@ -1,0 +1,150 @@
+//! This node as a holder: it syncs the fragments that a leader asks for, and serves ranges of them.
+//!
+//! A fragment is computed from the segment in memory if possible, and pulled from the leader if
+//! not. `Held` is sent only after this process has synced the file.
+
+use std::{collections::BTreeMap, io};
+
+use bytes::Bytes;
+
+use crate::{
+    context::Context,
+    job::{Source, Work},
+    model::fragment::Fragment,
+    model::ids::{NodeId, SegmentId, ShardId},
+    model::message::{Message, Piece},
+    model::stamp::Stamp,
+    output::{Fault, Output},
+    transfer::{PIECE_BYTES, Request},
+};
+
+/// Each queue here is this long at most. A request beyond it is dropped, and comes again.
+const MAX_QUEUED: usize = 4096;
+
+/// Timeouts in a row before a pull is given up.
+const TIME_LIMIT: u32 = 3;
+const BULK_TIME_LIMIT: u32 = 2;
+
+/// A leader, and the stamp on its latest request.
+type Asker = (NodeId, Stamp);
+
+#[derive(Default)]
+pub(crate) struct Holder {
+    /// Being pulled or written, with the leader to tell.
+    busy: BTreeMap<Fragment, Option<Asker>>,
+    pulls: BTreeMap<u64, Fragment>,
+    /// Requests that came before the segment was built here, as most do: a leader applies first.
+    early: BTreeMap<SegmentId, (Asker, Fragment)>,
+    serving: usize,
+}
+
+impl Holder {
+    pub(crate) fn is_busy_with(&self, fragment: &Fragment) -> bool {
+        self.busy.contains_key(fragment)
+    }
+
+    pub(crate) fn awaits(&self, transfer: u64) -> bool {
+        self.pulls.contains_key(&transfer)
+    }
+
+    pub(crate) fn hold(
+        &mut self,
+        leader: Asker,
+        fragment: Fragment,
+        supplied: bool,
+        context: &mut Context,
+    ) {
+        if self.busy.len() >= MAX_QUEUED || context.is_obsolete(&fragment) {
+            return;
+        }
+        self.rebuild(fragment, context);
+        if let Some(asker) = self.busy.get_mut(&fragment) {
+            *asker = Some(leader);
+        } else if supplied {
+            let range = 0..fragment.width() as u32;
+            let is_repair = context.own_fragment(fragment.segment) == Some(fragment);
+            let is_deposit = !is_repair && fragment.generation == 1;
+            // A leader may be storing any number of blobs, so even small ones can fill its link.
+            let bulk = is_deposit || range.end > PIECE_BYTES;
+            let time_limit = if bulk { BULK_TIME_LIMIT } else { TIME_LIMIT };
+            let request = Request { node: leader.0, fragment, range, time_limit, bulk };
+            self.pulls.insert(context.transfers.start(request, &mut context.outbox), fragment);
+            self.busy.insert(fragment, Some(leader));
+        } else if self.early.len() < MAX_QUEUED {
+            self.early.insert(fragment.segment, (leader, fragment));
+        }
+    }
+
+    /// Writes a fragment, if its segment is in memory.
+    pub(crate) fn rebuild(&mut self, fragment: Fragment, context: &mut Context) {
+        if !self.is_busy_with(&fragment)
+            && let Some((content, bytes)) = context.segment(fragment.segment)
+            && content == fragment.content
+        {
+            let source = Source::Segment(bytes.clone());
+            context.outbox.run(Work::Write { fragment, source });
+            self.busy.insert(fragment, None);
+        }
+    }
+
+    /// Takes up the early requests of a shard whose segments have since been built, or passed by.
+    pub(crate) fn resume(&mut self, shard: ShardId, context: &mut Context) {
+        let unbuilt = context.shards[shard.index()].first_unbuilt();
+        let passed = SegmentId { shard, number: 0 }..SegmentId { shard, number: unbuilt };
+        let requests: Vec<_> = self.early.extract_if(passed, |_, _| true).collect();
+        for (segment, (leader, fragment)) in requests {
+            if context.segment(segment).is_some() {
+                self.hold(leader, fragment, false, context);
+            }
+        }
+    }
+
+    pub(crate) fn pulled(
+        &mut self,
+        transfer: u64,
+        pieces: Option<Vec<Bytes>>,
+        context: &mut Context,
+    ) {
+        let Some(fragment) = self.pulls.remove(&transfer) else { return };
+        match pieces {
+            Some(pieces) => {
+                context.outbox.run(Work::Write { fragment, source: Source::Pieces(pieces) })
+            }
+            None => drop(self.busy.remove(&fragment)),
+        }
+    }
+
+    pub(crate) fn written(
+        &mut self,
+        fragment: Fragment,
+        result: io::Result<()>,
+        context: &mut Context,
+    ) {
+        let leader = self.busy.remove(&fragment).flatten();
+        if let Err(error) = result {
+            // Expiry may remove a bucket from under a write.
+            if !context.is_expired(fragment.segment) {
+                context.outbox.push(Output::Fault(Fault::Disk(error)));
+            }
+            return;
+        }
+        context.stats.fragments_written += 1;
+        if let Some((leader, asked)) = leader {
+            context.outbox.send(leader, &Message::Held { fragment, asked });
+        }
+    }
+
+    pub(crate) fn serve(&mut self, to: NodeId, piece: Piece, context: &mut Context) {
+        if self.serving < MAX_QUEUED {
+            self.serving += 1;
+            context.outbox.run(Work::Serve { to, piece });
+        }
+    }
+
+    pub(crate) fn served(&mut self, to: NodeId, datagram: Option<Bytes>, context: &mut Context) {
+        self.serving -= 1;
+        if let Some(datagram) = datagram {
+            context.outbox.send_datagram(to, datagram);
+        }
+    }
+}
