@@ -114,7 +114,7 @@ impl Fleet {
     /// Has the processes that start from now on follow [`Self::skip_to`], by the harness's shim.
     pub(crate) fn with_movable_clock(mut self) -> Self {
         let [library, clock] = ["shim.so", "clock"].map(|name| self.dir.path().join(name));
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../harness/shim/shim.c");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/harness/shim/shim.c");
         let flags = ["-shared", "-fPIC", "-U_FORTIFY_SOURCE", source, "-ldl", "-o"];
         assert!(Command::new("cc").args(flags).arg(&library).status().unwrap().success());
         fs::write(&clock, [0; 8]).unwrap();

@@ -15,7 +15,7 @@ fn dependencies(folder: &Path, kind: &str) -> Vec<String> {
 fn described() -> Vec<(String, BTreeSet<String>)> {
     let quoted = |cell: &str| Vec::from_iter(cell.split('`').skip(1).step_by(2).map(String::from));
     let row = |line: &str| match Vec::from_iter(line.split('|'))[..] {
-        [_, name, _, uses, _] if name.contains("](crates/") => {
+        [_, name, _, uses, _] if name.contains("](crates/") || name.contains("](testing/") => {
             Some((quoted(name).pop()?, BTreeSet::from_iter(quoted(uses))))
         }
         _ => None,

@@ -6,7 +6,7 @@ use petgraph::algo::tarjan_scc;
 use petgraph::graphmap::DiGraphMap;
 
 use crate::imports::Imports;
-use crate::tree::{assert_none, crates, files, read};
+use crate::tree::{assert_none, crates, files, read, workspace_files};
 
 /// Most files have fewer than 400. One that passes this holds more than one idea.
 const LINES: usize = 600;
@@ -52,7 +52,7 @@ fn a_cycle_is_found_through_a_child_and_a_re_export() {
 
 #[test]
 fn each_module_opens_with_its_contract_is_short_and_is_named_for_one_idea() {
-    let paths = [files("crates", "rs"), files("fuzz", "rs")].concat();
+    let paths = [workspace_files("rs"), files("fuzz", "rs")].concat();
     assert_none(paths.iter().filter_map(|path| {
         let (code, name) = (read(path), path.with_extension(""));
         let fault = if !code.starts_with("//! ") {

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 
-use crate::tree::{assert_none, files, read, root};
+use crate::tree::{assert_none, files, read, root, workspace_files};
 
 /// Where a document's links and pictures point, within the project.
 fn links(document: &Path) -> Vec<String> {
@@ -62,7 +62,7 @@ fn every_entry_of_the_journal_is_indexed() {
 /// filter, it may be part of one.
 #[test]
 fn every_test_that_a_document_names_exists() {
-    let code = String::from_iter(files("crates", "rs").iter().map(read));
+    let code = String::from_iter(workspace_files("rs").iter().map(read));
     let is_test = |name: &&str| {
         name.split('_').count() >= 5
             && !name.starts_with("hawser_")

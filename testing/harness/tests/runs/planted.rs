@@ -3,7 +3,7 @@
 use crate::outcome::{Outcome, load, workload};
 
 fn run(bug: &str) -> Outcome {
-    let workload = workload("crates/harness/tests/planted.toml");
+    let workload = workload("testing/harness/tests/planted.toml");
     // With no syncs, the power cut empties every log. The relays must go on for the loss to show.
     let founding = "--relay-toml=[cluster]\nmay_found = true";
     Outcome::of(load().arg("run").arg(workload).arg(founding).env("HAWSER_PLANT", bug))

@@ -70,7 +70,7 @@ fn no_leap_of_a_minority_of_clocks_expires_anything() {
 
 #[test]
 fn every_kind_of_fault_strikes_and_breaks_no_promise() {
-    let ordeal = workload("crates/harness/tests/ordeal.toml");
+    let ordeal = workload("testing/harness/tests/ordeal.toml");
     let report = Outcome::of(load().arg("run").arg(ordeal)).exited_with(0).report();
     let faults = report["faults"].as_array().unwrap().iter();
     let struck = faults.filter(|fault| !fault["nodes"].as_array().unwrap().is_empty());

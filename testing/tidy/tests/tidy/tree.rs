@@ -22,9 +22,14 @@ pub(crate) fn files(folder: impl AsRef<Path>, extension: &str) -> Vec<PathBuf> {
     wanted.map(|path| path.strip_prefix(root()).unwrap().into()).collect()
 }
 
+/// Those of the product's crates and the test machinery's.
+pub(crate) fn workspace_files(extension: &str) -> Vec<PathBuf> {
+    [files("crates", extension), files("testing", extension)].concat()
+}
+
 /// Each crate's folder.
 pub(crate) fn crates() -> Vec<PathBuf> {
-    let manifests = files("crates", "toml").into_iter().filter(|path| path.ends_with("Cargo.toml"));
+    let manifests = workspace_files("toml").into_iter().filter(|path| path.ends_with("Cargo.toml"));
     manifests.map(|path| path.parent().unwrap().into()).collect()
 }
 
