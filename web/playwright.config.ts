@@ -8,7 +8,7 @@ export default defineConfig({
   // KIND runs other files in place of the tests: `measure` prints sizes and speeds, `pictures`
   // takes those in docs/, `repro` shows a bug, and `write` makes a fixture. The gain was not
   // measured. It is unset because those are not part of the test suite. `make bench-web` and
-  // `make pictures` set it. Figures from the first are in journal/the-page-holds-a-stretch.md.
+  // `make pictures` set it. Figures from the first are in journal/decisions/the-page-holds-a-stretch.md.
   testMatch: `*.${process.env.KIND ?? "spec"}.ts`,
   reporter: "list",
   fullyParallel: true,

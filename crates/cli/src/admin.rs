@@ -113,7 +113,7 @@ enum Command {
         // This lets a cluster go on without nodes that history may need. The gain was not measured.
         // It is off because acknowledged messages can be lost for good. Give it only if those
         // nodes' disks cannot be brought back. See
-        // journal/r4-declare-dead-destroyed-history-unasked.md.
+        // journal/bugs/r4-declare-dead-destroyed-history-unasked.md.
         #[arg(long)]
         accept_loss: bool,
         #[command(flatten)]
@@ -140,7 +140,7 @@ enum Command {
         /// Shorten it now: devices that are away lose the messages that are older than this
         // This frees disk space now, and not after the old period. The gain was not measured. It is
         // off because acknowledged messages were promised that period. Give it if the disks are
-        // full today. See journal/retention-is-signed.md.
+        // full today. See journal/decisions/retention-is-signed.md.
         #[arg(long, requires = "days")]
         accept_loss: bool,
     },

@@ -35,7 +35,7 @@ pub(crate) struct Args {
     /// A name that you will always keep pointing at some relay, for devices whose relays have all gone
     // This lets a device that was away find a cluster whose nodes have all been replaced. It is off
     // because only the operator can supply such a name. Give it for any lasting cluster. See
-    // journal/draining-is-advice.md.
+    // journal/decisions/draining-is-advice.md.
     #[arg(long, value_name = "HOST[:PORT]")]
     fallback_address: Option<String>,
 }

@@ -35,7 +35,7 @@ pub(crate) struct Args {
     // This lets a person join by a link, with nothing to install. The gain was not measured. It is
     // off because the command cannot know where the app is served, and a link needs a typed
     // passcode, as browsers record it. Give it for users of the web app. See
-    // journal/a21-deleted-words-stayed-in-the-browser.md.
+    // journal/bugs/a21-deleted-words-stayed-in-the-browser.md.
     #[arg(long, value_name = "URL", env = "HAWSER_APP")]
     app: Option<String>,
     /// The invitation must be used within this time, or within --valid-for if that is shorter

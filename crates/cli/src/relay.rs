@@ -23,7 +23,7 @@ pub(crate) struct Args {
     /// Only say whether it could start with this config. This is safe while it is running
     // This finds what would stop the next start while the relay still runs. The gain was not
     // measured. It is off because it starts no relay. Give it before every restart. See
-    // journal/r19-the-check-skipped-the-directory-key.md.
+    // journal/bugs/r19-the-check-skipped-the-directory-key.md.
     #[arg(long)]
     check: bool,
 }

@@ -21,7 +21,8 @@ pub struct Config {
     /// commits that the device has fetched ahead of a backlog stay in memory as well as in the store.
     // This keeps one page of about 1 MiB in memory for a group, in place of up to 1 GiB. It is off
     // because a device would wait for ever for a driver that does not answer. Turn it on in one that
-    // does; the native driver and the web app do. See journal/commits-are-fetched-first.md.
+    // does; the native driver and the web app do. See
+    // journal/decisions/commits-are-fetched-first.md.
     pub reads_pages: bool,
     /// How many bytes the relay may send ahead of what has been processed and saved. A device that
     /// has been away begins a connection with less.
@@ -45,7 +46,7 @@ pub struct Config {
     // This keeps a device from being stranded when new relays take over the addresses that it
     // knows. The gain was not measured. It is off because it is safe only with that check by the
     // driver. Turn it on in a driver that makes the check; the native one and the web app turn it
-    // on. See journal/m9-a-device-could-be-stranded-for-good.md.
+    // on. See journal/bugs/m9-a-device-could-be-stranded-for-good.md.
     pub any_relay: bool,
     /// Whether whoever queues an intent waits for its end before writing again, as a command does.
     /// If not, every removal that fails is a [`RemovalFailed`](crate::CommandError::RemovalFailed).
@@ -54,19 +55,19 @@ pub struct Config {
     // In a group of 2,000, sharing cut a delivery from 53 to 3.9 µs and a commit from 338 to 162
     // µs, on a heavily loaded machine. It is off because a device that is alone in its process has
     // nobody to share with. Turn it on where one process runs many devices, as a load generator
-    // does. See journal/device-saves-then-speaks.md.
+    // does. See journal/decisions/device-saves-then-speaks.md.
     pub shared: Option<Arc<Shared>>,
     /// For load generators, which cannot afford to have every device keep each epoch's secret for
     /// the others: about so many members of a group do, and any that has rejoined. `None` is all, as delivery needs.
     // This spares the other devices a seal for each member, which is 8,000 seals at each joining of
     // a group of that size. The gain for a load generator was not measured. It is off because a
     // victim of poison needs a supplier to be online. Turn it on only in a load generator. See
-    // journal/x3-a-poisoned-epoch-cannot-be-read.md.
+    // journal/bugs/x3-a-poisoned-epoch-cannot-be-read.md.
     pub suppliers: Option<usize>,
     /// What to spoil in each commit that it makes to one group.
     // This lets a test see a group recover from a spoilt commit. The gain was not measured. It is
     // off because it cuts honest members off. Turn it on only in a load generator, as `hawser-load
-    // run --poison` does. Such runs are in journal/checking-that-poison-loses-nothing.md.
+    // run --poison` does. Such runs are in journal/runs/checking-that-poison-loses-nothing.md.
     #[cfg(feature = "dealer")]
     pub poison: Option<(hawser_protocol::GroupId, hawser_mls::dealer::Poison)>,
 }
@@ -77,7 +78,7 @@ impl Config {
     // In one run each of `failover.toml`, this cut the slowest delivery from 33.6 to 8.9 s, and
     // left p99 at 1.95 s. It is not the default because it wakes a phone's radio five times as
     // often, and cost up to 7% of a lightly loaded relay's CPU. Use it for the devices named above.
-    // See journal/only-the-watched-ping-often.md.
+    // See journal/decisions/only-the-watched-ping-often.md.
     pub fn watchful(region: u32) -> Self {
         Self { region, idle_ping_ms: 4000, ..Self::default() }
     }

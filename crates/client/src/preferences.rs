@@ -22,7 +22,7 @@ pub struct GroupPreferences {
     /// How long the messages sent from here last, or 0 for good.
     // This has every member erase the messages after that time. The gain was not measured. It is
     // off because they are then gone for good. Set it where words should not be kept. See
-    // journal/conversations-are-folds.md.
+    // journal/decisions/conversations-are-folds.md.
     pub lifetime_s: u32,
 }
 

@@ -25,7 +25,7 @@ pub struct Config {
     /// Turn it off once the cluster is founded, or `nodes` may be a minority that founds another.
     // This lets a new cluster begin. The gain was not measured. A relay leaves it off unless it
     // holds the permit that `init` writes or its settings say otherwise, for the reason above. Turn
-    // it on only for a founding. See journal/r3-restored-founders-formed-a-second-cluster.md.
+    // it on only for a founding. See journal/bugs/r3-restored-founders-formed-a-second-cluster.md.
     pub may_found: bool,
     /// Timers.
     pub timing: Timing,
@@ -52,7 +52,8 @@ pub struct Timing {
     /// How long a cluster may be down and still start cold without an operator, and how long new
     /// nodes wait before they may be a majority. Zero turns both off. The same on every node.
     // This keeps restored images from forming a second cluster. It is off here as it needs true wall
-    // clocks, and a relay turns it on unless it is on loopback. See journal/old-lists-expire.md.
+    // clocks, and a relay turns it on unless it is on loopback. See
+    // journal/decisions/old-lists-expire.md.
     pub list_lifetime: Duration,
 }
 

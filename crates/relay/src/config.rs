@@ -77,7 +77,7 @@ pub struct Listen {
     // This lets other machines read `/metrics` and `/status` over plain HTTP. The gain was not
     // measured. It is off because they need no certificate for that. Turn it on if Prometheus runs
     // on another machine and the port is on a trusted network. The port's plain HTTP is described
-    // in journal/operators-have-a-certificate.md, and no entry covers the setting itself.
+    // in journal/decisions/operators-have-a-certificate.md, and no entry covers the setting itself.
     #[serde(default)]
     pub open_metrics: bool,
 }
@@ -119,7 +119,7 @@ table!(Cluster, "The `[cluster]` table.":
     // This founds a cluster whenever every disk is empty, even without the file `may-found`. The
     // gain was not measured. It is off because emptied founders could then form a second cluster,
     // in which groups fork. Turn it on only to start again from nothing, and then turn it off. See
-    // journal/r3-restored-founders-formed-a-second-cluster.md.
+    // journal/bugs/r3-restored-founders-formed-a-second-cluster.md.
     may_found: bool = false,
     run_dir: PathBuf = "/run/hawser".into(),
     list_lifetime_s: Option<u32> = None,
@@ -162,12 +162,12 @@ table!(Web, "The `[web]` table.":
     // With `key`, this lets browsers connect, as they do not trust the federation's root. The gain
     // was not measured. It is off because the operator must get it from an authority that browsers
     // trust. Set both on every relay if people use the web app. See
-    // journal/one-tab-holds-the-keys.md.
+    // journal/decisions/one-tab-holds-the-keys.md.
     certificate: Option<PathBuf> = None,
     key: Option<PathBuf> = None,
     // This lets a browser use a relay on loopback with no certificate. The gain was not measured.
     // It is off because it speaks HTTP without TLS. Turn it on only for development. See "Reaching
-    // a relay" in journal/one-tab-holds-the-keys.md.
+    // a relay" in journal/decisions/one-tab-holds-the-keys.md.
     plain: bool = false,
 );
 
@@ -176,11 +176,11 @@ table!(Push, "The `[push]` table.":
     contact: String = String::new(),
     // This keeps the relay to the push services that are named. The gain was not measured. It is off
     // because UnifiedPush lets each user choose a service. Set it if all use known ones. See
-    // journal/push-is-derived-from-the-log.md.
+    // journal/decisions/push-is-derived-from-the-log.md.
     allow_hosts: Vec<String> = Vec::new(),
     // This lets a push service be at an internal address. The gain was not measured. It is off
     // because any device could then make the relay post to that network. Set it to the address of a
-    // service of your own. See journal/push-is-derived-from-the-log.md.
+    // service of your own. See journal/decisions/push-is-derived-from-the-log.md.
     allow_networks: Vec<IpNet> = Vec::new(),
 );
 

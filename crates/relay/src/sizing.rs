@@ -1,7 +1,7 @@
 //! What each node of a cluster needs for a given load, with the default settings.
 //!
 //! This is arithmetic on the code's own rules and on a few measured costs, which are the constants
-//! below. `journal/sizes-are-computed.md` says how each was measured.
+//! below. `journal/decisions/sizes-are-computed.md` says how each was measured.
 
 use std::time::Duration;
 

@@ -73,7 +73,7 @@ __attribute__((constructor)) static void start(void) {
   // These three let a test move a relay's clock, make it ail and cut its power, without root. The
   // gain was not measured; a synced 4 KiB write took 78 to 93 microseconds of CPU with the library,
   // and 63 to 103 without. They are unset because they exist only to inject faults. The tests set
-  // them when a workload needs them. See journal/power-loss-by-undo-journal.md.
+  // them when a workload needs them. See journal/decisions/power-loss-by-undo-journal.md.
   if ((path = getenv("HAWSER_SHIM_CLOCK"))) clock_offset = map(path, sizeof *clock_offset);
   if ((path = getenv("HAWSER_SHIM_AILMENTS"))) ailments = map(path, sizeof *ailments);
   if ((path = getenv("HAWSER_SHIM_JOURNAL"))) {

@@ -66,7 +66,7 @@ enum Command {
         /// Check these parts against each other even if others are lost
         // This saves some checks from a run that has lost a part. The gain was not measured. It is
         // off because the result is no verdict on the run. Give it only if a part is lost. See
-        // journal/overtime-and-lost-parts.md.
+        // journal/decisions/overtime-and-lost-parts.md.
         #[arg(long)]
         partial: bool,
         /// Add the relays' counters, from each one's /metrics in DIR/NAME/before and DIR/NAME/after

@@ -58,14 +58,14 @@ pub(crate) struct Options {
     // This let a run have 2 million devices, where connecting all would put 50,000 on a relay that
     // may hold 20,000 descriptors. No other gain was measured. It is off because devices that keep
     // dialling hide a stall that a new connection cures. Give it if the relays cannot hold every
-    // device at once. See journal/forty-machines.md.
+    // device at once. See journal/runs/forty-machines.md.
     #[arg(long, value_name = "COUNT")]
     shift: Option<NonZeroUsize>,
     /// If devices may lack something at the drain's limit, go on for up to this long. The run
     /// fails all the same, but the merge can tell what was late from what was lost
     // This tells late from lost: in one rehearsal, 381,291 deliveries were owed at the limit, and
     // 317 after 40 s more. It is off because it lengthens a run that has failed either way. Give it
-    // in large runs that may fall behind. See journal/overtime-and-lost-parts.md.
+    // in large runs that may fall behind. See journal/decisions/overtime-and-lost-parts.md.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     overtime: u64,
     /// While dealing, enrol the next part's devices too, so that groups need not wait for a part
@@ -73,14 +73,14 @@ pub(crate) struct Options {
     // Enrolling a neighbour's devices took 11 s where dealing took 90, so one slow machine does not
     // hold up the large groups. The gain for a whole run was not measured. It is off because every
     // device is then enrolled twice. Give it with hundreds of parts. See
-    // journal/overtime-and-lost-parts.md.
+    // journal/decisions/overtime-and-lost-parts.md.
     #[arg(long)]
     stand_in: bool,
     /// Put a hostile member in the largest group. Give every part the same
     // This tests that one member cannot stop a group. At 8,000 members, seven of eight attacks met
     // every goal, and `large-messages` took other groups' excess p99 to 241 ms, against 100. It is
     // off because a workload describes honest load. Give it with `workloads/siege.toml`. See
-    // journal/attacks-are-drawn-from-a-grammar.md.
+    // journal/decisions/attacks-are-drawn-from-a-grammar.md.
     #[arg(long, value_name = "KIND")]
     attack: Option<Assault>,
 }

@@ -34,14 +34,15 @@ pub(crate) struct Options {
     /// Confine the phones to these cores, as in 8-31
     // This keeps relays and phones off each other's cores. The gain was not measured. It is off
     // because the right cores depend on the machine. Give it with `--relay-cores` to measure
-    // capacity, or to overload the relays as in journal/the-backlog-waits-on-the-phones.md.
+    // capacity, or to overload the relays as in
+    // journal/decisions/the-backlog-waits-on-the-phones.md.
     #[arg(long, value_name = "LIST")]
     pub(crate) client_cores: Option<Cores>,
     /// Poison a commit to the largest group after this many seconds, and time the recovery
     // This tests the recovery from poison. With `path-secrets` at 8,000 members, those online had
     // keys again in 11.4 s, and in 31 and 52 s on a loaded machine. It is off because the checker
     // must then let victims skip epochs. Give it with `workloads/poison.toml`. See
-    // journal/checking-that-poison-loses-nothing.md.
+    // journal/runs/checking-that-poison-loses-nothing.md.
     #[arg(long, value_name = "SECONDS")]
     poison: Option<u64>,
     /// What to spoil in that commit
@@ -51,14 +52,14 @@ pub(crate) struct Options {
     // This tests that one member cannot stop a group. At 8,000 members, seven of eight attacks met
     // every goal, and `large-messages` took other groups' excess p99 to 241 ms, against 100. It is
     // off because a workload describes honest load. Give it with `workloads/siege.toml`. See
-    // journal/attacks-are-drawn-from-a-grammar.md.
+    // journal/decisions/attacks-are-drawn-from-a-grammar.md.
     #[arg(long, value_name = "KIND", conflicts_with = "poison")]
     attack: Option<Assault>,
     /// Play the workload's messages through another system, for comparison
     // This gives a yardstick: NATS made 11,600 to 18,500 deliveries a CPU-second where Hawser made
     // 40,800 to 46,000, on one shared machine. It is off because it needs a NATS server, and leaves
     // the promises about keys untested. Give it to repeat that comparison. See
-    // journal/nats-as-a-yardstick.md.
+    // journal/runs/nats-as-a-yardstick.md.
     #[arg(long, conflicts_with_all = ["poison", "attack", "relay_toml"])]
     pub(crate) peer: Option<Peer>,
     /// How many of the peer's streams each region leads

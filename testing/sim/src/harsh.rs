@@ -28,7 +28,7 @@ use std::sync::LazyLock;
 // These find what the ordinary faults do not: 7 of 19,200 seeds failed in one soak with them, from
 // five causes. No name's gain was measured by itself. They are off so that every seed does what it
 // did before, and some seeds still fail with them, on known issues. Turn them on in soaks that look
-// for new bugs. See journal/soaking-with-harsher-faults.md.
+// for new bugs. See journal/runs/soaking-with-harsher-faults.md.
 static NAMES: LazyLock<String> =
     LazyLock::new(|| std::env::var("HAWSER_HARSH").unwrap_or_default());
 

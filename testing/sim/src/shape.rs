@@ -33,27 +33,27 @@ pub struct Variant {
     // This shows that the checks can fail: of 300 seeds, 66 caught an acknowledgement before the
     // sync, and 50 a vote under an old id (docs/reliability.md). It is off because it breaks
     // promises. Give it after changing the checker or the faults. See "Wrong guesses" in
-    // journal/simulate-the-whole-system.md.
+    // journal/decisions/simulate-the-whole-system.md.
     #[arg(long, global = true)]
     pub plant: Option<Plant>,
     /// Put dozens of phones in one group, so that it folds and repairs, and tear files too.
     // With this, 189 runs of 400 folded and 85 repaired, where small groups folded in 27 of 6,000
     // and never repaired. It is off because it costs five times as much, and so that other seeds do
     // what they did. Give it after changing how commits are made. See
-    // journal/simulate-the-whole-system.md.
+    // journal/decisions/simulate-the-whole-system.md.
     #[arg(long, global = true)]
     pub crowd: bool,
     /// Add hostile members and strangers, and hold honest members' work to a time limit.
     // In 1,000 seeds this found all four of the known ways to stop a group or silence a phone,
     // which 100,000 honest seeds had passed. It is off so that ordinary seeds have only honest
     // devices. Give it after changing what a member may ask for. See
-    // journal/attacks-are-drawn-from-a-grammar.md.
+    // journal/decisions/attacks-are-drawn-from-a-grammar.md.
     #[arg(long, global = true)]
     pub hostile: bool,
     /// Give the servers small disks, which other programs keep filling.
     // With this, a log waited for room in 4,318 of 6,000 seeds, and a later soak lost acknowledged
     // history in 4 of 6,000. It is off so that ordinary seeds have room. Give it after changing
-    // storage or expiry. See journal/full-disks-are-waited-out.md.
+    // storage or expiry. See journal/decisions/full-disks-are-waited-out.md.
     #[arg(long, global = true)]
     pub small_disks: bool,
 }

@@ -21,7 +21,7 @@ pub struct Workload {
     // This takes real relays past retention: in `make month`, 35 days go by at an hour every 0.83
     // s. It is off because it rules out `past_days`, and every other time stays real, so a short
     // wait spans hours. Set it to see whether costs level off. See
-    // journal/thirty-five-days-on-real-relays.md.
+    // journal/runs/thirty-five-days-on-real-relays.md.
     pub days: u32,
     /// The time allowed afterwards for everything owed to arrive.
     pub drain_s: f64,
@@ -128,7 +128,7 @@ pub struct NamedGroup {
     // The three `past_` keys give devices a history to catch up on, and `past_days` ages it. The
     // gain was not measured. They are off because set-up must put that history through the relay.
     // Set them to test catch-up or expiry. How `past_days` moves the clocks is in
-    // journal/power-loss-by-undo-journal.md.
+    // journal/decisions/power-loss-by-undo-journal.md.
     pub past_epochs: u32,
     /// Messages of history.
     pub past_messages: u32,

@@ -47,7 +47,7 @@ export function NotificationSwitch({ me }: { me: Overview }) {
     <Switch
       // This tells of messages, and the app then asks again for lasting storage. It is off because
       // only the user can give the browser's permission. Turn it on to be told of messages. See
-      // journal/a-push-opens-the-app-at-its-message.md.
+      // journal/decisions/a-push-opens-the-app-at-its-message.md.
       label="Notifications"
       hint={hint()}
       checked={isOn}

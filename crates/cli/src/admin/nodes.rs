@@ -44,7 +44,7 @@ pub(super) struct Mode {
     /// Let new nodes become a majority at once, and not after a day. No earlier image of a node may then be started
     // This saves a day when a cluster more than doubles. It is off because images of all the old
     // nodes could then resume as a second cluster. Give it if there are no such images. See
-    // journal/old-lists-expire.md.
+    // journal/decisions/old-lists-expire.md.
     #[arg(long)]
     skip_wait: bool,
 }

@@ -15,13 +15,14 @@ use super::nodes::PAUSE;
 pub(super) struct Args {
     /// Then cancel every open invitation. A restore from backups reopens those that were used since
     // This keeps a revoked device from enrolling again. It is off because after a mere power cut
-    // it would only void honest invitations. Give it after a restore. See journal/old-lists-expire.md.
+    // it would only void honest invitations. Give it after a restore. See
+    // journal/decisions/old-lists-expire.md.
     #[arg(long)]
     cancel_invitations: bool,
     /// Nodes of this folder that you know were never added, or have been removed
     // This lets a folder that is out of date, or has spare nodes, resume the cluster. It is off
     // because those nodes may be running as the true cluster. Give it if you know that they are not.
-    // See journal/n210-resume-made-a-second-cluster.md.
+    // See journal/bugs/n210-resume-made-a-second-cluster.md.
     #[arg(long, value_name = "NAME", num_args = 1..)]
     not_members: Vec<String>,
 }

@@ -45,7 +45,8 @@ enum Command {
         /// Print a link to the web app at this address, and on a terminal its QR code too
         // This lets the new device enrol by a link. The gain was not measured. It is off because
         // the command cannot know where the app is served. Give it if the new device is a browser.
-        // What browsers keep of links is in journal/a21-deleted-words-stayed-in-the-browser.md.
+        // What browsers keep of links is in
+        // journal/bugs/a21-deleted-words-stayed-in-the-browser.md.
         #[arg(long, value_name = "URL", env = "HAWSER_APP")]
         app: Option<String>,
     },

@@ -28,7 +28,7 @@ pub(crate) struct Args {
     // This leaves no key file to be stolen with the device. It is off because every command then
     // needs the passphrase. Give it if a key file cannot be kept apart from the home. The gain was
     // not measured, and no journal entry covers the flag. What sealing cannot do is in
-    // journal/seeds-that-never-move.md.
+    // journal/decisions/seeds-that-never-move.md.
     #[arg(long)]
     passphrase: bool,
 }

@@ -25,7 +25,7 @@ pub(crate) struct Args {
     /// Keep printing as more arrives
     // This shows messages as they come. It is off so that the command ends. Give it to watch a
     // group, or to feed a bot. The gain was not measured, and no journal entry covers the flag. How
-    // commands share one device is in journal/processes-pass-the-device.md.
+    // commands share one device is in journal/decisions/processes-pass-the-device.md.
     #[arg(short, long)]
     follow: bool,
     /// How many lines to go back

@@ -41,7 +41,7 @@ pub(super) struct Manner {
     /// Have every member erase it after this long
     // This keeps the words from lasting on members' devices. The gain was not measured. It is off
     // because they are then gone for good. Give it for words that should not be kept. See
-    // journal/conversations-are-folds.md.
+    // journal/decisions/conversations-are-folds.md.
     #[arg(long, value_name = "TIME", value_parser = lifetime_s)]
     disappear: Option<u32>,
     /// Make the command safe to repeat: a repeat with the same key sends nothing twice

@@ -1,7 +1,7 @@
 //! A relay's log, which never makes the relay wait.
 //!
 //! Whatever reads standard error may stall. So one thread does all the writing, and lines that do
-//! not fit in its queue are dropped and counted. See journal/diagnostics-never-block.md.
+//! not fit in its queue are dropped and counted. See journal/decisions/diagnostics-never-block.md.
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal, Write, stderr};

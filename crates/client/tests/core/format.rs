@@ -96,7 +96,8 @@ fn a_released_store_reads_as_it_did_when_it_was_written() {
 fn the_first_batch_brings_a_released_store_wholly_to_the_present_format() {
     let (fresh, format_key) = (busy_store(), vec![0]);
     // This writes the store that later releases must still read. It is off because a format keeps
-    // changing until it is released. Set it once for each release. See journal/stored-formats.md.
+    // changing until it is released. Set it once for each release. See
+    // journal/decisions/stored-formats.md.
     if std::env::var_os("HAWSER_KEEP_STORE").is_some() {
         let kept = postcard::to_stdvec(&(reading(fresh.clone()), &fresh)).unwrap();
         let path = stores().join(fresh[&format_key][0].to_string());

@@ -1,6 +1,6 @@
 //! Stand-ins for three fixes that `tikv/raft-rs` has made since 0.7.0, its latest release.
 //!
-//! Delete each once a release has it. See journal/raft-is-pinned.md.
+//! Delete each once a release has it. See journal/decisions/raft-is-pinned.md.
 
 use raft::RawNode;
 

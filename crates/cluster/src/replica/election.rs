@@ -6,7 +6,7 @@
 //!
 //! Timeouts measure the network, and never a disk. A replica whose vote is waiting for its disk says
 //! so, and meanwhile nobody stands, unless a quorum has much faster disks. So an election takes a
-//! few syncs, however long a sync is. See journal/elections-wait-for-disks.md.
+//! few syncs, however long a sync is. See journal/decisions/elections-wait-for-disks.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -40,7 +40,8 @@ pub(crate) struct StageOptions {
     /// Confine the relays to these cores, as in 0-7
     // This keeps relays and phones off each other's cores. The gain was not measured. It is off
     // because the right cores depend on the machine. Give it with `--client-cores` to measure
-    // capacity, or to overload the relays as in journal/the-backlog-waits-on-the-phones.md.
+    // capacity, or to overload the relays as in
+    // journal/decisions/the-backlog-waits-on-the-phones.md.
     #[arg(long, value_name = "LIST")]
     pub(crate) relay_cores: Option<Cores>,
     /// Leave the relays' data in DIR/relays

@@ -1,0 +1,18 @@
+# Forty relays fall behind at the peak
+
+Bug: N231
+
+Found by: a run of `a4df72f` on 40 relay VMs and 80 load VMs.
+
+Open: At Harborline's full peak, 40 test VMs fell behind, so that 1% of deliveries were over 45 s late and 1% of removals took over 40 s; nothing was lost, and the backlog cleared about two minutes after the load ended.
+
+**How it showed.** [The guide](../../docs/performance.md#the-full-peak) has the figures. An earlier run, of `e5c4575` with other settings, fell 30 s behind and never recovered.
+
+**Likely causes.** These were read from counters, and none was traced.
+
+- Each of 15 leaders sends every entry to 39 peers. They sent 117 to 229 MB/s, and their node threads were 82 to 93% busy.
+- The write limits cut useful work. Tripling the load cut socket writes by two fifths.
+- Devices piled up. By the end 20 relays were at their limit of 19,200 connections, while two had under 1,000.
+- All of such a VM's packets pass through one thread, which was about 80% busy at a third of the peak.
+
+**Test.** There is none, as it takes 120 machines. Only another run can close this.

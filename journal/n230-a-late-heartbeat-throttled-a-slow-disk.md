@@ -1,33 +1,0 @@
-# One late heartbeat throttled a shard for as long as its disk was slow
-
-Bug: N230
-
-Found by: [an independent check of the promises](checking-the-promises-of-0-2-0.md).
-
-Open: While every majority needs a relay whose disk is slow, round trips between relays pass 400 ms, and thousands of messages are sent a second, some can still wait until that ends, which was 49 s in one run; nothing is lost.
-
-**How it showed.** Three real relays took 3,000 sends a second. One had syncs of a second, and another lost power. The elections ended in 5 s, yet sends stalled for 55.4 s
-(seed 967751290, at a load of 59 to 199). Leaders had refused 150,000 requests as `uncommitted_log`. The same seed, given more processor time, stalled for 7.7 s, so it looked like the machine's fault. That was only the trigger.
-
-**Cause.** Once a heartbeat takes 400 ms, a shard may have only as much uncommitted as it has lately committed in half a second. Here each commit took one to two seconds, so that window
-shrank to its least. Each refusal renews the limit, and the window widens by only its own size for each 5 s without a queue. [Gateways had been mended](elections-wait-for-disks.md) for the same fault, and leaders had not.
-
-**Fix.** The half second, and the least window, stretch by three syncs of the slow disk that every majority needs. Without such a disk nothing changes. No other factor was tried.
-
-**Measured.** With 410 ms between the two survivors every heartbeat is late, whatever the machine's load. These are single runs of optimised builds, with that seed.
-
-| | Stall before | After | `uncommitted_log` before | After |
-|---|---|---|---|---|
-| 410 ms apart | 51.4 s | 10.8 s | 142,646 | 14,765 |
-
-At the usual distances that seed then stalled for **10.25 s, which still misses the goal of 10 s.** The load was 132 to 163, and the phones were 166 ms late to read at p99. That was not traced.
-
-**What is left.** `load.sh slow-voter` adds churn to the run at 410 ms, and gives each relay one gateway, one worker and small snapshots. With the fix, seed 2492233 **stalled for 49.4 s**, and 9,755 sends waited over 20 s.
-The phones were only 48 ms late to read. Gateways refused 28,728 requests as `messages_in_flight`, and leaders 42,075 as `uncommitted_log`. The eight longest waits began within about 2 s of the power loss.
-A guess is that both windows fall to their least during the election, and then open too slowly for the backlog. That was not traced.
-At the usual distances the same run kept within the checker's 20 s, so it does take late heartbeats.
-
-**Cost.** If a link is full while a slow disk is also needed, up to about two more syncs of the log can queue on it, in front of heartbeats. That was not measured.
-
-**Test.** `one_late_heartbeat_beside_a_slow_disk_does_not_close_the_window`. Without the stretch, 18,856 of the 30,000 messages that come 10 to 40 s after the heartbeat are refused.
-`load.sh slow-voter` plays it on real relays, and fails.

@@ -1,40 +1,0 @@
-# A relay that is resumed with its memory votes as if it had forgotten nothing
-
-Bug: N44
-
-Found by: the simulator, during the fix of R21; by whom is not recorded.
-
-Open: If a relay's machine is resumed from a snapshot that includes its memory, the relay cannot read a `/dev/vmclock0` that reports this, and its vote is needed before any leader has reached it, acknowledged messages can be lost and a group can fork; boot from the snapshot's disk instead.
-
-**How it shows.** It was found in the simulator, while [making restarts safe](r21-a-restart-stops-a-bare-majority.md). Two nodes of three hold the latest entries. One goes down, and the other is put back
-with the disk and the memory that it had before them. It then elects the third node, which lacks them.
-
-**Cause.** A [replica's id](every-restart-is-suspect.md) is safe because it lives only in memory. Such a snapshot brings the id back without what was done under it. It has always done so for a running process.
-
-**Fix, where the hypervisor tells.** A VMClock device shows a number that the hypervisor changes before a resumed machine runs again. Linux offers it as `/dev/vmclock0`. Firecracker has the device, and so does QEMU with `-device vmclock`.
-
-- The driver [reads the number](../crates/cluster/src/driver/generation.rs) after it has made each frame or write, and before that leaves. If it has changed, the node halts and destroys its witness, and the next process draws new ids.
-  So a resumed machine can at most repeat a frame or a write that the original went on to make.
-- The witness's checksum covers the number, for a snapshot that was taken while no relay ran.
-- The number is the device's generation counter. An older device has only a marker that live migration changes too, and then that is used.
-
-The better-known VM Generation ID was not used. Linux keeps that id to itself, and at most sends an event some time after the machine has resumed, by when the node may have voted.
-
-**Why the rest cannot be fixed.** With no word from outside, the node holds exactly what it would if it had been paused since the snapshot, and the third node hears the same from it in both cases. After a pause the two must go on, since only a minority is down.
-Two signs within the protocol were considered, and neither was built.
-
-- *A leap of a clock, or a long gap.* A pause shows the same. Giving up the ids on it would let one paused node, or one step of a clock, stop a bare majority, and would still miss a recent snapshot.
-- *A peer that remembers a later word from the same process.* That would catch some cases. But the nodes that heard the forgotten acknowledgements are the ones that are down, and the third node may have been cut off since before the snapshot.
-
-So the guide still forbids such snapshots. A node that a leader's heartbeat shows to have forgotten entries stops, and comes back under new ids.
-
-**Cost.** Where the device exists, there is one more system call for each frame and each write. A relay whose machine is saved and resumed with nothing lost restarts without its votes, as after a reboot.
-With an older device, so does one that is migrated live. The systemd unit makes the device readable.
-
-**Tests.** `a_running_node_whose_hypervisor_has_resumed_it_sends_nothing_more_and_rejoins_afresh` and `a_stopped_node_whose_hypervisor_has_resumed_it_keeps_no_vote` fail without the fix, and
-`a_live_migration_costs_nothing_if_the_hypervisor_counts_generations` passes. They run the real driver, with an ordinary file in the device's layout.
-**Nothing was run under a hypervisor, on the real device or under systemd,** and no running process was really put back. What the hypervisors and the kernel do is taken from their sources.
-
-`a_machine_that_is_put_back_with_its_memory_does_not_vote` has no such device, and is an expected failure. `a_machine_that_is_put_back_with_its_memory_gives_up_its_ids_on_hearing_its_leader` passes.
-
-**Independent check.** The offsets and the flag agree with the device's published layout, and `systemd-analyze verify` finds no fault in the unit's settings. The kernel fails a read that an update holds up for too long, and the node then restarts without its votes, which is safe.

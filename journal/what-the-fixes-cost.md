@@ -1,75 +1,0 @@
-# What the bug fixes cost in speed
-
-`workloads/harbor-day.toml` ran on release builds of `48cb672`, before [the fixes](README.md#bugs), and of `a2c916f`, after most of them. The runs
-alternated on one 32-core VM that ran nothing else. Its host was busy, and withheld 485 to 786 CPU-seconds from each run, so these figures cannot be
-compared with those in [the guide](../docs/performance.md). Every promise held in all six runs.
-
-| Run | Commit | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | Longest removal | Clients' CPU |
-|---|---|---|---|---|---|---|---|
-| 1 | `48cb672` | 16.4 ms | 39.7 ms | 339.0 s | 24,693 | 481 ms | 468 s |
-| 2 | `a2c916f` | 14.3 ms | 37.4 ms | 339.8 s | 24,634 | 485 ms | 492 s |
-| 3 | `48cb672` | 13.0 ms | 32.6 ms | 323.8 s | 25,860 | 483 ms | 455 s |
-| 4 | `a2c916f` | 13.8 ms | 34.8 ms | 335.9 s | 24,916 | 489 ms | 487 s |
-| 5 | `48cb672` | 11.4 ms | 34.6 ms | 309.7 s | 27,030 | 463 ms | 443 s |
-| 6 | `a2c916f` | 13.0 ms | 31.9 ms | 336.9 s | 24,847 | 483 ms | 492 s |
-
-Latency did not measurably change. The relays' median CPU is 4% higher, which is within the earlier commit's range, although it was higher in each pair.
-The clients' CPU is 8% higher, and the ranges do not overlap. Each commit ran its own load generator, so we cannot say how much of that is the device's.
-
-Each bug's own entry has its cost in availability, formats and protocol. The largest are [R1's](r1-cut-off-nodes-were-written-off.md), by which messages wait once
-dead nodes have filled the disks, and [R3's](r3-restored-founders-formed-a-second-cluster.md), by which a cold start takes 1.8 s longer.
-
-## After the later fixes
-
-The same workload ran on release builds of `48cb672` and `ca051e1`, alternately and with no warm-up run, on another 32-core VM that ran nothing else. Its host
-was much quieter, so these figures cannot be compared with those above. *Stolen* is the CPU-seconds that it withheld. Fixes after `ca051e1` were not measured.
-
-| Run | Commit | Stolen | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | Longest removal | Clients' CPU |
-|---|---|---|---|---|---|---|---|---|
-| 1 | `48cb672` | 50 | 7.9 ms | 18.5 ms | 271.1 s | 30,890 | 462 ms | 404 s |
-| 2 | `ca051e1` | 4 | 8.0 ms | 17.0 ms | 272.1 s | 30,768 | 470 ms | 445 s |
-| 3 | `48cb672` | 17 | 7.9 ms | 16.8 ms | 268.9 s | 31,140 | 468 ms | 401 s |
-| 4 | `ca051e1` | 2 | 7.8 ms | 17.0 ms | 264.7 s | 31,630 | 463 ms | 434 s |
-| 5 | `48cb672` | 4 | 7.6 ms | 15.4 ms | 260.4 s | 32,157 | 466 ms | 387 s |
-| 6 | `ca051e1` | 9 | 8.0 ms | 17.6 ms | 271.0 s | 30,889 | 463 ms | 444 s |
-
-Every promise held in all six runs, and each met the goals for excess p99 (40 ms overall, and 100 ms in each size class) and for removals (1 s).
-Both commits miss [the guide's](../docs/performance.md) goal of half the baseline's relay CPU, which was 362 s on another VM. The longest catch-up took 72 s in
-every run of both commits, against a p99 under 200 ms, and we did not look into why.
-
-The medians of overall excess and of the relays' CPU are within the earlier commit's ranges, although the host withheld more from that commit's runs. In groups of
-over 1,000, the excess p99 was 20.1 to 33.8 ms, against 17.3 to 23.4 ms before. The clients' median CPU is 11% higher, and the ranges do not overlap.
-Each commit again ran its own load generator, so we cannot say how much of that is the device's. The workload has no node failures and no poisoned commits,
-so it does not show what the fixes cost during those.
-
-## After the second search for bugs
-
-The same again, on release builds of `48cb672` and `51231dd`, which has [the limit on a leader's log](n106-a-surge-put-every-relay-out-of-touch.md) and the copy of each page of history. *Waited* is the
-CPU-seconds for which the VM waited for its host. Fixes after `51231dd` were not measured.
-
-| Run | Commit | Waited | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | Clients' CPU |
-|---|---|---|---|---|---|---|---|
-| 1 | `48cb672` | 988 | 9.0 ms | 540 ms | 265.4 s | 31,360 | 409 s |
-| 2 | `51231dd` | 1,829 | 190 ms | 1,740 ms | 221.1 s | 37,840 | 447 s |
-| 3 | `48cb672` | 22 | 7.8 ms | 16.5 ms | 256.1 s | 32,692 | 383 s |
-| 4 | `51231dd` | 18 | 8.0 ms | 17.3 ms | 263.9 s | 31,730 | 428 s |
-| 5 | `48cb672` | 120 | 8.6 ms | 73.1 ms | 286.0 s | 29,272 | 422 s |
-| 6 | `51231dd` | 12 | 8.1 ms | 20.3 ms | 267.7 s | 31,271 | 435 s |
-
-Every promise held in all six runs. The three in which the VM waited most missed the goal of 40 ms, so only runs 3 and 4 can be compared closely.
-There the fixes add 0.8 ms at p99, 3% to the relays' CPU and 12% to the clients'.
-
-## After the third search for bugs
-
-The same again, on release builds of `48cb672` and `bb1bfd8c`. The few fixes after that commit are to the command line, queued names, links and drained nodes, and were not measured.
-
-| Run | Commit | Waited | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | Longest removal | Clients' CPU |
-|---|---|---|---|---|---|---|---|---|
-| 1 | `48cb672` | 43 | 7.9 ms | 18.9 ms | 274.8 s | 30,474 | 463 ms | 408 s |
-| 2 | `bb1bfd8c` | 6 | 8.0 ms | 16.7 ms | 272.6 s | 30,716 | 468 ms | 443 s |
-| 3 | `48cb672` | 3 | 7.6 ms | 15.4 ms | 261.7 s | 31,989 | 465 ms | 390 s |
-| 4 | `bb1bfd8c` | 2 | 7.8 ms | 16.1 ms | 265.9 s | 31,483 | 461 ms | 434 s |
-| 5 | `48cb672` | 6 | 7.6 ms | 15.9 ms | 260.7 s | 32,121 | 463 ms | 390 s |
-| 6 | `bb1bfd8c` | 6 | 8.6 ms | 22.3 ms | 299.5 s | 27,945 | 467 ms | 480 s |
-
-Every promise held in all six runs. By the medians, the fixes add 0.8 ms at p99, 4% to the relays' CPU and 14% to the clients'. Only the clients' ranges do not overlap. We do not know why run 6 was slower.
