@@ -34,7 +34,11 @@ Of the new rows, those that name only tests were not checked here.
 **The audit's `revocation` failed P9 with seed 842860151, by the checker's fault.** A revoked phone had read up to record 983, in epoch 53. Records 984 to 986 were late messages of epoch 52, and the last before its removal.
 Revoking a device closes its connections, so it reads a prefix of the log. The checker went by epochs instead: it demanded those three, and excused any hole in the last epoch.
 It now excuses only what follows both the device's last commit and its last message. Each of the last ten messages of the twelve revoked seats was taken out of that history in turn.
-The old checker noticed 28 of the 120, and the new one notices those and 81 more. `doctor.py` has a new case, and `revocation` and `parting` later held with that seed. Nobody else has reviewed this change.
+The old checker noticed 28 of the 120, and the new one notices those and 81 more. `doctor.py` has a new case, and `revocation` and `parting` later held with that seed.
+
+A reviewer who did not write it put seven made-up cases to both versions of the excuse, and found it **stricter about holes, and rightly looser about late messages after the cut, with one narrow loss.**
+It places a message by the earliest epoch in which anybody read it. So if every reader read it late, a message between the device's last message and its last commit is now excused, which the old check demanded.
+Holding the cut to that commit's record would close this. Two other cases fail and do not pass: a late message that nobody read is still demanded, and a message with no record raises a `TypeError`.
 
 **`ec812e5` was not quite as strict.** It let `every_promise_holds_under_every_fault` run up to 500 seeds, not 200, to take each path five times. Every seed still had to hold, but any path could have become 2.5 times rarer unnoticed.
 Only the one rare path may now use the further seeds.

@@ -20,12 +20,33 @@ shrank to its least. Each refusal renews the limit, and the window widens by onl
 |---|---|---|---|---|
 | 410 ms apart | 51.4 s | 10.8 s | 142,646 | 14,765 |
 
-At the usual distances that seed then stalled for **10.25 s, which still misses the goal of 10 s.** The load was 132 to 163, and the phones were 166 ms late to read at p99. That was not traced.
+At the usual distances that seed then stalled for **10.25 s, which still misses the goal of 10 s.** The load was 132 to 163, and the phones were 166 ms late to read at p99.
+Both shards had leaders 4.3 s after the loss was noticed, and no leader refused anything, so neither its window nor the followers' timing took part. Phones abandoned 759 dials.
+At a lower load the seed stalled for 7.5 s with no dial abandoned, both with the gateways' window and without it (changes A and A + B below). So the rest is probably slow reconnection on a starved machine. That is not proved.
 
 **What is left.** `load.sh slow-voter` adds churn to the run at 410 ms, and gives each relay one gateway, one worker and small snapshots. With the fix, seed 2492233 **stalled for 49.4 s**, and 9,755 sends waited over 20 s.
 The phones were only 48 ms late to read. Gateways refused 28,728 requests as `messages_in_flight`, and leaders 42,075 as `uncommitted_log`. The eight longest waits began within about 2 s of the power loss.
-A guess is that both windows fall to their least during the election, and then open too slowly for the backlog. That was not traced.
 At the usual distances the same run kept within the checker's 20 s, so it does take late heartbeats.
+
+**The trace.** The long stalls begin when **the relay with the slow disk wins an election.** It hands the shard over a few seconds later, which takes a second election, and so more slow syncs.
+The shards then settle 13 to 20 s after the loss is noticed, and not 7 s. The leader's window is too narrow for that backlog. In one run the leader applied about 2,400 entries a second for 15 s, with 3,000 sends a second offered.
+It refused as many again, and went on refusing until the third relay was back. A refused sender waits up to 7.5 s, and has no better chance at its next try, so some lose every time.
+
+Each figure is one run of `slow-voter`, optimised, at loads of about 20 to 150. The seed is 2492233, or 1015837765 where starred. Builds were not alternated.
+
+| Change | Stall if the slow relay won | If the other won |
+|---|---|---|
+| None | 49.4 s, 52.9 s | |
+| None, with archive caches of 256 MiB | 54.6 s | |
+| A: distance beyond 150 ms does not count towards a late heartbeat | 51.8 s* | 22.0 s, 22.1 s |
+| A + B: gateways refuse nothing while a slow disk is needed | 41.6 s | |
+| A + C: the leader's window spans six syncs, and not three | 48.7 s* | 20.7 s |
+
+None shows a gain that is worth its cost, so none was kept. They are on the branches `slow-disk-no-gateway-window` and `slow-disk-wider-window`.
+Two things are still to try: a relay with a slow disk could give way for longer before it stands, and a leader could favour senders that it has long refused, as gateways do. Why the slow relay wins was not traced.
+
+**Wrong guesses.** Reads of the archive were not the cause: larger caches cut those that waited from 2,622 to 266, and the stall stayed. Nor were the gateways: without their window, leaders refused 82,942 requests.
+Change A seemed to cut 53 s to 22 s with the same seed, until the logs showed that another relay had won. Leaders still came under their windows with it.
 
 **Cost.** If a link is full while a slow disk is also needed, up to about two more syncs of the log can queue on it, in front of heartbeats. That was not measured.
 
