@@ -60,6 +60,7 @@ mod peer;
 mod placement;
 mod request;
 mod roster;
+mod round_trips;
 mod shard;
 #[cfg(feature = "sim")]
 pub mod sim;

@@ -5,13 +5,13 @@
 //! stays so while new echoes keep coming, though they come late: its link is then full, not broken.
 //! Time for which this node was itself held up is not a gap between them.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crate::clock::Reading;
 use crate::config::Timing;
 use crate::egress::Path;
 use crate::lane::{Inbox, Lane, Outbox};
+use crate::round_trips::RoundTrips;
 use crate::wire::Beacon;
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ pub(crate) struct Peer {
     /// How long the last new echo took to come.
     echo_time: Duration,
     /// The latest round trips, less the time for which it held our stamps.
-    round_trips: VecDeque<Duration>,
+    round_trips: RoundTrips,
     path: Path,
     /// When it came, on the context's waking clock.
     echo_came: Duration,
@@ -46,8 +46,6 @@ impl Peer {
     const FORGIVEN_AFTER: u32 = 10;
     /// An echo this many touch timeouts old shows nothing, however steadily such echoes come.
     const MAX_LATENESS: u32 = 4;
-    /// The least of this many round trips is taken to be distance alone.
-    const ROUND_TRIPS: usize = 16;
 
     pub(crate) fn new(session: u64) -> Self {
         Self { outboxes: Lane::ALL.map(|_| Outbox::new(session)), ..Self::default() }
@@ -83,9 +81,8 @@ impl Peer {
         self.beacon = Some((now, beacon));
         self.clock = echoed.and_then(|sent| beacon.clock.reading(sent, now)).or(self.clock.take());
         if let Some(sent) = echoed.filter(|_| echoed > self.echoed) {
-            self.round_trips.truncate(Self::ROUND_TRIPS - 1);
             let held = Duration::from_millis(beacon.held_ms);
-            self.round_trips.push_front((now - sent).saturating_sub(held));
+            self.round_trips.note((now - sent).saturating_sub(held));
             self.path.time(beacon.echo, beacon.stamp.saturating_sub(beacon.held_ms));
             (self.echoed, self.echo_time, self.echo_came) = (echoed, now - sent, awake);
         }
@@ -98,12 +95,12 @@ impl Peer {
 
     /// The round trip to it, without queues.
     pub(crate) fn distance(&self) -> Option<Duration> {
-        self.round_trips.iter().min().copied()
+        self.round_trips.distance()
     }
 
-    /// The latest round trip to it, with queues.
+    /// The latest round trip to it, with queues, and without any unusual distance.
     pub(crate) fn round_trip(&self) -> Option<Duration> {
-        self.round_trips.front().copied()
+        self.round_trips.latest()
     }
 
     /// How long ago its latest beacon came.

@@ -118,11 +118,12 @@ impl Cluster {
     }
 
     /// The median of the latest round trips of beacons, which wait behind this node's logs.
+    /// Distance counts for no more than is usual between regions, so only a queue makes one long.
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }
 
-    /// The latest round trip of a beacon to one peer, unless that peer has fallen silent.
+    /// The latest such round trip to one peer, unless that peer has fallen silent.
     pub fn round_trip_to(&self, node: NodeId) -> Option<Duration> {
         let since = self.context.now.checked_sub(FORSAKEN);
         self.context.peers.get(&node).filter(|peer| peer.was_heard_after(since))?.round_trip()
