@@ -129,7 +129,8 @@ impl Admission {
         }
         let light = flight.len() < LIGHT && refused.is_none_or(|it| it.since + STARVED <= now);
         let (window, is_apart) = (self.window(), self.apart.contains(&person));
-        if self.is_enforced(now)
+        if self.sync_time.is_zero()
+            && self.is_enforced(now)
             && self.in_flight >= window + if is_apart { 0 } else { self.apart_in_flight }
             && !(light && self.flights.len() < 2 * window)
         {
