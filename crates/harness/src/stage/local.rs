@@ -16,6 +16,7 @@ use hawser_relay::Layout;
 use hawser_relay::federation::{self, NodePlan};
 use hawser_workload::{FaultKind, Plan, Region};
 
+use super::follower::Follower;
 use super::network::Network;
 use super::node::{Launcher, Node};
 use super::shim::{Ailment, Shim};
@@ -50,13 +51,23 @@ pub(crate) struct StageOptions {
 }
 
 impl StageOptions {
+    /// Adds a table to every relay's configuration, unless the user has given one with that heading.
+    pub(crate) fn add_default_table(&mut self, heading: &str, lines: &str) {
+        if !self.relay_toml.iter().any(|given| given.contains(heading)) {
+            self.relay_toml.push(format!("{heading}\n{lines}"));
+        }
+    }
+
     /// What is added to each relay's configuration. A relay takes the whole machine to be its own,
     /// so unless told otherwise it is given the gateways that its share of the cores would have.
-    fn settings(&self, nodes: usize) -> String {
+    fn settings(&self, plan: &Plan, nodes: usize) -> String {
         let mut lines = self.relay_toml.join("\n");
         // The usual reserve, a share of the whole disk, may be more than a workstation has free.
         if !lines.contains("[disk]") {
             lines += "\n[disk]\nreserve_mib = 64";
+        }
+        if plan.workload().population.push > 0.0 && !lines.contains("[push]") {
+            lines += "\n[push]\nallow_networks = [\"127.0.0.1/32\"]";
         }
         let cores = self.relay_cores.clone().unwrap_or_default().count();
         let gateways = cores.div_ceil(2 * nodes).min(4);
@@ -113,7 +124,7 @@ impl Stage {
             nodes: plans,
         };
         let founded = federation::found(home, &description)?;
-        let settings = options.settings(description.nodes.len());
+        let settings = options.settings(plan, description.nodes.len());
         let mut nodes = Vec::new();
         for ((node, region), config) in description.nodes.iter().zip(regions).zip(founded.configs) {
             writeln!(OpenOptions::new().append(true).open(&config)?, "{settings}")?;
@@ -203,6 +214,10 @@ impl Stage {
                 .leader
         })?;
         self.nodes.iter().position(|node| node.name == leader)
+    }
+
+    pub(crate) fn follower(&self) -> Option<Follower<'_>> {
+        self.nodes.iter().map(Follower).find(Follower::leads_nothing)
     }
 
     /// Reports any node that has ended by itself.
