@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 /// Twice the longest round trip that the cluster's timers are made for.
 const LATE: Duration = Duration::from_millis(400);
 const SPAN: Duration = Duration::from_millis(500);
-/// A commit waits for up to two syncs of a slow disk. A third lets the window grow.
-const SPAN_SYNCS: u32 = 3;
+/// A commit waits for two syncs of a slow disk, and at times four. Two more let the window grow.
+const SPAN_SYNCS: u32 = 6;
 /// There is always room for this much in each [`SPAN`], so that the window can open again.
 const LEAST_BYTES: f64 = 16384.0;
 /// The limit lasts for this long after the last late heartbeat or refusal.
