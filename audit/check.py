@@ -42,8 +42,6 @@ class Message:
         self.acknowledged = self.refused = self.abandoned = False
         self.seen_at = inf
         self.readers = array("I")
-        # The earliest epoch that a reader was in. It is later than its own if it followed a commit.
-        self.read_in = inf
 
 
 class Lapse:
@@ -59,7 +57,7 @@ class Seat:
 
     def __init__(self, number):
         self.number, self.tenures, self.inside = number, [], False
-        self.heard, self.last_record = {}, -1
+        self.heard, self.last_record, self.last_read_in = {}, -1, -inf
         self.removed_at, self.removed_in = [], []
         # The lowest epoch that it decrypted while in each epoch.
         self.oldest_read = {}
@@ -88,9 +86,9 @@ class Seat:
 
     def excused(self, message):
         # A revoked device is cut off at a place in the log, after its last commit and its last message.
-        logged_in = message.read_in if message.readers else message.epoch
-        if self.revoked_at is not None and logged_in >= self.last_epoch() and message.record > self.last_record:
-            return True
+        if self.revoked_at is not None and max(message.epoch, self.last_read_in) >= self.last_epoch():
+            if message.epoch >= self.last_epoch() if message.record is None else message.record > self.last_record:
+                return True
         covers = (lapse for lapse in self.lapses if lapse.from_record <= message.record < lapse.to_record)
         # It has the keys of every epoch that it entered, so only age excuses a message of those.
         return message.sent_at < self.kept_from and any(message.epoch < lapse.before_epoch for lapse in covers)
@@ -174,7 +172,7 @@ class Checker:
             self.fail("P10", f"after number {seat.heard[sender]} came {event}")
         seat.heard[sender] = n
         first, now = seat.tenures[-1] if seat.inside else (inf, -inf)
-        message.read_in = min(message.read_in, now)
+        seat.last_read_in = now
         if seat.kept_out and epoch < first == seat.kept_out.stop:
             # A newcomer's seat begins at the poisoned commit, which `check_poison` holds it to.
             first = seat.oldest_late = min(epoch, seat.oldest_late)

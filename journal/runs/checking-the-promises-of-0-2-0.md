@@ -39,6 +39,7 @@ The old checker noticed 28 of the 120, and the new one notices those and 81 more
 A reviewer who did not write it put seven made-up cases to both versions of the excuse, and found it **stricter about holes, and rightly looser about late messages after the cut, with one narrow loss.**
 It places a message by the earliest epoch in which anybody read it. So if every reader read it late, a message between the device's last message and its last commit is now excused, which the old check demanded.
 Holding the cut to that commit's record would close this. Two other cases fail and do not pass: a late message that nobody read is still demanded, and a message with no record raises a `TypeError`.
+So a message of an earlier epoch is now excused only if it follows one that the device read after its last commit. That history still passes. This last change has had no second review.
 
 **`ec812e5` was not quite as strict.** It let `every_promise_holds_under_every_fault` run up to 500 seeds, not 200, to take each path five times. Every seed still had to hold, but any path could have become 2.5 times rarer unnoticed.
 Only the one rare path may now use the further seeds.
