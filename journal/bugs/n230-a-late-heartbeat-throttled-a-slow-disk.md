@@ -40,10 +40,11 @@ Each figure is one run of `slow-voter`, optimised, at loads of about 20 to 150. 
 | None, with archive caches of 256 MiB | 54.6 s | |
 | A: distance beyond 150 ms does not count towards a late heartbeat | 51.8 s* | 22.0 s, 22.1 s |
 | A + B: gateways refuse nothing while a slow disk is needed | 41.6 s | |
-| A + C: the leader's window spans six syncs, and not three | 48.7 s* | 20.7 s |
+| A + C: the leader's window spans six syncs, and not three | 48.7 s*; 45.8 s and 37.4 s with seeds that were not recorded | 20.7 s |
 
-None shows a gain that is worth its cost, so none was kept. They are on the branches `slow-disk-no-gateway-window` and `slow-disk-wider-window`.
+None shows a gain that is worth its cost, so none was kept. They are in the history: A is `1dd4f84f`, B `155aecdd` and C `d45ee7f5`.
 Two things are still to try: a relay with a slow disk could give way for longer before it stands, and a leader could favour senders that it has long refused, as gateways do. Why the slow relay wins was not traced.
+By reading, `is_reluctant` holds only while a write has outlasted the election timeout, so between writes that relay is as eager as any.
 
 **Wrong guesses.** Reads of the archive were not the cause: larger caches cut those that waited from 2,622 to 266, and the stall stayed. Nor were the gateways: without their window, leaders refused 82,942 requests.
 Change A seemed to cut 53 s to 22 s with the same seed, until the logs showed that another relay had won. Leaders still came under their windows with it.
