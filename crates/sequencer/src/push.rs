@@ -112,12 +112,7 @@ impl Dispatcher {
             return Err(Reason::TooLarge.because(format!("a report may list {GROUPS} groups")));
         }
         subscription.iter().try_for_each(|it| it.check())?;
-        let owner = Owner::from(state.vouched(device)?.account);
-        if self.reports.wait(owner, REPORT_BURST, now).is_some() {
-            return Err(Reason::Overloaded.because("this person's devices report too often"));
-        }
-        let cost = REPORT + REPORTED_GROUP * cursors.len() as u32;
-        self.reports.charge(owner, cost, REPORT_BURST + cost, now);
+        self.charge_report(device, cursors.len(), state, now)?;
 
         let Some(leader) = self.leader(device) else { return Ok(false) };
         leader.awake.remove(&device);
@@ -159,8 +154,10 @@ impl Dispatcher {
     }
 
     pub(crate) fn handle_sleep(&mut self, origin: Origin, state: &State, now: Instant) {
-        if self.presence(origin.device, state, now).is_some_and(|it| it.rests_on(origin)) {
-            self.end_presence(origin.device, state, now);
+        match self.presence(origin.device, state, now).map(|it| it.rests_on(origin)) {
+            Some(true) => self.end_presence(origin.device, state, now),
+            Some(false) => {}
+            None => self.log_return(origin.device, state, now),
         }
     }
 
@@ -240,6 +237,11 @@ impl Dispatcher {
             let before = work;
             if let Some((group, mut devices)) = self.disarmed.pop_front() {
                 if let Some(device) = devices.pop_first() {
+                    if state.group(group).is_some_and(|it| it.find_seat(device).is_some())
+                        && let Some(presence) = self.presence(device, state, now.instant)
+                    {
+                        presence.note_new_alert(now.instant);
+                    }
                     self.check_group(device, group, state, now);
                     self.disarmed.push_back((group, devices));
                 }
@@ -272,6 +274,36 @@ impl Dispatcher {
             *unreviewed = devices.next();
             device
         })
+    }
+
+    fn charge_report(
+        &mut self,
+        device: DeviceId,
+        groups: usize,
+        state: &State,
+        now: Instant,
+    ) -> Result<(), Denial> {
+        let owner = Owner::from(state.vouched(device)?.account);
+        if self.reports.wait(owner, REPORT_BURST, now).is_some() {
+            return Err(Reason::Overloaded.because("this person's devices report too often"));
+        }
+        let cost = REPORT + REPORTED_GROUP * groups as u32;
+        self.reports.charge(owner, cost, REPORT_BURST + cost, now);
+        Ok(())
+    }
+
+    /// A device may have read on a connection from which no report arrived. Logging its last report
+    /// again arms the groups for which it has been woken.
+    fn log_return(&mut self, device: DeviceId, state: &State, now: Instant) {
+        if let Some(Subscriber { subscription, cursors, pushed, .. }) = state.subscriber(device)
+            && self.leader(device).is_some_and(|it| !it.unapplied.contains_key(&device))
+            && pushed.values().any(|it| !it.has_returned)
+            && self.charge_report(device, cursors.len(), state, now).is_ok()
+        {
+            let (subscription, cursors) = (subscription.clone(), cursors.clone());
+            let action = PushAction::Report { subscription, is_awake: false, cursors };
+            self.log_report(device, action, None);
+        }
     }
 
     fn log_report(&mut self, device: DeviceId, action: PushAction, asker: Option<(Origin, u64)>) {
@@ -378,7 +410,7 @@ impl Dispatcher {
         }
         let wants_any =
             cursor.level() == PushLevel::All && (pushed.has_returned || pushed.record < unread);
-        let alert = Some(alerts.latest_alert(group, account))
+        let alert = Some(alerts.latest_alert(group, account, seat.epoch))
             .filter(|it| wants_any && *it >= unread && *it > pushed.record);
         let Some(record) = mention.or(alert) else {
             if wants_any {
@@ -390,6 +422,9 @@ impl Dispatcher {
         if let Some(presence) = self.presence(device, state, now.instant) {
             presence.expect_report(now.instant);
             let until = presence.until;
+            if presence.is_inherited() {
+                self.armed.entry(group).or_default().insert(device);
+            }
             self.agenda.add(until, Task::Presence(device));
             return None;
         }

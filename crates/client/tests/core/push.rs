@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use hawser_client::{Intent, PushStatus};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, Policy, PushSubscription, request::Kind};
+use hawser_protocol::wire::{Payload, Policy, Post, PushSubscription, Sleep, request::Kind};
+use hawser_sequencer::Origin;
 use hawser_sequencer::PushOutcome::{self, Accepted, Failed, Gone};
 use hawser_sequencer::sim::steps;
 
@@ -88,6 +89,140 @@ fn a_device_that_returns_and_is_killed_before_it_reports_its_reading_is_woken_ag
     world.go_offline(1);
     assert_eq!(pushes(&mut world, 60_000, Accepted), NONE);
     assert_eq!(text(&mut world, group, "two"), MESSAGE);
+}
+
+#[test]
+fn a_visit_that_ends_before_its_first_report_arrives_counts_as_a_return() {
+    let (mut world, group) = asleep();
+    assert_eq!(text(&mut world, group, "one"), MESSAGE);
+    world.intercept = Box::new(|it| {
+        // All that the leader hears is the gateway's word that the connection has closed.
+        if let Some(Kind::PushReport(_)) = it.kind {
+            *it = Sleep {}.into();
+        }
+        None
+    });
+    world.go_online(1);
+    world.run(900);
+    world.go_offline(1);
+    assert_eq!(pushes(&mut world, 60_000, Accepted), NONE);
+    assert_eq!(text(&mut world, group, "two"), MESSAGE);
+    assert_eq!(text(&mut world, group, "three"), NONE);
+}
+
+#[test]
+#[should_panic(expected = "bug N250")]
+fn a_push_for_a_message_that_was_read_does_not_stand_for_later_ones() {
+    let (mut world, group) = World::with_group(3);
+    subscribe(&mut world, 1, "first");
+    world.intercept = Box::new(|it| matches!(it.kind, Some(Kind::PushReport(_))).then(Vec::new));
+    assert_eq!(text(&mut world, group, "one"), NONE);
+    assert_eq!(world.phones[1].heard(group).len(), 1);
+    world.go_offline(1);
+    pushes(&mut world, 60_000, Accepted);
+    assert_eq!(text(&mut world, group, "two"), MESSAGE, "bug N250");
+}
+
+/// Adds a sleeping phone. After `meanwhile`, a mention of it from the epoch before enters the log.
+fn add_ahead_of_a_message(meanwhile: fn(&mut World, GroupId, usize)) -> (World, GroupId) {
+    let (mut world, group) = World::with_group(3);
+    let new = world.enrol("new");
+    subscribe(&mut world, new, "first");
+    world.go_offline(new);
+    world.intercept = Box::new(|it| matches!(it.kind, Some(Kind::Post(_))).then(Vec::new));
+    say(&mut world, 2, group, Payload::text("sealed before the addition"));
+    world.run(200);
+    world.go_offline(2);
+    world.intercept = Box::new(|_| None);
+    let held = world.requests.iter().rev().find_map(|(_, it)| match &it.kind {
+        Some(Kind::Post(post)) => Some(Post { mentions: vec![world.id(new)], ..post.clone() }),
+        _ => None,
+    });
+    world.request_change(0, group, Intent::Add(vec![world.id(new)]));
+    world.run(600);
+    meanwhile(&mut world, group, new);
+
+    let before = world.relay.records(group).len();
+    let origin = Origin { node: 0, session: 0, device: world.id(2), near: true };
+    let host = &mut world.relay.host;
+    host.sequencer.handle_request(host.now, origin, held.unwrap().into());
+    world.run(200);
+    assert_eq!(world.relay.records(group).len(), before + 1);
+    (world, group)
+}
+
+#[test]
+fn a_new_member_is_not_woken_for_a_message_of_an_earlier_epoch() {
+    let (mut world, group) = add_ahead_of_a_message(|_, _, _| {});
+    assert_eq!(pushes(&mut world, 1000, Accepted), NONE);
+    assert_eq!(text(&mut world, group, "hello"), [(3, false)]);
+}
+
+#[test]
+fn a_message_of_an_earlier_epoch_does_not_hide_one_that_a_new_member_can_read() {
+    let (mut world, _) = add_ahead_of_a_message(|world, group, _| {
+        say(world, 0, group, Payload::text("welcome"));
+        world.run(200);
+    });
+    world.relay.fail_over();
+    assert_eq!(pushes(&mut world, 1000, Accepted), [(3, false)]);
+}
+
+#[test]
+#[should_panic(expected = "bug N251")]
+fn a_new_member_that_has_read_the_rest_is_not_woken_for_an_earlier_epoch() {
+    let (mut world, _) = add_ahead_of_a_message(|world, group, new| {
+        assert_eq!(text(world, group, "welcome"), [(new, false)]);
+        world.go_online(new);
+        world.run(3000);
+        world.go_offline(new);
+        assert_eq!(pushes(world, 1000, Accepted), NONE);
+    });
+    assert_eq!(pushes(&mut world, 60_000, Accepted), NONE, "bug N251");
+}
+
+/// Phone 1 goes offline as its leader fails, so that the log still has it as awake.
+fn gone_unnoticed() -> (World, GroupId) {
+    let (mut world, group) = World::with_group(3);
+    subscribe(&mut world, 1, "first");
+    assert_eq!(text(&mut world, group, "read, but not logged as read"), NONE);
+    assert_eq!(pushes(&mut world, 11_000, Accepted), NONE);
+    world.intercept = Box::new(|it| matches!(it.kind, Some(Kind::PushReport(_))).then(Vec::new));
+    world.go_offline(1);
+    (world, group)
+}
+
+#[test]
+fn a_message_after_a_failover_is_pushed_within_twelve_seconds() {
+    let (mut world, group) = gone_unnoticed();
+    world.relay.fail_over();
+    world.run(100);
+    say(&mut world, 0, group, Payload::text("one"));
+    assert_eq!(pushes(&mut world, 12_500, Accepted), MESSAGE);
+}
+
+#[test]
+fn a_message_after_a_failover_is_not_pushed_to_a_device_that_is_awake() {
+    let (mut world, group) = World::with_group(3);
+    subscribe(&mut world, 1, "first");
+    assert_eq!(text(&mut world, group, "one"), NONE);
+    world.relay.fail_over();
+    assert_eq!(text(&mut world, group, "two"), NONE);
+    assert_eq!(pushes(&mut world, 80_000, Accepted), NONE);
+}
+
+#[test]
+#[should_panic(expected = "bug N252")]
+fn further_failovers_do_not_put_off_a_push() {
+    let (mut world, group) = gone_unnoticed();
+    let mut in_time = text(&mut world, group, "one");
+    for _ in 0..3 {
+        world.relay.fail_over();
+        in_time.extend(pushes(&mut world, 20_000, Accepted));
+    }
+    let late = pushes(&mut world, 13_000, Accepted);
+    assert_eq!([&in_time[..], &late].concat(), MESSAGE, "it is lost");
+    assert_eq!(in_time, MESSAGE, "bug N252");
 }
 
 #[test]

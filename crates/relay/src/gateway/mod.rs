@@ -458,7 +458,7 @@ impl Gateway {
         let Some(session) = self.sessions.get(id) else { return };
         self.feed.unsubscribe_all(session);
         // It is charged as the reports were, so that it stays behind them in the node's queue.
-        if session.has_reported_awake
+        if session.owes_sleep
             && let Some((caller, payer)) = session.caller().zip(session.payer(Pool::Requests))
         {
             let command = Command::Request(caller, Sleep {}.into());

@@ -99,7 +99,7 @@ impl Gateway {
                 self.command(payer, Command::Offers(caller, asked.clone()));
             }
             (Some(kind), Phase::Open, Some((caller, payer))) => {
-                session.has_reported_awake |= matches!(kind, Kind::PushReport(it) if it.awake);
+                session.owes_sleep |= matches!(kind, Kind::PushReport(it) if it.awake);
                 let over_rate = |wait| (Overload::DeviceRate, wait);
                 let admitted = match self.congested && !is_removal(&request, caller.device) {
                     true => Err((Overload::NodeThread, Duration::from_secs(1))),

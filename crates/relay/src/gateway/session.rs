@@ -82,8 +82,8 @@ pub(super) struct Session {
     pub(super) is_queued: bool,
     /// The node has answered its Hello with "not now".
     pub(super) is_put_off: bool,
-    /// Pushes to its device may be held back, so the leader must be told when it ends.
-    pub(super) has_reported_awake: bool,
+    /// Its device uses push, so the leader must be told when it ends.
+    pub(super) owes_sleep: bool,
     /// Too many records wait in the gateway, so it takes live ones only as it does history.
     pub(super) is_rationed: bool,
     /// The transport is writing to it, or waiting until it can.
@@ -118,7 +118,7 @@ impl Session {
             outbox: Outbox::default(),
             is_queued: false,
             is_put_off: false,
-            has_reported_awake: false,
+            owes_sleep: false,
             is_rationed: false,
             held: false,
             subscriptions: Vec::new(),

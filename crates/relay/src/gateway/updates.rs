@@ -212,6 +212,7 @@ impl Gateway {
         if let Some(Kind::Ready(ready)) = &mut ready.kind {
             ready.retention.clone_from(&self.retention);
             ready.push_key.clone_from(&self.push_key);
+            session.owes_sleep = ready.push_subscribed;
         }
         self.tell(now, caller.session, ready);
         if ![0, self.relays.1].contains(&hello.relays) && !self.relays.0.relays.is_empty() {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::Reason::{self, *};
 use hawser_protocol::wire::{
-    Ask, Challenge, Credit, Enter, Entry, Fetch, Follow, Hello, Lookup, Ping, Pong, Referral,
-    Removal, Resumed, Retry, Stalled, Subject, notice::Kind,
+    Ask, Challenge, Credit, Enter, Entry, Fetch, Follow, Hello, Lookup, Ping, Pong, Ready,
+    Referral, Removal, Resumed, Retry, Sleep, Stalled, Subject, notice::Kind,
 };
 use hawser_protocol::{About, Authority, Ending, GroupId};
 use hawser_relay::gateway::{Lane, Limits};
@@ -32,6 +32,24 @@ fn assert_unharmed(rig: &mut Rig, id: SessionId) {
     rig.send(id, Ping {});
     rig.settle();
     assert_eq!(rig.take(id), [Pong {}.into()]);
+}
+
+#[test]
+fn the_end_of_a_subscribers_session_is_passed_on_though_it_never_reported() {
+    for push_subscribed in [false, true] {
+        let mut rig = Rig::new(Limits::default(), 1);
+        let ana = rig.identity();
+        let caller = Caller { session: rig.dial(&ana, Vec::new(), PLENTY), device: ana.device() };
+        rig.serve();
+        let ready = Ready { push_subscribed, ..Ready::default() };
+        rig.updates = [Update::Notify(caller, Box::new(ready.into()))].into();
+        rig.settle();
+        rig.gateway.close(caller.session);
+        rig.serve();
+        let is_sleep =
+            |it: &Command| matches!(it, Command::Request(_, it) if *it == Sleep {}.into());
+        assert_eq!(rig.passed_on.iter().any(is_sleep), push_subscribed);
+    }
 }
 
 #[test]

@@ -33,6 +33,18 @@ impl Presence {
         }
     }
 
+    /// Whether its last report went to an earlier leader.
+    pub(super) fn is_inherited(&self) -> bool {
+        self.heard.is_none()
+    }
+
+    /// An alert has come in this term, so its report cannot have gone to an earlier leader.
+    pub(super) fn note_new_alert(&mut self, now: Instant) {
+        if self.is_inherited() {
+            self.until = self.until.min(now + Duration::from_millis(REPORT_MS) + GRACE);
+        }
+    }
+
     /// Whether the end of this connection ends it. The device may have moved to another.
     pub(super) fn rests_on(&self, closed: Origin) -> bool {
         self.heard.is_none_or(|(it, _)| (it.node, it.session) == (closed.node, closed.session))

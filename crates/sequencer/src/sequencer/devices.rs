@@ -50,6 +50,7 @@ impl Sequencer {
                 time_ms: now.wall_ms,
                 shelf: device.shelf(now.wall_ms),
                 list,
+                push_subscribed: self.state.subscriber(id).is_some_and(|it| !it.is_dropped),
                 ..Ready::default()
             })
         }))

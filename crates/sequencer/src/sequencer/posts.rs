@@ -90,7 +90,8 @@ impl Sequencer {
         if !self.scheduler(group)?.starved_senders.admits(sender, sequence, now.instant) {
             return Err(Reason::Halted.because("a removal must be committed first"));
         }
-        let alert = post.alert.then(|| self.alert(group, sender, post.mentions)).transpose()?;
+        let alert =
+            post.alert.then(|| self.alert(group, sender, epoch, post.mentions)).transpose()?;
         let (taken, rate) =
             (self.append_with(group, Body::Message(message), None, alert), self.group_rate);
         let (scheduler, state) = self.scheduler_and_state(group)?;

@@ -34,17 +34,19 @@ impl Sequencer {
         Ok(())
     }
 
-    /// What to log with an alerting message. Only other people's members can be mentioned.
+    /// What to log with an alerting message. It can mention only other people's members who can read it.
     pub(super) fn alert(
         &mut self,
         group: GroupId,
         sender: DeviceId,
+        epoch: u64,
         mut mentions: Vec<DeviceId>,
     ) -> Result<Alert, Denial> {
         let (scheduler, state) = self.scheduler_and_state(group)?;
         let sender = state.person(sender).unwrap_or_default();
         mentions.retain(|it| {
-            scheduler.tip.find_seat(*it).is_some() && state.person(*it) != Some(sender)
+            scheduler.tip.find_seat(*it).is_some_and(|seat| seat.epoch <= epoch)
+                && state.person(*it) != Some(sender)
         });
         Ok(Alert { sender, mentions })
     }

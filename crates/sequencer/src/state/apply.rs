@@ -197,7 +197,9 @@ impl Shard {
             Some(Body::Message(message)) => Some((message.sender, message.sequence)),
             _ => None,
         };
-        alert.iter().for_each(|alert| effects.push.note_alert(id, number, alert));
+        if let (Some(alert), Some(Body::Message(message))) = (&alert, &record.body) {
+            effects.push.note_alert(id, number, message.epoch, alert);
+        }
         let alert = alert.map(|alert| (id, alert.mentions));
         let (mut applied, author) = match &record.body {
             Some(Body::Message(it)) => (Applied::Message(it.sender, it.sequence, alert), it.sender),

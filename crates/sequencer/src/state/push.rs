@@ -31,6 +31,8 @@ struct LatestAlerts {
     record: u64,
     sender: AccountId,
     by_another: u64,
+    /// The highest epoch of any alert. The latest may be of an earlier one, if it raced a commit.
+    epoch: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -71,9 +73,11 @@ impl PushState {
         self.subscribers.iter_from(&first).map(|(device, _)| *device)
     }
 
-    /// The latest record that should wake this account's devices, or 0.
-    pub(crate) fn latest_alert(&self, group: GroupId, reader: AccountId) -> u64 {
-        let latest = self.alerts.get(&group).copied().unwrap_or_default();
+    /// The latest record that should wake this account's devices, or 0. A device that joined in a
+    /// later epoch than every alert's can read none of them.
+    pub(crate) fn latest_alert(&self, group: GroupId, reader: AccountId, joined: u64) -> u64 {
+        let latest = self.alerts.get(&group).filter(|it| it.epoch >= joined);
+        let latest = latest.copied().unwrap_or_default();
         if latest.sender == reader { latest.by_another } else { latest.record }
     }
 
@@ -82,12 +86,16 @@ impl PushState {
         self.mentions.get(&(group, device)).copied().unwrap_or_default()
     }
 
-    pub(super) fn note_alert(&mut self, group: GroupId, record: u64, alert: &Alert) {
+    pub(super) fn note_alert(&mut self, group: GroupId, record: u64, epoch: u64, alert: &Alert) {
         let sender = alert.sender;
         match self.alerts.get_mut(&group) {
-            Some(latest) if latest.sender == sender => latest.record = record,
-            Some(latest) => *latest = LatestAlerts { record, sender, by_another: latest.record },
-            None => _ = self.alerts.insert(group, LatestAlerts { record, sender, by_another: 0 }),
+            Some(old) => {
+                let by_another = if old.sender == sender { old.by_another } else { old.record };
+                *old = LatestAlerts { record, sender, by_another, epoch: epoch.max(old.epoch) };
+            }
+            None => {
+                self.alerts.insert(group, LatestAlerts { record, sender, by_another: 0, epoch });
+            }
         }
         for device in &alert.mentions {
             self.mentions.insert((group, *device), record);
