@@ -13,6 +13,8 @@ const GROUP = "Night shift";
 function withholdBacklog(earlierHead?: number[]) {
   // The keys of these kinds in a Notice. A Gap has the same fields as a Head.
   const [RECORD, HEAD, GAP] = [0x0a, 0x2a, 0x32];
+  // A record becomes an unknown field of its frame, so that the device still gives its credit back.
+  const UNKNOWN = 0x7a;
   const { set } = Object.getOwnPropertyDescriptor(WebSocket.prototype, "onmessage")!;
   const now = Date.now;
   if (earlierHead) Date.now = () => now() + 20 * 86_400_000;
@@ -26,7 +28,7 @@ function withholdBacklog(earlierHead?: number[]) {
       const [notice, kind] = [frame.slice(at, body + length), frame[body]];
       if (kind === HEAD) Object.assign(self, { head: notice });
       if (kind === HEAD && earlierHead && ++heads === 1) kept.push(earlierHead.with(2, GAP));
-      else if (kind !== RECORD || heads > 1) kept.push(notice);
+      else kept.push(kind !== RECORD || heads > 1 ? notice : notice.with(0, UNKNOWN));
       at = body + length;
     }
     return kept.flat();
