@@ -8,9 +8,6 @@ fn offline_devices_get_their_pushes() {
     command.arg("run").arg(workload("workloads/push.toml"));
     command.args(["--scale", "20", "--set", "warmup_s=0", "--set", "duration_s=12"]);
     command.args(["--set=traffic.rate=400", "--set=churn.remove=300", "--set=drain_s=40"]);
-    // A join can race a message, which is an open bug: see
-    // journal/runs/checking-push-under-load.md.
-    command.arg("--set=churn.join=0");
     let outcome = Outcome::of(&mut command).exited_with(0);
     assert!(outcome.figure("/push/sent") > 20.0);
     assert!(outcome.figure("/push/wait_ms/n") > 20.0);
