@@ -40,4 +40,5 @@ The script is `scripts/rename` in the history. It has no use afterwards, so it w
 - A new name can shadow another in the same function, as `timeout` would have in three places.
 - The mutants are patches, and had to be made again.
 
-**The check.** TRACES
+**The check.** The simulator hashes every frame that is sent, and its time. Before and after, 1,000 seeds gave the same hashes: 700 ordinary ones, and 100 each of `--crowd`, `--hostile` and `--small-disks`.
+One test failed, because the kept store's reading is `Debug` text with the name `Doubt` in it. It now maps that name back.

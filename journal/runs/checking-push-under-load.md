@@ -39,7 +39,9 @@ A wait is negative if the push outran the acknowledgement's way back to its send
 **The rate.** The peak's shape sent 0.091 pushes a second for each offline device, which is 2.7 for each absence of 30 s. With the real absences of 900 s, 1.2 million devices would get
 about 3,600 a second. Scaling the steady run directly gives 21,800, but it starts with nothing unread on any device, and so measures a burst.
 
-## What it found, and is still open
+## What it found
+
+These were later traced and narrowed, as [N252](../bugs/n252-each-new-leader-restarts-the-wait-for-a-push.md), [N251](../bugs/n251-a-new-member-was-woken-in-vain.md) and [N250](../bugs/n250-a-short-visit-left-a-group-silent.md).
 
 1. **A device that goes offline as its leader fails waits 32 s, and longer if the relay returns.** The likely cause is that each new leader starts the 32 s afresh, and leadership moves back.
    In three runs the same device got nothing in 68 s. Whether that push was late or lost is not known. The longer run missed another. Its device was removed from the group 22 s after the message. The check does not excuse that, so a late push may have been rightly cancelled.
