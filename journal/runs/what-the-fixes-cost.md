@@ -73,3 +73,18 @@ The same again, on release builds of `48cb672` and `bb1bfd8c`. The few fixes aft
 | 6 | `bb1bfd8c` | 6 | 8.6 ms | 22.3 ms | 299.5 s | 27,945 | 467 ms | 480 s |
 
 Every promise held in all six runs. By the medians, the fixes add 0.8 ms at p99, 4% to the relays' CPU and 14% to the clients'. Only the clients' ranges do not overlap. We do not know why run 6 was slower.
+
+## The rules, migrations and push of 0.2.0
+
+`harbor-day` on an otherwise idle 32-core AMD EPYC, built with `--profile bench`, in alternating runs. Every promise held in each, and the phones were at most 1.5 ms late to act at p99. No device subscribed to push.
+
+| | `a4df72f` | `edd6a25` |
+|---|---|---|
+| Excess p99, ms | 18.6, 18.0, 17.2 | 16.3, 18.0, 17.1 |
+| Relays' CPU, s | 275, 281, 271 | 264, 280, 270 |
+| Deliveries a CPU-second | 30,495, 29,830, 30,840 | 31,716, 29,891, 31,008 |
+| Clients' CPU, s | 459, 471, 455 | 444, 469, 452 |
+| Catching up at p99, ms | 198, 197, 195 | 194, 196, 195 |
+
+The ranges overlap, so the changes show no cost here. The longest catch-up fell from 71.7 s to 0.43 s only because [waits now leave out time offline](../decisions/waits-leave-out-time-offline.md).
+The load generator's devices have no store, so they do not fetch commits ahead, and that cost is not in these figures.
