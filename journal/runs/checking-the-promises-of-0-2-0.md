@@ -64,3 +64,8 @@ Its advice, to declare that relay dead too, was not enough after the first comma
 ## A wrong guess
 
 The 55 s stall came with late phones, and went away on a second run, so it looked like the machine's doing. The relays' counts of refusals showed a fault of the product, which a long link then brought out with the phones on time.
+
+## After the renaming
+
+These were run by an author, once each, on an optimised build of `a4df9a4`. The slow-voter workloads stalled sends for 7.4 s (five relays), 7.1 s (one crash), 7.2 s (nine) and 8.5 s (three, at 3,000 sends a second), and the hot sender for 1.9 s.
+`make audit` held in all 20 runs, with seed 165324218.
