@@ -35,7 +35,7 @@ Relays already stored commits as a stream of their own. The request is a general
   which also lets the saved commits expire. The ordinary seeds never did.
 
 **The cost.** A device with a long backlog downloads its commits twice, and writes them once. A load generator's devices have no store and ask for nothing, so no load test includes this yet.
-The first page waits behind up to one window of credit, so a connection must last for that and for the new commits. [N244](../bugs/n244-messages-outran-the-first-page-of-commits.md) cut that from 1 MiB to 32 KiB for a device that has been away.
+The first page waits behind up to one window of credit, so a connection must last for that and for the new commits. [N244](../bugs/n244-messages-outran-the-first-page-of-commits.md) cut that from 1 MiB to 64 KiB: the relay now suspends a longer backlog, which replaces both the threshold and the Unfollow above.
 
 **What is left.**
 

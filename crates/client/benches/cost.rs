@@ -118,9 +118,11 @@ impl Stage {
         device.adopt(self.deal.member(LeafIndex(leaf)), NOW_MS).unwrap();
         device.go_online(NOW_MS);
         let ready = Ready { time_ms: NOW_MS, ..Ready::default() };
-        for frame in
-            [frame(Challenge::default()), frame(ready), frame(Head { group: self.group, next: 0 })]
-        {
+        for frame in [
+            frame(Challenge::default()),
+            frame(ready),
+            frame(Head { group: self.group, next: 0, ..Head::default() }),
+        ] {
             drive(&mut device);
             device.handle_frame(LinkId(0), frame, NOW_MS);
         }

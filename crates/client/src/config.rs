@@ -24,12 +24,11 @@ pub struct Config {
     // does; the native driver and the web app do. See
     // journal/decisions/commits-are-fetched-first.md.
     pub reads_pages: bool,
-    /// How many bytes the relay may send ahead of what has been processed and saved. A device that
-    /// has been away begins a connection with less.
+    /// How many bytes the relay may send ahead of what has been processed and saved.
     pub credit_bytes: u64,
-    /// A device with a store saves the commits of a larger backlog than this before it reads on, in
-    /// case they expire first. A smaller one is all on its way by the time that it could ask.
-    pub prefetch_after_bytes: u64,
+    /// A device with a store is sent at most this much of its backlogs on a connection before it has
+    /// saved their commits, which might otherwise expire unread.
+    pub prefetch_after_bytes: u32,
     /// How long a connection may be silent, with nothing awaited, before it is pinged. It is
     /// pinged sooner just after a message.
     pub idle_ping_ms: u64,
@@ -98,7 +97,7 @@ impl Default for Config {
             persistent: true,
             reads_pages: false,
             credit_bytes: 1 << 20,
-            prefetch_after_bytes: 256 << 10,
+            prefetch_after_bytes: 64 << 10,
             idle_ping_ms: 20_000,
             key_packages: Some(16),
             rotate_every_ms: Some(7 * DAY_MS),

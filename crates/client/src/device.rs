@@ -1,13 +1,13 @@
 //! The device as its driver sees it.
 
 mod account;
+mod backlogs;
 mod commands;
 mod files;
 mod notices;
 mod push;
 mod requests;
 mod saved;
-mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,7 +16,6 @@ use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Credit, Federation, Invitation, Retention};
 use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
-use self::window::ReceiveWindow;
 use crate::account::OwnAccount;
 use crate::config::Config;
 use crate::connection::{Action, Connection, LinkId, Wait};
@@ -88,7 +87,10 @@ pub struct Device {
     mid_frame: bool,
     /// Whether repeats wait for the next whole frame, whatever their timers say.
     repeats_held: bool,
-    window: ReceiveWindow,
+    /// Bytes received and not yet given back as credit.
+    debt_bytes: u64,
+    /// Whether the relay may have suspended a group that has yet to be followed again.
+    has_suspended_feed: bool,
     /// A Hello spends the invitation, so nothing is dialled until the key is safe.
     identity_saved: bool,
     online: bool,
@@ -181,7 +183,8 @@ impl Device {
             relays_full: false,
             mid_frame: false,
             repeats_held: false,
-            window: ReceiveWindow::default(),
+            debt_bytes: 0,
+            has_suspended_feed: false,
             identity_saved: true,
             online: false,
             rejection: None,
@@ -375,6 +378,7 @@ impl Device {
             self.stirred.extend(self.inbox.review(&mut self.groups, &mut self.cx));
         }
         if self.cx.connected {
+            self.advance_backlogs();
             while let Some(id) =
                 self.isolation.release(|id| self.unsettled.contains(&id), self.cx.now_ms)
             {
@@ -395,10 +399,8 @@ impl Device {
             self.wake_by(self.account.renewal_ms(&self.cx));
             self.repeat_by(self.directory.repeat.deadline());
             // Credit waits for the disk like any request, so a slow disk slows the relay.
-            let (config, is_settled) = (&self.cx.config, self.unsettled.is_empty());
-            let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
-            let is_prefetching = || unsettled.any(|group| group.is_prefetching(config));
-            if let Some(bytes) = self.window.take_credit(config, is_settled, is_prefetching) {
+            if self.debt_bytes > self.cx.config.credit_bytes / 4 {
+                let bytes = std::mem::take(&mut self.debt_bytes);
                 self.cx.output.request(Credit { bytes }.into());
             }
         }

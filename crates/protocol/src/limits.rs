@@ -171,3 +171,5 @@ pub const PERSON_UPLOADS: usize = 8;
 
 /// The largest thumbnail.
 pub const THUMBNAIL_BYTES: usize = 16 << 10;
+/// No record is smaller than this, so their number alone can show that a backlog is long.
+pub const LEAST_RECORD_BYTES: u64 = 128;

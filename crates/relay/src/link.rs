@@ -191,6 +191,8 @@ pub struct Position {
     pub cursor: Follow,
     /// The first record not yet published. Zero for a group that is unknown here.
     pub head: u64,
+    /// The group's epoch at the head.
+    pub epoch: u64,
     /// What the device may read from there.
     pub access: Access,
 }

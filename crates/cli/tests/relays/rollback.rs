@@ -140,7 +140,11 @@ fn members_that_lie_about_their_cursors_page_nobody() {
     for (liar, node) in crew.iter().zip(NODES) {
         let answer = |last| {
             let mut line = Line::dial(&fleet, node).unwrap();
-            line.greet(&liar.identity, vec![Follow { group: GROUP, next: 1000, last }]).unwrap();
+            line.greet(
+                &liar.identity,
+                vec![Follow { group: GROUP, next: 1000, last, backlog_bytes: 0 }],
+            )
+            .unwrap();
             std::iter::from_fn(|| line.wait()).find_map(|notice| match notice {
                 Kind::Head(_) => Some(Ok(())),
                 Kind::Refusal(refusal) => Some(Err(refusal.reason())),

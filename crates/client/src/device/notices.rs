@@ -44,7 +44,7 @@ impl Device {
             }
         }
         if self.connection.is_current(link) {
-            self.window.charge(bytes);
+            self.debt_bytes += bytes as u64;
             self.connection.heard(self.cx.now_ms);
             self.expectant &= !self.cx.connected;
             self.mid_frame = false;
@@ -53,9 +53,6 @@ impl Device {
             }
         }
         self.settle();
-        if self.cx.connected && self.connection.is_current(link) && self.unsettled.is_empty() {
-            self.window.note_settled(self.cx.now_ms);
-        }
     }
 
     fn handle_notice(&mut self, link: LinkId, mut kind: Kind) {
@@ -97,7 +94,10 @@ impl Device {
                 self.tell_with_shelf(gap.group, |it, shelf, cx| it.handle_gap(&gap, shelf, cx));
             }
             Kind::Range(range) => self.tell(range.group, |group, cx| group.handle_range(range, cx)),
-            Kind::Head(head) => self.tell(head.group, |group, cx| group.handle_head(&head, cx)),
+            Kind::Head(head) => {
+                self.has_suspended_feed |= head.suspended;
+                self.tell(head.group, |group, cx| group.handle_head(&head, cx));
+            }
             Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
             Kind::Seat(seat) => self.handle_seat(seat),
             Kind::Offered(offered) => self.handle_offered(offered),
@@ -202,14 +202,13 @@ impl Device {
         self.account.reconnect();
         self.restart_files();
         let Cursors { followed, accepted, unfollowed } = self.greet_groups();
-        let current_ms = followed.iter().map(|it| self.groups[&it.group].current_ms()).min();
-        let current_ms = current_ms.unwrap_or(self.cx.now_ms);
+        (self.debt_bytes, self.has_suspended_feed) = (0, false);
         let hello = Hello {
             cursors: followed,
             accepted,
             unfollowed,
             relays: relays_digest(&self.federation.relays),
-            credit: self.window.restart(current_ms, self.cx.now_ms, &self.cx.config),
+            credit: self.cx.config.credit_bytes,
             list_length: self.account.list().head().length,
             ..self.cx.identity.hello(challenge)
         };

@@ -12,7 +12,6 @@ use hawser_protocol::limits::CURRENT_EPOCH;
 use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Retention};
 
 use super::{Group, Membership};
-use crate::config::Config;
 use crate::consent::Consent;
 use crate::context::Scope;
 use crate::event::{GapCause, GroupEvent, RelayMisbehaviour};
@@ -25,21 +24,32 @@ impl Group {
     pub(super) fn follow(&mut self, cx: &mut Scope) {
         if let Some(epoch) = self.roster().map(Roster::epoch) {
             let has_quota = matches!(self.consent, Consent::Pending(_));
-            self.prefetch.advance(epoch, has_quota, &mut self.feed, cx);
+            self.prefetch.advance(epoch, has_quota, &self.feed, cx);
         }
         self.feed.fetch_again(self.delayed.first_due(), cx);
         self.feed.advance(cx);
     }
 
-    /// Whether commits are being fetched. A stranger's group is no reason to slow the others.
-    pub(crate) fn is_prefetching(&self, config: &Config) -> bool {
-        self.roster().is_some()
-            && !matches!(self.consent, Consent::Pending(_))
-            && self.prefetch.is_needed(&self.feed, config)
+    /// Begins to fetch the backlog's commits, if any are missing. Returns whether it has.
+    pub(crate) fn begin_prefetch(&mut self) -> bool {
+        let epoch = self.roster().map(Roster::epoch).filter(|_| !self.is_paused());
+        epoch.is_some_and(|epoch| self.prefetch.begin(epoch, &self.feed))
     }
 
-    pub(crate) fn current_ms(&self) -> u64 {
-        self.current_ms
+    /// Whether commits are being fetched, and backlogs should wait for them.
+    pub(crate) fn is_prefetching(&self) -> bool {
+        self.roster().is_some()
+            && !self.is_paused()
+            && !self.feed.is_caught_up()
+            && self.prefetch.goes_first()
+    }
+
+    pub(crate) fn is_feed_suspended(&self) -> bool {
+        self.feed.is_suspended()
+    }
+
+    pub(crate) fn resume_feed(&mut self) {
+        self.feed.resume();
     }
 
     pub(crate) fn handle_range(&mut self, range: Range, cx: &mut Scope) {

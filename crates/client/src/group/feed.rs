@@ -1,13 +1,10 @@
 //! Following one group's log on the current connection.
 
-use hawser_protocol::wire::{Follow, Message, Record, Stamp, Unfollow};
+use hawser_protocol::wire::{Follow, Head, Record, Stamp, Unfollow};
 
 use crate::context::Scope;
 use crate::event::{GroupEvent, RelayMisbehaviour};
 use crate::retry_timer::RetryTimer;
-
-/// About the size of a short message's record.
-const TYPICAL_RECORD_BYTES: u64 = 512;
 
 #[derive(Debug, Default)]
 pub(super) struct Feed {
@@ -32,10 +29,12 @@ pub(super) struct Feed {
     head: Option<u64>,
     /// Where the backlog began, and how far it was last reported to be done.
     backlog: Option<(u64, Option<u64>)>,
-    /// The size of the backlog's records that have been read.
-    read_bytes: u64,
-    /// Whether the relay has been told to send no records while commits are fetched.
+    /// The group's epoch at the head, if the relay has said.
+    head_epoch: Option<u64>,
+    /// Whether the relay has stopped sending records, as the backlog is long.
     is_suspended: bool,
+    /// Whether the relay is no longer to do so, as commits have had their turn.
+    takes_whole_backlog: bool,
     pub(super) repeat: RetryTimer,
 }
 
@@ -46,7 +45,9 @@ impl Feed {
 
     /// Whether the device has all that the log held when it began to follow.
     pub(super) fn is_caught_up(&self) -> bool {
-        self.head.is_some_and(|head| head <= self.cursor) && !self.has_turned_back
+        self.head.is_some_and(|head| head <= self.cursor)
+            && !self.has_turned_back
+            && !self.is_suspended
     }
 
     /// How far the log is known to reach.
@@ -66,32 +67,34 @@ impl Feed {
     pub(super) fn pass(&mut self, record: &Record) {
         self.cursor += 1;
         self.last = Stamp { time_ms: record.time_ms, tag: record.time_tag };
-        if self.head > Some(self.cursor) {
-            self.read_bytes += record.encoded_len() as u64;
-        }
     }
 
-    /// An estimate of the size of the whole backlog, or zero unless one is being read.
-    pub(super) fn backlog_bytes(&self) -> u64 {
-        let head = self.head.filter(|head| *head > self.cursor && !self.has_turned_back);
-        let unread = head.map(|head| (head - self.cursor).saturating_mul(TYPICAL_RECORD_BYTES));
-        unread.map_or(0, |unread| unread.saturating_add(self.read_bytes))
+    /// Whether the backlog may hold a commit after this epoch.
+    pub(super) fn may_hold_commit_after(&self, epoch: u64) -> bool {
+        self.head > Some(self.cursor) && self.head_epoch.is_none_or(|it| it > epoch)
     }
 
-    /// Has the relay stop sending records, or start again. Those on their way are still taken.
-    pub(super) fn set_suspended(&mut self, is_suspended: bool, cx: &mut Scope) {
-        match (std::mem::replace(&mut self.is_suspended, is_suspended), is_suspended) {
-            (false, true) => cx.device.output.request(Unfollow { group: cx.group }.into()),
-            (true, false) => self.restart(),
-            _ => {}
-        }
+    pub(super) fn is_suspended(&self) -> bool {
+        self.is_suspended
+    }
+
+    /// Asks for the whole backlog, however long it is.
+    pub(super) fn resume(&mut self) {
+        self.restart();
+        self.takes_whole_backlog = true;
+    }
+
+    /// Starts afresh on a new connection.
+    pub(super) fn reconnect(&mut self) {
+        self.restart();
+        self.takes_whole_backlog = false;
     }
 
     /// Forgets all that the relay has said, so that it is asked again.
     pub(super) fn restart(&mut self) {
         (self.following, self.refused, self.head, self.backlog) = (false, false, None, None);
         (self.has_turned_back, self.again) = (false, None);
-        (self.read_bytes, self.is_suspended) = (0, false);
+        self.is_suspended = false;
     }
 
     /// Has the relay send records from this one on, which is before the cursor, or else goes back
@@ -102,7 +105,7 @@ impl Feed {
             Some(next) if self.has_head() && self.again.is_none_or(|again| again > next) => {
                 (self.has_turned_back, self.again, self.head) = (true, Some(next), None);
                 self.is_suspended = false;
-                let follow = Follow { group: cx.group, next, last: Stamp::default() };
+                let follow = Follow { group: cx.group, next, ..Follow::default() };
                 cx.device.output.request(follow.into());
             }
             _ => {}
@@ -112,7 +115,10 @@ impl Feed {
     /// The cursor, for a request that is about to be sent.
     pub(super) fn follow(&mut self, cx: &Scope) -> Follow {
         (self.following, self.followed_ms) = (true, cx.device.now_ms);
-        Follow { group: cx.group, next: self.cursor, last: self.last }
+        let config = &cx.device.config;
+        let is_limited = config.persistent && !self.takes_whole_backlog;
+        let backlog_bytes = if is_limited { config.prefetch_after_bytes.max(1) } else { 0 };
+        Follow { group: cx.group, next: self.cursor, last: self.last, backlog_bytes }
     }
 
     /// Sends the cursor if the relay lacks it.
@@ -152,15 +158,16 @@ impl Feed {
             cx.device.output.request(Unfollow { group: cx.group }.into());
         }
         self.finish(cx);
-        self.restart();
+        self.reconnect();
     }
 
-    pub(super) fn handle_head(&mut self, next: u64) {
+    pub(super) fn handle_head(&mut self, head: &Head) {
         if self.following && self.head.is_none() {
             (self.rolled_back, self.refused) = (false, false);
-            self.head = Some(next);
+            (self.head, self.head_epoch) = (Some(head.next), head.epoch);
             self.backlog = Some((self.cursor, None));
         }
+        self.is_suspended |= self.following && head.suspended;
     }
 
     /// Reports how much of the backlog is done, if that has changed.

@@ -10,7 +10,6 @@ use hawser_protocol::wire::{Range, ReadRange, Reason, Refusal, Stamp};
 
 use super::feed::Feed;
 use super::saved_commits::SavedCommits;
-use crate::config::Config;
 use crate::context::Scope;
 use crate::retry_timer::RetryTimer;
 
@@ -19,15 +18,17 @@ use crate::retry_timer::RetryTimer;
 const FIRST_PAGE_BYTES: usize = 32 << 10;
 /// A page is at most the device's credit, or this share of it in a stranger's group.
 const QUOTA_DIVISOR: u64 = 32;
-/// After this many unanswered repeats the feed resumes. The first few may only have been queued
-/// behind records on a slow link.
-const SILENCES: u8 = 3;
+/// After this many requests in a row have been put off or ignored, backlogs no longer wait.
+const FAILURES: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Prefetch {
     pub(crate) saved: SavedCommits,
     /// While saved commits are being applied in place of expired records: the first that is kept.
     pub(super) replays_until: Option<u64>,
+    is_fetching: bool,
+    /// How many requests in a row have had to be repeated.
+    failures: u32,
     /// The first epoch of the request that is unanswered.
     asked: Option<u64>,
     /// How many answers in a row have said that there are more commits.
@@ -38,19 +39,26 @@ pub(crate) struct Prefetch {
 }
 
 impl Prefetch {
-    /// Whether a long backlog may hold commits that have yet to be saved.
-    pub(super) fn is_needed(&self, feed: &Feed, config: &Config) -> bool {
-        feed.head() > Some(self.finished_head)
-            && feed.backlog_bytes() > config.prefetch_after_bytes
-            && config.persistent
+    /// Begins to fetch, if the backlog may hold commits that are not saved. Returns whether it has.
+    pub(super) fn begin(&mut self, epoch: u64, feed: &Feed) -> bool {
+        // With pages, it asks in any case, as that is how a rollback of their commits shows.
+        let begins = !self.is_fetching
+            && feed.head() > Some(self.finished_head)
+            && feed.may_hold_commit_after(epoch);
+        self.is_fetching |= begins;
+        begins
     }
 
-    /// Asks for the next page if one is needed. Once a single page has proved too little, the feed
-    /// is suspended, so that messages take none of the link from commits. A group that `has_quota`
-    /// gets small pages, as it is paused only after it has exceeded that.
-    pub(super) fn advance(&mut self, epoch: u64, has_quota: bool, feed: &mut Feed, cx: &mut Scope) {
-        let is_needed = self.is_needed(feed, &cx.device.config);
-        if is_needed && self.asked.is_none() {
+    /// Whether backlogs should wait, so that messages take none of the link from commits.
+    pub(super) fn goes_first(&self) -> bool {
+        self.is_fetching && self.failures < FAILURES
+    }
+
+    /// Asks for the next page if one is needed. A group that `has_quota` gets small pages, as it is
+    /// paused only after it has exceeded that.
+    pub(super) fn advance(&mut self, epoch: u64, has_quota: bool, feed: &Feed, cx: &mut Scope) {
+        self.is_fetching &= !feed.is_caught_up();
+        if self.is_fetching && self.asked.is_none() {
             let credit = cx.device.config.credit_bytes / if has_quota { QUOTA_DIVISOR } else { 1 };
             let bytes = (FIRST_PAGE_BYTES << self.full_pages.min(8)).min(RANGE_BYTES);
             let max_bytes = credit.min(bytes as u64) as u32;
@@ -58,7 +66,6 @@ impl Prefetch {
             self.asked = Some(request.first);
             cx.device.request(request, &mut self.repeat);
         }
-        feed.set_suspended(is_needed && self.full_pages > 0, cx);
     }
 
     fn next_request(&self, epoch: u64, feed: &Feed, cx: &Scope) -> ReadRange {
@@ -76,6 +83,7 @@ impl Prefetch {
             return;
         }
         self.repeat.reset();
+        self.failures = 0;
         // The feed may have brought some of them meanwhile.
         let (next, is_empty) = (self.next_request(epoch, feed, cx), records.is_empty());
         records.drain(..next.first.saturating_sub(first).min(records.len() as u64) as usize);
@@ -93,7 +101,6 @@ impl Prefetch {
             return;
         }
         if !refusal.reason().is_final() {
-            self.full_pages = 0;
             return cx.device.put_off(refusal, &mut self.repeat);
         }
         self.repeat.reset();
@@ -108,6 +115,12 @@ impl Prefetch {
 
     fn finish(&mut self, feed: &Feed) {
         (self.full_pages, self.finished_head) = (0, feed.head().unwrap_or(0));
+        self.is_fetching = false;
+    }
+
+    /// Starts afresh on a new connection.
+    pub(super) fn reconnect(&mut self) {
+        (self.is_fetching, self.failures) = (false, 0);
     }
 
     /// Forgets what the relay has been asked and has said, so that it is asked again.
@@ -124,9 +137,7 @@ impl Prefetch {
     pub(super) fn expire(&mut self, now_ms: u64) {
         if self.repeat.expire(now_ms) {
             self.asked = None;
-            if self.repeat.silences() >= SILENCES {
-                self.full_pages = 0;
-            }
+            self.failures += 1;
         }
     }
 }

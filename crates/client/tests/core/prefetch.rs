@@ -16,7 +16,7 @@ use crate::world::{Crash, World};
 
 const READER: usize = 1;
 /// With this, a backlog of more than eight records is a long one.
-const LONG_BACKLOG_BYTES: u64 = 4 << 10;
+const LONG_BACKLOG_BYTES: u32 = 1 << 10;
 
 /// The reader has gone offline, and a long backlog has begun.
 fn behind(members: usize, reads_pages: bool) -> (World, GroupId) {
@@ -126,12 +126,11 @@ fn a_device_that_connected_briefly_reads_all_that_is_kept_although_it_is_killed_
 }
 
 /// The reader is offline. Its one connection in forty days carries 100 KiB of a larger backlog.
-fn connect_for_100_kib(mut world: World, group: GroupId) {
-    (0..200).for_each(|_| _ = world.send(0, group, &"x".repeat(2000)));
+fn connect_for_100_kib(mut world: World, group: GroupId, messages: usize, days_away: u64) {
+    (0..messages).for_each(|_| _ = world.send(0, group, &"x".repeat(400_000 / messages)));
     world.settle();
     rotate(&mut world, group, 3);
-    world.skip_days(20);
-    say(&mut world, 0, group, "young");
+    world.skip_days(days_away);
     let mut carried = 0;
     world.tamper = Box::new(move |phone, notice| {
         carried += if phone == READER { notice.encoded_len() } else { 0 };
@@ -142,6 +141,8 @@ fn connect_for_100_kib(mut world: World, group: GroupId) {
     world.go_offline(READER);
     world.tamper = Box::new(|_, notice| vec![notice]);
     assert_eq!(saved_pages(&world), 1, "messages outran the commits");
+    world.skip_days(20 - days_away);
+    say(&mut world, 0, group, "young");
     world.skip_days(20);
     assert_whole(&mut world, group);
     assert!(world.phones[READER].heard(group).iter().any(|text| *text == "young"));
@@ -150,42 +151,17 @@ fn connect_for_100_kib(mut world: World, group: GroupId) {
 #[test]
 fn commits_are_saved_on_a_connection_that_carries_far_less_than_the_full_credit() {
     let (world, group) = behind(2, true);
-    connect_for_100_kib(world, group);
+    connect_for_100_kib(world, group, 200, 20);
 }
 
-/// Bug N244. A Head gives a backlog's length in records, and 200 do not look like many.
+/// Bug N244.
 #[test]
-#[should_panic(expected = "messages outran the commits")]
-fn commits_are_saved_as_soon_behind_a_few_large_messages() {
-    let (mut world, group) = World::with_group(2);
-    world.go_offline(READER);
-    connect_for_100_kib(world, group);
-}
-
-#[test]
-fn a_current_device_gives_its_full_credit_at_once_and_any_other_once_it_has_caught_up() {
-    let (mut world, _) = World::with_group(2);
-    let full = world.config.credit_bytes;
-    let mut grants = |days_away, restarts| {
+fn commits_are_saved_as_soon_behind_a_few_large_messages_and_after_however_short_an_absence() {
+    for (messages, days_away) in [(200, 20), (4, 20), (200, 0)] {
+        let (mut world, group) = World::with_group(2);
         world.go_offline(READER);
-        world.skip_days(days_away);
-        let before = world.requests.len();
-        if restarts {
-            world.crash(READER);
-        }
-        world.go_online(READER);
-        world.run(2000);
-        let own = world.requests[before..].iter().filter(|(phone, _)| *phone == READER);
-        Vec::from_iter(own.filter_map(|(_, request)| match request.kind.as_ref()? {
-            request::Kind::Hello(hello) => Some(hello.credit),
-            request::Kind::Credit(credit) => Some(credit.bytes),
-            _ => None,
-        }))
-    };
-    let late = grants(1, false);
-    assert!(matches!(late[..], [first, rest] if first < full && first + rest >= full), "{late:?}");
-    assert_eq!(grants(0, false), [full]);
-    assert_eq!(grants(0, true), [full]);
+        connect_for_100_kib(world, group, messages, days_away);
+    }
 }
 
 #[test]
@@ -200,10 +176,33 @@ fn a_device_that_is_a_little_behind_asks_for_no_commits() {
 }
 
 #[test]
+fn no_groups_backlog_is_resumed_until_every_groups_commits_are_saved() {
+    let (mut world, first) = behind(2, true);
+    world.verify(first);
+    let others = [(); 6].map(|()| world.form_group(2, Policy::open()));
+    world.go_offline(READER);
+    chatter(&mut world, first);
+    for group in others {
+        chatter(&mut world, group);
+        rotate(&mut world, group, 1);
+    }
+    let before = world.requests.len();
+    world.verify(first);
+    let own = world.requests[before..].iter().filter(|(phone, _)| *phone == READER);
+    let subjects = own.map(|(_, request)| request.about().subject);
+    let steps = subjects.filter(|it| matches!(it, Subject::ReadRange | Subject::Follow));
+    assert_eq!(
+        Vec::from_iter(steps),
+        [&[Subject::ReadRange; 6][..], &[Subject::Follow; 7]].concat()
+    );
+}
+
+#[test]
 fn a_few_large_messages_are_a_long_backlog() {
     let (mut world, group) = World::with_group(2);
     world.go_offline(READER);
     (0..30).for_each(|_| say(&mut world, 0, group, &"x".repeat(50_000)));
+    rotate(&mut world, group, 1);
     world.verify(group);
     assert_eq!(reads(&world).len(), 1);
 }
@@ -221,7 +220,7 @@ fn messages_wait_while_many_commits_are_fetched_and_the_saved_copies_go_once_the
         request::Kind::Follow(_) => Some("follow".into()),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(steps), ["32 KiB", "64 KiB", "unfollow", "128 KiB", "follow"]);
+    assert_eq!(Vec::from_iter(steps), ["32 KiB", "64 KiB", "128 KiB", "follow"]);
     assert_eq!(saved_pages(&world), 0);
 }
 

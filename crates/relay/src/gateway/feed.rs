@@ -4,11 +4,13 @@
 //! So nothing is skipped or repeated, whichever way the record came. A subscription that cannot
 //! take a live record just falls behind, and is served from history when it can.
 
+use std::num::NonZeroU32;
 use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hawser_protocol::wire::{Gap, Head, Reason, Subject};
+use hawser_protocol::limits::LEAST_RECORD_BYTES;
+use hawser_protocol::wire::{Follow, Gap, Head, Reason, Subject};
 use hawser_protocol::{About, GroupId};
 
 use super::pages::{Pages, Place};
@@ -51,11 +53,18 @@ impl Feed {
     }
 
     /// Starts a subscription that awaits its [`Position`], in place of any other to that group.
-    pub(super) fn subscribe(&mut self, session: &mut Session, group: GroupId, next: u64) {
+    pub(super) fn subscribe(&mut self, session: &mut Session, cursor: Follow) {
+        let Follow { group, next, backlog_bytes, .. } = cursor;
+        let backlog_limit = NonZeroU32::new(backlog_bytes);
         self.unsubscribe(session, group);
         let (Ok(index) | Err(index)) = session.find(group);
-        let subscription =
-            Subscription { group, next, end: u64::MAX, progress: Progress::Locating };
+        let subscription = Subscription {
+            group,
+            next,
+            end: u64::MAX,
+            progress: Progress::Locating,
+            backlog_limit,
+        };
         session.subscriptions.insert(index, subscription);
     }
 
@@ -89,7 +98,7 @@ impl Feed {
 
     /// Takes the node's word on where a cursor stands, and tells the device.
     pub(super) fn locate(&mut self, session: &mut Session, position: Position) {
-        let Position { cursor, head, access } = position;
+        let Position { cursor, head, epoch, access } = position;
         let (group, next) = (cursor.group, cursor.next);
         let asked = |it: &&mut Subscription| it.progress == Progress::Locating && it.next == next;
         let Some(subscription) = session.subscription(group).filter(asked) else { return };
@@ -107,7 +116,7 @@ impl Feed {
             Access::Open => (Progress::Behind, u64::MAX),
             Access::Until(end) if next < end => (Progress::Behind, end),
             Access::Until(end) => {
-                session.push_notice(Head { group, next: end });
+                session.push_notice(Head { group, next: end, ..Head::default() });
                 return self.unsubscribe(session, group);
             }
             Access::None => {
@@ -116,8 +125,17 @@ impl Feed {
                 return self.unsubscribe(session, group);
             }
         };
-        let Subscription { progress, end, .. } = *subscription;
-        session.push_notice(Head { group, next: head.min(end).max(next) });
+        subscription.backlog_limit.take_if(|_| subscription.progress != Progress::Behind);
+        let Subscription { progress, end, backlog_limit, .. } = *subscription;
+        let missed = head.min(end).saturating_sub(next);
+        let suspended = session.would_exceed(backlog_limit, missed * LEAST_RECORD_BYTES);
+        let epoch = (access == Access::Open && missed > 0).then_some(epoch);
+        session.push_notice(Head { group, next: next + missed, suspended, epoch });
+        if suspended {
+            let index = session.find(group).expect("it has just been located");
+            session.subscriptions.remove(index);
+            return;
+        }
         if progress == Progress::Behind {
             session.behind.push_back(group);
         }
@@ -144,8 +162,9 @@ impl Feed {
                 session.reading += 1;
                 self.pages.want(place, session.id);
             } else {
-                queue(session, place, self.pages.get(place), self.channels[&group].head, stats);
-                self.settle(session, group);
+                let head = self.channels[&group].head;
+                let fits = queue(session, place, self.pages.get(place), head, stats);
+                self.settle(session, group, fits);
             }
         }
     }
@@ -160,8 +179,8 @@ impl Feed {
         stats: &mut Stats,
     ) {
         session.reading -= 1;
-        queue(session, place, records, self.channels[&place.0].head, stats);
-        self.settle(session, place.0);
+        let fits = queue(session, place, records, self.channels[&place.0].head, stats);
+        self.settle(session, place.0, fits);
     }
 
     /// Tells a session that the records that it was waiting for are gone.
@@ -175,14 +194,20 @@ impl Feed {
     }
 
     /// Decides what comes next for a subscription that has just taken some history.
-    fn settle(&mut self, session: &mut Session, group: GroupId) {
+    fn settle(&mut self, session: &mut Session, group: GroupId, fits: bool) {
         let subscription = session.subscription(group).expect("it has just been served");
         subscription.progress = Progress::Live;
-        if subscription.next == subscription.end {
+        if !fits {
+            let next = self.channels[&group].head.min(subscription.end);
+            session.push_notice(Head { group, next, suspended: true, ..Head::default() });
+            self.unsubscribe(session, group);
+        } else if subscription.next == subscription.end {
             self.unsubscribe(session, group);
         } else if subscription.next < self.channels[&group].head {
             subscription.progress = Progress::Behind;
             session.behind.push_back(group);
+        } else {
+            subscription.backlog_limit = None;
         }
     }
 }
@@ -217,17 +242,29 @@ pub(super) fn offer(
 }
 
 /// Queues as many of the records from `place` on as the session may have and can take. None is
-/// past the head: a removal might lie there that has not been published yet.
-fn queue(session: &mut Session, place: Place, records: &[Bytes], head: u64, stats: &mut Stats) {
+/// past the head: a removal might lie there that has not been published yet. Returns false if
+/// it stopped at the subscription's limit.
+fn queue(
+    session: &mut Session,
+    place: Place,
+    records: &[Bytes],
+    head: u64,
+    stats: &mut Stats,
+) -> bool {
     let index = session.find(place.0).expect("only what is followed is served");
-    let Subscription { next, end, .. } = session.subscriptions[index];
+    let Subscription { next, end, backlog_limit, .. } = session.subscriptions[index];
     assert_eq!(next, place.1, "history must begin at the cursor");
     for (_, record) in (next..head.min(end)).zip(records) {
         if !session.takes_history() {
             break;
         }
+        if session.would_exceed(backlog_limit, record.len() as u64) {
+            return false;
+        }
+        session.backlog_bytes += backlog_limit.map_or(0, |_| record.len() as u64);
         session.push_history(record);
         session.subscriptions[index].next += 1;
         stats.history_deliveries += 1;
     }
+    true
 }

@@ -240,8 +240,8 @@ impl Gateway {
             }
         }
         // In order of group, so that a Hello's subscriptions are only ever appended.
-        for (group, place) in places {
-            self.feed.subscribe(session, group, cursors[place].next);
+        for place in places.into_values() {
+            self.feed.subscribe(session, cursors[place]);
         }
         if let Some((caller, payer)) = session.caller().zip(session.payer(pool)) {
             self.command(payer, Command::Locate { caller, cursors });

@@ -1,6 +1,7 @@
 //! One device's connection: how far it has got, what it follows, and what it is owed.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -59,6 +60,8 @@ pub(super) struct Subscription {
     /// The first record that the seat does not hold, once a removal has been published.
     pub(super) end: u64,
     pub(super) progress: Progress,
+    /// The Follow's limit on [`Session::backlog_bytes`], until the cursor has reached the head.
+    pub(super) backlog_limit: Option<NonZeroU32>,
 }
 
 #[derive(Debug)]
@@ -94,6 +97,8 @@ pub(super) struct Session {
     pub(super) behind: VecDeque<GroupId>,
     /// How many subscriptions are [`Progress::Reading`].
     pub(super) reading: usize,
+    /// How much history has been queued for subscriptions with a limit.
+    pub(super) backlog_bytes: u64,
     credit: i64,
     /// What the last [`Busy`] said.
     busy_ms: u32,
@@ -124,6 +129,7 @@ impl Session {
             subscriptions: Vec::new(),
             behind: VecDeque::new(),
             reading: 0,
+            backlog_bytes: 0,
             credit: 0,
             busy_ms: 0,
             fresh: false,
@@ -198,6 +204,11 @@ impl Session {
 
     pub(super) fn takes_history(&self) -> bool {
         self.credit > 0 && self.outbox.weight() < HISTORY_BYTES
+    }
+
+    /// Whether so much more history would be over a subscription's limit.
+    pub(super) fn would_exceed(&self, limit: Option<NonZeroU32>, bytes: u64) -> bool {
+        limit.is_some_and(|limit| self.backlog_bytes.saturating_add(bytes) > limit.get().into())
     }
 
     pub(super) fn wants_history(&self) -> bool {

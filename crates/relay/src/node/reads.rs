@@ -37,7 +37,8 @@ impl Node {
                 StampVerdict::Consistent => access(seat.as_slice(), *cursor),
                 StampVerdict::Lost | StampVerdict::ProvesRollback => Access::RolledBack,
             };
-            let position = Position { cursor: *cursor, head, access };
+            let epoch = self.sequencer.epoch(cursor.group).unwrap_or(0);
+            let position = Position { cursor: *cursor, head, epoch, access };
             self.updates.push_back(Update::Position(caller.session, position));
             self.stats.lost_cursors += u64::from(access == Access::RolledBack);
             if verdict == StampVerdict::ProvesRollback {

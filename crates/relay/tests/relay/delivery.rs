@@ -28,13 +28,39 @@ fn a_returning_device_is_told_the_head_and_then_reads_on_into_live_records() {
     let (mut rig, members) = group_of(1);
     rig.chatter(199, 100);
     let id = rig.follow(&members[0], 7, 0);
-    assert_eq!(rig.take(id).last(), Some(&Head { group: GROUP, next: 200 }.into()));
+    assert_eq!(
+        rig.take(id).last(),
+        Some(&Head { group: GROUP, next: 200, epoch: Some(0), ..Head::default() }.into())
+    );
     rig.send(id, Credit { bytes: PLENTY });
     rig.settle();
     rig.chatter(10, 100);
     rig.settle();
     assert_eq!(rig.numbers(id), Vec::from_iter(7..210));
     assert_eq!(rig.gateway.stats().live_deliveries, 10);
+}
+
+#[test]
+fn a_backlog_over_the_follows_limit_is_suspended_and_live_records_never_are() {
+    let (mut rig, members) = group_of(1);
+    rig.chatter(99, 1000);
+    let id = rig.follow(&members[0], 100, PLENTY);
+    let follow = |rig: &mut Rig, next, backlog_bytes| {
+        rig.take(id);
+        rig.send(id, Follow { group: GROUP, next, backlog_bytes, ..Follow::default() });
+        rig.settle();
+        let kinds = Vec::from_iter(rig.take(id).into_iter().filter_map(|it| it.kind));
+        let records = kinds.iter().filter(|it| matches!(it, Kind::Record(_))).count();
+        (records, matches!(kinds.last(), Some(Kind::Head(it)) if it.suspended && it.next == 100))
+    };
+    assert_eq!(follow(&mut rig, 1, 5500), (0, true), "too many records");
+    assert_eq!(follow(&mut rig, 97, 5500), (3, false));
+    assert_eq!(follow(&mut rig, 97, 5500), (2, true), "the limit is for the connection");
+    assert_eq!(follow(&mut rig, 1, 0), (99, false));
+    assert_eq!(follow(&mut rig, 99, 7000), (1, false));
+    rig.chatter(10, 1000);
+    rig.settle();
+    assert_eq!(rig.numbers(id), Vec::from_iter(100..110));
 }
 
 #[test]
@@ -80,7 +106,7 @@ fn a_removed_device_gets_its_removal_and_nothing_after() {
         rig.send(id, Follow { group: GROUP, next: 11, ..Follow::default() });
         rig.send(id, Follow { group: GROUP, next: 15, ..Follow::default() });
         rig.settle();
-        assert_eq!(rig.take(id), [Head { group: GROUP, next: 11 }.into()]);
+        assert_eq!(rig.take(id), [Head { group: GROUP, next: 11, ..Head::default() }.into()]);
     }
 }
 

@@ -167,7 +167,8 @@ impl Rig {
                             }
                             _ => Access::None,
                         };
-                        let position = Position { cursor, head: log.records.len() as u64, access };
+                        let position =
+                            Position { cursor, head: log.records.len() as u64, epoch: 0, access };
                         self.updates.push_back(Update::Position(caller.session, position));
                     }
                 }

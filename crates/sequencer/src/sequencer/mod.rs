@@ -437,6 +437,11 @@ impl Sequencer {
         self.state.group(group).map(|group| group.next_record)
     }
 
+    /// A group's current epoch, if this node knows of the group.
+    pub fn epoch(&self, group: GroupId) -> Option<u64> {
+        self.state.group(group).map(|group| group.epoch())
+    }
+
     fn leadership(&mut self, shard: ShardId) -> Result<&mut LeaderState, Denial> {
         self.leaderships[usize::from(shard)].as_mut().ok_or_else(not_leading)
     }

@@ -40,9 +40,17 @@ fn only_a_proved_rollback_voids_an_invitation_and_no_member_can_revive_it() {
     dock.node.host.sequencer.restore(dock.node.host.now, 0, backup);
     dock.node.fail_over();
 
-    dock.send(0, Follow { group: GROUP, next: 9, last: Stamp { tag: !proof.tag, ..proof } });
+    dock.send(
+        0,
+        Follow {
+            group: GROUP,
+            next: 9,
+            last: Stamp { tag: !proof.tag, ..proof },
+            backlog_bytes: 0,
+        },
+    );
     assert_eq!(dock.refusal(honest, dock.hello(honest)), None);
-    dock.send(0, Follow { group: GROUP, next: 9, last: proof });
+    dock.send(0, Follow { group: GROUP, next: 9, last: proof, backlog_bytes: 0 });
     assert_eq!(dock.refusal(honest, dock.hello(honest)), None);
     assert_eq!(dock.refusal(0, invitations[1].grant.clone()), Some(Reason::RolledBack));
     assert_eq!(dock.refusal(thief, dock.hello(thief)), Some(Reason::RolledBack));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hawser_protocol::limits::LEAST_RECORD_BYTES;
 use hawser_protocol::wire::request::Kind;
 use hawser_protocol::wire::*;
 use hawser_protocol::{About, Authority, Trust};
@@ -17,6 +18,9 @@ struct Session {
     credit: i64,
     hello: Hello,
     cursors: BTreeMap<GroupId, u64>,
+    /// The limits of the cursors that have yet to reach the head, and what has counted against them.
+    backlog_limits: BTreeMap<GroupId, u64>,
+    backlog_bytes: u64,
 }
 
 pub(crate) struct Relay {
@@ -125,8 +129,17 @@ impl Relay {
         if next < first_kept.min(end) {
             return self.tell(id, Gap { group, first_kept });
         }
-        self.tell(id, Head { group, next: end });
-        self.sessions.get_mut(&id).unwrap().cursors.insert(group, next);
+        let session = self.sessions.get_mut(&id).unwrap();
+        let limit = Some(u64::from(follow.backlog_bytes)).filter(|it| *it > 0 && next < end);
+        let suspended =
+            limit.is_some_and(|it| session.backlog_bytes + (end - next) * LEAST_RECORD_BYTES > it);
+        session.cursors.remove(&group);
+        session.cursors.extend((!suspended).then_some((group, next)));
+        session.backlog_limits.remove(&group);
+        session.backlog_limits.extend(limit.map(|it| (group, it)));
+        let is_told = next < end && self.host.sequencer.head(group) == Some(end);
+        let epoch = self.host.sequencer.epoch(group).filter(|_| is_told);
+        self.tell(id, Head { group, next: end, suspended, epoch });
     }
 
     fn read_range(&mut self, id: u64, request: ReadRange) {
@@ -175,13 +188,28 @@ impl Relay {
                 .end(self.sessions[&id].device, Follow { group, next, ..Follow::default() })
                 .unwrap_or(0);
             let session = self.sessions.get_mut(&id).unwrap();
+            let mut is_suspended = false;
             while next < end && session.credit > 0 {
                 let record = Record::decode(items[&next].1.clone()).unwrap();
+                if let Some(limit) = session.backlog_limits.get(&group) {
+                    let bytes = session.backlog_bytes + items[&next].1.len() as u64;
+                    is_suspended = bytes > *limit;
+                    if is_suspended {
+                        break;
+                    }
+                    session.backlog_bytes = bytes;
+                }
                 session.credit -= items[&next].1.len() as i64;
                 self.outbound.entry(id).or_default().push(record.into());
                 next += 1;
             }
             session.cursors.insert(group, next);
+            if is_suspended {
+                session.cursors.remove(&group);
+                self.tell(id, Head { group, next: end, suspended: true, ..Head::default() });
+            } else if next == end {
+                session.backlog_limits.remove(&group);
+            }
         }
     }
 

@@ -1,0 +1,46 @@
+//! The order in which a device that is far behind takes its groups' backlogs.
+//!
+//! Every answer waits behind the records that are on their way. So once the relay has suspended any
+//! group, every group's missing commits are fetched before the suspended ones are followed again.
+
+use super::Device;
+
+/// How many groups fetch commits at once. A relay refuses a person more ranged reads than this.
+const FETCHES_AT_ONCE: usize = 4;
+
+impl Device {
+    pub(super) fn advance_backlogs(&mut self) {
+        if !std::mem::take(&mut self.has_suspended_feed) {
+            return;
+        }
+        // A stranger's group waits for the accepted ones, and never they for it.
+        let mut fetching = 0;
+        for is_accepted in [true, false] {
+            let is_due = |id: &_| {
+                self.groups.get(id).is_some_and(|it| it.consent.request().is_none() == is_accepted)
+            };
+            let due = Vec::from_iter(self.unsettled.iter().copied().filter(is_due));
+            fetching += due.iter().filter(|id| self.groups[id].is_prefetching()).count();
+            for id in &due {
+                if fetching < FETCHES_AT_ONCE
+                    && self.groups.get_mut(id).is_some_and(|it| it.begin_prefetch())
+                {
+                    fetching += 1;
+                    self.advance_group(*id);
+                }
+            }
+            for id in due {
+                let Some(group) = self.groups.get_mut(&id).filter(|it| it.is_feed_suspended())
+                else {
+                    continue;
+                };
+                if fetching == 0 {
+                    group.resume_feed();
+                    self.advance_group(id);
+                } else {
+                    self.has_suspended_feed = true;
+                }
+            }
+        }
+    }
+}
