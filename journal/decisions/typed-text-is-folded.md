@@ -36,7 +36,7 @@ depended on whether the keyboard composed its accents. File names kept only lett
 - Dropping every combining mark for search would join different words in Hindi, Thai and Japanese. Only the general diacritics and the
   points of Hebrew and Arabic go.
 - Word boundaries by UAX 29 would not do for mentions, as Korean joins a title to a name. In scripts without spaces any letter may
-  follow a handle. So `@李明华` also alerts `李明`, just as `@Bram de Vries` has always alerted `Bram`. Only mentions that carry an account would end that.
+  follow a handle. So `@李明华` also alerted `李明`, until [the sender settled it](../bugs/n222-a-mention-also-names-a-shorter-handle.md).
 - `admin offboard` and `invite --another-device` still want the exact spelling, which their refusal gives. They cannot be undone.
 - A file's name now keeps marks, punctuation and symbols outside ASCII, and a joiner after such a character. Look-alikes of `.`, `/` and `\`
   among those are replaced. So is the Hangul filler, an invisible letter that the old rule let through.

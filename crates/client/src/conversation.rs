@@ -250,11 +250,13 @@ impl Conversation {
     /// The message, unless it only changes an earlier one.
     fn hear(&mut self, source: Source, message: Message) -> Option<MessageView> {
         let mut said = MessageView::unreadable(source, &message);
-        match Payload::parse(&message.payload).and_then(|it| it.kind) {
+        let Payload { kind, not_mentioned, .. } =
+            Payload::parse(&message.payload).unwrap_or_default();
+        match kind {
             None => said.unknown = Some(message.payload),
             Some(payload::Kind::Text(text)) => {
                 dated_timer(source, &text).into_iter().for_each(|timer| said.set_timer(timer));
-                said.words = Words::Text(text.body);
+                (said.words, said.not_mentioned) = (Words::Text(text.body), not_mentioned);
                 said.file = text.file.filter(Attachment::is_sound).map(Box::new);
                 said.reply_to = (text.reply_to != 0).then_some(text.reply_to);
             }
@@ -263,7 +265,7 @@ impl Conversation {
                 said.words = Words::Deleted;
             }
             Some(change) => {
-                self.amend(source, &message, change);
+                self.amend(source, &message, change, not_mentioned);
                 return None;
             }
         }
@@ -290,7 +292,13 @@ impl Conversation {
         self.items.push(Item { position, time_ms, body });
     }
 
-    fn amend(&mut self, source: Source, message: &Message, change: payload::Kind) {
+    fn amend(
+        &mut self,
+        source: Source,
+        message: &Message,
+        change: payload::Kind,
+        not_mentioned: Vec<String>,
+    ) {
         let by = &message.sender;
         // To a reader who got it on time, a message that was logged after it did not yet exist.
         let is_earlier = |target: u64| message.record.is_none_or(|record| target < record);
@@ -319,7 +327,7 @@ impl Conversation {
                     && is_earlier(edit.record)
                     && is_latest(&mut said.edited_in)
                 {
-                    said.words = Words::Text(edit.body);
+                    (said.words, said.not_mentioned) = (Words::Text(edit.body), not_mentioned);
                     said.sources.push(source);
                 } else {
                     // Nobody will be shown it, and it may be of a message that has disappeared.

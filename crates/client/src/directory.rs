@@ -115,7 +115,7 @@ pub(crate) fn listing(
             let mut keys = name_keys(it.display_name()).chain([search_key(it.handle())]);
             keys.any(|key| key.starts_with(&start))
         }
-        false => handle::selects(typed, it.handle()),
+        false => handle::may_select(typed, it.handle()),
     });
     let (mut impostors, mut is_false) = (BTreeSet::new(), false);
     accounts.retain(|list| {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_protocol::text::fold;
+use hawser_protocol::text::fold_handle;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A set of handles, in which all names that [select](hawser_protocol::handle::selects) one person
@@ -13,13 +13,13 @@ pub struct HandleSet(BTreeMap<String, String>);
 impl HandleSet {
     /// Whether it has this person.
     pub fn contains(&self, person: &str) -> bool {
-        !self.is_empty() && self.0.contains_key(&fold(person))
+        !self.is_empty() && self.0.contains_key(&fold_handle(person))
     }
 
     /// Returns whether the person is new to it.
     pub fn insert(&mut self, person: String) -> bool {
         let before = self.len();
-        self.0.entry(fold(&person)).or_insert(person);
+        self.0.entry(fold_handle(&person)).or_insert(person);
         self.len() > before
     }
 
@@ -30,7 +30,7 @@ impl HandleSet {
 
     /// Removes the person, and returns the spelling that it had.
     pub fn take(&mut self, person: &str) -> Option<String> {
-        self.0.remove(&fold(person))
+        self.0.remove(&fold_handle(person))
     }
 
     /// Each person, as first spelt.

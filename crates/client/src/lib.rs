@@ -37,6 +37,7 @@ mod intent;
 mod isolation;
 mod label;
 mod lists;
+mod mentions;
 mod migration;
 #[cfg(feature = "native")]
 pub mod native;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hawser_protocol::limits::TYPED_HANDLE_BYTES;
-use hawser_protocol::text::fold;
+use hawser_protocol::text::{fold, fold_handle};
 
 /// No handle has any of these in it.
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -67,7 +67,7 @@ impl PeopleList {
         let width = heading.map(|(at, _)| records[at].cells.len());
         let rows = body.iter().map(|record| record.row(column, width));
         let (mut rows, mut seen) = (rows.collect::<Result<Vec<_>, _>>()?, BTreeSet::new());
-        rows.retain(|row| seen.insert(fold(&row.person)));
+        rows.retain(|row| seen.insert(fold_handle(&row.person)));
         if rows.is_empty() { Err(BadList::Empty) } else { Ok(Self { rows }) }
     }
 

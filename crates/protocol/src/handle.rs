@@ -16,17 +16,23 @@ pub fn normalize(typed: &str) -> String {
     typed.trim().nfkc().collect()
 }
 
-/// Whether a typed name means this handle: whether the two [fold](text::fold) alike.
+/// Whether a typed name means this handle: whether the two [fold](text::fold_handle) alike.
 ///
 /// Handles that fold alike have one skeleton, so a name selects at most one account. The skeleton
 /// itself would not do, as it takes `lan` for `Ian`.
 pub fn selects(typed: &str, handle: &str) -> bool {
-    typed == handle || text::fold(typed) == text::fold(handle)
+    typed == handle || text::fold_handle(typed) == text::fold_handle(handle)
+}
+
+/// The same, but with Turkish `İ` as the capital of `i`. Both `İpek` and `ipek` can be handles, so
+/// such a name means this one only if the directory has no other that fits as well.
+pub fn may_select(typed: &str, handle: &str) -> bool {
+    text::Undotted::of(typed).text == text::Undotted::of(handle).text
 }
 
 /// The skeleton of the handle that a typed name [`selects`], if there is such a handle.
 pub fn selected_skeleton(typed: &str) -> String {
-    skeleton(&title_case(&text::fold(typed)))
+    skeleton(&title_case(&text::fold_handle(typed)))
 }
 
 /// Checks that a handle is normalised, and has only visible characters that UTS 39 allows in

@@ -45,6 +45,14 @@ impl Payload {
         }
     }
 
+    /// The words of a text or an edit.
+    pub fn words(&self) -> Option<&str> {
+        match self.kind.as_ref()? {
+            Kind::Text(Text { body, .. }) | Kind::Edit(Edit { body, .. }) => Some(body),
+            Kind::Reaction(_) | Kind::Deletion(_) => None,
+        }
+    }
+
     /// The file that it carries, if it has one that makes sense.
     pub fn as_file(&self) -> Option<&Attachment> {
         match &self.kind {
@@ -54,7 +62,7 @@ impl Payload {
     }
 
     fn of(kind: Kind) -> Self {
-        Self { version: VERSION, kind: Some(kind) }
+        Self { version: VERSION, kind: Some(kind), not_mentioned: Vec::new() }
     }
 }
 

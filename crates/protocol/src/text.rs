@@ -3,6 +3,7 @@
 //! Text that *selects* something, such as a handle or a group's name, is compared by [`fold`],
 //! which keeps accents. Text that only *finds* candidates is compared by [`search_key`].
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use caseless::Caseless;
@@ -32,6 +33,37 @@ pub fn fold(text: &str) -> String {
         && !folded.contains("  ")
         && !folded.contains(|it: char| it != ' ' && it.is_whitespace());
     if is_spaced_plainly { folded } else { Vec::from_iter(folded.split_whitespace()).join(" ") }
+}
+
+/// The [folded](fold) form of a handle. Turkish `ı` counts as `i`, since `I` is the capital of both.
+pub fn fold_handle(text: &str) -> String {
+    let folded = fold(text);
+    if folded.is_ascii() { folded } else { folded.replace('ı', "i") }
+}
+
+/// A text [folded as a handle](fold_handle), with the dot of each Turkish `İ` set apart. That letter
+/// is the capital of `i`, but handles that differ in it can be two people's.
+#[derive(Debug, Default)]
+pub(crate) struct Undotted {
+    pub(crate) text: String,
+    /// The offset of each `i` that had a dot, in order.
+    dots: Vec<usize>,
+}
+
+impl Undotted {
+    pub(crate) fn of(text: &str) -> Self {
+        const DOTTED: &str = "i\u{307}";
+        let folded = fold_handle(text);
+        let dots = folded.match_indices(DOTTED).enumerate();
+        let dots = Vec::from_iter(dots.map(|(earlier, (at, _))| at - earlier * (DOTTED.len() - 1)));
+        Self { text: if dots.is_empty() { folded } else { folded.replace(DOTTED, "i") }, dots }
+    }
+
+    /// Whether `part`, which begins at this offset, has the same dots there.
+    fn has_dots_of(&self, part: &Self, at: usize) -> bool {
+        let onward = self.dots[self.dots.partition_point(|it| *it < at)..].iter().map(|it| it - at);
+        onward.take_while(|it| *it < part.text.len()).eq(part.dots.iter().copied())
+    }
 }
 
 /// A text [folded](fold), and without the accents that people leave out when they search.
@@ -116,7 +148,7 @@ pub fn mentions(text: &str, handle: &str) -> bool {
 /// The places in a text where a [mention](mentions) may begin, for trying many handles.
 #[derive(Debug, Default)]
 pub struct Mentions {
-    folded: String,
+    folded: Undotted,
     /// Sorted by the text that follows each, as in a suffix array, so that a handle takes a search.
     starts: Vec<usize>,
 }
@@ -127,11 +159,11 @@ impl Mentions {
         if !text.contains('@') && !text.contains('\u{ff20}') {
             return Self::default();
         }
-        let folded = fold(text);
-        let signs =
-            folded.match_indices('@').filter(|(at, _)| !folded[..*at].ends_with(is_in_word));
+        let folded = Undotted::of(text);
+        let text = &folded.text;
+        let signs = text.match_indices('@').filter(|(at, _)| !text[..*at].ends_with(is_in_word));
         let mut starts = Vec::from_iter(signs.map(|(at, _)| at + 1));
-        starts.sort_unstable_by_key(|at| sort_key(&folded[*at..]));
+        starts.sort_unstable_by_key(|at| sort_key(&text[*at..]));
         Self { folded, starts }
     }
 
@@ -140,21 +172,38 @@ impl Mentions {
         self.starts.is_empty()
     }
 
-    /// Whether it mentions this handle.
+    /// Whether it mentions this handle, if no other competes with that.
     pub fn contains(&self, handle: &str) -> bool {
-        if self.is_empty() {
-            return false;
+        !self.is_empty() && self.places(&Undotted::of(handle).text).next().is_some()
+    }
+
+    /// Those of a group's handles that it [contains](Self::contains), but only where another of them
+    /// fits better: a longer one, or else one whose `İ` and `i` are as typed.
+    pub fn outmatched(&self, handles: impl IntoIterator<Item = String>) -> Vec<String> {
+        let (mut best, mut fitting) = (BTreeMap::new(), BTreeMap::new());
+        for handle in handles {
+            let name = Undotted::of(&handle);
+            let fit = |at| (at, (name.text.len(), self.folded.has_dots_of(&name, at)));
+            let fits = Vec::from_iter(self.places(&name.text).map(fit));
+            for &(at, fit) in &fits {
+                best.entry(at).and_modify(|it| *it = fit.max(*it)).or_insert(fit);
+            }
+            fitting.extend((!fits.is_empty()).then_some((handle, fits)));
         }
-        let handle = fold(handle);
-        let key = sort_key(&handle);
-        let first = self.starts.partition_point(|at| sort_key(&self.folded[*at..]) < key);
+        fitting.retain(|_, fits| fits.iter().all(|(at, fit)| *fit < best[at]));
+        fitting.into_keys().collect()
+    }
+
+    fn places(&self, handle: &str) -> impl Iterator<Item = usize> {
+        let (text, key) = (&self.folded.text, sort_key(handle));
+        let first = self.starts.partition_point(|at| sort_key(&text[*at..]) < key);
         let ends_word = |rest: &str| {
             !rest.starts_with(is_combining_mark)
                 && !rest.strip_prefix('.').unwrap_or(rest).starts_with(is_in_word)
         };
-        (self.starts[first..].iter().map(|at| &self.folded[*at..]))
-            .take_while(|text| text.as_bytes().starts_with(key))
-            .any(|text| text.strip_prefix(&handle).is_some_and(ends_word))
+        (self.starts[first..].iter().copied())
+            .take_while(move |at| text.as_bytes()[*at..].starts_with(key))
+            .filter(move |at| text[*at..].strip_prefix(handle).is_some_and(ends_word))
     }
 }
 

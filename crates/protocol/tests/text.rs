@@ -1,7 +1,7 @@
 //! Typed text matches what its typist meant, and nothing else.
 
 use hawser_protocol::handle;
-use hawser_protocol::text::{code, mentions, search_key};
+use hawser_protocol::text::{Mentions, code, mentions, search_key};
 
 #[test]
 fn a_handle_is_selected_in_any_case_and_from_any_keyboard() {
@@ -85,19 +85,32 @@ fn a_mention_needs_neither_the_case_nor_spaces() {
     }
 }
 
-/// Bug N222. A fix will have to tell this function who else is in the group.
 #[test]
-#[should_panic(expected = "it mentions somebody else too")]
-fn a_mention_in_a_script_without_spaces_names_one_person() {
-    assert!(mentions("@李明华 请来", "李明华"));
-    assert!(!mentions("@李明华 请来", "李明"), "it mentions somebody else too");
+fn of_the_members_handles_the_one_that_fits_best_is_mentioned() {
+    let members = ["李明", "李明华", "Bram", "Bram de Vries", "İpek", "ipek", "Ali"];
+    for (text, meant) in [
+        ("@李明华 请来", &["李明华"][..]),
+        ("@李明请来", &["李明"]),
+        ("@李明华 @李明", &["李明", "李明华"]),
+        ("@bram de vries, @Bram de Wit", &["Bram", "Bram de Vries"]),
+        ("@bram de vries", &["Bram de Vries"]),
+        ("İyi İş @İPEK @ALİ", &["İpek", "Ali"]),
+        ("İyi @ipek İş", &["ipek"]),
+    ] {
+        let outmatched = Mentions::of(text).outmatched(members.map(String::from));
+        let is_meant = |it: &&str| mentions(text, it) && !outmatched.contains(&(*it).into());
+        assert_eq!(Vec::from_iter(members.into_iter().filter(is_meant)), meant, "{text}");
+    }
 }
 
-/// Bug N223.
 #[test]
-#[should_panic(expected = "does not select")]
 fn a_turkish_handle_is_selected_in_any_case() {
-    for (typed, handle) in [("ipek", "İpek"), ("ışık", "Işık"), ("YILDIZ", "Yıldız")] {
+    for (typed, handle) in [("ışık", "Işık"), ("YILDIZ", "Yıldız")] {
         assert!(handle::selects(typed, handle), "{typed} does not select {handle}");
+        assert!(mentions(&format!("@{typed}"), handle));
+    }
+    for (typed, handle) in [("ipek", "İpek"), ("ALİ", "Ali")] {
+        assert!(handle::may_select(typed, handle) && !handle::selects(typed, handle), "{typed}");
+        assert!(mentions(&format!("@{typed}"), handle));
     }
 }

@@ -28,6 +28,7 @@ pub(super) async fn add(which: Which, people: Vec<String>, session: &Session) ->
 
 pub(super) async fn remove(which: Which, people: Vec<String>, session: &Session) -> Result<()> {
     let group = which.find_seat_to_remove(session).await?;
+    let people = respell(group, people, session).await?;
     check_others(&people, session).await?;
     check_members(group, &not_being_added(group, &people, session).await?, session).await?;
     let unsent = session.view(group, |it| it.unsent().count()).await?;
@@ -94,6 +95,28 @@ async fn report(
     };
     session
         .say(json!({ "group": ticket.group.to_string(), "changed": changed, "epoch": null }), text)
+}
+
+/// These names, with a member's handle for each that [may select](handle::may_select) it and that the
+/// directory takes for it. Only the directory knows whether such a name is somebody else's.
+pub(super) async fn respell(
+    group: GroupId,
+    mut people: Vec<String>,
+    session: &Session,
+) -> Result<Vec<String>> {
+    let members = session.view(group, |it| it.members()).await?;
+    let members = HandleSet::from_iter(members.into_iter().map(|it| it.person));
+    let dotted = Vec::from_iter(members.iter().filter(|it| it.contains('İ')));
+    for typed in people.iter_mut().filter(|it| !members.contains(it)) {
+        let fits = |member: &String| handle::may_select(typed, member);
+        if (dotted.iter().copied().any(fits) || (!typed.is_ascii() && members.iter().any(fits)))
+            && let Some(peer) =
+                session.ask(session.client.lookup(typed, false)).await?.devices.pop()
+        {
+            *typed = peer.person;
+        }
+    }
+    Ok(people)
 }
 
 /// A device never removes itself, so its owner would stay in the group.

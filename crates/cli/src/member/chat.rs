@@ -161,6 +161,7 @@ impl Chat<'_> {
             }
             ("add", false) => (client.request_change(group, Intent::AddPeople(people)).await?, ""),
             ("remove", false) => {
+                let people = changes::respell(group, people, session).await?;
                 changes::check_others(&people, session).await?;
                 let members = changes::not_being_added(group, &people, session).await?;
                 changes::check_members(group, &members, session).await?;

@@ -7,7 +7,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{Policy, Who};
 
-use super::changes::check_members;
+use super::changes::{check_members, respell};
 use super::groups::Which;
 use super::session::Session;
 use super::{json, text};
@@ -44,7 +44,7 @@ enum Allowed {
     Admins,
 }
 
-pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
+pub(super) async fn run(mut args: Args, session: &Session) -> Result<()> {
     let group = args.which.find(session).await?;
     let rules = [args.add, args.remove, args.post];
     let asking =
@@ -59,6 +59,8 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         return session.say(json::policy(&policy, &admins), text::policy(&policy, &admins));
     }
 
+    args.promote = respell(group, args.promote, session).await?;
+    args.demote = respell(group, args.demote, session).await?;
     check_members(group, &args.promote, session).await?;
     if let Some(person) =
         args.demote.iter().find(|person| !admins.iter().any(|it| selects(person, it)))

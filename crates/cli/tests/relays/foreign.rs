@@ -173,7 +173,8 @@ impl<C: MlsConfig> Foreigner<C> {
     fn say(&mut self, body: &str) {
         self.sent += 1;
         let kind = Some(payload::Kind::Text(Text { body: body.into(), ..Text::default() }));
-        let plaintext = [vec![1], Payload { version: 1, kind }.encode_to_vec()].concat();
+        let plaintext =
+            [vec![1], Payload { version: 1, kind, ..Payload::default() }.encode_to_vec()].concat();
         let message =
             self.keys.encrypt_application_message(&plaintext, self.sent.to_be_bytes().into());
         let ciphertext = message.unwrap().to_bytes().unwrap().into();

@@ -44,3 +44,25 @@ fn a_spreadsheets_list_changes_a_group_or_names_each_row_and_its_cause() {
     ada.ok(&from("remove", "\u{feff}MÜLLER\r\n".as_bytes()));
     assert_eq!(members(), ["Ian", "Muller", "ada"]);
 }
+
+#[test]
+fn a_name_or_a_mention_means_the_handle_that_fits_it_best() {
+    let fleet = Fleet::start(1, "");
+    let [ada, ipek, short, long, ..] =
+        ["ada", "İpek", "李明", "李明华", "Yıldız", "İlker", "ilker"]
+            .map(|it| Member::enrol(&fleet, it, 0));
+    ada.ok(&["create", "Quay", "ipek", "YILDIZ", "İLKER", "李明", "李明华"]);
+    ada.ok(&["send", "Quay", "@李明华 @ipek"]);
+    let mentions = [&ipek, &short, &long].map(|it| it.ok(&["search", "Quay", "--mentions"]).len());
+    assert_eq!(mentions, [1, 0, 1]);
+
+    ada.ok(&["policy", "Quay", "--promote", "ipek"]);
+    ada.ok(&["policy", "Quay", "--demote", "ipek"]);
+    ada.fails(&["remove", "Quay", "ilker"], 2, "nothing was done");
+    ada.ok(&["remove", "Quay", "ipek", "YILDIZ", "李明", "李明华"]);
+    let shown = ada.ok(&["show", "Quay"]).remove(0);
+    let mut left =
+        Vec::from_iter(shown["members"].as_array().unwrap().iter().map(|it| text(&it["person"])));
+    left.sort_unstable();
+    assert_eq!(left, ["ada", "İlker"]);
+}

@@ -37,6 +37,9 @@ pub struct MessageView {
     /// The rest of its [`Timer`]. A history stores this apart, as release 0.1.0 had none.
     #[serde(skip)]
     pub(super) unshown_s: Option<u32>,
+    /// Those whom its words only seem to mention. A history stores this apart too.
+    #[serde(skip)]
+    pub(crate) not_mentioned: Vec<String>,
     /// Its payload, if that is [unreadable](Words::Unreadable), for a later version to read.
     pub unknown: Option<Bytes>,
     /// The message itself, and then each edit.
@@ -78,6 +81,7 @@ impl MessageView {
             reactions: BTreeMap::new(),
             expires_ms: None,
             unshown_s: None,
+            not_mentioned: Vec::new(),
             unknown: None,
             sources: vec![source],
             edited_in: 0,
@@ -145,6 +149,7 @@ impl MessageView {
         }
         self.reactions.clear();
         self.reacted_in.clear();
+        self.not_mentioned.clear();
         self.unknown = None;
     }
 
@@ -153,8 +158,9 @@ impl MessageView {
         self.sources.len() > 1
     }
 
-    /// Whether it [`mentions`] this person.
+    /// Whether it [`mentions`] this person, and not only another member whose handle fits better.
     pub fn mentions(&self, person: &str) -> bool {
         self.text().is_some_and(|text| mentions(text, person))
+            && !self.not_mentioned.iter().any(|it| it == person)
     }
 }

@@ -75,6 +75,7 @@ impl Device {
         now_ms: u64,
     ) -> Result<MessageId, CommandError> {
         check_length(payload.len(), PAYLOAD_BYTES)?;
+        let payload = crate::mentions::disambiguate(payload, self.group(group), PAYLOAD_BYTES);
         self.write_in(group, now_ms, |group, cx| group.send(Content::Payload(payload), cx))
     }
 

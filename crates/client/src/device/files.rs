@@ -47,6 +47,7 @@ impl Device {
         let parts: Vec<_> = attachment.parts().zip(parts).collect();
         let payload = Payload::from(text).to_bytes();
         check_length(payload.len(), PAYLOAD_BYTES)?;
+        let payload = crate::mentions::disambiguate(payload, self.group(group), PAYLOAD_BYTES);
         self.write_in(group, now_ms, |state, cx| {
             let id = state.send(Content::Payload(payload.clone()), cx)?;
             for (index, ((digest, _), part)) in parts.into_iter().enumerate() {

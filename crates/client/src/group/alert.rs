@@ -12,7 +12,8 @@ use crate::roster::Roster;
 /// count as a message.
 pub(super) fn alert(content: &Content, roster: &Roster) -> Option<Vec<DeviceId>> {
     let Content::Payload(bytes) = content else { return None };
-    let mentions = match Payload::parse(bytes).and_then(|payload| payload.kind) {
+    let Payload { kind, not_mentioned, .. } = Payload::parse(bytes).unwrap_or_default();
+    let mentions = match kind {
         Some(Kind::Text(text)) => Mentions::of(&text.body),
         Some(Kind::Reaction(_) | Kind::Edit(_) | Kind::Deletion(_)) => return None,
         None => return Some(Vec::new()),
@@ -20,6 +21,8 @@ pub(super) fn alert(content: &Content, roster: &Roster) -> Option<Vec<DeviceId>>
     if mentions.is_empty() {
         return Some(Vec::new());
     }
-    let mentioned = roster.peers().filter(|peer| mentions.contains(&peer.person));
+    let mentioned = roster
+        .peers()
+        .filter(|peer| mentions.contains(&peer.person) && !not_mentioned.contains(&peer.person));
     Some(mentioned.map(|peer| peer.device).take(MENTIONS).collect())
 }

@@ -307,7 +307,8 @@ impl Intents {
         for intent in self.pending.iter_mut().filter(|intent| intent.begun.is_some()) {
             let Aim::Add(entrants) = &mut intent.aim else { continue };
             if entrants.people.remove(person) {
-                for Peer { device, .. } in found.iter().flatten() {
+                for Peer { device, person: handle, .. } in found.iter().flatten() {
+                    let person = entrants.respell(person, handle);
                     if !roster.contains(*device) {
                         entrants.devices.insert(*device);
                         entrants.learn_owner(*device, person);

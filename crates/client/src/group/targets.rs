@@ -65,6 +65,16 @@ impl Entrants {
             && self.owners.insert(device, person.into()).is_none()
     }
 
+    /// The name by which a person goes from now on, given the handle that the directory has found.
+    pub(super) fn respell<'a>(&mut self, typed: &'a str, found: &'a str) -> &'a str {
+        if handle::selects(typed, found) {
+            return typed;
+        }
+        self.named.remove(typed);
+        self.named.insert(found.into());
+        found
+    }
+
     /// Has the owners of the devices that are left looked up again.
     pub(super) fn look_again(&mut self) {
         let left = self.devices.iter().filter(|device| !self.is_barred(device));
@@ -83,9 +93,11 @@ impl Entrants {
     pub(super) fn bar_person(&mut self, person: &str) -> bool {
         let may_own =
             |it: &DeviceId| self.owners.get(it).is_none_or(|owner| handle::selects(person, owner));
+        let may_turn_out =
+            |it: &String| !(it.is_ascii() && person.is_ascii()) && handle::may_select(it, person);
         let concerns = match self.named.is_empty() {
             true => self.devices.iter().any(may_own),
-            false => self.named.contains(person),
+            false => self.named.contains(person) || self.people.iter().any(may_turn_out),
         };
         concerns && self.barred_people.insert(person.into())
     }

@@ -1,16 +1,19 @@
 //! Segments and summaries as bytes. Each ends with what release 0.1.0 did not store: the timers of
-//! unshown messages, and reminders.
+//! unshown messages, whom messages only seem to mention, and reminders.
 
 use hawser_protocol::GroupId;
 
 use super::{Reminders, SegmentId, Summary};
-use crate::conversation::{Conversation, Item, Timer};
+use crate::conversation::{Body, Conversation, Item, Timer};
 use crate::store::{LoadError, decode, encode};
 use crate::timeline::Position;
 
 pub(super) fn write_segment(segment: &Conversation) -> Vec<u8> {
     let timers = segment.items().iter().filter_map(|it| Some((it.position, it.said()?.timer()?)));
-    encode(&(segment.items(), Vec::from_iter(timers.filter(|(_, timer)| timer.is_unshown()))))
+    let timers = Vec::from_iter(timers.filter(|(_, timer)| timer.is_unshown()));
+    let messages = segment.items().iter().enumerate().filter_map(|(at, it)| Some((at, it.said()?)));
+    let people = messages.map(|(at, it)| (at, &it.not_mentioned)).filter(|(_, it)| !it.is_empty());
+    encode(&(segment.items(), timers, Vec::from_iter(people)))
 }
 
 /// In a segment of release 0.1.0, others' messages after `read` become unshown.
@@ -19,12 +22,18 @@ pub(super) fn read_segment(
     group: GroupId,
     read: Position,
 ) -> Result<Conversation, LoadError> {
-    let (items, rest): (Vec<Item>, _) =
+    let (mut items, rest): (Vec<Item>, _) =
         postcard::take_from_bytes(bytes).map_err(|_| LoadError::Damaged)?;
-    let timers: Vec<_> = match rest {
-        [] => items.iter().filter(|it| it.position > read).filter_map(released_timer).collect(),
+    let unread = items.iter().filter(|it| it.position > read);
+    let (timers, not_mentioned): (Vec<_>, Vec<(usize, _)>) = match rest {
+        [] => (unread.filter_map(released_timer).collect(), Vec::new()),
         rest => decode(rest)?,
     };
+    for (at, people) in not_mentioned {
+        if let Some(Item { body: Body::MessageView(said), .. }) = items.get_mut(at) {
+            said.not_mentioned = people;
+        }
+    }
     let mut segment = Conversation::from_items(group, items);
     timers.into_iter().for_each(|(position, timer)| segment.set_timer(position, timer));
     Ok(segment)

@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
+use hawser_protocol::handle::may_select;
 use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, TYPED_HANDLE_BYTES};
-use hawser_protocol::text::{fold, search_key};
+use hawser_protocol::text::{fold_handle, search_key};
 use hawser_protocol::wire::{DeviceList, Found, Lookup, Reason};
 use hawser_protocol::{AccountId, Denial};
 
@@ -20,8 +21,8 @@ pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
     if lookup.handle.len() > TYPED_HANDLE_BYTES {
         return Ok(found);
     }
-    let (key, folded) = (search_key(&lookup.handle), fold(&lookup.handle));
-    let is_named = |id| state.directory(id).handle(id).is_some_and(|it| fold(&it) == folded);
+    let (key, folded) = (search_key(&lookup.handle), fold_handle(&lookup.handle));
+    let is_named = |id| state.directory(id).handle(id).is_some_and(|it| fold_handle(&it) == folded);
     let onward = merge(state.directories().map(|it| it.search_from(&key)).collect());
     let accounts: Vec<_> = if lookup.prefix {
         let named = merge(state.directories().map(|it| it.search_names_from(&key)).collect());
@@ -30,19 +31,22 @@ pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
         all.filter(|(_, id)| seen.insert(*id)).take(FOUND_ACCOUNTS + 1).collect()
     } else {
         // Handles share a key only if they differ in accents, and only the authority makes them.
-        let mut alike = onward.take_while(|(other, _)| *other == key);
-        alike.find(|(_, id)| is_named(*id)).into_iter().collect()
+        let fits = |id| state.directory(id).handle(id).is_some_and(|it| may_select(&folded, &it));
+        let alike = onward.take_while(|(other, _)| *other == key);
+        let mut alike = Vec::from_iter(alike.filter(|(_, id)| fits(*id)));
+        if alike.len() > 1 {
+            alike.retain(|(_, id)| is_named(*id));
+        }
+        alike
     };
     found.more = accounts.len() > FOUND_ACCOUNTS;
     for (_, id) in accounts.into_iter().take(FOUND_ACCOUNTS) {
         let entries = state.directory(id).entries(id);
         let bytes: usize = entries.iter().map(Bytes::len).sum();
-        if is_named(id) {
+        if !lookup.prefix || is_named(id) {
             if bytes > LIST_BYTES {
                 return Err(Reason::TooLarge.because("this account's device list is too long"));
             }
-        } else if !lookup.prefix {
-            continue;
         } else if bytes > SEARCHED_LIST_BYTES {
             found.more = true;
             continue;
