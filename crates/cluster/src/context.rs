@@ -183,10 +183,29 @@ impl Context {
         }
     }
 
-    /// Whether this node would rather that another led.
+    /// Whether this node would rather that another won an election. A replica stands only between
+    /// writes, when none is overdue, so it goes by how long the last one took.
     pub(crate) fn is_reluctant(&self) -> bool {
+        let is_slow =
+            self.disk_is_slow || self.sync_times.own() > self.config.timing.election_timeout;
+        self.cannot_lead() || (is_slow && !self.is_starved())
+    }
+
+    /// Whether this node should hand over the shards that it leads.
+    pub(crate) fn should_hand_over(&self) -> bool {
+        let is_slow = self.disk_is_slow && !self.is_quorum_slow();
+        self.cannot_lead() || (is_slow && !self.is_starved())
+    }
+
+    /// Whether every majority needs a slow disk. An election then takes several of its syncs, and
+    /// no other leader would commit any sooner.
+    pub(crate) fn is_quorum_slow(&self) -> bool {
+        self.sync_times.quorum() > self.config.timing.election_timeout
+    }
+
+    fn cannot_lead(&self) -> bool {
         let active = self.node_list.standing(self.config.id) == Some(NodeState::Active);
-        !active || self.leaving || self.disk_is_full || (self.disk_is_slow && !self.is_starved())
+        !active || self.leaving || self.disk_is_full
     }
 
     /// Whether most peers have lately been unfit too, so that leadership would only be passed round.

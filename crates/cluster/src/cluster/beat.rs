@@ -43,7 +43,7 @@ impl Cluster {
         if is_overdue && !context.disk_is_full {
             context.sync_times.note_overdue(context.awake);
         }
-        context.sync_times.review(writing_for, timing.election_timeout);
+        context.sync_times.review(writing_for);
         self.review_quorum_sync_time();
 
         self.forward_requests();

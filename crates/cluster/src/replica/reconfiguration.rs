@@ -143,7 +143,10 @@ impl Replica {
         let followers = &self.leadership.as_ref()?.followers;
         let outgoing = !self.membership.voters.contains(&self.id());
         // A leader that does not hear another shard's cannot act on what that shard has logged.
-        let must_go = outgoing || context.is_reluctant() || context.is_forsaken;
+        let must_go = outgoing || context.should_hand_over() || context.is_forsaken;
+        if !must_go && context.is_quorum_slow() {
+            return None;
+        }
         let candidates = match must_go {
             true => context.placement.order(self.shard),
             false => context.placement.ahead_of(self.shard, context.config.id),

@@ -117,3 +117,39 @@ fn the_application_hears_of_a_slow_disk_only_while_every_majority_needs_it() {
     assert!(all_hear(2)(&world));
     world.run_until("it is no longer needed", secs(30), all_hear(0));
 }
+
+/// Between two writes, none of its writes is overdue. The load ends first, to leave the logs level.
+#[test]
+fn a_node_with_a_slow_disk_lets_another_win() {
+    for seed in 0..8 {
+        let mut world = World::serving(seed, 3, 1);
+        let (slow, other) = if seed & 1 == 0 { (1, 2) } else { (2, 1) };
+        world.hardware.disk(NodeId(slow)).sync_time = secs(1);
+        world.load = Some(ms(100));
+        world.run(secs(3));
+        world.load = None;
+        world.run(secs(3));
+        world.cut_power(NodeId(0));
+        world.run_until("there is a leader", secs(15), |world| world.leader(0).is_some());
+        assert_eq!(world.leader(0), Some(NodeId(other)), "seed {seed}");
+    }
+}
+
+/// The slow node must win if its log is the longer. A second election would cost several more syncs,
+/// and every commit would still wait for that disk.
+#[test]
+fn no_leader_hands_over_while_every_majority_needs_a_slow_disk() {
+    for seed in 0..4 {
+        let mut world = World::serving(seed, 3, 1);
+        world.hardware.disk(NodeId(2)).sync_time = secs(1);
+        world.load = Some(ms(100));
+        world.hardware.cut(NodeId(0), NodeId(1));
+        world.run(ms(300));
+        world.cut_power(NodeId(0));
+        world.run_until("there is a leader", secs(15), |world| world.leader(0).is_some());
+        for _ in 0..300 {
+            world.run(ms(100));
+            assert_eq!(world.leader(0), Some(NodeId(2)), "seed {seed}");
+        }
+    }
+}
