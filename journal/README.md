@@ -239,7 +239,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N198: A stranger's devices overtook a rejoin of the stranger's group](bugs/n198-a-strangers-devices-overtook-a-rejoin.md)
 - [N222: A mention also names the owner of a shorter handle](bugs/n222-a-mention-also-names-a-shorter-handle.md)
 - [N223: A Turkish handle is not matched in its other case](bugs/n223-turkish-case-is-not-folded.md)
-- [N224: A group that 0.1.0 opened to removals can still lose its last admin](bugs/n224-an-old-open-group-can-lose-its-last-admin.md)
 - [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md)
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md)
 - [N240: A removal that was asked for just before a sleep undid a later addition](bugs/n240-a-removal-outlived-a-sleep.md)
@@ -525,3 +524,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [X4: One member's key packages made every reseat outlast its lease](bugs/x4-unfit-packages-multiplied-a-reseat.md)
 - [X5: A member kept others out of a reseat by copying their public keys](bugs/x5-a-copied-key-kept-a-member-out.md)
 - [X6: Nobody was told who had made a poisoned commit](bugs/x6-nobody-was-told-who-poisoned.md)
+- [N224: A group that 0.1.0 opened to removals lost its last admin when she left](bugs/n224-an-old-open-group-can-lose-its-last-admin.md)

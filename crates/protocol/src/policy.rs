@@ -44,6 +44,11 @@ impl Policy {
         self.admins.contains(&person)
     }
 
+    /// Whether this person is the only admin, under the one rule that gives her no successor.
+    pub fn is_heirless(&self, person: AccountId) -> bool {
+        self.remove() == Who::Anyone && self.admins == [person]
+    }
+
     /// Whether this person may send messages.
     pub fn may_post(&self, person: AccountId) -> bool {
         self.allows(self.post(), person)
