@@ -17,7 +17,7 @@ write, so those are only the entries that were in flight when the leader was los
 ## Options
 
 - **A Git dependency, or a vendored copy.** Either brings years of unreleased changes, among them applying entries before they are durable, or a fork to keep.
-- **Three small guards** in `shard/backports.rs`, through the crate's public fields. Chosen.
+- **Three small guards** in `replica/adapter.rs`, through the crate's public fields. Chosen.
 
 The version is now exact, since the shards rely on those fields and on how `raft` uses them. `cargo update` must not change it unseen.
 

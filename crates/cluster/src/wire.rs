@@ -33,9 +33,7 @@ pub(crate) enum Item {
 }
 
 pub(crate) enum ShardItem {
-    /// In a heartbeat, `index` is the leader's commit index, by which followers judge their lag, and
-    /// `log_term` is 1 if the follower has caught up. In its answer, `index` is 1 if the follower
-    /// is [complete](crate::Completeness), and its disk is marked as whole.
+    /// Heartbeats and their answers have fields of our own: see `replica::adapter`.
     Raft(Message),
     /// The entry at this position is committed. Needs no answer.
     Commit(Position),

@@ -21,8 +21,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::Replica;
+use super::adapter::RaftNode;
 use super::leader::Phase;
-use super::{Replica, tracker};
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -51,7 +52,7 @@ impl Replica {
     pub(super) fn pledge(&self) -> Option<ReplicaId> {
         self.ballot
             .as_ref()
-            .filter(|it| it.term == self.node.raft.term)
+            .filter(|it| it.term == self.node.term())
             .map(|it| it.recovery_candidate)
     }
 
@@ -222,7 +223,7 @@ impl Replica {
         context: &mut Context,
     ) {
         self.advance(context);
-        let current = vote_request.to == self.id() && vote_request.term > self.node.raft.term;
+        let current = vote_request.to == self.id() && vote_request.term > self.node.term();
         let dead = self.dead(context);
         let is_free = context.has_listened
             && !context.is_outnumbered()
@@ -258,8 +259,8 @@ impl Replica {
     }
 
     fn restart(&mut self, id: ReplicaId, membership: Arc<Membership>) {
-        let log = self.node.mut_store().take();
-        self.node = tracker::start(id, log, self.state, self.applied, &membership);
+        let log = self.node.log_mut().take();
+        self.node = RaftNode::start(id, log, self.state, self.applied, &membership);
         self.membership = membership;
         self.dirty = true;
     }
@@ -359,12 +360,9 @@ impl Replica {
         // The pledges were this term's election, so Raft is only walked through the motions.
         self.ballot = None;
         self.restart(self.id(), Arc::new(membership));
-        self.node.raft.term -= 1;
-        self.node.raft.become_candidate();
-        self.node.raft.become_leader();
+        self.node.lead_by_pledges();
         self.observe_role(context);
         let index = self.append(entry);
-        self.node.raft.pending_conf_index = index;
         self.set_phase(Phase::Opening(index), context);
     }
 }

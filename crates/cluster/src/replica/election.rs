@@ -150,16 +150,16 @@ impl Replica {
     /// Frees this replica to vote, and says so at once. The leader's next word undoes it.
     fn give_up_leader(&mut self, context: &mut Context) {
         if self.leader.is_some() {
-            self.node.raft.leader_id = raft::INVALID_ID;
+            self.node.forget_leader();
             self.observe_role(context);
             self.broadcast_report(context);
         }
     }
 
     pub(super) fn hear_report(&mut self, report: Report, context: &mut Context) {
-        let (node, raft) = (report.id.node(), &self.node.raft);
-        let restarted = report.id.0 != raft.leader_id;
-        if self.leader == Some(node) && (restarted || report.term >= raft.term) {
+        let node = report.id.node();
+        let restarted = Some(report.id) != self.node.leader();
+        if self.leader == Some(node) && (restarted || report.term >= self.node.term()) {
             self.give_up_leader(context);
         }
         context.leavers.extend(&report.leavers);
@@ -177,7 +177,7 @@ impl Replica {
         let commit = self.state.commit;
         Report {
             id: self.id(),
-            term: self.node.raft.term,
+            term: self.node.term(),
             syncing: self.is_syncing(),
             just_synced: context.awake < self.election.just_synced_until,
             end: self.end(),
@@ -186,7 +186,7 @@ impl Replica {
             whole: self.state.whole,
             lacking: context.completeness == Completeness::Lacking,
             used: self.log().is_used(),
-            eager: self.node.raft.promotable() && hears_quorum && !context.is_reluctant(),
+            eager: self.node.is_promotable() && hears_quorum && !context.is_reluctant(),
             pledge: self.pledge().filter(|_| self.is_term_durable()),
             dead: context.declared_dead(),
             leavers: context.node_list.removed().filter(|node| self.has_voter_on(*node)).collect(),
@@ -194,7 +194,7 @@ impl Replica {
     }
 
     fn is_term_durable(&self) -> bool {
-        self.writes.durable().term == self.node.raft.term
+        self.writes.durable().term == self.node.term()
     }
 
     fn is_syncing(&self) -> bool {
@@ -230,9 +230,9 @@ impl Replica {
         if self.waits_for_disks(context) {
             self.election.postpone(context);
         }
-        let log = &self.node.raft.raft_log;
-        let ready = !self.dirty && self.writes.is_idle() && log.applied == log.committed;
-        if !ready || !self.node.raft.promotable() {
+        let has_applied_all = self.node.applied() == self.node.committed();
+        let ready = !self.dirty && self.writes.is_idle() && has_applied_all;
+        if !ready || !self.node.is_promotable() {
             return;
         }
         let (now, timeout) = (context.awake, context.config.timing.election_timeout);
@@ -251,7 +251,7 @@ impl Replica {
             return;
         }
         self.election.stood = now;
-        self.node.campaign().expect("a campaign is never refused with an error");
+        self.node.campaign();
         self.dirty = true;
         self.observe_role(context);
     }

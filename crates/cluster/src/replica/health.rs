@@ -89,7 +89,7 @@ impl Replica {
         ShardStatus {
             shard: self.shard,
             leader: self.leader,
-            term: self.node.raft.term,
+            term: self.node.term(),
             voter: self.is_voter(),
             first_index: self.log().base() + 1,
             last_index: self.logged(),

@@ -9,9 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::Entry;
 
+use super::Replica;
 use super::lease::Lease;
 use super::replication::Follower;
-use super::{Replica, tracker};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId};
@@ -81,10 +81,8 @@ impl Replica {
 
     /// Appends without sending: each follower's next frame gathers whatever it lacks.
     pub(super) fn append(&mut self, entry: Entry) -> u64 {
-        let appended = self.node.raft.append_entry(&mut [entry]);
-        assert!(appended, "Raft refuses only beyond a limit that we do not set");
         self.dirty = true;
-        self.node.raft.raft_log.last_index()
+        self.node.append(entry)
     }
 
     pub(crate) fn uncommitted_bytes(&self) -> usize {
@@ -128,7 +126,7 @@ impl Replica {
     }
 
     pub(super) fn begin_leadership(&mut self, context: &mut Context) {
-        let (term, phase) = (self.node.raft.term, Phase::Opening(self.end().index));
+        let (term, phase) = (self.node.term(), Phase::Opening(self.end().index));
         tracing::info!(shard = self.shard.0, term, "elected");
         let lease = Lease::new(context);
         self.leadership = Some(Leadership { term, phase, lease, followers: BTreeMap::new() });
@@ -147,9 +145,9 @@ impl Replica {
     }
 
     pub(super) fn step_down(&mut self, context: &mut Context) {
-        let term = self.node.raft.term;
+        let term = self.node.term();
         tracing::info!(shard = self.shard.0, term, "stepping down");
-        self.node.raft.become_follower(term, raft::INVALID_ID);
+        self.node.step_down();
         self.dirty = true;
         self.observe_role(context);
     }
@@ -165,8 +163,8 @@ impl Replica {
         self.dirty = true;
         self.review_followers(context);
         self.drop_lost_learners();
-        if self.node.raft.commit_to_current_term() {
-            self.freshness.aim(self.node.raft.raft_log.committed, context.now);
+        if self.node.has_committed_in_term() {
+            self.freshness.aim(self.node.committed(), context.now);
         }
         self.change_voters(None, context);
         self.pass_on(context);
@@ -189,9 +187,9 @@ impl Replica {
         else {
             return;
         };
-        for id in self.node.raft.prs().conf().to_conf_state().learners.into_iter().map(ReplicaId) {
+        for id in self.node.learners() {
             if leadership.followers.get(&id.node()).is_none_or(|follower| follower.id != id) {
-                tracker::drop_learner(&mut self.node, id);
+                self.node.drop_learner(id);
             }
         }
     }

@@ -12,9 +12,9 @@
 //! - `lease`: for how long a leader can rule out a successor;
 //! - `snapshot`: saving, sending and installing snapshots, and trimming;
 //! - `health`: how up to date this replica is;
-//! - `backports`: fixes that the `raft` crate has yet to release.
+//! - `adapter`: all that touches the `raft` crate's state.
 
-mod backports;
+mod adapter;
 mod cold_start;
 mod delayed_ack;
 mod election;
@@ -27,13 +27,12 @@ mod replication;
 mod snapshot;
 #[cfg(test)]
 mod tests;
-mod tracker;
 
 use std::sync::Arc;
 
-use raft::RawNode;
 use raft::eraftpb::{Message, MessageType};
 
+use self::adapter::{HeartbeatFields, HeartbeatResponseFields, RaftNode};
 use self::cold_start::Ballot;
 use self::delayed_ack::DelayedAck;
 use self::election::Election;
@@ -52,7 +51,7 @@ use crate::wire::{Position, ShardItem};
 
 pub(crate) struct Replica {
     shard: ShardId,
-    node: RawNode<Log>,
+    node: RaftNode,
     /// The id that it took over from an earlier process, if any.
     kept: Option<ReplicaId>,
     /// As of the last `Ready`, so never ahead of the entries given to `writes`.
@@ -118,7 +117,7 @@ impl Replica {
         let mut recovered = Self {
             shard,
             kept,
-            node: tracker::start(id, log, state, applied, &membership),
+            node: RaftNode::start(id, log, state, applied, &membership),
             state,
             applied,
             delivered: applied,
@@ -138,7 +137,7 @@ impl Replica {
         };
         if kept.is_some() {
             // It may have voted in this term, and votes are not written down.
-            recovered.node.raft.vote = id.0;
+            recovered.node.abstain();
             recovered.follow_membership(context);
         }
         Ok(recovered)
@@ -151,9 +150,9 @@ impl Replica {
     pub(crate) fn handle(&mut self, from: NodeId, item: ShardItem, context: &mut Context) {
         match item {
             ShardItem::Raft(message) => self.step(message, context),
-            ShardItem::Commit(Position { term, index }) => {
+            ShardItem::Commit(position) => {
                 if self.leader == Some(from) {
-                    self.dirty |= self.node.raft.raft_log.maybe_commit(index, term);
+                    self.dirty |= self.node.commit(position);
                 }
             }
             ShardItem::Report(report) => {
@@ -194,44 +193,35 @@ impl Replica {
         if message.to != self.id().0 {
             return;
         }
-        let log = &self.node.raft.raft_log;
-        let installing = log.applied + 1 < log.first_index();
         let (kind, from) = (message.msg_type, ReplicaId(message.from));
-        if kind == MessageType::MsgTimeoutNow
-            && (installing || backports::campaign_would_read_disk(&self.node))
-        {
+        if kind == MessageType::MsgTimeoutNow && self.node.cannot_campaign() {
             return;
         }
         // Only a machine that was put back with its memory can come to this. Halting ends the
         // restart marker.
         let forgot = kind == MessageType::MsgHeartbeat
-            && message.term >= self.node.raft.term
-            && message.commit > log.last_index();
+            && message.term >= self.node.term()
+            && message.commit > self.node.last_index();
         if forgot && self.kept == Some(self.id()) {
             let error = format!("shard {} lacks entries that it acknowledged", self.shard);
             return self.halt(DiskError::Damaged(error), context);
         }
-        let (term, index, caught_up) = (message.term, message.index, message.log_term > 0);
-        // Raft uses this field only in elections. In a heartbeat and its answer it is the lease's stamp.
-        let stamp = message.commit_term;
-        // The only error is an answer from a replica that is no longer a member.
-        let _ = self.node.step(message);
-        if kind == MessageType::MsgAppendResponse {
-            backports::keep_next_above_matched(&mut self.node, from);
-        }
+        let (term, heartbeat) = (message.term, HeartbeatFields::read(&message));
+        let response = HeartbeatResponseFields::read(&message);
+        self.node.step(message);
         self.dirty = true;
         self.observe_role(context);
-        if term == self.node.raft.term {
+        if term == self.node.term() {
             self.hear_follower(from, context);
-            if kind == MessageType::MsgHeartbeatResponse {
-                self.note_answer(from, index > 0, stamp);
+            if let Some(response) = response {
+                self.note_answer(from, response.complete, response.lease_stamp);
             }
-            if self.node.raft.leader_id == from.0 {
+            if self.node.leader() == Some(from) {
                 self.election.hear_leader(context);
-                if kind == MessageType::MsgHeartbeat {
-                    self.echo = (term, stamp);
-                    self.freshness.hear_commit(from.node(), index, context);
-                    if caught_up {
+                if let Some(heartbeat) = heartbeat {
+                    self.echo = (term, heartbeat.lease_stamp);
+                    self.freshness.hear_commit(from.node(), heartbeat.leader_commit, context);
+                    if heartbeat.caught_up {
                         self.become_whole();
                     }
                 }
@@ -242,16 +232,14 @@ impl Replica {
     /// Catches up with a change in who leads. Must follow anything that could cause one, so that
     /// `NotLeading` comes before any other leader's entries.
     fn observe_role(&mut self, context: &mut Context) {
-        let raft = &self.node.raft;
-        let leads_in = (raft.leader_id == raft.id).then_some(raft.term);
+        let leads_in = (self.node.leader() == Some(self.id())).then_some(self.node.term());
         if self.leadership.as_ref().map(Leadership::term) != leads_in {
             self.end_leadership(context);
             if leads_in.is_some() {
                 self.begin_leadership(context);
             }
         }
-        let id = self.node.raft.leader_id;
-        let node = (id != raft::INVALID_ID).then(|| ReplicaId(id).node());
+        let node = self.node.leader().map(ReplicaId::node);
         if node != self.leader {
             if node.is_none() {
                 self.election.lose_leader(context);
@@ -262,15 +250,14 @@ impl Replica {
     }
 
     pub(crate) fn id(&self) -> ReplicaId {
-        ReplicaId(self.node.raft.id)
+        self.node.id()
     }
 
     fn log(&self) -> &Log {
-        self.node.store()
+        self.node.log()
     }
 
     fn end(&self) -> Position {
-        let log = &self.node.raft.raft_log;
-        Position { term: log.last_term(), index: log.last_index() }
+        self.node.end()
     }
 }

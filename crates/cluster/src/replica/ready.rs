@@ -9,7 +9,8 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use raft::{GetEntriesContext, Storage};
 
-use super::{Replica, backports, tracker};
+use super::Replica;
+use super::adapter::{HeartbeatFields, HeartbeatResponseFields};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::ReplicaId;
@@ -129,18 +130,17 @@ impl Replica {
         }
         reconfigured |= entries.first().is_some_and(|entry| entry.index <= self.logged())
             || entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal);
-        self.node.mut_store().append(&entries);
+        self.node.log_mut().append(&entries);
         self.writes.append(entries, self.ack_deadline(context));
-        if self.state.term != self.node.raft.term {
+        if self.state.term != self.node.term() {
             self.writes.next();
         }
-        self.state.term = self.node.raft.term;
-        self.state.commit = self.node.raft.raft_log.committed;
+        self.state.term = self.node.term();
+        self.state.commit = self.node.committed();
         self.delayed_ack.note(self.logged(), self.state.commit, context.now);
 
         let number = ready.number();
-        self.node.advance_append_async(ready);
-        backports::shrink_unstable(&mut self.node);
+        self.node.finish_ready(ready);
         match self.writes.latest() {
             Some(waiting) => waiting.ready = number,
             None => self.node.on_persist_ready(number),
@@ -155,11 +155,11 @@ impl Replica {
         committed.into_iter().for_each(|entry| self.apply(entry, context));
         self.deliver_ahead(context);
 
-        let durable = self.applied.min(self.node.raft.raft_log.persisted);
-        self.node.advance_apply_to(durable.max(self.node.raft.raft_log.applied));
+        let durable = self.applied.min(self.node.persisted());
+        self.node.advance_apply_to(durable);
         let leading = self.leadership.is_some();
         let keep_bytes = if leading { LEADER_CACHE_BYTES } else { FOLLOWER_CACHE_BYTES };
-        self.node.mut_store().evict(durable, keep_bytes);
+        self.node.log_mut().evict(durable, keep_bytes);
         self.freshness.reach(self.delivered);
         self.open_if_applied(context);
         self.want_frames(context);
@@ -218,7 +218,7 @@ impl Replica {
         while self.delivered < self.state.commit
             && self.may_deliver()
             && self.delivered >= self.applied
-            && self.applied >= self.node.raft.raft_log.persisted
+            && self.applied >= self.node.persisted()
             && let Some(entry) = self.log().cached(self.delivered + 1)
         {
             self.deliver(entry.clone(), context);
@@ -227,7 +227,7 @@ impl Replica {
 
     /// Has Raft go by the applied membership, or by a later cold start's that names this replica.
     pub(super) fn follow_membership(&mut self, context: &mut Context) {
-        let (id, log) = (self.id(), self.node.store());
+        let (id, log) = (self.id(), self.node.log());
         let applied = log.membership_at(self.applied);
         context.learn_from_log(&applied.node_list);
         let later = log.memberships_from(self.applied);
@@ -241,7 +241,7 @@ impl Replica {
         if !self.membership.contains(id) && self.leadership.is_some() {
             self.step_down(context);
         }
-        tracker::reconfigure(&mut self.node, &self.membership);
+        self.node.reconfigure(&self.membership);
         self.enlist_voters(context);
     }
 
@@ -277,16 +277,14 @@ impl Replica {
         let stamp = self.leadership.as_ref().filter(|it| it.term() == message.term);
         let stamp = stamp.map_or(0, |it| it.lease.stamp(context));
         let Some(outbox) = context.outbox(ReplicaId(message.to).node(), Lane::Log) else { return };
-        if kind == MessageType::MsgHeartbeat && self.node.raft.commit_to_current_term() {
-            message.index = self.node.raft.raft_log.committed;
-        }
         if kind == MessageType::MsgHeartbeat {
-            let follower = self.follower(ReplicaId(message.to));
-            message.log_term = follower.is_some_and(|it| it.caught_up).into();
-            message.commit_term = stamp;
+            let leader_commit =
+                if self.node.has_committed_in_term() { self.node.committed() } else { 0 };
+            let caught_up = self.follower(ReplicaId(message.to)).is_some_and(|it| it.caught_up);
+            HeartbeatFields { leader_commit, caught_up, lease_stamp: stamp }.write(&mut message);
         } else if kind == MessageType::MsgHeartbeatResponse {
-            message.index = complete.into();
-            message.commit_term = if self.echo.0 == message.term { self.echo.1 } else { 0 };
+            let lease_stamp = if self.echo.0 == message.term { self.echo.1 } else { 0 };
+            HeartbeatResponseFields { complete, lease_stamp }.write(&mut message);
         }
         let item = Item::Replica(self.shard, ShardItem::Raft(message));
         match kind {

@@ -75,7 +75,7 @@ impl Replica {
         let differs = current.is_joint() || next.is_joint() || next.node_list != current.node_list;
         // A leader on its way out leaves the last step to its successor.
         if differs && next.contains(self.id()) {
-            self.node.raft.pending_conf_index = self.append(next.to_entry());
+            self.append(next.to_entry());
         }
     }
 
@@ -115,24 +115,24 @@ impl Replica {
 
     /// Whether this leader is open, with no membership in its log still to be applied.
     fn is_steady(&self) -> bool {
-        matches!(self.phase(), Some(Phase::Open { .. })) && !self.node.raft.has_pending_conf()
+        matches!(self.phase(), Some(Phase::Open { .. })) && !self.node.has_pending_membership()
     }
 
     /// Hands leadership to a better node, if there is one.
     pub(super) fn pass_on(&mut self, context: &mut Context) {
         if matches!(self.phase(), Some(Phase::Transferring(until)) if until <= context.awake) {
-            self.node.raft.abort_leader_transfer();
+            self.node.abort_leader_transfer();
             self.set_phase(Phase::Opening(self.end().index), context);
             self.election.back_off(context);
         }
         // An application that takes no entries keeps a leader from opening, perhaps for good.
         let is_held_up = matches!(self.phase(), Some(Phase::Opening(index)) if index <= self.applied)
-            && !self.node.raft.has_pending_conf();
+            && !self.node.has_pending_membership();
         if let Some(heir) = self.heir(context).filter(|_| self.is_steady() || is_held_up) {
             tracing::info!(shard = self.shard.0, to = heir.node().0, "handing over");
             let until = context.awake + context.config.timing.election_timeout;
             self.set_phase(Phase::Transferring(until), context);
-            self.node.transfer_leader(heir.0);
+            self.node.transfer_leader(heir);
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use raft::ProgressState;
 
-use super::{Replica, tracker};
+use super::Replica;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -86,14 +86,14 @@ impl Replica {
     /// Whichever of a node's ids answered last is its follower. A late report from a dead id may
     /// have displaced the living one, which still gets heartbeats and so would never report again.
     pub(super) fn hear_follower(&mut self, id: ReplicaId, context: &Context) {
-        let (raft, now) = (&self.node.raft, context.awake);
+        let (raft, now) = (&self.node, context.awake);
         let Some(leadership) = &mut self.leadership else { return };
         match leadership.followers.get_mut(&id.node()) {
             Some(follower) if follower.id == id => {
                 (follower.heard, follower.answered) = (now, true)
             }
-            Some(follower) if raft.prs().get(id.0).is_some() => {
-                *follower = Follower::new(id, raft.raft_log.last_index(), now)
+            Some(follower) if raft.progress(id).is_some() => {
+                *follower = Follower::new(id, raft.last_index(), now)
             }
             _ => {}
         }
@@ -109,11 +109,9 @@ impl Replica {
 
     /// Brings the followers into line with a new membership.
     pub(super) fn enlist_voters(&mut self, context: &Context) {
-        let end = self.node.raft.raft_log.last_index();
+        let end = self.node.last_index();
         let Some(leadership) = &mut self.leadership else { return };
-        leadership
-            .followers
-            .retain(|_, follower| self.node.raft.prs().get(follower.id.0).is_some());
+        leadership.followers.retain(|_, follower| self.node.progress(follower.id).is_some());
         for id in self.membership.replicas().filter(|id| id.node() != context.config.id) {
             let new = || Follower::new(id, end, context.awake);
             leadership.followers.entry(id.node()).or_insert_with(new);
@@ -128,12 +126,12 @@ impl Replica {
         if self.leadership.is_none() || self.follower(id).is_some() || !ours || !wanted {
             return;
         }
-        if self.node.raft.prs().get(id.0).is_none() {
+        if self.node.progress(id).is_none() {
             // Raft allows no change while joint. The replica will report again.
             if self.membership.is_joint() {
                 return;
             }
-            tracker::add_learner(&mut self.node, id);
+            self.node.add_learner(id);
         }
         let follower = Follower::new(id, self.end().index, context.awake);
         self.leadership.as_mut().map(|leadership| leadership.followers.insert(node, follower));
@@ -141,11 +139,11 @@ impl Replica {
     }
 
     pub(super) fn review_followers(&mut self, context: &mut Context) {
-        let (raft, now) = (&self.node.raft, context.awake);
+        let (raft, now) = (&self.node, context.awake);
         let Some(leadership) = &mut self.leadership else { return };
         leadership.followers.retain(|node, follower| {
             let kept = context.node_list.is_member(*node) || self.membership.has_voter_on(*node);
-            let Some(progress) = raft.prs().get(follower.id.0).filter(|_| kept) else {
+            let Some(progress) = raft.progress(follower.id).filter(|_| kept) else {
                 return false;
             };
             let (goal, since) = follower.goal;
@@ -153,7 +151,7 @@ impl Replica {
             let sound = prompt && follower.is_present(context);
             if progress.matched >= goal && progress.state == ProgressState::Replicate {
                 (follower.keeping_up, follower.caught_up) = (sound, true);
-                follower.goal = (raft.raft_log.last_index(), now);
+                follower.goal = (raft.last_index(), now);
             }
             follower.keeping_up &= sound;
             true
@@ -163,13 +161,13 @@ impl Replica {
 
     /// Whether a follower can be sent entries now.
     fn lacks_entries(&self, id: ReplicaId) -> bool {
-        let (raft, base) = (&self.node.raft, self.log().base());
-        let sendable = base + 1..=raft.raft_log.last_index();
-        raft.prs().get(id.0).is_some_and(|it| !it.is_paused() && sendable.contains(&it.next_idx))
+        let (raft, base) = (&self.node, self.log().base());
+        let sendable = base + 1..=raft.last_index();
+        raft.progress(id).is_some_and(|it| !it.is_paused() && sendable.contains(&it.next_idx))
     }
 
     pub(super) fn want_frames(&self, context: &mut Context) {
-        let commit = self.node.raft.raft_log.committed;
+        let commit = self.node.committed();
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
         for (node, follower) in followers {
             let due = match follower.told_commit < commit {
@@ -185,22 +183,20 @@ impl Replica {
 
     /// Queues what `node` should have from this shard in the frame that is about to go.
     pub(crate) fn fill(&mut self, node: NodeId, context: &mut Context) {
-        let commit = self.node.raft.raft_log.committed;
+        let commit = self.node.committed();
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&node));
         let Some(follower) = follower else { return };
         let (id, told) = (follower.id, std::mem::replace(&mut follower.told_commit, commit));
 
         let mut appends = 0;
-        self.node.mut_store().sending = true;
         while appends < APPENDS_PER_FRAME && self.lacks_entries(id) {
-            self.node.raft.send_append(id.0);
+            self.node.send_append(id);
             appends += 1;
         }
-        self.node.mut_store().sending = false;
         if let Some(error) = self.log().failure() {
             return self.halt(error.clone(), context);
         }
-        for message in std::mem::take(&mut self.node.raft.msgs) {
+        for message in self.node.take_messages() {
             self.dispatch(message, context);
         }
 

@@ -69,7 +69,7 @@ impl Replica {
         context: &mut Context,
     ) {
         let busy = self.snapshots.saving.iter().any(|(_, received)| received.is_some());
-        if meta.index <= self.node.raft.raft_log.committed {
+        if meta.index <= self.node.committed() {
             // Raft will not install this one, but its answer tells the leader where we are.
             self.offer_to_raft(envelope, meta, data, context);
         } else if envelope.to == self.id() && !busy {
@@ -109,7 +109,7 @@ impl Replica {
             metadata.mut_conf_state().learners.push(to.0);
         }
         self.step(message, context);
-        if self.node.snap().is_some() {
+        if self.node.has_accepted_snapshot() {
             self.take_ready(Some((meta, data)), context);
         }
     }
@@ -121,7 +121,7 @@ impl Replica {
         context: &mut Context,
     ) {
         tracing::info!(shard = self.shard.0, index = meta.index, "installing a peer's snapshot");
-        self.node.mut_store().install(&meta);
+        self.node.log_mut().install(&meta);
         (self.applied, self.delivered) = (meta.index, meta.index);
         context.events.push_back(Event::Restore { shard: self.shard, index: meta.index, snapshot });
         let snapshot = Some(meta.clone());
@@ -143,7 +143,7 @@ impl Replica {
                 return;
             }
             self.snapshots.trims.pop_front();
-            self.node.mut_store().trim(index);
+            self.node.log_mut().trim(index);
             self.writes.next().trim = Some(index);
         }
     }
@@ -153,7 +153,7 @@ impl Replica {
     fn is_needed(&self, index: u64, context: &Context) -> bool {
         let mut followers = self.leadership.iter().flat_map(|all| all.followers.values());
         followers.any(|follower| {
-            let matched = self.node.raft.prs().get(follower.id.0).map_or(0, |it| it.matched);
+            let matched = self.node.progress(follower.id).map_or(0, |it| it.matched);
             let held = matched.max(follower.snapshot_sent);
             follower.is_present(context) && (self.log().base()..index).contains(&held)
         })
@@ -178,7 +178,7 @@ impl Replica {
 
     /// Sends `data` to the followers that are ready for a snapshot, and says if there are any.
     fn serve_snapshot(&mut self, data: Option<Bytes>, context: &mut Context) -> bool {
-        let (from, base, raft) = (self.id(), self.log().base(), &self.node.raft);
+        let (from, base, raft) = (self.id(), self.log().base(), &self.node);
         let (Some(leadership), Some(meta)) = (&mut self.leadership, &self.snapshots.latest) else {
             return false;
         };
@@ -186,7 +186,7 @@ impl Replica {
         let retry = now + INSTALL_TIMEOUTS * context.config.timing.election_timeout;
         let mut any = false;
         for (node, follower) in &mut leadership.followers {
-            let behind = raft.prs().get(follower.id.0).is_some_and(|it| it.next_idx <= base);
+            let behind = raft.progress(follower.id).is_some_and(|it| it.next_idx <= base);
             let wanted = behind && follower.is_present(context);
             let Some(outbox) = context.outbox(*node, Lane::Bulk).filter(|_| wanted) else {
                 continue;
@@ -198,7 +198,7 @@ impl Replica {
             } else if now >= follower.snapshot_after {
                 any = true;
                 let Some(data) = data.clone() else { continue };
-                let envelope = Envelope { from, to: follower.id, term: raft.term };
+                let envelope = Envelope { from, to: follower.id, term: raft.term() };
                 let item = ShardItem::Snapshot(envelope, meta.clone(), data);
                 if outbox.offer(&Item::Replica(self.shard, item)).is_ok() {
                     (follower.snapshot_after, follower.snapshot_sent) = (retry, meta.index);

@@ -77,20 +77,20 @@ fn a_handover_does_not_make_a_replaying_replica_read_its_whole_log_at_once() {
         shard.advance(&mut context);
     }
     shard.step(message(MessageType::MsgTimeoutNow, 1), &mut context);
-    assert_eq!(shard.node.raft.state, StateRole::Candidate);
+    assert_eq!(shard.node.raft().state, StateRole::Candidate);
 }
 
 #[test]
 fn a_late_rejection_does_not_make_a_leader_probe_below_what_is_matched() {
     let (mut shard, mut context, _) = restarted(10);
-    shard.node.raft.become_candidate();
-    shard.node.raft.become_leader();
+    shard.node.raft().become_candidate();
+    shard.node.raft().become_leader();
     let answer = Message { index: 10, ..message(MessageType::MsgAppendResponse, 2) };
     shard.step(answer.clone(), &mut context);
     for (index, reject_hint) in [(11, 10), (10, 4)] {
         shard.step(Message { reject: true, index, reject_hint, ..answer.clone() }, &mut context);
     }
-    let progress = shard.node.raft.prs().get(voter(1).0).unwrap();
+    let progress = shard.node.raft().prs().get(voter(1).0).unwrap();
     assert_eq!((progress.matched, progress.next_idx), (10, 11));
 }
 
@@ -101,5 +101,5 @@ fn a_burst_of_entries_leaves_no_large_buffer() {
     shard.step(Message { index: 1, log_term: 1, entries, ..append }, &mut context);
     shard.advance(&mut context);
     assert_eq!(shard.logged(), 49_999);
-    assert!(shard.node.raft.raft_log.unstable.entries.capacity() <= 1024);
+    assert!(shard.node.raft().raft_log.unstable.entries.capacity() <= 1024);
 }
