@@ -4,16 +4,26 @@ Bug: N240
 
 Found by: an independent check of [wishes' positions](../decisions/wishes-have-positions.md), whose authors had listed it as a cost.
 
-Open: A removal or a leave whose device loses its connection just after asking, before it has caught up or had an answer, can undo an addition that is made before it reconnects, if that takes under 30 s; outside Linux and browsers, the time that a laptop sleeps may not count.
+The fix is in [`asked.rs`](../../crates/client/src/group/asked.rs).
 
-**Cause.** Such a wish takes its position from the first relay to answer. It could do so on any later link, unless the device had dialled every relay in vain. A sleeping device dials none.
+**Cause.** Such an intent takes its position from the first relay to answer. It could do so on any later link, unless the device had dialled every relay in vain. A sleeping device dials none.
 So it woke an hour later, and removed somebody a second time.
 
-**What was done.** A new link now counts only for 30 s. The clock can thus make a wish yield, and never makes it overtake anything.
-`a_removal_that_is_asked_for_just_before_a_sleep_does_not_undo_a_later_addition` failed before.
+**The first attempt** let a new link count for only 30 s. That left those 30 s, and every sleep that the clock does not count.
 
-**What is left.** A browser's clock counts a sleep. On Linux the native driver's now does too, by `CLOCK_BOOTTIME`; that has a unit test, and was not tried on a machine that really slept.
-Elsewhere it may not. The wall clock would serve everywhere, but setting it would then fire every timer. Allowing no new link would need no clock,
-but a relay's crash would then make the removal of any newcomer fail. The error that remains takes access away, and the timeline shows it.
+**The rule.** No clock takes part. A position moves only on a link that was open or being dialled when the intent was made, as was already so for additions.
+It starts past every seat that the relay has reported, in a Head, an offer or a SeatList. So a relay that dies after it has answered costs nothing.
 
-**Test.** `a_removal_undoes_no_later_addition_although_the_clock_shows_no_sleep` is expected to fail.
+The same fault could occur on one link. If the answer to the first SeatQuery was lost, the answer to its repeat listed the new seat, and moved the position past it.
+Only an answer that the relay gave before the intent's own Removal now moves it.
+
+This deleted the 30 s and the count of outages. A removal still wins over an addition that its targets could have arranged.
+
+**The cost.** A removal that is asked for while dialling, and whose dial fails, counts as asked for offline: an unread addition of its target refuses it aloud, with its held messages.
+Nothing can tell that from a sleep, as no relay heard of it. The command line therefore connects before it asks, for up to 5 s.
+
+**Tests.** `a_removal_undoes_no_later_addition_although_the_clock_shows_no_sleep` was an expected failure. `a_removal_whose_answer_is_lost_on_a_working_link_undoes_no_later_addition` and
+`a_removal_of_a_newcomer_keeps_its_position_when_its_relay_dies` are new.
+
+**A changed test.** `a_removal_that_meets_an_unread_addition_ends_alike_whatever_the_clock_says` made its clock slow for one call only. The device thus saw a leap of 20 s that cost it its dial,
+which is this bug's sleep. Its clock now stays slow, and its assertions are unchanged.

@@ -134,11 +134,6 @@ impl Connection {
         (self.current.map(|link| link.id.0), self.links_made)
     }
 
-    /// Whether a whole round of dials has found no relay that takes the device.
-    pub(crate) fn is_out_of_reach(&self) -> bool {
-        self.search.as_ref().is_some_and(|it| it.has_tried_all(self.federation.relays.len()))
-    }
-
     /// The relay that has accepted the device.
     pub(crate) fn relay(&self) -> Option<usize> {
         self.current.filter(|_| self.ready).map(|link| link.relay)

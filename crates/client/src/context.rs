@@ -50,8 +50,6 @@ pub(crate) struct Context {
 /// Counters that show whether the device has lost touch with the relays between two moments.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Reach {
-    /// Rises whenever the device is offline, or has dialled every relay in vain.
-    pub(crate) outages: u64,
     /// The link in use, and how many have been dialled. Links are numbered from 0.
     pub(crate) link: Option<u32>,
     pub(crate) links_made: u32,

@@ -411,7 +411,6 @@ impl Device {
         self.wake_by(self.connection.deadline());
         let reach = &mut self.cx.reach;
         (reach.link, reach.links_made) = self.connection.link_numbers();
-        reach.outages += u64::from(!self.online || self.connection.is_out_of_reach());
     }
 
     fn advance_group(&mut self, id: GroupId) {

@@ -64,7 +64,9 @@ impl Which {
 
     /// The same, for a removal or a leave. A queued leave refuses neither, and must not go first.
     pub(super) async fn find_seat_to_remove(&self, session: &Session) -> Result<GroupId> {
-        self.find_fresh(session, |group, me| group.is_departing(me)).await
+        let group = self.find_fresh(session, |group, me| group.is_departing(me)).await?;
+        session.connect().await;
+        Ok(group)
     }
 
     async fn find_fresh(

@@ -126,11 +126,6 @@ impl Search {
         self.stretch = stretch;
     }
 
-    /// Whether there have been more dials than it takes to try this many relays briskly.
-    pub(super) fn has_tried_all(&self, relays: usize) -> bool {
-        self.tried.len() > relays.clamp(BRISK_DIALS, REMEMBERED - 1)
-    }
-
     /// A relay has spoken, if only to turn the device away.
     pub(super) fn found_alive(&mut self) {
         self.unanswered = Some(0);

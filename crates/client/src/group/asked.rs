@@ -3,48 +3,33 @@
 //! No clock dates it. The position starts as far as the log is known to reach, so a request that is
 //! made offline is earlier than all that the device had not read. One that is made with a relay in
 //! reach is *live*: it moves up to the end of the log when that relay says where that is.
+//! A link that is dialled later never moves it, as the device cannot tell how much later that is.
 
 use serde::{Deserialize, Serialize};
 
-use crate::context::{Context, Reach};
-
-/// How long a removal stays live on new links. A device that takes longer has probably slept.
-const REDIAL_MS: u64 = 30_000;
+use crate::context::Context;
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Asked {
     position: u64,
-    /// The state of the network at asking, until the position is final.
+    /// How many links had been dialled at asking, until the position is final.
     #[serde(skip)]
-    reach: Option<Reach>,
-    /// Until then, it is also live on links that are dialled after it.
-    #[serde(skip)]
-    redial_until_ms: u64,
+    links_made: Option<u32>,
 }
 
 impl Asked {
     /// A request whose position is final.
     pub(crate) fn at(position: u64) -> Self {
-        Self { position, reach: None, redial_until_ms: 0 }
+        Self { position, links_made: None }
     }
 
-    /// A request that is live on the links that are open or being dialled. None outlasts a long sleep.
+    /// A request that is live on the links that are open or being dialled.
     pub(crate) fn on_present_links(position: u64, cx: &Context) -> Self {
-        Self { reach: Some(cx.reach), ..Self::at(position) }
-    }
-
-    /// A request that also outlasts a prompt change of relay. It can overtake a change that is made
-    /// meanwhile, so it must be one that takes access away.
-    pub(super) fn until_outage(position: u64, cx: &Context) -> Self {
-        Self { redial_until_ms: cx.now_ms + REDIAL_MS, ..Self::on_present_links(position, cx) }
+        Self { position, links_made: Some(cx.reach.links_made) }
     }
 
     pub(super) fn is_live(self, cx: &Context) -> bool {
-        self.reach.is_some_and(|then| {
-            then.outages == cx.reach.outages
-                && (cx.now_ms < self.redial_until_ms
-                    || cx.reach.link.is_some_and(|it| it < then.links_made))
-        })
+        cx.reach.link.zip(self.links_made).is_some_and(|(link, made)| link < made)
     }
 
     /// The relay says that the log reaches this far.
@@ -56,7 +41,7 @@ impl Asked {
 
     /// Makes the position final.
     pub(crate) fn fix(&mut self) {
-        self.reach = None;
+        self.links_made = None;
     }
 
     /// Whether this record counts as later than the request.

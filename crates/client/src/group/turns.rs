@@ -124,6 +124,7 @@ impl Group {
     }
 
     pub(crate) fn handle_seat_list(&mut self, list: &SeatList, cx: &mut Scope) {
+        self.intents.note_listed_seats(list, cx);
         if let Some(roster) = self.roster().cloned() {
             self.intents.handle_seat_list(list, &roster, self.feed.cursor, cx);
         }

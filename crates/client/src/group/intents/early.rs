@@ -31,6 +31,8 @@ const BATCHES: usize = ASK_REMOVALS / 4;
 #[derive(Debug, Default)]
 pub(in crate::group) struct SeatQueries {
     last_id: u64,
+    /// The record after the latest one that any answer has given for a seat.
+    known_end: u64,
     repeats: u32,
     repeat_ms: Option<u64>,
     /// The latest answer, if it has yet to be acted on.
@@ -60,6 +62,10 @@ pub(super) struct Early {
 impl SeatQueries {
     pub(in crate::group) fn deadline(&self) -> Option<u64> {
         self.repeat_ms
+    }
+
+    pub(in crate::group) fn known_end(&self) -> u64 {
+        self.known_end
     }
 
     /// Has whatever is unconfirmed sent again at once.
@@ -191,6 +197,22 @@ impl Intents {
         sign_removals(&devices, &owners, epoch, cx)
     }
 
+    /// Moves live intents past the seats that an answer lists. The answer to a repeated query may
+    /// list a seat that was given after the intent's own Removal, so it moves none that has one.
+    pub(in crate::group) fn note_listed_seats(&mut self, list: &SeatList, cx: &mut Scope) {
+        let records = list.seats.iter().map(|it| it.record).chain(list.asker_record);
+        let end = records.max().map_or(0, |newest| newest.saturating_add(1));
+        self.queries.known_end = self.queries.known_end.max(end);
+        for intent in &mut self.pending {
+            let is_before_removal =
+                |first| first == list.id || (first < list.id && !intent.may_be_sent);
+            if intent.early.first_query.is_some_and(is_before_removal) {
+                intent.asked.advance(end, cx.device);
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+    }
+
     /// Takes the answer to a SeatQuery. The device has read up to `cursor`.
     pub(in crate::group) fn handle_seat_list(
         &mut self,
@@ -227,8 +249,6 @@ impl Intents {
                         self.queries.rewind();
                     }
                     intent.early.had_targets = true;
-                    intent.asked.advance(newest.saturating_add(1), cx.device);
-                    cx.touch(Part::Intent(intent.id));
                 }
                 None if is_whole && !follows_addition && intent.asked.precedes(list.next) => {
                     intent.early.confirmed.get_or_insert(first_query < list.id);

@@ -176,11 +176,41 @@ fn a_removal_that_is_asked_for_just_before_a_sleep_does_not_undo_a_later_additio
     remove_and_sleep(3_600_000);
 }
 
-/// Bug N240. The device sees just what it would if its relay had restarted.
+/// The device sees just what it would if its relay had restarted.
 #[test]
-#[should_panic(expected = "the removal undid a later addition")]
 fn a_removal_undoes_no_later_addition_although_the_clock_shows_no_sleep() {
     remove_and_sleep(0);
+}
+
+#[test]
+fn a_removal_whose_answer_is_lost_on_a_working_link_undoes_no_later_addition() {
+    let (mut world, group) = behind(false, |_, _| {});
+    world.tamper = Box::new(|_, notice| match notice.kind {
+        Some(notice::Kind::SeatList(_)) => vec![],
+        _ => vec![notice],
+    });
+    let id = ask_live(&mut world, group, remove("p3"));
+    world.run(1000);
+    assert!(!is_in(&world, group, 3));
+    world.request_change(0, group, add("p3"));
+    world.run(500);
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    assert!(is_done(&come_back(&mut world, group, id)));
+    assert!(is_in(&world, group, 3), "the removal undid a later addition");
+}
+
+#[test]
+fn a_removal_of_a_newcomer_keeps_its_position_when_its_relay_dies() {
+    let (mut world, group) = behind(false, |world, group| _ = world.grant(0, group, add("p4")));
+    world.go_online(1);
+    world.run(500);
+    world.tamper = Box::new(|phone, notice| if phone == 1 { vec![] } else { vec![notice] });
+    let id = world.request_change(1, group, remove("p4"));
+    for health in [Health::Dead, Health::Up] {
+        (0..9).for_each(|node| world.set_health(node, health));
+    }
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    assert!(is_done(&come_back(&mut world, group, id)) && !is_in(&world, group, 4));
 }
 
 #[test]

@@ -174,12 +174,12 @@ fn a_removal_that_meets_an_unread_addition_ends_alike_whatever_the_clock_says() 
         world.grant(0, group, remove("p3"));
         world.grant(0, group, add("p3"));
         world.run(10_000);
+        world.phones[1].behind_ms = behind_ms;
         world.crash(1);
-        let (device, slow_ms) = (&mut world.phones[1].device, world.now_ms - behind_ms);
         if is_online {
-            device.go_online(slow_ms);
+            world.go_online(1);
         }
-        let intent = device.request_change(group, remove("p3"), slow_ms).unwrap();
+        let intent = world.request_change(1, group, remove("p3"));
         let held = world.send(1, group, "not for p3");
         world.run(10_000);
         let outcome = come_back(&mut world, group, intent);

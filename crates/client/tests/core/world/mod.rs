@@ -177,9 +177,14 @@ impl World {
         self.phones[phone].device.group(group).unwrap()
     }
 
+    fn clock_ms(&self, phone: usize) -> u64 {
+        self.now_ms - self.phones[phone].behind_ms
+    }
+
     pub(crate) fn go_online(&mut self, phone: usize) {
         self.phones[phone].online = true;
-        self.phones[phone].device.go_online(self.now_ms);
+        let now_ms = self.clock_ms(phone);
+        self.phones[phone].device.go_online(now_ms);
         self.pump(phone);
     }
 
@@ -224,7 +229,8 @@ impl World {
         run: impl Fn(&mut Device, u64) -> Result<u64, CommandError>,
     ) -> u64 {
         let before = self.phones[phone].commands.len();
-        let id = run(&mut self.phones[phone].device, self.now_ms).unwrap();
+        let now_ms = self.clock_ms(phone);
+        let id = run(&mut self.phones[phone].device, now_ms).unwrap();
         self.phones[phone].commands.push(command.clone());
         self.pump(phone);
         if self.phones[phone].commands.len() > before {
@@ -242,15 +248,19 @@ impl World {
             self.relay.set_time(self.now_ms);
             self.flush();
             let timers = self.phones.iter().enumerate();
-            let timer =
-                timers.filter_map(|(n, phone)| Some((phone.device.poll_timeout()?, n))).min();
+            let timer = timers
+                .filter_map(|(n, phone)| {
+                    Some((phone.device.poll_timeout()?.saturating_add(phone.behind_ms), n))
+                })
+                .min();
             let step_ms = self.steps.keys().next().map_or(u64::MAX, |(time_ms, _)| *time_ms);
             if step_ms <= self.now_ms {
                 let (_, step) = self.steps.pop_first().unwrap();
                 self.take(step);
             } else if let Some((_, phone)) = timer.filter(|(time_ms, _)| *time_ms <= self.now_ms) {
-                self.phones[phone].device.handle_timeout(self.now_ms);
-                assert!(self.phones[phone].device.poll_timeout().is_none_or(|ms| ms > self.now_ms));
+                let now_ms = self.clock_ms(phone);
+                self.phones[phone].device.handle_timeout(now_ms);
+                assert!(self.phones[phone].device.poll_timeout().is_none_or(|ms| ms > now_ms));
                 self.pump(phone);
             } else if self.now_ms < end_ms {
                 let timer_ms = timer.map_or(u64::MAX, |(time_ms, _)| time_ms);

@@ -98,7 +98,7 @@ impl World {
 
     fn restart(&mut self, index: usize, latest: bool) {
         let load = if latest { Device::resume } else { Device::load };
-        let (seed, now_ms) = (self.seed(), self.now_ms);
+        let (seed, now_ms) = (self.seed(), self.clock_ms(index));
         let lost: Vec<_> = self.links.extract_if(.., |_, link| link.phone == index).collect();
         for (session, link) in lost {
             self.after(self.one_way_ms(index, link.node), Step::Hangup(session));
@@ -122,7 +122,11 @@ impl World {
     pub(crate) fn pump(&mut self, index: usize) {
         let phone = &mut self.phones[index];
         while let Some(key) = phone.device.poll_read() {
-            phone.device.handle_read(&key, phone.disk.get(&key).map(Vec::as_slice), self.now_ms);
+            phone.device.handle_read(
+                &key,
+                phone.disk.get(&key).map(Vec::as_slice),
+                self.now_ms - phone.behind_ms,
+            );
         }
         if let Some(batch) = phone.device.poll_batch() {
             assert!(phone.writing.replace((batch, phone.commands.len())).is_none());
@@ -228,16 +232,19 @@ impl World {
             Step::Down(session, frame) => {
                 let Some(&Link { phone, id, .. }) = self.links.get(&session) else { return };
                 if frame.len() > self.largest_frame {
-                    self.phones[phone].device.handle_oversized(id, self.now_ms);
+                    let now_ms = self.clock_ms(phone);
+                    self.phones[phone].device.handle_oversized(id, now_ms);
                 } else {
-                    self.phones[phone].device.handle_frame(id, frame, self.now_ms);
+                    let now_ms = self.clock_ms(phone);
+                    self.phones[phone].device.handle_frame(id, frame, now_ms);
                 }
                 self.pump(phone);
                 self.witness(phone);
             }
             Step::Reset(session) => {
                 let Some(Link { phone, id, .. }) = self.links.remove(&session) else { return };
-                self.phones[phone].device.handle_closed(id, self.now_ms);
+                let now_ms = self.clock_ms(phone);
+                self.phones[phone].device.handle_closed(id, now_ms);
                 self.pump(phone);
             }
             Step::Written(phone, crashes) if self.phones[phone].crashes == crashes => {

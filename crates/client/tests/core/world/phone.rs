@@ -27,6 +27,8 @@ pub(crate) struct Phone {
     pub(crate) crash_at: Option<(usize, Crash)>,
     pub(crate) crashes: u32,
     pub(crate) online: bool,
+    /// How slow its clock is.
+    pub(crate) behind_ms: u64,
     /// The events that it released, each with its time.
     pub(crate) shown: Vec<(u64, Event)>,
     /// The events that it saved, or all of them if it has no disk.
@@ -54,6 +56,7 @@ impl Phone {
             crash_at,
             crashes,
             online: false,
+            behind_ms: 0,
             shown,
             history,
             commands,
