@@ -42,7 +42,7 @@ look, so a retry, a failover and a snapshot's installation all run the same chec
 | **Report to the leader's memory, at once but at most every 10 s** | The same rate of requests at worst, but each goes to one node and to no disk |
 
 Silence after a message means sleep: after 2 s if the device was idle, and 12 s at most. A closed socket or the app's own word ends the wait at once.
-The price is a needless push if an app is killed within 10 s of a message that it has not reported. A new leader lacks the cursors of devices that are awake, so it gives them 32 s to report, or [12 s from a new alert](../bugs/n252-each-new-leader-restarts-the-wait-for-a-push.md).
+The price is a needless push if an app is killed within 10 s of a message that it has not reported. A new leader lacks the cursors of devices that are awake, so they are [told to report again](../bugs/n252-each-new-leader-restarts-the-wait-for-a-push.md).
 
 ## Sending
 

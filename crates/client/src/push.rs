@@ -121,6 +121,15 @@ impl PushReporter {
         }
     }
 
+    /// The leader may have changed, and a new one pushes whatever is not reported to it in time. All
+    /// the devices of its shard hear of that at once, so each waits at random.
+    pub(crate) fn handle_retry(&mut self, cx: &mut Context) {
+        self.rewind();
+        if let Some(due_ms) = self.due_ms.filter(|_| self.is_in_use()) {
+            self.due_ms = Some(due_ms.min(cx.now_ms + cx.rng.below(REPORT_MS * 3 / 4)));
+        }
+    }
+
     fn report_now(&mut self) {
         self.due_ms = Some(0);
     }

@@ -101,7 +101,7 @@ pub(crate) enum PushAction {
     /// The cursors are in order of group.
     Report {
         subscription: Arc<PushSubscription>,
-        is_awake: bool,
+        wakefulness: Wakefulness,
         cursors: Vec<PushCursor>,
     },
     Unsubscribe,
@@ -110,12 +110,23 @@ pub(crate) enum PushAction {
         serial: u64,
         group: GroupId,
         record: u64,
+        /// When the latest alert that it stands for was logged.
+        alert_ms: u64,
         is_mention: bool,
     },
     /// That subscription is dead.
     Drop {
         serial: u64,
     },
+}
+
+/// What a report says of its device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wakefulness {
+    Asleep,
+    Awake,
+    /// Its connection has closed or fallen silent, and the leader has repeated its last cursors.
+    PresumedAsleep,
 }
 
 /// What is saved with the record that begins an epoch, in the same entry, but not sent to every

@@ -18,13 +18,13 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hawser_protocol::push::GROUPS;
-use hawser_protocol::wire::{PushCursor, PushLevel, PushReport, Reason};
+use hawser_protocol::wire::{PushCursor, PushLevel, PushReport, PushSubscription, Reason};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use self::agenda::{Agenda, Task};
 pub use self::delivery::{Push, PushOutcome};
 use self::presence::Presence;
-use crate::entry::PushAction;
+use crate::entry::{PushAction, Wakefulness};
 use crate::layout::{Layout, ShardId};
 use crate::origin::{Now, Origin};
 use crate::owner::Owner;
@@ -147,7 +147,8 @@ impl Dispatcher {
         if is_logged {
             self.agenda.add(now, Task::Device(device));
         } else {
-            let action = PushAction::Report { subscription, is_awake: awake, cursors };
+            let wakefulness = if awake { Wakefulness::Awake } else { Wakefulness::Asleep };
+            let action = PushAction::Report { subscription, wakefulness, cursors };
             self.log_report(device, action, Some((origin, id)));
         }
         Ok(is_logged)
@@ -162,7 +163,7 @@ impl Dispatcher {
     }
 
     pub(crate) fn handle_outcome(&mut self, push: &Push, outcome: PushOutcome, now: Instant) {
-        let Push { device, group, record, is_mention, serial, .. } = *push;
+        let Push { device, group, record, is_mention, serial, alert_ms, .. } = *push;
         let Some(leader) = self.leader(device) else { return };
         let attempt = leader.attempts.get_mut(&(device, group));
         let Some(attempt) = attempt.filter(|it| it.serial == serial) else { return };
@@ -176,7 +177,8 @@ impl Dispatcher {
         if matches!(outcome, PushOutcome::Gone | PushOutcome::Unusable) {
             self.proposals.push_back((device, PushAction::Drop { serial }));
         }
-        self.proposals.push_back((device, PushAction::Sent { serial, group, record, is_mention }));
+        self.proposals
+            .push_back((device, PushAction::Sent { serial, group, record, alert_ms, is_mention }));
     }
 
     /// An alerting message has been applied. Unless it has mentions, this takes constant time.
@@ -237,11 +239,6 @@ impl Dispatcher {
             let before = work;
             if let Some((group, mut devices)) = self.disarmed.pop_front() {
                 if let Some(device) = devices.pop_first() {
-                    if state.group(group).is_some_and(|it| it.find_seat(device).is_some())
-                        && let Some(presence) = self.presence(device, state, now.instant)
-                    {
-                        presence.note_new_alert(now.instant);
-                    }
                     self.check_group(device, group, state, now);
                     self.disarmed.push_back((group, devices));
                 }
@@ -293,17 +290,27 @@ impl Dispatcher {
     }
 
     /// A device may have read on a connection from which no report arrived. Logging its last report
-    /// again arms the groups for which it has been woken.
+    /// again arms the groups for which it has been woken, or is being.
     fn log_return(&mut self, device: DeviceId, state: &State, now: Instant) {
         if let Some(Subscriber { subscription, cursors, pushed, .. }) = state.subscriber(device)
-            && self.leader(device).is_some_and(|it| !it.unapplied.contains_key(&device))
-            && pushed.values().any(|it| !it.has_returned)
+            && let Some(Leader { unapplied, attempts, .. }) = self.leader(device)
+            && !unapplied.contains_key(&device)
+            && (pushed.values().any(|it| !it.may_be_read)
+                || cursors.iter().any(|it| attempts.contains_key(&(device, it.group))))
             && self.charge_report(device, cursors.len(), state, now).is_ok()
         {
-            let (subscription, cursors) = (subscription.clone(), cursors.clone());
-            let action = PushAction::Report { subscription, is_awake: false, cursors };
-            self.log_report(device, action, None);
+            self.presume_asleep(device, subscription.clone(), cursors.clone());
         }
+    }
+
+    fn presume_asleep(
+        &mut self,
+        device: DeviceId,
+        subscription: Arc<PushSubscription>,
+        cursors: Vec<PushCursor>,
+    ) {
+        let wakefulness = Wakefulness::PresumedAsleep;
+        self.log_report(device, PushAction::Report { subscription, wakefulness, cursors }, None);
     }
 
     fn log_report(&mut self, device: DeviceId, action: PushAction, asker: Option<(Origin, u64)>) {
@@ -341,9 +348,7 @@ impl Dispatcher {
         } else if let Some(Presence { cursors, .. }) = leader.awake.remove(&device)
             && let Some(Subscriber { subscription, .. }) = state.subscriber(device)
         {
-            let subscription = subscription.clone();
-            let action = PushAction::Report { subscription, is_awake: false, cursors };
-            self.log_report(device, action, None);
+            self.presume_asleep(device, subscription.clone(), cursors);
         }
     }
 
@@ -409,9 +414,10 @@ impl Dispatcher {
             self.agenda.add(now.instant + Duration::from_millis(wait_ms), again);
         }
         let wants_any =
-            cursor.level() == PushLevel::All && (pushed.has_returned || pushed.record < unread);
-        let alert = Some(alerts.latest_alert(group, account, seat.epoch))
-            .filter(|it| wants_any && *it >= unread && *it > pushed.record);
+            cursor.level() == PushLevel::All && (pushed.may_be_read || pushed.record < unread);
+        let latest = alerts.latest_alert(group, account, seat.epoch);
+        let alert =
+            Some(latest.record).filter(|it| wants_any && *it >= unread && *it > pushed.record);
         let Some(record) = mention.or(alert) else {
             if wants_any {
                 self.armed.entry(group).or_default().insert(device);
@@ -422,9 +428,6 @@ impl Dispatcher {
         if let Some(presence) = self.presence(device, state, now.instant) {
             presence.expect_report(now.instant);
             let until = presence.until;
-            if presence.is_inherited() {
-                self.armed.entry(group).or_default().insert(device);
-            }
             self.agenda.add(until, Task::Presence(device));
             return None;
         }
@@ -437,8 +440,8 @@ impl Dispatcher {
             self.unlisted.charge(key, UNLISTED, UNLISTED_BURST + UNLISTED, now.instant);
         }
         let (subscription, serial) = (subscriber.subscription.clone(), subscriber.serial);
-        let is_mention = mention.is_some();
-        Some(Push { device, account, subscription, group, record, is_mention, serial })
+        let (is_mention, alert_ms) = (mention.is_some(), latest.time_ms);
+        Some(Push { device, account, subscription, group, record, is_mention, serial, alert_ms })
     }
 }
 

@@ -18,7 +18,7 @@ use crate::record::{Reader, SHARDS, Seen};
 
 /// A push is missed only if its device stayed offline for this long with the message unread.
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// A new leader waits 32 s for a device that it last knew to be awake.
+/// Each new leader waits 12 s for a device that the log has as awake.
 const TIMEOUT_WITH_FAULTS: Duration = Duration::from_secs(45);
 /// How long after a removal an earlier message's push may still arrive.
 const IN_FLIGHT: Duration = Duration::from_secs(5);

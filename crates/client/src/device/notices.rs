@@ -165,7 +165,7 @@ impl Device {
         self.cx.uploads.rewind();
         self.shelf.rewind();
         self.account.rewind();
-        self.push.rewind();
+        self.push.handle_retry(&mut self.cx);
         self.directory.rewind();
         self.groups.values_mut().for_each(|group| group.rewind());
         self.stirred.extend(&self.unsettled);

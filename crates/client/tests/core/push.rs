@@ -61,6 +61,19 @@ fn visit(world: &mut World, phone: usize) {
     world.go_offline(phone);
 }
 
+fn visit_unreported(world: &mut World) {
+    world.intercept = Box::new(|it| {
+        // All that the leader hears is the gateway's word that the connection has closed.
+        if let Some(Kind::PushReport(_)) = it.kind {
+            *it = Sleep {}.into();
+        }
+        None
+    });
+    world.go_online(1);
+    world.run(900);
+    world.go_offline(1);
+}
+
 #[test]
 fn a_group_is_pushed_once_until_the_device_returns() {
     let (mut world, group) = asleep();
@@ -95,23 +108,13 @@ fn a_device_that_returns_and_is_killed_before_it_reports_its_reading_is_woken_ag
 fn a_visit_that_ends_before_its_first_report_arrives_counts_as_a_return() {
     let (mut world, group) = asleep();
     assert_eq!(text(&mut world, group, "one"), MESSAGE);
-    world.intercept = Box::new(|it| {
-        // All that the leader hears is the gateway's word that the connection has closed.
-        if let Some(Kind::PushReport(_)) = it.kind {
-            *it = Sleep {}.into();
-        }
-        None
-    });
-    world.go_online(1);
-    world.run(900);
-    world.go_offline(1);
+    visit_unreported(&mut world);
     assert_eq!(pushes(&mut world, 60_000, Accepted), NONE);
     assert_eq!(text(&mut world, group, "two"), MESSAGE);
     assert_eq!(text(&mut world, group, "three"), NONE);
 }
 
 #[test]
-#[should_panic(expected = "bug N250")]
 fn a_push_for_a_message_that_was_read_does_not_stand_for_later_ones() {
     let (mut world, group) = World::with_group(3);
     subscribe(&mut world, 1, "first");
@@ -120,7 +123,21 @@ fn a_push_for_a_message_that_was_read_does_not_stand_for_later_ones() {
     assert_eq!(world.phones[1].heard(group).len(), 1);
     world.go_offline(1);
     pushes(&mut world, 60_000, Accepted);
-    assert_eq!(text(&mut world, group, "two"), MESSAGE, "bug N250");
+    assert_eq!(text(&mut world, group, "two"), MESSAGE);
+    assert_eq!(text(&mut world, group, "three"), NONE);
+}
+
+#[test]
+fn a_push_that_outlasts_an_unreported_visit_does_not_stand_for_later_messages() {
+    let (mut world, group) = asleep();
+    say(&mut world, 0, group, Payload::text("one"));
+    world.run(1000);
+    visit_unreported(&mut world);
+    world.run(1000);
+    assert_eq!(pushes(&mut world, 0, Accepted), MESSAGE);
+    world.relay.fail_over();
+    assert_eq!(text(&mut world, group, "two"), MESSAGE);
+    assert_eq!(text(&mut world, group, "three"), NONE);
 }
 
 /// Adds a sleeping phone. After `meanwhile`, a mention of it from the epoch before enters the log.
@@ -169,7 +186,6 @@ fn a_message_of_an_earlier_epoch_does_not_hide_one_that_a_new_member_can_read() 
 }
 
 #[test]
-#[should_panic(expected = "bug N251")]
 fn a_new_member_that_has_read_the_rest_is_not_woken_for_an_earlier_epoch() {
     let (mut world, _) = add_ahead_of_a_message(|world, group, new| {
         assert_eq!(text(world, group, "welcome"), [(new, false)]);
@@ -178,7 +194,7 @@ fn a_new_member_that_has_read_the_rest_is_not_woken_for_an_earlier_epoch() {
         world.go_offline(new);
         assert_eq!(pushes(world, 1000, Accepted), NONE);
     });
-    assert_eq!(pushes(&mut world, 60_000, Accepted), NONE, "bug N251");
+    assert_eq!(pushes(&mut world, 60_000, Accepted), NONE);
 }
 
 /// Phone 1 goes offline as its leader fails, so that the log still has it as awake.
@@ -212,7 +228,14 @@ fn a_message_after_a_failover_is_not_pushed_to_a_device_that_is_awake() {
 }
 
 #[test]
-#[should_panic(expected = "bug N252")]
+fn a_message_before_a_failover_is_pushed_within_twelve_seconds_of_that() {
+    let (mut world, group) = gone_unnoticed();
+    assert_eq!(text(&mut world, group, "one"), NONE);
+    world.relay.fail_over();
+    assert_eq!(pushes(&mut world, 12_500, Accepted), MESSAGE);
+}
+
+#[test]
 fn further_failovers_do_not_put_off_a_push() {
     let (mut world, group) = gone_unnoticed();
     let mut in_time = text(&mut world, group, "one");
@@ -222,7 +245,7 @@ fn further_failovers_do_not_put_off_a_push() {
     }
     let late = pushes(&mut world, 13_000, Accepted);
     assert_eq!([&in_time[..], &late].concat(), MESSAGE, "it is lost");
-    assert_eq!(in_time, MESSAGE, "bug N252");
+    assert_eq!(in_time, MESSAGE);
 }
 
 #[test]

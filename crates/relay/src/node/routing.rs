@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use hawser_cluster::{NodeId, SendError, ShardId};
 use hawser_protocol::About;
+use hawser_protocol::push::REFRESH_MS;
 use hawser_protocol::wire::{Notice, Reason, Request, Retry, Subject, request::Kind};
 use hawser_sequencer::{Origin, Route};
 
@@ -23,6 +24,8 @@ const HOLD: Duration = Duration::from_secs(1);
 const HELD_BYTES: usize = 4 << 20;
 /// A session that used a shard this recently is told when its leader changes.
 const RECENT: Duration = Duration::from_secs(3);
+/// So is one whose push report the old leader may have been holding in its memory.
+const REPORTED: Duration = RECENT.saturating_add(Duration::from_millis(REFRESH_MS));
 /// How long a log may stay over its limit, as one large entry takes it, before this is overload.
 const TIMEOUT: Duration = Duration::from_millis(300);
 /// With this many of the sequencer's jobs unfinished, requests that would add more are refused.
@@ -34,6 +37,7 @@ pub(super) struct Traffic {
     held: VecDeque<(Instant, Origin, Request)>,
     held_bytes: usize,
     recent: VecDeque<(Instant, Caller)>,
+    reporters: VecDeque<(Instant, Caller)>,
     /// Since when the log has had more uncommitted than it should.
     strained_since: Option<Instant>,
     pub(super) replication_window: ReplicationWindow,
@@ -42,6 +46,7 @@ pub(super) struct Traffic {
 impl Traffic {
     pub(super) fn forget_old(&mut self, now: Instant) {
         while self.recent.pop_front_if(|(at, _)| *at + RECENT < now).is_some() {}
+        while self.reporters.pop_front_if(|(at, _)| *at + REPORTED < now).is_some() {}
         while let Some((.., request)) = self.held.pop_front_if(|(at, ..)| *at + HOLD < now) {
             self.held_bytes -= held_bytes(&request);
         }
@@ -76,8 +81,12 @@ impl Node {
         }
         let (state, now) = (&mut self.shards[usize::from(shard)], self.now.instant);
         let ours = origin.node == u32::from(me.0);
-        if ours && state.traffic.recent.back() != Some(&(now, caller(origin))) {
-            state.traffic.recent.push_back((now, caller(origin)));
+        let callers = match &request.kind {
+            Some(Kind::PushReport(report)) if report.awake => &mut state.traffic.reporters,
+            _ => &mut state.traffic.recent,
+        };
+        if ours && callers.back() != Some(&(now, caller(origin))) {
+            callers.push_back((now, caller(origin)));
         }
         match state.leader {
             _ if state.leading => self.admit(Some(shard), origin, request),
@@ -209,7 +218,8 @@ impl Node {
     /// There is a new way to a shard's leader, and what was sent the old way may be lost.
     pub(super) fn reroute(&mut self, shard: u16) {
         let traffic = &mut self.shards[usize::from(shard)].traffic;
-        let mut callers: Vec<Caller> = traffic.recent.iter().map(|(_, caller)| *caller).collect();
+        let callers = traffic.recent.iter().chain(&traffic.reporters);
+        let mut callers = Vec::from_iter(callers.map(|(_, caller)| *caller));
         let held = std::mem::take(&mut traffic.held);
         traffic.held_bytes = 0;
         callers.sort_unstable();

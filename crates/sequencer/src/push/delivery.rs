@@ -28,6 +28,7 @@ pub struct Push {
     /// Whether it mentions the device.
     pub is_mention: bool,
     pub(super) serial: u64,
+    pub(super) alert_ms: u64,
 }
 
 /// How a try at a [`Push`] ended.

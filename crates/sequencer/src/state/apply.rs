@@ -198,7 +198,7 @@ impl Shard {
             _ => None,
         };
         if let (Some(alert), Some(Body::Message(message))) = (&alert, &record.body) {
-            effects.push.note_alert(id, number, message.epoch, alert);
+            effects.push.note_alert(&record, message.epoch, alert);
         }
         let alert = alert.map(|alert| (id, alert.mentions));
         let (mut applied, author) = match &record.body {

@@ -3,15 +3,18 @@
 //! A group's shard remembers its latest alerts, and a device's shard remembers what the device has
 //! read and has been woken for. A push is due while the first is ahead of the second.
 
+mod alerts;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_protocol::push::GROUPS;
-use hawser_protocol::wire::{PushCursor, PushSubscription};
+use hawser_protocol::wire::{PushCursor, PushSubscription, Record};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{Alert, PushAction};
+use self::alerts::{AlertRecord, GroupAlerts};
+use crate::entry::{Alert, PushAction, Wakefulness};
 use crate::paged_map::PagedMap;
 
 /// How long a push is remembered for a group that the device's reports do not list.
@@ -20,19 +23,9 @@ const UNLISTED_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PushState {
     subscribers: PagedMap<DeviceId, Arc<Subscriber>>,
-    alerts: PagedMap<GroupId, LatestAlerts>,
+    alerts: PagedMap<GroupId, GroupAlerts>,
     /// The latest record that mentions each member.
     mentions: PagedMap<(GroupId, DeviceId), u64>,
-}
-
-/// Two records are enough to give every account the latest alert that another sent.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-struct LatestAlerts {
-    record: u64,
-    sender: AccountId,
-    by_another: u64,
-    /// The highest epoch of any alert. The latest may be of an earlier one, if it raced a commit.
-    epoch: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -43,6 +36,8 @@ pub(crate) struct Subscriber {
     /// It is dead, and is kept only so that the device can be told.
     pub(crate) is_dropped: bool,
     pub(crate) is_awake: bool,
+    /// When it was last presumed asleep. It may have read earlier messages without reporting that.
+    presumed_ms: u64,
     /// In order of group.
     pub(crate) cursors: Vec<PushCursor>,
     pub(crate) pushed: BTreeMap<GroupId, Pushed>,
@@ -55,8 +50,9 @@ pub(crate) struct Pushed {
     pub(crate) time_ms: u64,
     pub(crate) mention: u64,
     pub(crate) mention_ms: u64,
-    /// A report has been logged since. The device may have read more than that says.
-    pub(crate) has_returned: bool,
+    /// The device may have read that record, whatever its cursor says, so the push stands for no
+    /// later ones.
+    pub(crate) may_be_read: bool,
 }
 
 /// A group's cursor, among cursors that are in order of group.
@@ -73,12 +69,14 @@ impl PushState {
         self.subscribers.iter_from(&first).map(|(device, _)| *device)
     }
 
-    /// The latest record that should wake this account's devices, or 0. A device that joined in a
-    /// later epoch than every alert's can read none of them.
-    pub(crate) fn latest_alert(&self, group: GroupId, reader: AccountId, joined: u64) -> u64 {
-        let latest = self.alerts.get(&group).filter(|it| it.epoch >= joined);
-        let latest = latest.copied().unwrap_or_default();
-        if latest.sender == reader { latest.by_another } else { latest.record }
+    /// The latest record that should wake this account's device, which `joined` in that epoch.
+    pub(crate) fn latest_alert(
+        &self,
+        group: GroupId,
+        reader: AccountId,
+        joined: u64,
+    ) -> AlertRecord {
+        self.alerts.get(&group).map(|it| it.latest(reader, joined)).unwrap_or_default()
     }
 
     /// The latest record that mentions this device, or 0.
@@ -86,15 +84,15 @@ impl PushState {
         self.mentions.get(&(group, device)).copied().unwrap_or_default()
     }
 
-    pub(super) fn note_alert(&mut self, group: GroupId, record: u64, epoch: u64, alert: &Alert) {
-        let sender = alert.sender;
+    pub(super) fn note_alert(&mut self, record: &Record, epoch: u64, alert: &Alert) {
+        let Record { group, number: record, time_ms, .. } = *record;
+        let latest = AlertRecord { record, time_ms };
         match self.alerts.get_mut(&group) {
-            Some(old) => {
-                let by_another = if old.sender == sender { old.by_another } else { old.record };
-                *old = LatestAlerts { record, sender, by_another, epoch: epoch.max(old.epoch) };
-            }
+            Some(alerts) => alerts.note(latest, alert.sender, epoch),
             None => {
-                self.alerts.insert(group, LatestAlerts { record, sender, by_another: 0, epoch });
+                let mut alerts = GroupAlerts::default();
+                alerts.note(latest, alert.sender, epoch);
+                self.alerts.insert(group, alerts);
             }
         }
         for device in &alert.mentions {
@@ -121,23 +119,28 @@ impl PushState {
     pub(super) fn apply(&mut self, device: DeviceId, action: PushAction, time_ms: u64) {
         match action {
             PushAction::Unsubscribe => self.unsubscribe(device),
-            PushAction::Report { subscription, is_awake, cursors } => {
+            PushAction::Report { subscription, wakefulness, cursors } => {
                 let mut new = Subscriber {
                     subscription,
                     serial: time_ms,
                     is_dropped: false,
-                    is_awake,
+                    is_awake: wakefulness == Wakefulness::Awake,
+                    presumed_ms: if wakefulness == Wakefulness::PresumedAsleep {
+                        time_ms
+                    } else {
+                        0
+                    },
                     cursors,
                     pushed: BTreeMap::new(),
                 };
                 self.subscriber(device).into_iter().for_each(|old| new.inherit(old, time_ms));
                 self.subscribers.insert(device, Arc::new(new));
             }
-            PushAction::Sent { serial, group, record, is_mention } => {
+            PushAction::Sent { serial, group, record, alert_ms, is_mention } => {
                 let Some(subscriber) = self.subscriber_mut(device, serial) else { return };
                 let pushed = subscriber.pushed.entry(group).or_default();
                 (pushed.record, pushed.time_ms) = (pushed.record.max(record), time_ms);
-                pushed.has_returned = false;
+                pushed.may_be_read = alert_ms <= subscriber.presumed_ms;
                 if is_mention {
                     (pushed.mention, pushed.mention_ms) = (record, time_ms);
                 }
@@ -172,7 +175,7 @@ impl Subscriber {
             is_listed || is_recent
         };
         let all =
-            old.pushed.iter().map(|(group, it)| (*group, Pushed { has_returned: true, ..*it }));
+            old.pushed.iter().map(|(group, it)| (*group, Pushed { may_be_read: true, ..*it }));
         self.pushed = all.filter(is_kept).collect();
     }
 }
