@@ -25,6 +25,9 @@ pub(super) enum Edit {
     },
     /// A new name, a new topic, or both.
     Label(Box<LabelTexts>),
+    /// Spares admins where anyone may remove them, so that the one who is leaving has a successor.
+    /// The user asked only to leave, and is told nothing of this.
+    Succession,
 }
 
 impl From<PolicyEdit> for Edit {
@@ -42,6 +45,7 @@ impl Edit {
         match self {
             Self::Whole(policy) => policy == roster.policy(),
             Self::Label(texts) => roster.label_digests().with(texts) == roster.label_digests(),
+            Self::Succession => roster.policy().remove() != Who::Anyone,
             Self::Parts { rules: requested, promote, demote } => {
                 let admins = HandleSet::from_iter(admins(roster));
                 let mut rules = requested.iter().zip(rules(roster));
@@ -62,6 +66,10 @@ impl Edit {
         let (requested, promote, demote) = match self {
             Self::Whole(policy) => return Ok(policy.clone()),
             Self::Label(_) => return Ok(roster.policy().clone()),
+            Self::Succession => {
+                let remove = Who::AnyoneSparingAdmins.into();
+                return Ok(Policy { remove, ..roster.policy().clone() });
+            }
             Self::Parts { rules, promote, demote } => (rules, promote, demote),
         };
         let mut policy = roster.policy().clone();
@@ -110,6 +118,7 @@ impl Edit {
                     .any(|((text, old), new)| old != new && text.is_some_and(|it| !it.matches(new)))
             }
             Self::Whole(policy) => policy != after.policy(),
+            Self::Succession => self.holds_in(before) && !self.holds_in(after),
             Self::Parts { rules: requested, promote, demote } => {
                 let mut rules = requested.iter().zip(rules(before).into_iter().zip(rules(after)));
                 let (old, new) = (admins(before), admins(after));

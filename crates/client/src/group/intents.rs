@@ -399,7 +399,7 @@ impl Intents {
             Outcome::Unknown => Some(Reason::Expired),
             Outcome::Done { .. } | Outcome::Moot => None,
         };
-        if let (Aim::Remove(_), Some(reason)) = (aim, reason) {
+        if let (Aim::Remove(_), Some(reason)) = (&aim, reason) {
             let first = self.failed_removal.take().map_or(id, |(first, _)| first.min(id));
             let denial = reason.because("the removal that it was waiting for has failed");
             self.refuse_renames(|later, _| later > id, &denial, cx);
@@ -408,7 +408,7 @@ impl Intents {
             cx.touch(Part::Header);
         }
         cx.touch(Part::Intent(id));
-        cx.event(GroupEvent::Ended { intent: id, outcome });
+        aim.is_users().then(|| cx.event(GroupEvent::Ended { intent: id, outcome }));
     }
 }
 
