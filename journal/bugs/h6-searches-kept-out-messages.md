@@ -18,7 +18,7 @@ queue, and while its head was 300 ms old the gateways refused every device.
 A search merges the shards lazily, so it visits 243 handles and not 8,442, and it counts as 256 KiB against the device's allowance.
 
 A table of costs would miss the next such request, so the backlog no longer depends on one.
-[`fair_queue.rs`](../../crates/relay/src/runtime/fair_queue.rs) shares the thread among people by the time that their requests really take, and a person's time among
+[`fair_queue.rs`](../../crates/relay/src/round/fair_queue.rs) shares the thread among people by the time that their requests really take, and a person's time among
 their devices. One person has at most 2 ms of a round, and one request more. The node is late only if somebody has waited 300 ms for a *first*
 turn, so one person's backlog has nobody else refused. People with a removal or a cursor waiting have a lane of their own, which is shared in the same way.
 

@@ -6,7 +6,8 @@
 //! | [`gateway`] | Holds devices' sessions, and feeds them records | none |
 //! | [`Relay`] | Runs a node and its gateways on threads, sockets and a disk | all |
 //!
-//! The first two speak only through [`link`], and run unchanged in a simulator. [`flow`] is the
+//! The first two speak only through [`link`], and run unchanged in a simulator, as does the
+//! [`round`] in which requests take turns at a node. [`flow`] is the
 //! congestion control for the node's network link. [`federation`]
 //! makes the keys and files that nodes start from, and [`Config`] reads them. [`admin`] is how
 //! an operator speaks to a running node.
@@ -32,6 +33,7 @@ pub mod node;
 mod overload;
 mod push;
 mod queue_quota;
+pub mod round;
 mod runtime;
 pub mod sizing;
 

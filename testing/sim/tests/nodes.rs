@@ -113,6 +113,7 @@ fn a_leader_elected_before_the_time_is_known_begins_its_leadership_under_constan
             }
             None => assert!(!node.cluster().knows_time()),
         }
+        node.take_deferred().unwrap().into_iter().for_each(|it| node.handle_deferred(it));
         node.advance().unwrap();
         hardware.collect(node.cluster_mut());
     }

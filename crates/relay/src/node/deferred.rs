@@ -26,10 +26,7 @@ impl Deferred {
 
 impl Node {
     pub(super) fn defer(&mut self, deferred: Deferred) {
-        match &mut self.deferred {
-            Some(waiting) => waiting.push(deferred),
-            None => self.handle_deferred(deferred),
-        }
+        self.deferred.push(deferred);
     }
 
     /// Takes back one of those that [`take_deferred`](Self::take_deferred) gave.

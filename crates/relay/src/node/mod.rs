@@ -92,10 +92,12 @@ struct Shard {
 /// 1. give the [cluster](Self::cluster_mut) its input, but leave its events alone;
 /// 2. call [`handle_time`](Self::handle_time);
 /// 3. pass on gateways' [commands](Self::handle_command) and jobs' [results](Self::handle_done);
-/// 4. call [`advance`](Self::advance), after [`take_deferred`](Self::take_deferred) if requests
-///    are to take turns;
+/// 4. [take](Self::take_deferred) the requests that must wait their turn, hand back those whose
+///    turn it is, and call [`advance`](Self::advance);
 /// 5. drain [`poll_update`](Self::poll_update), [`poll_job`](Self::poll_job),
 ///    [`poll_push`](Self::poll_push) and the cluster's frames and jobs.
+///
+/// A [`Round`](crate::round::Round) does steps 2 to 4.
 pub struct Node {
     settings: Settings,
     cluster: Cluster,
@@ -130,8 +132,7 @@ pub struct Node {
     updates: VecDeque<Update>,
     /// `None` until somebody asks for them.
     unpublished: Option<Vec<Publication>>,
-    /// Likewise.
-    deferred: Option<Vec<Deferred>>,
+    deferred: Vec<Deferred>,
     jobs: VecDeque<Job>,
     archive_jobs: ArchiveJobs,
     stats: Stats,
@@ -171,7 +172,7 @@ impl Node {
             next_tick: now.instant,
             updates: VecDeque::new(),
             unpublished: None,
-            deferred: None,
+            deferred: Vec::new(),
             jobs: VecDeque::new(),
             archive_jobs: ArchiveJobs::default(),
             stats: Stats::default(),
@@ -300,13 +301,11 @@ impl Node {
     }
 
     /// Acts on the cluster's events, and returns the requests that they brought, for the caller to
-    /// [hand back](Self::handle_deferred) in each device's order. Until the first call, the node
-    /// handles such requests at once.
+    /// [hand back](Self::handle_deferred) in each device's order.
     pub fn take_deferred(&mut self) -> Result<Vec<Deferred>, NodeError> {
         self.check_clock()?;
-        self.deferred.get_or_insert_default();
         self.drain_events()?;
-        Ok(self.deferred.replace(Vec::new()).unwrap_or_default())
+        Ok(std::mem::take(&mut self.deferred))
     }
 
     fn check_clock(&self) -> Result<(), NodeError> {
@@ -342,7 +341,7 @@ impl Node {
 
     /// When the node must next be woken, the cluster's own timers apart.
     pub fn deadline(&self) -> Instant {
-        if self.has_restore_work() || self.deferred.as_ref().is_some_and(|it| !it.is_empty()) {
+        if self.has_restore_work() || !self.deferred.is_empty() {
             return self.now.instant;
         }
         let timers = [self.sequencer.deadline(), self.started + self.archive.deadline()];

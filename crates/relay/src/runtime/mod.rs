@@ -8,11 +8,9 @@
 //! ```
 
 pub(crate) mod admin;
-mod backlog;
 mod check;
 pub(crate) mod devices;
 mod error;
-mod fair_queue;
 mod handshake_limiter;
 mod kernel;
 mod listener;
@@ -38,7 +36,7 @@ pub use self::check::check;
 pub use self::error::RelayError;
 use self::listener::Listener;
 use self::mailbox::Mailbox;
-use self::shared::{NodeMail, Shared, now};
+use self::shared::{Shared, now};
 use self::threads::Threads;
 use self::tls::Certificate;
 use self::workers::Workers;
@@ -177,13 +175,13 @@ impl Relay {
 impl Remote {
     /// Has the relay send its devices elsewhere, hand over the shards that it leads, and stop.
     pub fn stop(&self) {
-        self.shared.node.post([NodeMail::Leave]);
+        self.shared.leave();
     }
 
     /// Has it read its certificate and key again. If they are not sound, it keeps the old ones.
     pub fn renew(&self) -> Result<(), FileError> {
         self.certificate.reload()?;
-        self.shared.node.post([NodeMail::Renew(Box::new(self.certificate.for_peers()))]);
+        self.shared.renew(self.certificate.for_peers());
         tracing::info!(expires_s = self.certificate.expires_s(), "using a renewed certificate");
         Ok(())
     }

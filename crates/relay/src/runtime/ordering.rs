@@ -8,17 +8,17 @@ use hawser_cluster::Driver;
 use hawser_sequencer::Push;
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::backlog::Backlog;
 use super::check::NO_SPARE_NODE;
 use super::error::RelayError;
 use super::kernel::{Starvation, tcp_counters};
-use super::shared::{GatewayMail, NodeMail, Shared, now};
+use super::shared::{GatewayMail, Shared, now};
 use super::workers::Workers;
-use crate::flow::{Controller, Signals};
+use crate::flow::TcpCounters;
 use crate::founding::Permit;
 use crate::latency::Stage;
 use crate::link::Update;
-use crate::node::{Load, Node, PARTING};
+use crate::node::{Node, PARTING};
+use crate::round::{Machine, Round};
 
 /// A node that is leaving stays this long, for its devices to hear of it, and at most that long.
 const LEAVING: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(5)];
@@ -28,6 +28,24 @@ const BRISK: Duration = Duration::from_millis(5);
 
 /// How often a node that has just started looks whether its snapshots have been decoded.
 const STARTING_POLL: Duration = Duration::from_millis(2);
+
+/// The real clock and kernel.
+#[derive(Default)]
+struct Host(Starvation);
+
+impl Machine for Host {
+    fn instant(&mut self) -> Instant {
+        Instant::now()
+    }
+
+    fn run_queue_wait(&mut self, now: Instant) -> Duration {
+        self.0.usual_wait(now)
+    }
+
+    fn tcp_counters(&mut self) -> TcpCounters {
+        tcp_counters()
+    }
+}
 
 /// Runs the node until it has left the cluster, or fails.
 /// If its devices are `balanced` with other nodes', that is the most that it may have.
@@ -43,10 +61,9 @@ pub(super) fn run(
     permit: Permit,
     shared: &Shared,
 ) -> Result<(), RelayError> {
-    let (mut mail, mut backlog) = (Vec::new(), Backlog::default());
+    let (mut mail, mut round) = (Vec::new(), Round::new(balanced));
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
-    let (mut controller, mut leaving_since) = (Controller::default(), None);
-    let (mut began, mut starvation) = (Instant::now(), Starvation::default());
+    let (mut began, mut host, mut leaving_since) = (Instant::now(), Host::default(), None);
     let (mut starting, mut permit) = (true, Some(permit));
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
     {
@@ -54,7 +71,7 @@ pub(super) fn run(
         let rested =
             node.deadline().min(began + rest.min(node.batch_interval().saturating_sub(BRISK) / 5));
         std::thread::sleep(rested.saturating_duration_since(Instant::now()).min(rest));
-        let idle = backlog.is_empty() && shared.node.may_sleep();
+        let idle = !round.has_backlog() && shared.node.may_sleep();
         let deadline = if idle { node.deadline() } else { Instant::now() };
         match starting {
             // The logs would be replayed into memory while their snapshots were being decoded.
@@ -63,39 +80,22 @@ pub(super) fn run(
         }
         permit.take_if(|_| node.cluster().is_founded()).inspect(Permit::spend);
 
-        // A lease is judged by this time, so a pause must not let in requests that are later than it.
-        shared.node.collect(&mut mail);
-        let now = now();
-        began = now.instant;
-        node.handle_time(now);
-        node.handle_gateway_lag(shared.gateway_lag());
-        for mail in mail.drain(..) {
-            match mail {
-                NodeMail::Command(command, Some(charge), at) => backlog.push(at, command, charge),
-                NodeMail::Command(command, None, _) => {
-                    shared.obey(None);
-                    node.handle_command(command);
-                }
-                NodeMail::Done(done) => node.handle_done(*done),
-                NodeMail::Pushed(push, outcome) => node.handle_push_outcome(&push, outcome),
-                NodeMail::DiskSpace(space) => node.handle_disk_space(space),
-                NodeMail::Visit(visit) => visit(&mut node),
-                NodeMail::Renew(tls) => driver.renew_tls(*tls)?,
-                NodeMail::Leave => {
-                    if node.cluster().status().restart_would_stop_cluster() {
-                        tracing::error!("{NO_SPARE_NODE}");
-                    }
-                    tracing::info!("handing over");
-                    node.cluster_mut().hand_over();
-                    leaving_since.get_or_insert_with(Instant::now);
-                }
+        if let Some(tls) = shared.take_renewed() {
+            driver.renew_tls(tls)?;
+        }
+        if shared.is_leaving() && leaving_since.is_none() {
+            if node.cluster().status().restart_would_stop_cluster() {
+                tracing::error!("{NO_SPARE_NODE}");
             }
+            tracing::info!("handing over");
+            node.cluster_mut().hand_over();
+            leaving_since = Some(Instant::now());
         }
-        for deferred in node.take_deferred()? {
-            backlog.defer(began, deferred, &mut node);
-        }
-        backlog.serve(began, &mut node, shared);
-        node.advance()?;
+
+        shared.node.collect(&mut mail);
+        let (now, load) = (now(), shared.take_load());
+        began = now.instant;
+        round.run(&mut node, now, mail.drain(..), load, &shared.backpressure, &mut host)?;
         starting &= node.is_decoding_snapshots();
 
         let applied = Instant::now();
@@ -112,19 +112,6 @@ pub(super) fn run(
         }
         // The channel closes only when the relay is stopping.
         std::iter::from_fn(|| node.poll_push()).for_each(|push| drop(pushes.send(push)));
-        backlog.judge(began, shared);
-        let spent = shared.gateways.iter().map(|it| it.spent.load(Relaxed)).sum();
-        let connections = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
-        let delay = node.cluster().egress_delay();
-        let run_queue_wait = starvation.usual_wait(began);
-        let is_stalled = node.cluster().stall().is_some();
-        let signals =
-            Signals { is_stalled, egress_delay: delay, run_queue_wait, spent, connections };
-        shared.set_write_limit(controller.review(began, signals, tcp_counters));
-        if let Some(limit) = balanced {
-            let lag = shared.take_worst_lag() + delay;
-            node.handle_load(Load { devices: connections, limit, lag });
-        }
     }
     Ok(())
 }

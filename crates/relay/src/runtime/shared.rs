@@ -5,19 +5,17 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
-use hawser_sequencer::{Now, Push, PushOutcome};
+use hawser_sequencer::Now;
 
 use super::handshake_limiter::{Occupant, Place};
 use super::mailbox::Mailbox;
 use crate::flow::Class;
 use crate::latency::Latencies;
 use crate::link::{Command, Publication, Update};
-use crate::queue_quota::{COMMAND_BYTES, Charge, NODE_BYTES};
+use crate::queue_quota::Charge;
+pub(super) use crate::round::NodeMail;
+use crate::round::{Backpressure, GatewayLoad};
 use crate::{gateway, node};
-
-/// With commands of this weight waiting for the node, gateways refuse everybody's requests. No one
-/// person's shares add up to it.
-const CONGESTION: usize = 1 << 30;
 
 /// A node that takes longer than this to get to a visit is stuck.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,26 +25,13 @@ pub(super) struct Shared {
     pub(super) gateways: Vec<GatewayPost>,
     /// How many connections were closed at once, for want of a place.
     pub(super) shut_out: AtomicU64,
-    /// The weight of the commands that the node has not finished with.
-    commanded: AtomicUsize,
-    /// Whether they have been waiting too long.
-    late: AtomicBool,
-    /// The flow controller's limit for all gateways together, or zero if there is none.
-    write_limit: AtomicU64,
+    pub(super) backpressure: Backpressure,
+    /// A renewed certificate that the peers' links have yet to take up.
+    renewed: Mutex<Option<hawser_cluster::Tls>>,
+    /// Set when the node should hand over, and then return.
+    leaving: AtomicBool,
     /// Set when every thread should return.
     stopped: AtomicBool,
-}
-
-pub(super) enum NodeMail {
-    /// With when the gateway passed it on.
-    Command(Command, Option<Charge>, Instant),
-    Done(Box<node::Done>),
-    Pushed(Push, PushOutcome),
-    DiskSpace(hawser_archive::DiskSpace),
-    Visit(Box<dyn FnOnce(&mut node::Node) + Send>),
-    Renew(Box<hawser_cluster::Tls>),
-    /// Hand over, and then return.
-    Leave,
 }
 
 pub(super) enum GatewayMail {
@@ -103,9 +88,9 @@ impl Shared {
             node,
             gateways: gateways.into_iter().map(post).collect(),
             shut_out: 0.into(),
-            commanded: 0.into(),
-            late: false.into(),
-            write_limit: 0.into(),
+            backpressure: Backpressure::default(),
+            renewed: Mutex::default(),
+            leaving: false.into(),
             stopped: false.into(),
         }
     }
@@ -117,50 +102,51 @@ impl Shared {
         commands: &mut Vec<(Command, Option<Charge>)>,
     ) -> bool {
         if !commands.is_empty() {
-            let weights = commands.iter().map(|(_, charge)| weight(charge.as_ref()));
-            self.commanded.fetch_add(weights.sum(), Ordering::Relaxed);
+            self.backpressure.count(commands);
             self.node
                 .post(commands.drain(..).map(|(it, charge)| NodeMail::Command(it, charge, now)));
         }
-        self.commanded.load(Ordering::Relaxed) > CONGESTION || self.late.load(Ordering::Relaxed)
+        self.backpressure.is_congested()
     }
 
-    /// Whether the gateways' commands take more memory than they should.
-    pub(super) fn is_short_of_memory(&self) -> bool {
-        self.commanded.load(Ordering::Relaxed) > NODE_BYTES
-    }
-
-    /// That of the slowest gateway.
-    pub(super) fn gateway_lag(&self) -> Duration {
-        let lags_us = self.gateways.iter().map(|it| it.lag_us.load(Ordering::Relaxed));
-        Duration::from_micros(lags_us.max().unwrap_or(0))
-    }
-
-    /// The longest that a record has waited in any gateway, since the last call.
-    pub(super) fn take_worst_lag(&self) -> Duration {
-        let lags_us = self.gateways.iter().map(|it| it.worst_lag_us.swap(0, Ordering::Relaxed));
-        Duration::from_micros(lags_us.max().unwrap_or(0))
+    /// What the gateways are carrying. Their worst lag starts afresh with each call.
+    pub(super) fn take_load(&self) -> GatewayLoad {
+        let mut load = GatewayLoad::default();
+        for post in &self.gateways {
+            let usual_lag = Duration::from_micros(post.lag_us.load(Ordering::Relaxed));
+            let worst_lag = Duration::from_micros(post.worst_lag_us.swap(0, Ordering::Relaxed));
+            load.connections += post.connections.load(Ordering::Relaxed);
+            load.spent += post.spent.load(Ordering::Relaxed);
+            load.usual_lag = load.usual_lag.max(usual_lag);
+            load.worst_lag = load.worst_lag.max(worst_lag);
+        }
+        load
     }
 
     pub(super) fn is_overloaded(&self) -> bool {
         self.gateways.iter().any(|it| it.overloaded.load(Ordering::Relaxed))
     }
 
-    pub(super) fn set_late(&self, late: bool) {
-        self.late.store(late, Ordering::Relaxed);
-    }
-
-    pub(super) fn set_write_limit(&self, limit: Option<f64>) {
-        self.write_limit.store(limit.unwrap_or(0.0) as u64, Ordering::Relaxed);
-    }
-
     pub(super) fn write_limit(&self) -> Option<f64> {
-        Some(self.write_limit.load(Ordering::Relaxed) as f64).filter(|limit| *limit > 0.0)
+        self.backpressure.write_limit()
     }
 
-    /// The node is carrying out a command.
-    pub(super) fn obey(&self, charge: Option<&Charge>) {
-        self.commanded.fetch_sub(weight(charge), Ordering::Relaxed);
+    pub(super) fn renew(&self, tls: hawser_cluster::Tls) {
+        *self.renewed.lock().unwrap_or_else(PoisonError::into_inner) = Some(tls);
+        self.node.post([]);
+    }
+
+    pub(super) fn take_renewed(&self) -> Option<hawser_cluster::Tls> {
+        self.renewed.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+
+    pub(super) fn leave(&self) {
+        self.leaving.store(true, Ordering::Relaxed);
+        self.node.post([]);
+    }
+
+    pub(super) fn is_leaving(&self) -> bool {
+        self.leaving.load(Ordering::Relaxed)
     }
 
     /// Runs something on the node's thread. `None` if that is stuck or the relay has stopped, though
@@ -200,10 +186,6 @@ impl GatewayPost {
     pub(super) fn set_figures(&self, figures: Figures) {
         *self.figures.lock().unwrap_or_else(PoisonError::into_inner) = figures;
     }
-}
-
-fn weight(charge: Option<&Charge>) -> usize {
-    charge.map_or(COMMAND_BYTES, Charge::weight)
 }
 
 pub(super) fn now() -> Now {

@@ -1,13 +1,12 @@
 //! The threads that run a server's gateways, and their ends of the phones' links.
 
-use std::collections::BTreeMap;
 use std::time::Instant;
 
 use hawser_relay::gateway::{Gateway, Lane, Limits, Settings};
 use hawser_relay::link::{SessionId, Update};
 
-use super::servers::{Mail, Porter, Socket, peer};
-use super::{Alarm, ServerStep, World};
+use super::servers::{Porter, Socket, peer};
+use super::{ServerStep, World};
 
 impl World {
     pub(super) fn porter(&mut self, server: usize, index: usize) -> Porter {
@@ -27,13 +26,17 @@ impl World {
             limits,
         };
         let gateway = Gateway::new(self.clock(server), settings, self.dice.seed());
-        Porter { gateway, sockets: BTreeMap::new(), mail: Vec::new(), alarm: Alarm::default() }
+        let (sockets, mail, mailed_at, worst_lag, writes, alarm) = Default::default();
+        Porter { gateway, sockets, mail, mailed_at, worst_lag, writes, alarm }
     }
 
     pub(super) fn mail_porters(&mut self, server: usize, update: Update) {
         for index in 0..self.shape.gateways {
             if update.gateway().is_none_or(|gateway| usize::from(gateway) == index) {
-                self.process(server).porters[index].mail.push(update.clone());
+                let now = self.now();
+                let porter = &mut self.process(server).porters[index];
+                porter.mail.push(update.clone());
+                porter.mailed_at.get_or_insert(now);
                 let at = self.soon(self.shape.lag);
                 self.wake_porter_at(server, index, at);
             }
@@ -44,6 +47,8 @@ impl World {
         let (now, true_now) = (self.clock(server), self.now());
         let porter = &mut self.process(server).porters[index];
         if porter.alarm.rings(true_now) {
+            let lag = true_now - porter.mailed_at.take().unwrap_or(true_now);
+            porter.worst_lag = porter.worst_lag.max(lag);
             porter.mail.drain(..).for_each(|update| porter.gateway.handle_update(now, update));
             let expired = porter.gateway.handle_timeout(now);
             expired.into_iter().for_each(|session| self.close_session(server, session));
@@ -109,9 +114,10 @@ impl World {
     /// Writes all that the sockets will take, and passes on all that is for the node.
     fn serve(&mut self, server: usize, index: usize) {
         loop {
-            let Porter { gateway, sockets, .. } = &mut self.process(server).porters[index];
+            let Porter { gateway, sockets, writes, .. } = &mut self.process(server).porters[index];
             let lent = Lane::ALL.into_iter().find_map(|lane| gateway.poll_session(lane));
             let Some(session) = lent else { break };
+            *writes += 1;
             let Socket { link, partial } = sockets.get_mut(&session).expect("it is open");
             let (link, fragment) = (*link, gateway.poll_fragment(session, partial));
             if fragment.is_some_and(|fragment| fragment.last) {
@@ -124,10 +130,14 @@ impl World {
             }
         }
         let now = self.clock(server);
-        while let Some(command) = self.process(server).porters[index].gateway.poll_command(now) {
-            self.mail_node(server, Mail::Command(command));
+        while let Some(command) = self.process(server).porters[index].gateway.poll_charged(now) {
+            self.command(server, command);
         }
-        let deadline = self.process(server).porters[index].gateway.deadline();
+        let process = self.process(server);
+        let gateway = &mut process.porters[index].gateway;
+        gateway.set_congested(process.backpressure.is_congested());
+        gateway.set_short_of_memory(process.backpressure.is_short_of_memory());
+        let deadline = gateway.deadline();
         self.wake_porter_at(server, index, self.time_of(server, deadline));
     }
 

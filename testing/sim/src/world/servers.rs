@@ -7,10 +7,11 @@ use hawser_archive::SimDisk;
 use hawser_cluster::sim::{Backup, Input};
 use hawser_cluster::{Completeness, Config, NodeId};
 use hawser_protocol::GroupId;
-use hawser_relay::Now;
 use hawser_relay::gateway::Gateway;
 use hawser_relay::link::{Command, SessionId, Update};
-use hawser_relay::node::{Class, Done, Node, NodeError, Settings};
+use hawser_relay::node::{Class, Node, NodeError, Settings};
+use hawser_relay::round::{Backpressure, GatewayLoad, Machine, NodeMail, Round};
+use hawser_relay::{Charge, Now};
 
 use super::volumes::Volume;
 use super::{Alarm, ServerStep, World};
@@ -21,12 +22,17 @@ use crate::violation::{Verdict, broken, ensure};
 /// The gateway that [`World::read_history`] poses as.
 const AUDITOR: u8 = u8::MAX;
 
+/// About what a Post takes of a real node's thread.
+const REQUEST_TIME: Duration = Duration::from_micros(5);
+
 pub(crate) struct Server {
     pub(crate) files: SimDisk,
     pub(super) volume: Option<Volume>,
     /// How far its wall clock is ahead.
     pub(crate) clock_ms: i64,
     pub(crate) job_time: Duration,
+    /// What each request takes of the node's thread.
+    pub(crate) request_time: Duration,
     /// What a job of the reading or the storing pool waits besides.
     pub(crate) archive_time: Duration,
     /// Counts starts and ends, so that what was meant for one process does not reach the next.
@@ -43,8 +49,25 @@ pub(crate) struct Server {
 pub(super) struct Process {
     pub(super) node: Node,
     pub(super) porters: Vec<Porter>,
-    pub(super) mail: Vec<Mail>,
+    pub(super) backpressure: Backpressure,
+    round: Round,
+    mail: Vec<NodeMail>,
+    /// When the last round's requests will have had their time.
+    busy_until: Instant,
     alarm: Alarm,
+}
+
+/// A clock that each request of a round moves on.
+struct RequestClock {
+    last: Option<Instant>,
+    began: Instant,
+    request_time: Duration,
+}
+
+impl Machine for RequestClock {
+    fn instant(&mut self) -> Instant {
+        *self.last.insert(self.last.map_or(self.began, |last| last + self.request_time))
+    }
 }
 
 /// One gateway's thread.
@@ -52,6 +75,10 @@ pub(super) struct Porter {
     pub(super) gateway: Gateway,
     pub(super) sockets: BTreeMap<SessionId, Socket>,
     pub(super) mail: Vec<Update>,
+    /// When the first of that came, and the longest such wait since the node's last round.
+    pub(super) mailed_at: Option<Instant>,
+    pub(super) worst_lag: Duration,
+    pub(super) writes: u64,
     pub(super) alarm: Alarm,
 }
 
@@ -59,11 +86,6 @@ pub(super) struct Socket {
     pub(super) link: u64,
     /// The fragments of a frame that is not whole yet.
     pub(super) partial: Vec<u8>,
-}
-
-pub(super) enum Mail {
-    Command(Command),
-    Done(Box<Done>),
 }
 
 /// How a process ends: whether its connections close, or only fall silent.
@@ -95,6 +117,7 @@ impl Server {
             volume: shape.volume_bytes.map(Volume::new),
             clock_ms: dice.between(0, 2 * shape.skew_ms as usize) as i64 - shape.skew_ms as i64,
             job_time: shape.job_time,
+            request_time: REQUEST_TIME,
             archive_time: Duration::ZERO,
             run: 0,
             thaws: Instant::now(),
@@ -177,10 +200,12 @@ impl World {
         let mut node = Node::new(self.clock(server), settings, cluster, self.dice.number());
         node.take_unpublished();
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
+        let round = Round::new(Some(hawser_relay::gateway::Limits::default().connections));
+        let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let machine = &mut self.servers[server];
         machine.files.restart();
         machine.process =
-            Some(Process { node, porters, mail: Vec::new(), alarm: Alarm::default() });
+            Some(Process { node, porters, backpressure, round, mail, busy_until, alarm });
         (machine.run, machine.powered) = (machine.run + 1, true);
         self.wake_node(server);
     }
@@ -241,7 +266,7 @@ impl World {
 
     /// Asks a node for a page, which comes to [`World::pages`].
     pub(crate) fn read_history(&mut self, server: usize, group: GroupId, from: u64) {
-        self.mail_node(server, Mail::Command(Command::Read { gateway: AUDITOR, group, from }));
+        self.command(server, (Command::Read { gateway: AUDITOR, group, from }, None));
     }
 
     pub(super) fn clock(&self, server: usize) -> Now {
@@ -276,7 +301,7 @@ impl World {
                 let at = self.soon(self.servers[server].job_time);
                 self.on_server(at, server, ServerStep::JobReturns(done));
             }
-            ServerStep::JobReturns(done) => self.mail_node(server, Mail::Done(done)),
+            ServerStep::JobReturns(done) => self.mail_node(server, NodeMail::Done(done)),
             ServerStep::GatewayWakes(index) => self.wake_porter(server, index),
             ServerStep::Connects(link) => self.accept(server, link),
             ServerStep::Frame(link, frame) => self.receive(server, link, &frame),
@@ -290,7 +315,13 @@ impl World {
         self.servers[server].process.as_mut().expect("only a running server takes steps")
     }
 
-    pub(super) fn mail_node(&mut self, server: usize, mail: Mail) {
+    pub(super) fn command(&mut self, server: usize, command: (Command, Option<Charge>)) {
+        let now = self.clock(server).instant;
+        self.process(server).backpressure.count(std::slice::from_ref(&command));
+        self.mail_node(server, NodeMail::Command(command.0, command.1, now));
+    }
+
+    fn mail_node(&mut self, server: usize, mail: NodeMail) {
         self.process(server).mail.push(mail);
         self.wake_node(server);
     }
@@ -301,6 +332,7 @@ impl World {
     }
 
     fn wake_node_at(&mut self, server: usize, at: Instant) {
+        let at = at.max(self.process(server).busy_until);
         if self.process(server).alarm.set(at) {
             self.on_server(at, server, ServerStep::NodeWakes);
         }
@@ -309,22 +341,24 @@ impl World {
     /// One round of the node's thread.
     fn turn(&mut self, server: usize) -> Verdict {
         let (now, latest_ms, plant) = (self.clock(server), self.latest_ms(), self.shape.plant);
-        let Process { node, mail, .. } = self.process(server);
+        let (true_now, request_time) = (self.now(), self.servers[server].request_time);
+        let Process { node, porters, backpressure, round, mail, busy_until, .. } =
+            self.process(server);
         node.cluster_mut().handle_timeout(now.instant);
         if node.cluster().failure().is_some() {
             self.coverage.hit("recovery: a node with a broken disk takes itself out");
             self.stop(server, End::Killed);
             return Ok(());
         }
-        node.handle_time(now);
-        for mail in mail.drain(..) {
-            match mail {
-                Mail::Command(command) => node.handle_command(command),
-                Mail::Done(done) => node.handle_done(*done),
-            }
+        let mut load = GatewayLoad::default();
+        for porter in porters {
+            load.connections += porter.sockets.len();
+            load.spent += porter.writes;
+            load.worst_lag = load.worst_lag.max(std::mem::take(&mut porter.worst_lag));
         }
-        match node.advance() {
-            Ok(()) => {}
+        let mut clock = RequestClock { last: None, began: now.instant, request_time };
+        match round.run(node, now, mail.drain(..), load, backpressure, &mut clock) {
+            Ok(()) => *busy_until = true_now + (clock.last.unwrap_or(clock.began) - clock.began),
             Err(NodeError::ClockWentBack(_)) => {
                 self.coverage.hit("recovery: a node whose monotonic clock went back exits");
                 self.stop(server, End::Killed);

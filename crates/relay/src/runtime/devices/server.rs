@@ -231,7 +231,7 @@ impl Server {
         self.commands.extend(std::iter::from_fn(|| self.gateway.poll_charged(now)));
         let congested = shared.command(now.instant, &mut self.commands);
         self.gateway.set_congested(congested);
-        self.gateway.set_short_of_memory(shared.is_short_of_memory());
+        self.gateway.set_short_of_memory(shared.backpressure.is_short_of_memory());
     }
 
     fn open(&mut self, now: Now, socket: std::net::TcpStream, place: Place) {

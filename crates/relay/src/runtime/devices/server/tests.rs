@@ -157,7 +157,7 @@ impl Bench {
 #[test]
 fn a_storm_of_handshakes_on_a_full_link_takes_nothing_from_catching_up() {
     let mut bench = Bench::new();
-    bench.shared.set_write_limit(Some(1000.0));
+    bench.shared.backpressure.set_write_limit(Some(1000.0));
     bench.turn();
     // That earns one token for each class, and the clock then stops.
     bench.now.instant += Duration::from_millis(5);
@@ -171,7 +171,7 @@ fn a_storm_of_handshakes_on_a_full_link_takes_nothing_from_catching_up() {
 #[test]
 fn a_queued_dial_is_sent_one_byte_and_later_the_rest_of_the_same_stream() {
     let mut bench = Bench::new();
-    bench.shared.set_write_limit(Some(1000.0));
+    bench.shared.backpressure.set_write_limit(Some(1000.0));
     let config = rustls::ClientConfig::builder_with_provider(default_provider().into())
         .with_safe_default_protocol_versions()
         .unwrap()

@@ -6,8 +6,8 @@
 
 use std::time::{Duration, Instant};
 
+use super::backpressure::Backpressure;
 use super::fair_queue::FairQueue;
-use super::shared::Shared;
 use crate::latency::Stage;
 use crate::link::Command;
 use crate::node::{Deferred, Node};
@@ -64,15 +64,21 @@ impl Backlog {
     }
 
     /// Gives the node one round's share.
-    pub(super) fn serve(&mut self, began: Instant, node: &mut Node, shared: &Shared) {
+    pub(super) fn serve(
+        &mut self,
+        began: Instant,
+        node: &mut Node,
+        backpressure: &Backpressure,
+        mut clock: impl FnMut() -> Instant,
+    ) {
         if let Some(since) = self.waiting.waiting_since() {
             node.record_latency(Stage::Request, began - since);
         }
-        let mut last = Instant::now();
+        let mut last = clock();
         self.waiting.serve(|(work, charge)| {
             match work {
                 Work::Command(command) => {
-                    shared.obey(Some(&charge));
+                    backpressure.obey(Some(&charge));
                     node.handle_command(command);
                 }
                 Work::Deferred(deferred) => {
@@ -80,7 +86,7 @@ impl Backlog {
                     node.handle_deferred(deferred);
                 }
             }
-            let before = std::mem::replace(&mut last, Instant::now());
+            let before = std::mem::replace(&mut last, clock());
             last - before
         });
         if self.next_tidying.is_none_or(|due| due <= began) {
@@ -90,8 +96,8 @@ impl Backlog {
     }
 
     /// Tells gateways, at the end of a round, whether the node has fallen behind.
-    pub(super) fn judge(&mut self, began: Instant, shared: &Shared) {
+    pub(super) fn judge(&mut self, began: Instant, backpressure: &Backpressure) {
         self.is_late = self.waiting.waiting_since().is_some_and(|since| began - since > TIMEOUT);
-        shared.set_late(self.is_late);
+        backpressure.set_late(self.is_late);
     }
 }

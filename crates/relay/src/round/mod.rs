@@ -1,0 +1,142 @@
+//! One round of a node's thread, as production and the simulator both run it. It does no I/O.
+//!
+//! A round takes the mail, applies what the cluster has delivered, gives waiting requests their
+//! turns, lets the node act on what is due, and then sets the [`Backpressure`] on the gateways.
+
+mod backlog;
+mod backpressure;
+mod fair_queue;
+
+use std::time::{Duration, Instant};
+
+use hawser_sequencer::{Now, Push, PushOutcome};
+
+use self::backlog::Backlog;
+pub use self::backpressure::Backpressure;
+use crate::flow::{Controller, Signals, TcpCounters};
+use crate::link::Command;
+use crate::node::{Done, Load, Node, NodeError};
+use crate::queue_quota::Charge;
+
+/// What reaches a node from the relay's other threads.
+pub enum NodeMail {
+    /// With when the gateway passed it on. It must have been [counted](Backpressure::count).
+    Command(Command, Option<Charge>, Instant),
+    /// The result of a job.
+    Done(Box<Done>),
+    /// The end of a try at a push.
+    Pushed(Push, PushOutcome),
+    /// The room on this node's disk.
+    DiskSpace(hawser_archive::DiskSpace),
+    /// Something that an operator or another thread wants of the node.
+    Visit(Box<dyn FnOnce(&mut Node) + Send>),
+}
+
+/// What a round may ask of the machine that runs it.
+pub trait Machine {
+    /// The monotonic clock. It is read before the first request of a round and after each, and the
+    /// difference is what that request cost.
+    fn instant(&mut self) -> Instant;
+
+    /// The mean time for which the thread has lately waited for a processor.
+    fn run_queue_wait(&mut self, _now: Instant) -> Duration {
+        Duration::ZERO
+    }
+
+    /// The machine's totals of TCP segments.
+    fn tcp_counters(&mut self) -> TcpCounters {
+        TcpCounters::default()
+    }
+}
+
+/// What all of a node's gateways are carrying.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct GatewayLoad {
+    /// Their open connections.
+    pub connections: usize,
+    /// All that their budgets have ever spent.
+    pub spent: u64,
+    /// How long the slowest has lately taken to write a record out.
+    pub usual_lag: Duration,
+    /// The longest that a record has waited in any of them since the last round.
+    pub worst_lag: Duration,
+}
+
+/// The state that a node's rounds share.
+pub struct Round {
+    backlog: Backlog,
+    controller: Controller,
+    balanced: Option<usize>,
+}
+
+impl Round {
+    /// If the node's devices are `balanced` with other nodes', that is the most that it may have.
+    pub fn new(balanced: Option<usize>) -> Self {
+        Self { backlog: Backlog::default(), controller: Controller::default(), balanced }
+    }
+
+    /// Runs a round. Afterwards, drain the node's updates, jobs and pushes.
+    ///
+    /// `now` must have been read after the mail was collected. A lease is judged by it, so a pause
+    /// must not let in requests that are later.
+    pub fn run(
+        &mut self,
+        node: &mut Node,
+        now: Now,
+        mail: impl IntoIterator<Item = NodeMail>,
+        load: GatewayLoad,
+        backpressure: &Backpressure,
+        machine: &mut impl Machine,
+    ) -> Result<(), NodeError> {
+        node.handle_time(now);
+        node.handle_gateway_lag(load.usual_lag);
+        mail.into_iter().for_each(|mail| self.open(mail, node, backpressure));
+        for deferred in node.take_deferred()? {
+            self.backlog.defer(now.instant, deferred, node);
+        }
+        self.backlog.serve(now.instant, node, backpressure, || machine.instant());
+        node.advance()?;
+        self.backlog.judge(now.instant, backpressure);
+        self.review_load(now.instant, node, load, backpressure, machine);
+        Ok(())
+    }
+
+    /// Whether requests are still waiting, so that the next round is due at once, and not only by
+    /// the node's [deadline](Node::deadline).
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    fn open(&mut self, mail: NodeMail, node: &mut Node, backpressure: &Backpressure) {
+        match mail {
+            NodeMail::Command(command, Some(charge), at) => self.backlog.push(at, command, charge),
+            NodeMail::Command(command, None, _) => {
+                backpressure.obey(None);
+                node.handle_command(command);
+            }
+            NodeMail::Done(done) => node.handle_done(*done),
+            NodeMail::Pushed(push, outcome) => node.handle_push_outcome(&push, outcome),
+            NodeMail::DiskSpace(space) => node.handle_disk_space(space),
+            NodeMail::Visit(visit) => visit(node),
+        }
+    }
+
+    fn review_load(
+        &mut self,
+        now: Instant,
+        node: &mut Node,
+        GatewayLoad { connections, spent, worst_lag, .. }: GatewayLoad,
+        backpressure: &Backpressure,
+        machine: &mut impl Machine,
+    ) {
+        let egress_delay = node.cluster().egress_delay();
+        let is_stalled = node.cluster().stall().is_some();
+        let run_queue_wait = machine.run_queue_wait(now);
+        let signals = Signals { is_stalled, egress_delay, run_queue_wait, spent, connections };
+        let limit = self.controller.review(now, signals, || machine.tcp_counters());
+        backpressure.set_write_limit(limit);
+        if let Some(limit) = self.balanced {
+            node.handle_load(Load { devices: connections, limit, lag: worst_lag + egress_delay });
+        }
+    }
+}
