@@ -85,6 +85,30 @@ impl Controller {
         signals: Signals,
         read_tcp: impl FnOnce() -> TcpCounters,
     ) -> Option<f64> {
+        // An experiment: from this Unix time on, fixed limits take turns of 10 s with the adaptive one.
+        static FROM: std::sync::LazyLock<Option<u64>> =
+            std::sync::LazyLock::new(|| std::env::var("HAWSER_TRIAL_FROM").ok()?.parse().ok());
+        let wall = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let before = self.last;
+        let adaptive = self.adapt(now, signals, read_tcp);
+        let step = FROM.and_then(|from| wall.as_secs().checked_sub(from)).map(|it| it as usize / 10);
+        let limits = [25, 35, 45, 55, 70, 999, 25, 35, 45, 55, 70, 999];
+        let fixed = step.and_then(|step| limits.get(step)).map(|it| f64::from(*it) * 1000.0);
+        if fixed.is_some() {
+            self.limit = None;
+        }
+        if before != self.last {
+            eprintln!("trial {} {} {}", wall.as_millis(), signals.egress_delay.as_millis(), signals.spent);
+        }
+        fixed.or(adaptive)
+    }
+
+    fn adapt(
+        &mut self,
+        now: Instant,
+        signals: Signals,
+        read_tcp: impl FnOnce() -> TcpCounters,
+    ) -> Option<f64> {
         let (then, before) = *self.last.get_or_insert((now, signals.spent));
         if now < then + REVIEW {
             return self.limit;
