@@ -26,7 +26,7 @@ pub(crate) struct Path {
 impl Path {
     /// A delay that outlasts this many node heartbeats, whatever was done about it, is a longer
     /// route.
-    const REMEMBERED: usize = 30;
+    const REMEMBERED: usize = 300;
 
     /// The two times are in milliseconds, each by its own node's clock.
     pub(crate) fn time(&mut self, left_ms: u64, arrived_ms: u64) {

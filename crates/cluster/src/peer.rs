@@ -29,6 +29,7 @@ pub(crate) struct Peer {
     /// The latest round trips, less the time for which it held our stamps.
     round_trips: VecDeque<Duration>,
     path: Path,
+    pub(crate) back: Path,
     /// When it came, on the context's waking clock.
     echo_came: Duration,
     /// As of the last `review`.
@@ -87,6 +88,7 @@ impl Peer {
             self.round_trips.truncate(Self::ROUND_TRIPS - 1);
             let held = Duration::from_millis(node_heartbeat.held_ms);
             self.round_trips.push_front((now - sent).saturating_sub(held));
+            self.back.time(node_heartbeat.stamp, node_heartbeat.echo + (now - sent).as_millis() as u64);
             self.path.time(
                 node_heartbeat.echo,
                 node_heartbeat.stamp.saturating_sub(node_heartbeat.held_ms),

@@ -11,6 +11,7 @@
 mod budget;
 mod controller;
 mod lag;
+mod old_controller;
 
 pub use budget::{Budget, Class};
 pub use controller::{Controller, Signals, TcpCounters};

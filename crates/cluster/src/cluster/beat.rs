@@ -118,6 +118,11 @@ impl Cluster {
         self.egress.observe(fresh.map(Peer::queued).collect(), context.now);
     }
 
+    /// An experiment: the queueing to and from each peer, in milliseconds.
+    pub fn trial_paths(&self) -> Vec<[u64; 2]> {
+        self.context.peers.values().map(|it| [it.queued(), it.back.queued()].map(|it| it.as_millis() as u64)).collect()
+    }
+
     /// The median of the latest round trips of node heartbeats, which wait behind this node's logs.
     pub fn round_trip(&self) -> Duration {
         self.round_trip

@@ -120,7 +120,7 @@ pub(super) fn run(
         let is_stalled = node.cluster().stall().is_some();
         let signals =
             Signals { is_stalled, egress_delay: delay, run_queue_wait, spent, connections };
-        shared.set_write_limit(controller.review(began, signals, tcp_counters));
+        shared.set_write_limit(controller.review(began, signals, tcp_counters, node.cluster().trial_paths()));
         if let Some(limit) = balanced {
             let lag = shared.take_worst_lag() + delay;
             node.handle_load(Load { devices: connections, limit, lag });
