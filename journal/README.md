@@ -102,6 +102,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 
 ### Speed
 
+- [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
 - [A gateway works in rounds: all live traffic, then a share for whatever can wait](decisions/gateway-rounds.md)
 - [One frame a peer a tick, on two connections](decisions/one-frame-a-tick.md)

@@ -1,5 +1,7 @@
 # A relay times its own way out, and writes no faster than that carries
 
+The signal stays, but [the response was later replaced](the-write-limit.md).
+
 ## The problem
 
 On separate VMs, overload fed itself: past a knee, less was delivered the more was offered. We blamed a thread that tunnels each VM's

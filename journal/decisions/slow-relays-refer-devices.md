@@ -43,3 +43,9 @@ It does not move devices between regions, or make room in a region that is full.
 - **That a fixed pace is gentle enough.** In the model, a small relay lost so many while its median caught up that it was refilled 30 s later. The pace now falls with its devices. The runs on nine above came before that.
 - **That a relay may begin as if it had been quick.** A slow one was sent devices in its first second.
 - **That the slowest VM is what binds at forty.** It is not the only thing.
+
+## Later: when every relay is late
+
+With a peak relay's load on [nine VMs](the-write-limit.md), one relay held records for 800 ms while the others of its region took 30 to 110. Neither was under 20 ms, and both were over 90% full, so the rule above would have moved nobody.
+A relay now loses devices also to any with a fifth of its lag, and takers may be 96% full. With a quarter plus 10 ms, the model's one quick relay was made slow.
+The model's case of "all slow" had lags of 2,430, 480 and 270 ms, which should now move devices. It has 750, 480 and 270 instead.

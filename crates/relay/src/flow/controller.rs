@@ -1,34 +1,34 @@
-//! Delay-based congestion control, with multiplicative decrease.
+//! Delay-based congestion control, in the manner of LEDBAT (RFC 6817).
 //!
-//! The signal is the queueing delay of the node's heartbeats. There is no limit until that shows
-//! congestion. A starved processor or a longer route delays heartbeats too, so delay alone cuts the
-//! limit only gently, and not far. Delay together with retransmissions means that a queue is
-//! overflowing: the limit is then cut steeply, as far as it takes, and recovers by slow start.
+//! The signal is the queueing delay of the node's heartbeats. There is no limit until a queue
+//! stands. From then on the limit grows while the delay is below a target, and shrinks in proportion
+//! to any excess. So the *mean* delay settles at the target, and one late heartbeat costs little.
+//!
+//! A starved processor or a longer route delays heartbeats too. So the limit falls below a floor
+//! only if the queue also loses packets. journal/decisions/the-write-limit.md has the measurements.
 
 use std::time::{Duration, Instant};
 
-use hawser_cluster::CROWDED;
+use hawser_cluster::CROWDED as TARGET;
 
 /// How often the limit is reconsidered, which is as often as heartbeats are sent.
 const REVIEW: Duration = Duration::from_millis(100);
 /// Delay alone leaves each connection this many writes a second, and the node that many.
 const FLOOR: (f64, f64) = (1.5, 10_000.0);
-/// The same for an overflow. Each connection is then still written to every few seconds.
+/// The same once packets are lost. Each connection is then still written to every few seconds.
 const OVERFLOW_FLOOR: (f64, f64) = (0.25, 300.0);
-/// A thread that usually waits this long for a processor sometimes waits for milliseconds.
-const STARVED: Duration = Duration::from_micros(150);
 /// A queue is standing once this many reviews in a row have found it.
 const STANDING: u32 = 3;
 /// A standing queue is overflowing if this share of segments is retransmitted, and at least so many.
-const LOSS: (f64, u64) = (0.02, 10);
-const CUT: f64 = 0.92;
-const OVERFLOW_CUT: f64 = 0.75;
-/// At each review without congestion, a limit that binds grows by this much more than at the last.
-const CREEP: f64 = 0.001;
-/// The fastest growth in a review, which is also that of slow start.
-const FASTEST: f64 = 0.1;
-/// A limit that does not bind still smooths bursts, and is kept for this many reviews.
-const REMEMBERED: u32 = 300;
+const LOSS: (f64, u64) = (0.05, 10);
+/// The growth in a review that finds no delay.
+const GAIN: f64 = 0.012;
+/// After this many reviews without a standing queue, each adds so much more growth than the last.
+const HASTE: (u32, f64) = (30, 0.002);
+/// The steepest cut and the fastest growth in a review.
+const STEP: (f64, f64) = (-0.15, 0.1);
+/// A limit is lifted once it is this many times what is being written.
+const SLACK: f64 = 4.0;
 
 /// What a node knows of its link at one moment.
 #[derive(Debug, Clone, Copy, Default)]
@@ -37,8 +37,6 @@ pub struct Signals {
     pub egress_delay: Duration,
     /// The node is out of touch with its peers, so that delay is unknown.
     pub is_stalled: bool,
-    /// The mean time for which the node's thread has lately waited for a processor.
-    pub run_queue_wait: Duration,
     /// All that the gateways' budgets have ever spent.
     pub spent: u64,
     /// How many connections the gateways have.
@@ -64,15 +62,12 @@ pub struct Controller {
     last: Option<(Instant, u64)>,
     /// The recent rate of spending. It falls slowly, as dropped packets make it dip.
     rate: f64,
-    /// Reviews since one found congestion, if any has lately.
-    clear: Option<u32>,
+    /// Reviews since a queue last stood.
+    clear: u32,
     /// How many in a row have found a queue, and the counters at the last of them.
     queued: u32,
     tcp: Option<TcpCounters>,
-    cut_at: Option<Instant>,
-    /// The limit is known to be too high above this, and regains it by slow start.
-    threshold: f64,
-    /// Whether the present limit has been through an overflow.
+    /// Whether loss has taken the limit below the floor, and it is still there.
     has_overflowed: bool,
 }
 
@@ -92,65 +87,40 @@ impl Controller {
         self.last = Some((now, signals.spent));
         let rate = (signals.spent - before) as f64 / (now - then).as_secs_f64();
         self.rate += (rate - self.rate) * if rate > self.rate { 0.5 } else { 0.1 };
+        let has_queue = signals.egress_delay > TARGET;
         // A link that is too full for heartbeats must not look like an idle one.
-        if signals.is_stalled && signals.egress_delay < CROWDED {
+        if signals.is_stalled && !has_queue {
             return self.limit;
         }
-        self.clear = self.clear.map(|reviews| reviews + 1).filter(|reviews| *reviews < REMEMBERED);
-
-        let has_queue = signals.egress_delay >= CROWDED;
         self.queued = if has_queue { self.queued.saturating_add(1) } else { 0 };
+        let is_standing = self.queued >= STANDING;
+        self.clear = if is_standing { 0 } else { self.clear.saturating_add(1) };
         let earlier = std::mem::replace(&mut self.tcp, has_queue.then(read_tcp));
-        let is_lossy = earlier.zip(self.tcp).is_some_and(|(earlier, tcp)| is_lossy(earlier, tcp));
-        if self.queued >= if signals.run_queue_wait >= STARVED { STANDING } else { 1 } {
-            self.decrease(now, is_lossy && self.queued >= STANDING, signals.connections);
-        } else {
-            self.increase(rate);
-        }
+        let loss = earlier.zip(self.tcp).filter(|_| is_standing).map_or(0.0, overflow);
+
+        let floor = |(each, all): (f64, f64)| all.max(each * signals.connections as f64);
+        let demand = self.rate.max(floor(FLOOR));
+        let from = match is_standing {
+            // To cut a limit that does not bind would change nothing.
+            true => self.limit.map_or(demand, |limit| limit.min(1.25 * demand)),
+            false => self.limit?,
+        };
+        let off_target = 1.0 - signals.egress_delay.div_duration_f64(TARGET);
+        let haste = HASTE.1 * f64::from(self.clear.saturating_sub(HASTE.0));
+        let change = (GAIN * off_target + haste - loss).clamp(STEP.0, STEP.1);
+        let least = floor(if loss > 0.0 || self.has_overflowed { OVERFLOW_FLOOR } else { FLOOR });
+        let limit = least.max(from * (1.0 + change));
+        self.has_overflowed = limit < floor(FLOOR);
+        self.limit = (limit < SLACK * demand).then_some(limit);
         self.limit
-    }
-
-    fn decrease(&mut self, now: Instant, is_overflowing: bool, connections: usize) {
-        // One bad reading may be chance, and a cut takes a review or two to show.
-        let is_sure = self.limit.is_some() || self.clear.is_some_and(|reviews| reviews <= 5);
-        self.clear = Some(0);
-        if !is_sure || self.cut_at.is_some_and(|at| now < at + 2 * REVIEW) {
-            return;
-        }
-        self.cut_at = Some(now);
-        self.has_overflowed |= is_overflowing;
-        let (each, all) = if self.has_overflowed { OVERFLOW_FLOOR } else { FLOOR };
-        let from = self.limit.map_or(self.rate, |limit| limit.min(self.rate / CUT));
-        let cut = if is_overflowing { OVERFLOW_CUT } else { CUT };
-        self.limit = Some((from * cut).max(all).max(each * connections as f64));
-        // Retransmissions keep the queue full for a while, so a run of steep cuts goes too far.
-        self.threshold = match is_overflowing {
-            true if self.threshold > 0.0 => self.threshold,
-            true => from * cut,
-            false if self.queued < STANDING => 0.0,
-            false => self.threshold,
-        };
-    }
-
-    fn increase(&mut self, rate: f64) {
-        let Some((clear, limit)) = self.clear.zip(self.limit) else {
-            return (self.limit, self.has_overflowed, self.threshold) = (None, false, 0.0);
-        };
-        let growth = match rate > limit * CUT {
-            true if limit < self.threshold => FASTEST / 2.0,
-            true => FASTEST.min(CREEP * f64::from(clear)),
-            false => CREEP,
-        };
-        if limit >= self.threshold {
-            self.threshold = 0.0;
-        }
-        self.limit = Some(limit * (1.0 + growth));
     }
 }
 
-fn is_lossy(earlier: TcpCounters, later: TcpCounters) -> bool {
+/// The share of segments that were sent again between two readings, if phones' own links do not explain it.
+fn overflow((earlier, later): (TcpCounters, TcpCounters)) -> f64 {
     let lost = later.retransmitted.saturating_sub(earlier.retransmitted);
-    lost >= LOSS.1 && lost as f64 >= LOSS.0 * later.sent.saturating_sub(earlier.sent) as f64
+    let share = lost as f64 / later.sent.saturating_sub(earlier.sent).max(1) as f64;
+    if lost >= LOSS.1 && share >= LOSS.0 { share } else { 0.0 }
 }
 
 #[cfg(test)]
@@ -195,35 +165,47 @@ mod tests {
         }
     }
 
-    /// The least limit that results from this pattern of delays, with no loss.
-    fn least_limit(run_queue_wait: Duration, delays_ms: [u64; 5]) -> Option<f64> {
+    /// The limits of a minute in which 60,000 writes a second are wanted, with a delay for each
+    /// review and a share of segments that are sent again.
+    fn limits(delay_ms: impl Fn(u32) -> u64, loss: impl Fn(u32) -> f64) -> Vec<f64> {
         let (mut controller, start) = (Controller::default(), Instant::now());
-        let limits =
-            (0..100).zip(delays_ms.into_iter().cycle()).filter_map(|(review, delay_ms)| {
-                let (egress_delay, spent) =
-                    (Duration::from_millis(delay_ms), 2000 * u64::from(review));
-                let signals = Signals {
-                    egress_delay,
-                    run_queue_wait,
-                    spent,
-                    connections: 5000,
-                    is_stalled: false,
-                };
-                controller.review(start + REVIEW * review, signals, TcpCounters::default)
-            });
-        limits.reduce(f64::min)
+        let (mut limit, mut tcp) = (f64::INFINITY, TcpCounters::default());
+        Vec::from_iter((0..600).map(|review| {
+            let sent = limit.min(60_000.0) / 10.0;
+            tcp.sent += sent as u64;
+            tcp.retransmitted += (sent * loss(review)) as u64;
+            let egress_delay = Duration::from_millis(delay_ms(review));
+            let signals =
+                Signals { egress_delay, spent: tcp.sent, connections: 5000, is_stalled: false };
+            let now = start + REVIEW * review;
+            limit = controller.review(now, signals, || tcp).unwrap_or(f64::INFINITY);
+            limit
+        }))
+    }
+
+    fn least(limits: &[f64]) -> f64 {
+        limits.iter().copied().fold(f64::INFINITY, f64::min)
     }
 
     #[test]
     fn a_starved_machine_is_limited_only_by_a_queue_that_stands() {
-        assert!(least_limit(Duration::ZERO, [0, 9, 1, 40, 6]).is_some());
-        assert_eq!(least_limit(STARVED, [0, 9, 1, 40, 6]), None);
-        assert!(least_limit(STARVED, [9; 5]).is_some());
+        let jitter = |review| [0, 9, 1, 40, 6][review as usize % 5];
+        assert_eq!(least(&limits(jitter, |_| 0.0)), f64::INFINITY);
     }
 
     #[test]
-    fn delay_without_loss_does_not_take_the_limit_below_the_floor() {
-        assert_eq!(least_limit(Duration::ZERO, [80; 5]), Some(FLOOR.1));
+    fn delay_does_not_take_the_limit_below_the_floor_even_if_phones_lose_packets() {
+        assert_eq!(least(&limits(|_| 80, |_| 0.0)), FLOOR.1);
+        assert_eq!(least(&limits(|_| 80, |_| 0.03)), FLOOR.1);
+    }
+
+    /// The jitter is that of a VM whose link had room. It once held the limit near 5,000 for 20 s.
+    #[test]
+    fn the_limit_recovers_from_an_overflow_through_ordinary_jitter() {
+        let jitter = [0, 1, 0, 7, 5, 0, 0, 8, 0, 0, 1, 6, 4, 0, 1, 2, 0, 9, 0, 3];
+        let delay_ms = |review| if review < 10 { 40 } else { jitter[review as usize % 20] };
+        let limits = limits(delay_ms, |review| if review < 10 { 0.2 } else { 0.0 });
+        assert!(least(&limits) < 30_000.0 && least(&limits[100..]) >= 60_000.0);
     }
 
     #[test]
@@ -231,7 +213,7 @@ mod tests {
         let (mut controller, start) = (Controller::default(), Instant::now());
         let limits = Vec::from_iter((0..900).map(|review| {
             let (is_stalled, spent) = (review >= 10, 2000 * u64::from(review));
-            let egress_delay = if is_stalled { Duration::ZERO } else { CROWDED };
+            let egress_delay = if is_stalled { Duration::ZERO } else { 2 * TARGET };
             let signals = Signals { egress_delay, is_stalled, spent, ..Signals::default() };
             controller.review(start + REVIEW * review, signals, TcpCounters::default)
         }));

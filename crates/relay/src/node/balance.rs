@@ -6,20 +6,23 @@
 //!
 //! - **No herd.** A relay is sent only so many at each review, shared among all that would send any.
 //! - **No swinging.** Between being quick enough to take devices and slow enough to lose them is a
-//!   wide gap, as there is between fuller and emptier. One that was slow takes none for a while.
-//! - **No help, no move.** If all are slow, none welcomes a device, and nobody is referred.
+//!   wide gap, as there is between fuller and emptier. One that lost some for slowness takes none for a while.
+//! - **No help, no move.** If all are about as slow, nobody is referred.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use hawser_cluster::NodeId;
 
-/// A relay with this lag loses devices, and one with more than that takes none.
+/// A relay with the first lag loses devices to one with the second.
 const SLOW_MS: u32 = 40;
 const QUICK_MS: u32 = 20;
+/// It also loses them to one that is this many times as quick. Lags on full links vary by a factor
+/// of two or three from one second to the next.
+const QUICKER: u32 = 5;
 /// The lag is the median of the worst in each of this many reviews, so one pause does not count.
 const REVIEWS: usize = 5;
-/// How long a relay that has been slow takes no devices.
+/// How long a relay that has been slower than another takes no devices.
 const WARY: Duration = Duration::from_secs(30);
 /// A relay is much fuller than another if it has a quarter more devices, and this many besides.
 const FEW: u32 = 64;
@@ -51,10 +54,15 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    fn is_slower_than(self, other: Self) -> bool {
+        self.lag_ms >= SLOW_MS && other.lag_ms <= QUICK_MS.max(self.lag_ms / QUICKER)
+    }
+
     /// The pace at which it should send devices to `other`, if at all.
     fn pace_to(self, other: Self) -> Option<f64> {
         match other.welcomes && self.devices > 0 {
-            true if self.lag_ms >= SLOW_MS => Some(FOR_SLOWNESS),
+            true if self.is_slower_than(other) => Some(FOR_SLOWNESS),
+            true if other.lag_ms > QUICK_MS => None,
             true if self.devices.saturating_sub(other.devices) > other.devices / 4 + FEW => {
                 Some(FOR_FULLNESS)
             }
@@ -94,9 +102,8 @@ impl Balance {
         }
         let mut lags = Vec::from(self.lags.clone());
         let lag_ms = lags.select_nth_unstable(REVIEWS / 2).1.as_millis() as u32;
-        self.slow_at = (lag_ms >= SLOW_MS).then_some(now).or(self.slow_at);
         let wary = self.slow_at.is_some_and(|at| now < at + WARY);
-        let welcomes = serving && !wary && lag_ms <= QUICK_MS && devices < limit - limit / 10;
+        let welcomes = serving && !wary && devices < limit - limit / 25;
         Some(Report { devices: devices as u32, lag_ms, welcomes })
     }
 
@@ -107,6 +114,9 @@ impl Balance {
         let mean = all.iter().map(|it| f64::from(it.devices)).sum::<f64>() / all.len() as f64;
         let scale = mean.min(own.devices.into());
         let takers = all.iter().filter(|it| own.pace_to(**it).is_some()).count();
+        if all.iter().any(|it| it.welcomes && own.is_slower_than(*it)) {
+            self.slow_at = Some(now);
+        }
         let referral = |(node, (_, other)): (&NodeId, &(Instant, Report))| {
             let givers = all.iter().filter(|it| it.pace_to(*other).is_some()).count();
             self.owed += own.pace_to(*other)? * scale / takers.max(givers) as f64;

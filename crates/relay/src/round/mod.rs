@@ -38,11 +38,6 @@ pub trait Machine {
     /// difference is what that request cost.
     fn instant(&mut self) -> Instant;
 
-    /// The mean time for which the thread has lately waited for a processor.
-    fn run_queue_wait(&mut self, _now: Instant) -> Duration {
-        Duration::ZERO
-    }
-
     /// The machine's totals of TCP segments.
     fn tcp_counters(&mut self) -> TcpCounters {
         TcpCounters::default()
@@ -131,8 +126,7 @@ impl Round {
     ) {
         let egress_delay = node.cluster().egress_delay();
         let is_stalled = node.cluster().stall().is_some();
-        let run_queue_wait = machine.run_queue_wait(now);
-        let signals = Signals { is_stalled, egress_delay, run_queue_wait, spent, connections };
+        let signals = Signals { is_stalled, egress_delay, spent, connections };
         let limit = self.controller.review(now, signals, || machine.tcp_counters());
         backpressure.set_write_limit(limit);
         if let Some(limit) = self.balanced {

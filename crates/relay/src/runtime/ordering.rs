@@ -10,7 +10,7 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::check::NO_SPARE_NODE;
 use super::error::RelayError;
-use super::kernel::{Starvation, tcp_counters};
+use super::kernel::tcp_counters;
 use super::shared::{GatewayMail, Shared, now};
 use super::workers::Workers;
 use crate::flow::TcpCounters;
@@ -30,16 +30,11 @@ const BRISK: Duration = Duration::from_millis(5);
 const STARTING_POLL: Duration = Duration::from_millis(2);
 
 /// The real clock and kernel.
-#[derive(Default)]
-struct Host(Starvation);
+struct Host;
 
 impl Machine for Host {
     fn instant(&mut self) -> Instant {
         Instant::now()
-    }
-
-    fn run_queue_wait(&mut self, now: Instant) -> Duration {
-        self.0.usual_wait(now)
     }
 
     fn tcp_counters(&mut self) -> TcpCounters {
@@ -63,7 +58,7 @@ pub(super) fn run(
 ) -> Result<(), RelayError> {
     let (mut mail, mut round) = (Vec::new(), Round::new(balanced));
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
-    let (mut began, mut host, mut leaving_since) = (Instant::now(), Host::default(), None);
+    let (mut began, mut host, mut leaving_since) = (Instant::now(), Host, None);
     let (mut starting, mut permit) = (true, Some(permit));
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
     {

@@ -62,10 +62,18 @@ fn the_one_quick_relay_is_not_made_slow_or_full_by_all_the_others() {
 }
 
 #[test]
-fn nothing_moves_when_all_are_slow_or_when_they_differ_by_chance() {
-    for (devices, capacity) in [([9000, 4000, 3000], 1000), ([4400, 4000, 3600], 20_000)] {
+fn nothing_moves_when_all_are_about_as_slow_or_when_they_differ_by_chance() {
+    for (devices, capacity) in [([5000, 4000, 3000], 1000), ([4400, 4000, 3600], 20_000)] {
         assert!(play(devices, [capacity; 3]).iter().all(|it| *it == devices));
     }
+}
+
+#[test]
+fn among_relays_that_are_all_late_one_that_is_far_later_loses_devices() {
+    let course = play([4000; 5], [400, 2000, 2000, 2000, 2000]);
+    // With 2,010 devices, its lag is five times the others'.
+    assert!((1700..2020).contains(&course[80][0]), "{:?}", course[80]);
+    assert_eq!(course[80], course[1199]);
 }
 
 #[test]

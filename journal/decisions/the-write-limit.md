@@ -1,0 +1,55 @@
+# The write limit follows the mean queueing delay
+
+## The problem
+
+At the peak, relays held themselves to 13,000 writes a second on VMs whose links carry 71,000 for a bare program, and tripling the load cut their writes.
+
+**The question for separate machines.** Our model of those links on one machine was fitted to that very run, so it could not say how much a real one carries, or what its heartbeats show as it fills.
+
+So we played `peak-short.toml --scale 4.444` on nine eight-core VMs, with fifteen more for phones. Each relay had a peak relay's 15,000 connections and 76,000 live deliveries a second. A ring of bare TCP
+added 45 MB/s each way, for the rest of the peak's log. The drains were cut short, so these runs have waits and no verdict. Each is one run, and the VMs differed in speed by up to a factor of two.
+
+## What a link carries
+
+Fixed limits took turns of 10 s (`eb7b3962`). These are means over the relays, from the first cycle. Each step inherits the last one's backlog.
+
+| Limit | Writes/s | Packets dropped/s | Posts refused/s | Wait p50 | Wait p99 |
+|---|---|---|---|---|---|
+| 25,000 | 24,000 | 4 | 99 | 0.46 s | 1.6 s |
+| 35,000 | 33,000 | 90 | 238 | 0.39 s | 2.1 s |
+| 45,000 | 35,000 | 2,300 | 900 | 0.79 s | 10 s |
+| 55,000 | 36,000 | 6,300 | 2,200 | 1.2 s | 18 s |
+| None | 37,000 | 10,900 | 3,900 | 3.7 s | 19 s |
+
+- **The limit pays.** Without one, the log's packets are dropped too, only two thirds of the sends are logged, and pings and dials multiply. So this loop stays.
+- **No fixed limit will do.** One relay overflowed at 35,000, and another made 70,000.
+- **A link with room is noisy.** About a tenth of heartbeats were 4 ms late or more, singly or in pairs. A full link had 20 to 40 ms for many in a row. The *mean* told them apart: 1 to 3 ms with room, and 4 to 8 at the edge.
+
+## Why the old controller cut useful work
+
+It cut by 8% for any reading of 4 ms, and needed thirteen clear readings in a row to win that back. After an overflow it also kept its lowest floor. One relay dropped 750 packets as the load began, fell to 3,200 writes a second,
+and stayed below 7,000 for over 20 s, with no loss and a mean delay of 2 ms. It held records for 3.5 s. Its region's excess p99 was 15 s, and the other two regions' was 0.4 s.
+
+## Options
+
+In `064bad70` the old controller took turns of 15 s with an integrator on three signals, twice in each of two runs. The cells are the mean time for which gateways held a record in each turn, and the packets that a relay dropped a second.
+
+| Controller | Held, ms: BBR | Held, ms: CUBIC | Dropped, BBR | Dropped, CUBIC |
+|---|---|---|---|---|
+| Old | 279, 315 | 363, 176 | 261, 156 | 27, 171 |
+| **Outward delay, quickest eighth of peers, 4 ms** | **170, 140** | **121, 91** | 1,202, 1,026 | 442, 436 |
+| Round trip, quickest quarter, 8 ms | 216, 181 | 219, 139 | 812, 410 | 137, 208 |
+| Round trip, median, 14 ms | 240, 174 | 168, 149 | 710, 955 | 550, 97 |
+
+We took the second. It halves the wait, and **it drops more: 1 to 2% of packets, against 0.1 to 0.6%.** Much of that was on lightly loaded VMs, which we suppose were paused by their hosts.
+
+What shipped differs from the trial in three ways. It begins after three late readings and not two, it does not pull a limit that nearly binds down to the present rate, and loss of over 5% in a standing queue is taken off the limit.
+Slow start, the gap between cuts and the reading of the thread's wait for a processor are gone.
+
+**Peers' sockets ask for CUBIC.** Between the same VMs, the p99 of heartbeats' queueing on a path was mostly 50 to 320 ms with the hosts' BBR, and 35 to 120 ms with CUBIC.
+
+## Wrong guesses
+
+- **That the way in fills unseen.** A slow relay fell behind with no outward delay, so we measured both ways. The least inward delay over a relay's peers was 2 ms at the median and under 10 at p99, on every relay.
+  The queue was on one *pair* of VMs, which carried both the ring and a leader's log. So the ring overstated that pair's load, and replication should spread its bytes over pairs.
+- **That a tunnel at 80% is nearly full.** It was 67% busy at 26,000 packets a second, and on another VM 94% at 160,000. It batches as it fills.
