@@ -19,6 +19,7 @@ mod requests;
 mod restored;
 mod send;
 mod session;
+mod storage;
 mod targets;
 mod text;
 mod verify;
@@ -71,6 +72,7 @@ pub(crate) enum Enrolled {
     /// Take back one of your messages, and have every member erase it
     Delete(messages::Target),
     Disappear(preferences::Disappear),
+    Storage(storage::Args),
     /// Stay connected, and print a line and ring the bell for each unread message in any group
     ///
     /// It begins with those that it has not told of before. A muted group tells only of mentions.
@@ -173,6 +175,7 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Edit(args) => messages::edit(args, session).await,
         Enrolled::Delete(target) => messages::delete(target, session).await,
         Enrolled::Disappear(args) => preferences::disappear(args, session).await,
+        Enrolled::Storage(args) => storage::run(args, session).await,
         Enrolled::Notify => preferences::notify(session).await,
         Enrolled::Mute(which) => preferences::mute(which.find(session).await?, true, session).await,
         Enrolled::Unmute(which) => {

@@ -370,7 +370,14 @@ impl Conversation {
                     said.sources.into_iter().for_each(|it| self.erase(it, BLANK));
                 }
                 // It says how something that the user asked for ended, which may be waited for.
-                Body::Notice(Kind::Failed { .. } | Kind::Partial { .. } | Kind::Unknown { .. }) => {
+                Body::Notice(
+                    mut kind @ (Kind::Failed { .. } | Kind::Partial { .. } | Kind::Unknown { .. }),
+                ) => {
+                    // Nothing would be left here to erase its words when their time is up.
+                    if let Some(source) = self.unsent.remove(&position) {
+                        unsent(&mut kind).and_then(Option::take);
+                        self.erase(source, kind);
+                    }
                 }
                 Body::Notice(_) => self.erase(Source { position, time_ms, ends: None }, BLANK),
             }
@@ -460,7 +467,7 @@ pub(crate) fn amended_record(entry: &Entry) -> Option<u64> {
 }
 
 /// What stands in for an entry of which nothing is left.
-const BLANK: Kind = Kind::Done { epoch: None };
+pub(crate) const BLANK: Kind = Kind::Done { epoch: None };
 
 /// The timer of a message that arrived at its entry's time.
 fn dated_timer(source: Source, text: &Text) -> Option<Timer> {

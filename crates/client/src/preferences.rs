@@ -35,6 +35,15 @@ pub struct Unread {
     pub mentioned: bool,
 }
 
+impl std::iter::Sum for Unread {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, it| Self {
+            count: sum.count + it.count,
+            mentioned: sum.mentioned || it.mentioned,
+        })
+    }
+}
+
 /// A message that is worth a notification.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Alert {

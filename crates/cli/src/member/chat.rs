@@ -57,7 +57,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let look = |it: hawser_client::GroupView| {
         (text::title(it), it.unsent().map(|(id, _)| (Operation::Message(id), "")).collect())
     };
-    client.conversation(group).await?;
+    client.erase_expired_in(group).await?;
     let end = client.newest().await?;
     // It marks all as read, so it leaves out nothing that is unread.
     let start =

@@ -68,9 +68,10 @@ pub(crate) struct Save {
 pub(super) async fn save(Save { which, number, to }: Save, session: &Session) -> Result<()> {
     let (group, client) = (which.find(session).await?, &session.client);
     session.freshen().await?;
-    let conversation = client.conversation(group).await?;
-    let position = conversation.message(number).map(|item| item.position);
-    let Some((position, file)) = position.and_then(|at| Some((at, conversation.file(at)?))) else {
+    client.erase_expired_in(group).await?;
+    let item = client.message(group, number).await?;
+    let file = item.as_ref().and_then(|it| Some((it.position, it.said()?.file.as_deref()?)));
+    let Some((position, file)) = file else {
         return Err(usage(format!("there is no file in a message #{number} on this device")));
     };
     // The time allowed is for the relays, not for this device's own disk.

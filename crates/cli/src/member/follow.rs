@@ -1,16 +1,13 @@
 //! Following a group's timeline, without the words that were gone before they could be shown.
 //!
-//! The timeline has a message's words until it is folded. So a backlog is held back until all of it
-//! has come, and folded first if it may hold a message that was deleted or has disappeared.
+//! A backlog is held back until all of it has come, since its end may delete what its start says.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
 
 use hawser_client::native::{CatchUp, Client, Error};
-use hawser_client::timeline::{Entry, Kind, Position};
+use hawser_client::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::Payload;
-use hawser_protocol::wire::payload::Kind as Says;
 use tokio::time::timeout;
 
 use super::session::{SHORT_TIMEOUT, Session};
@@ -30,17 +27,17 @@ pub(super) struct Follower {
 struct Cursor {
     client: Client,
     group: GroupId,
-    /// Until the first check, entries may have been on the device long enough to have expired.
+    /// Until the first page, entries may have been on the device long enough to have expired.
     may_be_old: bool,
-    /// The last entry that has been fetched, and the last that has been checked for gone words.
+    /// The last entry that has been fetched, and the last that no backlog holds back.
     fetched: Position,
-    checked: Position,
+    end: Position,
 }
 
 impl Follower {
     pub(super) fn new(session: &Session, group: GroupId, after: Position) -> Self {
         let client = session.client.clone();
-        let cursor = Cursor { client, group, may_be_old: true, fetched: after, checked: after };
+        let cursor = Cursor { client, group, may_be_old: true, fetched: after, end: after };
         let connecting = connect(session, CatchUp::Group(group));
         let first = async move {
             connecting.await;
@@ -81,38 +78,16 @@ impl Cursor {
     }
 
     async fn next_page(&mut self) -> Result<Page, Error> {
-        if self.fetched == self.checked {
-            let end = self.client.caught_up_past(Some(self.group), self.checked).await?;
-            self.check(end).await?;
+        if self.fetched == self.end {
+            let end = self.client.caught_up_past(Some(self.group), self.end).await?;
+            if std::mem::take(&mut self.may_be_old) {
+                self.client.erase_expired_in(self.group).await?;
+            }
+            self.end = end;
         }
         let mut page = self.client.entries_after(Some(self.group), self.fetched, PAGE).await?;
-        page.retain(|(position, _)| *position <= self.checked);
-        self.fetched = page.last().map_or(self.checked, |(position, _)| *position);
+        page.retain(|(position, _)| *position <= self.end);
+        self.fetched = page.last().map_or(self.end, |(position, _)| *position);
         Ok(page.into())
-    }
-
-    /// Erases what is gone from the entries up to a position.
-    async fn check(&mut self, end: Position) -> Result<(), Error> {
-        let may_be_old = std::mem::take(&mut self.may_be_old);
-        let mut must_fold = false;
-        while self.checked < end {
-            let page = self.client.entries_after(Some(self.group), self.checked, PAGE).await?;
-            must_fold |= page.iter().any(|(_, entry)| may_erase(entry, may_be_old));
-            self.checked = page.last().map_or(end, |(position, _)| end.min(*position));
-        }
-        if must_fold {
-            self.client.conversation(self.group).await?;
-        }
-        Ok(())
-    }
-}
-
-/// Whether folding this entry may erase words. An edit may be of a message that is gone.
-fn may_erase(entry: &Entry, may_be_old: bool) -> bool {
-    let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else { return false };
-    match Payload::parse(&message.payload).and_then(|it| it.kind) {
-        Some(Says::Text(text)) => may_be_old && text.lifetime_s != 0,
-        Some(Says::Edit(_) | Says::Deletion(_)) => true,
-        Some(Says::Reaction(_)) | None => false,
     }
 }

@@ -1,15 +1,24 @@
 //! Finding messages, and reacting to, editing and deleting them.
 
+use std::io::{IsTerminal, stdout};
+use std::pin::pin;
+use std::time::Duration;
+
 use anyhow::Result;
 use hawser_client::conversation::{EMOJI_BYTES, Item};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::groups::Which;
+use super::json as shape;
 use super::session::Session;
-use super::{json as shape, text};
+use super::text::{self, DIM};
 use crate::exit::usage;
+
+/// After this long, a search shows a person what it has found so far.
+const SLOW_SEARCH: Duration = Duration::from_millis(200);
 
 /// Find messages on this device, as they now read, with their numbers and reactions
 #[derive(clap::Args)]
@@ -24,24 +33,61 @@ pub(crate) struct Search {
     /// How many of the latest to show
     #[arg(short = 'n', long, value_name = "COUNT", default_value_t = 30)]
     last: usize,
+    /// Print each as soon as it is found, from the newest back. On a terminal, a long search does so anyway
+    // This gives a script its first hits without waiting for the rest. It is off because scripts rely
+    // on the oldest coming first. Give it to search a long history for a rare word. See
+    // journal/decisions/messages-have-a-sealed-index.md.
+    #[arg(long)]
+    newest_first: bool,
 }
 
 pub(super) async fn search(args: Search, session: &Session) -> Result<()> {
     let (group, client) = (args.which.find(session).await?, &session.client);
     session.freshen().await?;
     let me = client.inspect(|device| device.person().to_owned()).await?;
-    let conversation = client.conversation(group).await?;
-    let items: Vec<_> = match args.words.is_empty() {
-        true => conversation.items().iter().rev().collect(),
-        false => conversation.search(&args.words.join(" ")).collect(),
-    };
-    let found = items.into_iter().filter_map(|item| Some((item, item.said()?)));
-    let found = found.filter(|(_, said)| !args.mentions || said.mentions(&me));
-    let found = Vec::from_iter(found.take(args.last));
-    for &(&Item { time_ms, .. }, said) in found.iter().rev() {
+    client.erase_expired_in(group).await?;
+    let words = (!args.words.is_empty()).then(|| args.words.join(" "));
+    let (mut search, mut found, mut left) =
+        (client.search(group, words.as_deref()), Vec::new(), args.last);
+    let is_watched = !session.options.json && stdout().is_terminal();
+    let (mut slow, mut streams) = (pin!(sleep(SLOW_SEARCH)), args.newest_first);
+    while left > 0 {
+        tokio::select! {
+            biased;
+            item = search.next() => {
+                let Some(item) = item? else { break };
+                if !args.mentions || item.said().is_some_and(|it| it.mentions(&me)) {
+                    found.push(item);
+                    left -= 1;
+                }
+            }
+            // The search has given all that it had at hand.
+            () = async {}, if streams && !found.is_empty() => print(group, found.drain(..), session).await?,
+            () = &mut slow, if is_watched && !streams => {
+                print(group, found.drain(..).rev(), session).await?;
+                session.options.say_aside(format!("{DIM}Looking further back...{DIM:#}"))?;
+                streams = true;
+            }
+        }
+    }
+    if !streams {
+        found.reverse();
+    }
+    print(group, found.into_iter(), session).await
+}
+
+/// Prints messages, and starts the lifetimes of those that were printed.
+async fn print(
+    group: GroupId,
+    mut items: impl Iterator<Item = Item>,
+    session: &Session,
+) -> Result<()> {
+    let mut shown = Vec::new();
+    let printed = items.try_for_each(|item| {
+        let Some(said) = item.said() else { return Ok(()) };
         let object = json!({
             "record": said.record,
-            "time_ms": time_ms,
+            "time_ms": item.time_ms,
             "sender": shape::peer(&said.sender),
             "text": said.text(),
             "file": said.file.as_deref().map(shape::file),
@@ -49,9 +95,12 @@ pub(super) async fn search(args: Search, session: &Session) -> Result<()> {
             "reply_to": said.reply_to,
             "reactions": said.reactions,
         });
-        session.say(object, text::said(time_ms, said))?;
-    }
-    Ok(client.mark_shown(group, found.iter().map(|(it, _)| it.position..=it.position)).await?)
+        session.say(object, text::said(item.time_ms, said))?;
+        shown.extend(said.is_unshown().then_some(item.position..=item.position));
+        Ok(())
+    });
+    session.client.mark_shown(group, shown).await?;
+    printed
 }
 
 #[derive(clap::Args)]
@@ -68,8 +117,9 @@ impl Target {
         let (group, client) = (self.which.find(session).await?, &session.client);
         session.freshen().await?;
         let me = client.inspect(|device| device.person().to_owned()).await?;
-        let (conversation, number) = (client.conversation(group).await?, self.number);
-        match conversation.message(number).and_then(Item::said).filter(|it| it.text().is_some()) {
+        client.erase_expired_in(group).await?;
+        let (item, number) = (client.message(group, self.number).await?, self.number);
+        match item.as_ref().and_then(Item::said).filter(|it| it.text().is_some()) {
             None => Err(usage(format!("there is no message #{number} on this device"))),
             Some(said) if own && said.sender.person != me => {
                 Err(usage(format!("message #{number} is not yours")))
@@ -113,8 +163,7 @@ pub(super) async fn edit(Edit { target, text }: Edit, session: &Session) -> Resu
 
 pub(super) async fn delete(target: Target, session: &Session) -> Result<()> {
     let group = target.check(true, session).await?;
-    post(group, Payload::deletion(target.number), session).await?;
-    Ok(session.client.conversation(group).await.map(drop)?)
+    post(group, Payload::deletion(target.number), session).await
 }
 
 async fn post(group: GroupId, payload: Payload, session: &Session) -> Result<()> {

@@ -1,7 +1,5 @@
 //! `hawser read`.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use hawser_client::GroupView;
 use hawser_client::native::{Client, Error, Preference};
@@ -48,9 +46,8 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         session.freshen().await?;
     }
     session.warn(group).await?;
-    // What was deleted or has disappeared must not be printed.
     let end = client.newest().await?;
-    let conversation = client.conversation(group).await?;
+    client.erase_expired_in(group).await?;
     let read = client.preferences(group).await?.read;
     let position = match args {
         Args { all: true, .. } => 0,
@@ -58,22 +55,20 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         Args { after: Some(position), .. } => position,
         Args { last, .. } => back(client, group, end, last).await?,
     };
-    let me = client.inspect(|device| device.person().to_owned()).await?;
-    let [unread, to_print] =
-        [read, read.max(position)].map(|it| conversation.unread(it, &me).count());
-    let left_out = conversation.items().iter().take_while(|item| item.position <= position);
-    let unshown = BTreeMap::from_iter(left_out.filter_map(|item| {
-        Some((item.said().filter(|said| said.is_unshown())?.record?, item.position))
-    }));
-    drop(conversation);
-    let skipped = unread - to_print;
+    let skipped = client.unread_in(group, read + 1..=position).await?.count;
     if skipped > 0 && args.after.is_none() {
         let skipped = text::count(skipped, "earlier unread message");
         eprintln!("hawser: this leaves out {skipped}, which --new shows");
     }
     let moves_mark = skipped == 0 && position <= end;
-    let mut printer =
-        Printer { session, group, marked: position, printed: position, moves_mark, unshown };
+    let mut printer = Printer {
+        session,
+        group,
+        marked: position,
+        printed: position,
+        moves_mark,
+        start: position,
+    };
     if args.follow {
         let mut reader = Follower::new(session, group, position);
         loop {
@@ -107,8 +102,8 @@ struct Printer<'a> {
     printed: Position,
     /// The read mark must not pass an unread message that was left out.
     moves_mark: bool,
-    /// The unshown disappearing messages that were left out, by record. An edit shows one's words.
-    unshown: BTreeMap<u64, Position>,
+    /// The entries up to here were left out.
+    start: Position,
 }
 
 impl Printer<'_> {
@@ -121,10 +116,14 @@ impl Printer<'_> {
             return Err(error);
         }
         self.printed = position;
-        if !self.unshown.is_empty()
-            && let Some(edited) = edited_record(entry).and_then(|it| self.unshown.remove(&it))
+        // An edit shows the words of a disappearing message that was left out.
+        if self.start > 0
+            && let Some(record) = edited_record(entry)
+            && let Some(item) = self.session.client.message(self.group, record).await?
+            && item.position <= self.start
+            && item.said().is_some_and(|it| it.is_unshown())
         {
-            self.session.client.mark_shown(self.group, [edited..=edited]).await?;
+            self.session.client.mark_shown(self.group, [item.position..=item.position]).await?;
         }
         Ok(())
     }

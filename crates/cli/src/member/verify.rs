@@ -78,7 +78,9 @@ async fn earlier(client: &Client, group: GroupId, wanted: u64) -> Result<[u8; 32
     loop {
         let page = client.entries_before(Some(group), before, PAGE).await?;
         let Some((first, _)) = page.first() else {
-            return Err(usage(format!("this device has not been in epoch {wanted}")));
+            return Err(usage(format!(
+                "this device has not been in epoch {wanted}, or no longer stores it"
+            )));
         };
         before = *first;
         for (_, entry) in page {

@@ -176,3 +176,26 @@ fn a_message_that_is_printed_before_its_pipe_closes_begins_to_disappear() {
     assert_eq!(bram.ok(&["search", "Quay", "secret"]).len(), 0);
     assert_eq!(bram.ok(&["groups"])[0]["unread"], 100);
 }
+
+#[test]
+fn a_storage_limit_leaves_a_gap_for_a_reader_below_the_cut() {
+    let fleet = Fleet::start(1, "[limits]\nrequest_kib_per_s = 999999");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    bram.ok(&["create", "Quay", "ada"]);
+    bram.fails(&["storage", "--limit=500"], 2, "at least 1MB");
+    assert_eq!(bram.ok(&["storage", "--limit=1MB"])[0]["limit_bytes"], 1_000_000);
+    bram.ok(&["send", "Quay", "--once=key", "the start"]);
+    crate::backlogs::fill(&ada, "Quay", 400, 4000);
+    for words in ["the last but one", "the last"] {
+        ada.ok(&["send", "Quay", words]);
+    }
+
+    let left = bram.ok(&["read", "Quay", "--after=10"]);
+    assert_eq!((&left[0]["kind"], &left[1]["kind"]), (&"gap".into(), &"message".into()));
+    assert_eq!(bram.ok(&["read", "Quay", "--after", &left[0]["position"].to_string()]), left[1..]);
+    assert!(bram.ok(&["storage"])[0]["used_bytes"].as_u64().unwrap() <= 1_000_000);
+    bram.ok(&["send", "Quay", "--once=key", "the start"]);
+    let found = bram.ok(&["search", "Quay", "the", "--newest-first"]);
+    assert!(found.iter().map(|it| &it["text"]).eq(["the last", "the last but one"]));
+    assert!(bram.ok(&["storage", "--limit=none"])[0]["limit_bytes"].is_null());
+}

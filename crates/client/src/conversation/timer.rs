@@ -77,6 +77,17 @@ impl Timer {
         self.unshown_s.is_some()
     }
 
+    /// One that has started, and runs out at this time.
+    #[cfg(feature = "native")]
+    pub(crate) fn until(expires_ms: u64) -> Self {
+        Self { expires_ms, unshown_s: None }
+    }
+
+    /// When it runs out. Showing its message for the first time brings that forward.
+    pub fn expires_ms(self) -> u64 {
+        self.expires_ms
+    }
+
     /// `None` for a lifetime of 0, which means for good.
     pub(crate) fn unshown(lifetime_s: u32, arrived_ms: u64) -> Option<Self> {
         let expires_ms = after(arrived_ms, lifetime_s).saturating_add(UNSHOWN_MS);

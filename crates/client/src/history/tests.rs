@@ -93,22 +93,22 @@ impl Driver {
     }
 }
 
-fn message(person: &str, record: u64, payload: Payload) -> Kind {
+pub(crate) fn message(person: &str, record: u64, payload: Payload) -> Kind {
     let account = AccountId::from_seed(person, &[]);
     let sender = Peer { device: DeviceId::default(), account, person: person.into() };
     let (record, payload) = (Some(record), payload.to_bytes());
     Kind::Message(Message { sender, record, epoch: Some(0), payload })
 }
 
-fn text(body: String, lifetime_s: u32) -> Payload {
+pub(crate) fn text(body: String, lifetime_s: u32) -> Payload {
     Text { body, lifetime_s, ..Text::default() }.into()
 }
 
-fn entry(group: GroupId, time_ms: u64, kind: Kind) -> Entry {
+pub(crate) fn entry(group: GroupId, time_ms: u64, kind: Kind) -> Entry {
     Entry { group, time_ms, ends: None, kind }
 }
 
-fn random_kind(rng: &mut DeviceRng, record: u64) -> Kind {
+pub(crate) fn random_kind(rng: &mut DeviceRng, record: u64) -> Kind {
     let (person, earlier) = ([ME, "eve", "eve"][rng.below(3) as usize], rng.below(record));
     let mention = if rng.below(60) == 0 { "@ada" } else { "" };
     let padding = "x".repeat([0, 0, 0, 100, 3000][rng.below(5) as usize]);

@@ -6,11 +6,11 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, payload};
 
 use super::handle::Handle;
-use super::store::{End, Store};
+use super::store::{Amendments, End, Messages, Store};
 use super::{Error, preferences, reader};
 use crate::conversation::{Conversation, amended_record, mentions};
 use crate::preferences::{Alert, GroupPreferences};
-use crate::timeline::{Entry, Kind, Position};
+use crate::timeline::{Entry, Position};
 
 /// Yields alerts in the timeline's order, by each group's preferences at the time. Like a
 /// [`Reader`](super::Reader) it waits for the whole of a backlog, and it tells of each message as
@@ -18,22 +18,16 @@ use crate::timeline::{Entry, Kind, Position};
 pub struct Alerts {
     handle: Handle,
     me: String,
-    /// Alerts have been made up to `after`, and changes looked for up to `scanned`, of the entries
-    /// up to `end`.
+    /// Alerts have been made up to `after`, of the entries from just after `began` up to `end`.
     after: Position,
-    scanned: Position,
-    end: Position,
-    /// Where those entries began.
     began: Position,
-    /// The changes among those entries, by the record that each is about.
-    changes: BTreeMap<(GroupId, u64), Vec<(Position, Entry)>>,
+    end: Position,
     due: VecDeque<(GroupId, Alert)>,
 }
 
 impl Alerts {
     pub(super) fn new(handle: Handle, me: String, after: Position) -> Self {
-        let (changes, due) = Default::default();
-        Self { handle, me, after, scanned: after, end: after, began: after, changes, due }
+        Self { handle, me, after, end: after, began: after, due: VecDeque::new() }
     }
 
     /// The next alert. Dropping the future loses none, so it can be used in `select!`.
@@ -41,101 +35,90 @@ impl Alerts {
         loop {
             if let Some(alert) = self.due.pop_front() {
                 return Ok(alert);
-            } else if self.scanned < self.end {
-                self.scan_page().await?;
             } else if self.after < self.end {
                 self.alert_page().await?;
             } else {
-                self.changes.clear();
                 self.began = self.end;
                 self.end = reader::caught_up_past(&self.handle, None, self.end).await?;
             }
         }
     }
 
-    async fn scan_page(&mut self) -> Result<(), Error> {
-        let page = reader::page(&self.handle, None, self.scanned, self.end).await?;
-        self.scanned = page.last().map_or(self.end, |(position, _)| *position);
-        for (position, entry) in page {
-            if let Some(record) = amended_record(&entry) {
-                self.changes.entry((entry.group, record)).or_default().push((position, entry));
-            }
-        }
-        Ok(())
-    }
-
     async fn alert_page(&mut self) -> Result<(), Error> {
-        let page = reader::page(&self.handle, None, self.after, self.end).await?;
-        let groups = BTreeSet::from_iter(page.iter().map(|(_, entry)| entry.group));
-        let load = move |store: &Store| {
-            groups.into_iter().map(|group| Ok((group, preferences::load(store, group)?))).collect()
+        let (me, began, after, end) = (self.me.clone(), self.began, self.after, self.end);
+        let read = move |store: &Store| {
+            store.messages(|messages| {
+                let page = store.entries(None, after + 1..end + 1, End::Oldest, reader::PAGE)?;
+                let (last, mut alerts) = (page.last().map_or(end, |it| it.0), Vec::new());
+                let groups = BTreeSet::from_iter(page.iter().map(|(_, entry)| entry.group));
+                let load = |group| Ok((group, preferences::load(store, group)?));
+                let preferences =
+                    groups.into_iter().map(load).collect::<Result<BTreeMap<_, _>, Error>>()?;
+                for (position, entry) in page {
+                    let (group, preferences) = (entry.group, preferences[&entry.group]);
+                    let alert = match mentioning_edit(&entry, &me) {
+                        _ if position <= preferences.read => None,
+                        Some(record) => added_mention(messages, group, record, &me, began)?
+                            .filter(|it| it.position == position),
+                        None => new_message(messages, position, entry)?
+                            .and_then(|it| preferences.alerts(&it, 0, &me).next()),
+                    };
+                    alerts.extend(alert.map(|alert| (group, alert)));
+                }
+                Ok((last, alerts.into()))
+            })
         };
-        let preferences: BTreeMap<GroupId, GroupPreferences> = self.handle.read(load).await?;
-        let edits = page.iter().filter_map(|(_, entry)| mentioning_edit(entry, &self.me));
-        let (edits, me, began, end) = (edits.collect(), self.me.clone(), self.began, self.end);
-        let find = move |store: &Store| added_mentions(store, &edits, &me, began, end);
-        let mut added = self.handle.read(find).await?;
-        self.after = page.last().map_or(self.end, |(position, _)| *position);
-        for (position, entry) in page {
-            let alert =
-                added.remove(&position).filter(|_| position > preferences[&entry.group].read);
-            self.due.extend(alert.map(|alert| (entry.group, alert)));
-            let Some(message) = entry.incoming() else { continue };
-            let (group, mut conversation) = (entry.group, Conversation::new(entry.group));
-            let changes = message.record.and_then(|record| self.changes.remove(&(group, record)));
-            conversation.push(position, entry);
-            for (position, change) in changes.unwrap_or_default() {
-                conversation.push(position, change);
-            }
-            let alerts = preferences[&group].alerts(&conversation, 0, &self.me);
-            self.due.extend(alerts.map(|alert| (group, alert)));
-        }
+        (self.after, self.due) = self.handle.read(read).await?;
         Ok(())
     }
 }
 
-/// The message that this entry edits, if the new words mention `me`.
-fn mentioning_edit(entry: &Entry, me: &str) -> Option<(GroupId, u64)> {
+/// This entry with its last edit, if it is another device's message.
+fn new_message(
+    messages: &mut Messages,
+    position: Position,
+    entry: Entry,
+) -> Result<Option<Conversation>, Error> {
+    let Some(message) = entry.incoming().filter(|_| amended_record(&entry).is_none()) else {
+        return Ok(None);
+    };
+    let mut conversation = Conversation::new(entry.group);
+    let entries = match message.record {
+        Some(record) => messages.entries_about(entry.group, record, Amendments::LastEdit)?,
+        None => [(position, entry)].into(),
+    };
+    for (position, entry) in entries {
+        conversation.push(position, entry);
+    }
+    Ok(Some(conversation))
+}
+
+/// The record of the message that this entry edits, if the new words may mention `me`.
+fn mentioning_edit(entry: &Entry, me: &str) -> Option<u64> {
     match Payload::parse(&entry.incoming()?.payload)?.kind? {
-        payload::Kind::Edit(edit) if mentions(&edit.body, me) => Some((entry.group, edit.record)),
+        payload::Kind::Edit(edit) if mentions(&edit.body, me) => Some(edit.record),
         _ => None,
     }
 }
 
-/// An alert for each of these messages that is no later than `began`, and to which an edit has
-/// added a mention, by that edit's position. The store has no index of records, so this reads their
-/// groups' timelines.
-fn added_mentions(
-    store: &Store,
-    messages: &BTreeSet<(GroupId, u64)>,
+/// An alert at the position of the edit that last added a mention to a message, if that is no later
+/// than `began` and still has it.
+fn added_mention(
+    messages: &mut Messages,
+    group: GroupId,
+    record: u64,
     me: &str,
     began: Position,
-    end: Position,
-) -> Result<BTreeMap<Position, Alert>, Error> {
-    let mut alerts = BTreeMap::new();
-    for group in BTreeSet::from_iter(messages.iter().map(|(group, _)| *group)) {
-        let is_wanted =
-            |record: Option<u64>| record.is_some_and(|it| messages.contains(&(group, it)));
-        let (mut conversation, mut edits, mut after) =
-            (Conversation::new(group), BTreeMap::new(), 0);
-        while after < end {
-            let page = store.entries(Some(group), after + 1..end + 1, End::Oldest, reader::PAGE)?;
-            after = page.last().map_or(end, |(position, _)| *position);
-            for (at, entry) in page {
-                if is_wanted(amended_record(&entry)) {
-                    edits.extend(conversation.push_change(at, entry, me).map(|it| (it, at)));
-                } else if matches!(&entry.kind, Kind::Message(it) if at <= began && is_wanted(it.record))
-                {
-                    conversation.push(at, entry);
-                }
-            }
-        }
-        for alert in
-            GroupPreferences::default().alerts(&conversation, 0, me).filter(|it| it.mention)
-        {
-            let edit = edits.get(&alert.position);
-            alerts.extend(edit.map(|&position| (position, Alert { position, ..alert })));
-        }
+) -> Result<Option<Alert>, Error> {
+    let mut entries = messages.entries_about(group, record, Amendments::AllEdits)?.into_iter();
+    let Some((position, message)) = entries.next().filter(|it| it.0 <= began) else {
+        return Ok(None);
+    };
+    let (mut conversation, mut added) = (Conversation::new(group), None);
+    conversation.push(position, message);
+    for (position, edit) in entries {
+        added = conversation.push_change(position, edit, me).and(Some(position)).or(added);
     }
-    Ok(alerts)
+    let alert = GroupPreferences::default().alerts(&conversation, 0, me).find(|it| it.mention);
+    Ok(alert.zip(added).map(|(alert, position)| Alert { position, ..alert }))
 }

@@ -1,7 +1,5 @@
 //! The API.
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -14,13 +12,12 @@ use super::handle::Handle;
 use super::session::{DeviceSession, Question, REFUSED_NAME};
 use super::store::{End, RESTORED, Store};
 use super::{Alerts, CatchUp, Error, Preference, Reader, Secret, State, preferences, reader};
-use crate::conversation::{Clock, Conversation};
-use crate::preferences::{GroupPreferences, Unread};
+use crate::preferences::GroupPreferences;
 use crate::timeline::{Entry, Kind, Operation, Position};
 use crate::{Announcement, CommandError, Device, Intent, Listing};
 
 /// How many entries are read at once, so that a long timeline does not hold up the device.
-const PAGE: usize = 1000;
+pub(super) const PAGE: usize = 1000;
 
 /// An open device. Clones share it, and it stays connected until the last is dropped.
 #[derive(Clone)]
@@ -227,8 +224,7 @@ impl Client {
 
     /// See [`Device::decline`]. What was stored of a request is erased.
     pub async fn decline(&self, group: GroupId) -> Result<(), Error> {
-        self.run(move |device, now| device.decline(group, now)).await?;
-        self.conversation(group).await.map(drop)
+        self.run(move |device, now| device.decline(group, now)).await
     }
 
     /// See [`Device::retry_group`].
@@ -361,46 +357,6 @@ impl Client {
         self.handle.read(move |store| store.entries(group, 0..before, End::Newest, limit)).await
     }
 
-    /// A group's whole timeline as it now reads. This is also what erases from the disk the
-    /// messages that have been deleted or have disappeared.
-    pub async fn conversation(&self, group: GroupId) -> Result<Conversation, Error> {
-        self.conversation_at(group, wall_ms()).await
-    }
-
-    /// The same, but it keeps the messages whose time runs out later than `time_ms`.
-    pub async fn conversation_at(
-        &self,
-        group: GroupId,
-        time_ms: u64,
-    ) -> Result<Conversation, Error> {
-        let mut conversation = self.fold(group, 0, time_ms).await?;
-        let erasures = conversation.take_erasures();
-        self.handle.read(move |store| store.replace(&erasures)).await?;
-        Ok(conversation)
-    }
-
-    /// Starts the lifetime of each disappearing message of a group at these positions, unless it has
-    /// started. Call it when their words are shown.
-    pub async fn mark_shown(
-        &self,
-        group: GroupId,
-        positions: impl IntoIterator<Item = RangeInclusive<Position>>,
-    ) -> Result<(), Error> {
-        let positions = Vec::from_iter(positions);
-        self.handle.read(move |store| store.mark_shown(group, positions, wall_ms())).await
-    }
-
-    /// Erases the messages whose time is up, in every group.
-    pub async fn erase_expired(&self) -> Result<(), Error> {
-        let timers = self.handle.read(|store| store.timers(None, 0..=Position::MAX)).await?;
-        let clock = self.clock(wall_ms());
-        let due = timers.into_iter().filter(|(.., timer)| timer.is_due(clock));
-        for group in BTreeSet::from_iter(due.map(|(group, ..)| group)) {
-            self.conversation(group).await?;
-        }
-        Ok(())
-    }
-
     /// How a group is used on this device.
     pub async fn preferences(&self, group: GroupId) -> Result<GroupPreferences, Error> {
         self.handle.read(move |store| preferences::load(store, group)).await
@@ -428,12 +384,6 @@ impl Client {
         .await
     }
 
-    /// What waits to be read in a group.
-    pub async fn unread(&self, group: GroupId) -> Result<Unread, Error> {
-        let (preferences, me) = (self.preferences(group).await?, self.person().await?);
-        Ok(preferences.unread(&self.fold(group, preferences.read, wall_ms()).await?, &me))
-    }
-
     /// Follows all groups from just after a position, for what is worth a notification.
     pub async fn alerts(&self, after: Position) -> Result<Alerts, Error> {
         Ok(Alerts::new(self.handle.clone(), self.person().await?, after))
@@ -451,35 +401,8 @@ impl Client {
         self.handle.read(move |store| store.set_note(&note, position)).await
     }
 
-    fn clock(&self, now_ms: u64) -> Clock {
-        Clock { now_ms, skew_ms: self.handle.state.borrow().clock_skew_ms }
-    }
-
     async fn person(&self) -> Result<String, Error> {
         self.inspect(|device| device.person().to_owned()).await
-    }
-
-    async fn fold(
-        &self,
-        group: GroupId,
-        mut after: Position,
-        time_ms: u64,
-    ) -> Result<Conversation, Error> {
-        let mut conversation = Conversation::new(group);
-        // Otherwise this would follow a backlog to its end.
-        let end = self.newest().await?;
-        while after < end {
-            let page = self.entries_after(Some(group), after, PAGE).await?;
-            let Some((last, _)) = page.last() else { break };
-            after = *last;
-            for (position, entry) in page {
-                conversation.push(position, entry);
-            }
-        }
-        let timers = self.handle.read(move |store| store.timers(Some(group), 0..=after)).await?;
-        timers.into_iter().for_each(|(_, position, timer)| conversation.set_timer(position, timer));
-        conversation.expire(self.clock(time_ms));
-        Ok(conversation)
     }
 
     async fn send_one(
@@ -504,7 +427,7 @@ impl Client {
     }
 }
 
-fn wall_ms() -> u64 {
+pub(super) fn wall_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 

@@ -12,7 +12,7 @@ use super::catch_up::{Backlogs, CatchUp};
 use super::clock::BootClock;
 use super::links::{Bell, Links, News};
 use super::seal::random;
-use super::store::{Notes, Store};
+use super::store::{Notes, OPERATIONS, Store};
 use super::{Error, State};
 use crate::conversation::Clock;
 use crate::store::{decode, encode};
@@ -24,8 +24,6 @@ use crate::{
 const REGION: &str = "region";
 /// The note that is 1 from when a display name is refused, with nobody waiting, until that is told.
 pub(super) const REFUSED_NAME: &str = "refused name";
-/// The one pair that is not the device's. Notes will not do, as they are not sealed.
-const OPERATIONS: &[u8] = b"errands";
 /// How long unanswered questions may keep the device from another process.
 const LEASE: Duration = Duration::from_secs(2);
 /// The same for a part of a file, which would otherwise start again.
@@ -69,7 +67,13 @@ impl DeviceSession {
         let mut device = Device::enrol(invitation, Config::default(), random())?;
         if let (true, Some(batch)) = (store.is_empty()?, device.poll_batch()) {
             let notes = [(REGION.into(), region.into())];
-            store.save(batch.changes, &[], &notes.into(), Clock::default())?;
+            store.save(
+                batch.changes,
+                Vec::new(),
+                device.person(),
+                &notes.into(),
+                Clock::default(),
+            )?;
         }
         Ok(())
     }
@@ -176,7 +180,8 @@ impl DeviceSession {
             }
             self.backlogs.update(&self.device, &entries, &mut self.notes);
             let clock = Clock { now_ms: wall_ms, skew_ms: state.clock_skew_ms };
-            store.save(batch.changes, &entries, &std::mem::take(&mut self.notes), clock)?;
+            let notes = std::mem::take(&mut self.notes);
+            store.save(batch.changes, entries, self.device.person(), &notes, clock)?;
             self.device.handle_saved();
         }
         let mut ended = Notes::new();

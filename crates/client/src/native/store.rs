@@ -5,9 +5,12 @@
 //! a truncated one: a write-ahead log keeps old pages.
 
 mod copies;
+mod index;
+mod limit;
+mod messages;
 #[cfg(test)]
 mod tests;
-mod timers;
+mod timeline;
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -18,16 +21,18 @@ use hawser_protocol::GroupId;
 use rusqlite::{Connection, OptionalExtension, Row, Transaction, TransactionBehavior, params};
 use zeroize::Zeroizing;
 
+pub(super) use self::messages::{Amendments, Messages};
+use self::timeline::TimelineEditor;
 use super::Error;
 use super::freshness::Freshness;
 use super::seal::{Seal, Secret, Seed, create_private_dir, random};
-use crate::conversation::{Clock, Timer};
+use crate::conversation::Clock;
 use crate::timeline::{Entry, Operation, Position};
-use crate::{LoadError, page_key_prefix};
+use crate::{Config, Device, LoadError, page_key_prefix};
 
 const FILE: &str = "device.db";
 const VERSION: u32 = 3;
-/// That of release 0.1.0, which had no timers.
+/// That of release 0.1.0, which had no index.
 const RELEASED_VERSION: u32 = 2;
 /// The note that holds the digest of the last save's marks.
 const FRESHNESS: &str = "freshness";
@@ -35,6 +40,14 @@ const FRESHNESS: &str = "freshness";
 const LASTING_MARK: &str = "lasting mark";
 /// The note that is 1 from when that mark is found changed, until every group has caught up.
 pub(super) const RESTORED: &str = "restored";
+/// The note that holds about how much the timeline and the copies of files take.
+const HISTORY_BYTES: &str = "history bytes";
+/// About what one of their rows takes besides its sealed value: its seed, keys and indexes.
+const ROW_BYTES: i64 = 110;
+/// How many entries are read at once.
+const PAGE: usize = 1000;
+/// The one pair that is not the device's. Notes will not do, as they are not sealed.
+pub(super) const OPERATIONS: &[u8] = b"errands";
 /// How long to wait for another process's transaction.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -99,13 +112,30 @@ impl Store {
 
     /// It is one transaction, which another process may have made first.
     fn migrate(&self) -> Result<(), Error> {
-        let tx = Transaction::new_unchecked(&self.db, TransactionBehavior::Immediate)?;
+        let tx = self.transaction()?;
         if version(&tx)? == RELEASED_VERSION {
             tx.execute_batch(include_str!("store/schema.sql"))?;
-            self.make_released_timers()?;
+            if self.newest()? > 0 {
+                let pairs = self.pairs()?.into_iter().filter(|(key, _)| key != OPERATIONS);
+                self.index_released(Device::resume(pairs, Config::default(), random())?.person())?;
+            }
             tx.pragma_update(None, "user_version", VERSION)?;
         }
         Ok(tx.commit()?)
+    }
+
+    fn transaction(&self) -> Result<Transaction<'_>, Error> {
+        Ok(Transaction::new_unchecked(&self.db, TransactionBehavior::Immediate)?)
+    }
+
+    fn note_growth(&self, bytes: i64) -> Result<(), Error> {
+        if bytes == 0 {
+            return Ok(());
+        }
+        self.set_note(
+            HISTORY_BYTES,
+            self.note(HISTORY_BYTES)?.unwrap_or(0).saturating_add_signed(bytes),
+        )
     }
 
     /// Deletes the database of a device that was never let in.
@@ -143,51 +173,34 @@ impl Store {
         select.query_and_then([term], open)?.collect()
     }
 
-    /// Saves all of this, durably, or none of it.
+    /// Saves all of this, durably, or none of it. The device belongs to the person `me`.
     pub(super) fn save(
         &mut self,
         changes: Changes,
-        entries: &[Entry],
+        entries: Vec<Entry>,
+        me: &str,
         notes: &Notes,
         clock: Clock,
     ) -> Result<(), Error> {
         let is_copy =
             self.note(LASTING_MARK)? != Some(self.freshness.read_lasting()) && !self.is_empty()?;
-        let tx = self.db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let tx = self.transaction()?;
         for (key, value) in changes {
             match value.map(Zeroizing::new) {
                 Some(value) => put(&tx, &key, self.seal.seal(&key, &value))?,
                 None => delete(&tx, &key)?,
             }
         }
-        for (position, entry) in (newest(&tx)? + 1..).zip(entries) {
-            let (seed, sealed) = self.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
-            let row = params![position, entry.group.to_bytes(), entry.ends.map(code), seed, sealed];
-            tx.prepare_cached("INSERT INTO timeline VALUES (?, ?, ?, ?, ?)")?.execute(row)?;
-            if let Some(timer) = Timer::on_arrival(entry, clock) {
-                timers::insert(&tx, &self.seal, position, timer)?;
-            }
-        }
+        let mut editor = TimelineEditor::new(self);
+        editor.append(entries, me, clock)?;
+        editor.finish()?;
+        self.trim(u64::MAX)?;
         notes.iter().try_for_each(|(name, number)| set_note(&tx, name, *number))?;
         if is_copy {
             set_note(&tx, RESTORED, 1)?;
         }
         set_note(&tx, FRESHNESS, self.freshness.renew()?)?;
         set_note(&tx, LASTING_MARK, self.freshness.read_lasting())?;
-        Ok(tx.commit()?)
-    }
-
-    /// Puts entries in place of those at their positions, and drops their files and timers. Any
-    /// process may do this.
-    pub(super) fn replace(&self, entries: &[(Position, Entry)]) -> Result<(), Error> {
-        let tx = self.db.unchecked_transaction()?;
-        for (position, entry) in entries {
-            let (seed, sealed) = self.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
-            tx.prepare_cached("UPDATE timeline SET seed = ?, sealed = ? WHERE position = ?")?
-                .execute(params![seed, sealed, position])?;
-            tx.prepare_cached("DELETE FROM copies WHERE position = ?")?.execute([position])?;
-            tx.prepare_cached("DELETE FROM timers WHERE position = ?")?.execute([position])?;
-        }
         Ok(tx.commit()?)
     }
 
@@ -209,8 +222,7 @@ impl Store {
             "SELECT position, seed, sealed FROM timeline WHERE {filter}
              AND position >= ?2 AND position < ?3 ORDER BY position {order} LIMIT ?4"
         ))?;
-        let [start, end, limit] =
-            [range.start, range.end, limit as u64].map(|it| i64::try_from(it).unwrap_or(i64::MAX));
+        let [start, end, limit] = [range.start, range.end, limit as u64].map(clamp);
         let terms = params![group.map(GroupId::to_bytes), start, end, limit];
         let rows = select.query_and_then(terms, |row| self.entry(row))?;
         let mut entries = rows.collect::<Result<Vec<_>, _>>()?;
@@ -228,7 +240,8 @@ impl Store {
             "SELECT position, seed, sealed FROM timeline WHERE group_id = ? AND errand = ?",
         )?;
         let terms = params![group.to_bytes(), code(operation)];
-        select.query_and_then(terms, |row| Ok(self.entry(row)?.1))?.next().transpose()
+        let found = select.query_and_then(terms, |row| Ok(Some(self.entry(row)?.1)))?.next();
+        found.unwrap_or_else(|| self.trimmed_ending(group, operation))
     }
 
     /// The same for all that ended in a range, up to `limit`, oldest first.
@@ -238,7 +251,7 @@ impl Store {
         limit: usize,
     ) -> Result<Vec<(Position, Entry)>, Error> {
         let mut select = self.db.prepare_cached(
-            "SELECT position, seed, sealed FROM timeline
+            "SELECT position, seed, sealed FROM timeline INDEXED BY timeline_endings
              WHERE position BETWEEN ? AND ? AND errand IS NOT NULL ORDER BY position LIMIT ?",
         )?;
         let terms = params![range.start(), range.end(), limit];
@@ -345,6 +358,11 @@ fn slot_from(
     terms: impl rusqlite::Params,
 ) -> Result<Option<i64>, Error> {
     Ok(db.prepare_cached(sql)?.query_one(terms, |row| row.get(0)).optional()?)
+}
+
+/// The nearest number that SQLite has.
+fn clamp(number: u64) -> i64 {
+    number.try_into().unwrap_or(i64::MAX)
 }
 
 /// An operation as one number, for the index.

@@ -2,9 +2,9 @@
 
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Attachment;
-use rusqlite::{OptionalExtension, Transaction, TransactionBehavior, params};
+use rusqlite::{OptionalExtension, params};
 
-use super::{End, Store};
+use super::{End, ROW_BYTES, Store};
 use crate::native::Error;
 use crate::native::seal::Seed;
 use crate::timeline::Position;
@@ -39,14 +39,23 @@ impl Store {
         part: usize,
         bytes: &[u8],
     ) -> Result<(), Error> {
-        let tx = Transaction::new_unchecked(&self.db, TransactionBehavior::Immediate)?;
-        self.attachment(position)?;
+        let tx = self.transaction()?;
+        if !self.storage()?.may_keep_file(self.attachment(position)?.1.size.into()) {
+            return Ok(());
+        }
         let (seed, sealed) = self.seal.seal(&place(position, part), bytes);
-        tx.execute(
-            "REPLACE INTO copies VALUES (?, ?, ?, ?)",
-            params![position, part, seed, sealed],
-        )?;
+        let insert = "INSERT OR IGNORE INTO copies VALUES (?, ?, ?, ?)";
+        if tx.execute(insert, params![position, part, seed, sealed])? > 0 {
+            self.note_growth(sealed.len() as i64 + ROW_BYTES)?;
+        }
         Ok(tx.commit()?)
+    }
+
+    /// Returns how much they took.
+    pub(super) fn drop_copies(&self, position: Position) -> Result<i64, Error> {
+        let delete = "DELETE FROM copies WHERE position = ? RETURNING length(sealed)";
+        let mut delete = self.db.prepare_cached(delete)?;
+        delete.query_and_then([position], |row| Ok(row.get::<_, i64>(0)? + ROW_BYTES))?.sum()
     }
 }
 

@@ -20,6 +20,7 @@ CREATE TABLE IF NOT EXISTS timeline (
 CREATE INDEX IF NOT EXISTS timeline_by_group ON timeline (group_id);
 CREATE INDEX IF NOT EXISTS timeline_by_errand ON timeline (group_id, errand)
     WHERE errand IS NOT NULL;
+CREATE INDEX IF NOT EXISTS timeline_endings ON timeline (position) WHERE errand IS NOT NULL;
 
 -- Numbers that are no secret: the region, bookmarks, habits, and the messages sent under each key.
 CREATE TABLE IF NOT EXISTS notes (name TEXT PRIMARY KEY, number INTEGER NOT NULL)
@@ -31,7 +32,13 @@ CREATE TABLE IF NOT EXISTS copies (
     PRIMARY KEY (position, part)
 ) STRICT;
 
--- The timer of each disappearing message. It goes when the entry is replaced.
-CREATE TABLE IF NOT EXISTS timers (
-    position INTEGER PRIMARY KEY, seed BLOB NOT NULL, sealed BLOB NOT NULL
+-- The index of messages, in blocks that go by the position at which each began.
+CREATE TABLE IF NOT EXISTS blocks (
+    first INTEGER PRIMARY KEY, seed BLOB NOT NULL, sealed BLOB NOT NULL
 ) STRICT;
+
+-- Each block's summary. The range of its messages' records is not sealed, as relays know those.
+CREATE TABLE IF NOT EXISTS summaries (
+    group_id BLOB NOT NULL, first INTEGER NOT NULL, lowest INTEGER NOT NULL, highest INTEGER NOT NULL,
+    seed BLOB NOT NULL, sealed BLOB NOT NULL, PRIMARY KEY (group_id, first)
+) STRICT, WITHOUT ROWID;

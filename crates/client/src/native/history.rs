@@ -1,0 +1,155 @@
+//! Reading, searching and limiting the stored messages.
+
+use std::ops::RangeInclusive;
+
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::Reason;
+
+use super::client::{PAGE, wall_ms};
+use super::store::Store;
+use super::{Client, Error};
+use crate::conversation::{Clock, Conversation, Item};
+use crate::preferences::Unread;
+use crate::timeline::Position;
+use crate::{CommandError, Storage};
+
+/// A search of one group, from its newest message back. It holds about a thousand at a time.
+pub struct Search {
+    client: Client,
+    group: GroupId,
+    words: Option<String>,
+    /// The messages from here on have been searched. It is 0 once all have.
+    before: Position,
+    /// Oldest first.
+    hits: Vec<Item>,
+}
+
+impl Search {
+    /// The next message that matches, as it now reads. Dropping the future loses none.
+    pub async fn next(&mut self) -> Result<Option<Item>, Error> {
+        while self.hits.is_empty() && self.before > 0 {
+            let (group, before, words) = (self.group, self.before, self.words.clone());
+            let clock = self.client.clock(wall_ms());
+            let step = move |store: &Store| {
+                let found = store.messages(|it| it.before(group, before, clock))?;
+                let Some((first, messages)) = found else { return Ok((0, Vec::new())) };
+                let Some(words) = words else { return Ok((first, messages.into_items())) };
+                let mut hits = Vec::from_iter(messages.search(&words).cloned());
+                hits.reverse();
+                Ok((first, hits))
+            };
+            (self.before, self.hits) = self.client.handle.read(step).await?;
+            self.hits.retain(|item| item.said().is_some());
+        }
+        Ok(self.hits.pop())
+    }
+}
+
+impl Client {
+    /// The message in this record as it now reads, unless the device does not have it or its time is up.
+    pub async fn message(&self, group: GroupId, record: u64) -> Result<Option<Item>, Error> {
+        let clock = self.clock(wall_ms());
+        self.handle.read(move |store| store.messages(|it| it.get(group, record, clock))).await
+    }
+
+    /// A group's messages, newest first: those that [hold these words](Conversation::search), or all.
+    pub fn search(&self, group: GroupId, words: Option<&str>) -> Search {
+        let (client, words) = (self.clone(), words.map(String::from));
+        Search { client, group, words, before: Position::MAX, hits: Vec::new() }
+    }
+
+    /// A group's whole timeline as it now reads, after [erasing](Self::erase_expired_in) what has
+    /// disappeared. Unlike [`Self::search`], this takes time and memory in proportion to its length.
+    pub async fn conversation(&self, group: GroupId) -> Result<Conversation, Error> {
+        self.conversation_at(group, wall_ms()).await
+    }
+
+    /// The same, but it keeps the messages whose time runs out later than `time_ms`.
+    pub async fn conversation_at(
+        &self,
+        group: GroupId,
+        time_ms: u64,
+    ) -> Result<Conversation, Error> {
+        let (mut conversation, mut after, clock) =
+            (Conversation::new(group), 0, self.clock(time_ms));
+        self.handle.read(move |store| store.erase_expired(group, clock)).await?;
+        // Otherwise this would follow a backlog to its end.
+        let end = self.newest().await?;
+        while after < end {
+            let page = self.entries_after(Some(group), after, PAGE).await?;
+            let Some((last, _)) = page.last() else { break };
+            after = *last;
+            for (position, entry) in page {
+                conversation.push(position, entry);
+            }
+        }
+        for (position, timer) in
+            self.handle.read(move |store| store.messages(|it| it.timers(group))).await?
+        {
+            conversation.set_timer(position, timer);
+        }
+        conversation.take_erasures();
+        Ok(conversation)
+    }
+
+    /// Starts the lifetime of each disappearing message of a group at these positions, unless it has
+    /// started. Call it when their words are shown.
+    pub async fn mark_shown(
+        &self,
+        group: GroupId,
+        positions: impl IntoIterator<Item = RangeInclusive<Position>>,
+    ) -> Result<(), Error> {
+        let positions = Vec::from_iter(positions);
+        self.handle.read(move |store| store.mark_shown(group, positions, wall_ms())).await
+    }
+
+    /// Erases the messages whose time is up, in every group. Deleted ones are erased at once.
+    pub async fn erase_expired(&self) -> Result<(), Error> {
+        let clock = self.clock(wall_ms());
+        let erase = move |store: &Store| {
+            store.groups()?.into_iter().try_for_each(|group| store.erase_expired(group, clock))
+        };
+        self.handle.read(erase).await
+    }
+
+    /// The same, in one group.
+    pub async fn erase_expired_in(&self, group: GroupId) -> Result<(), Error> {
+        let clock = self.clock(wall_ms());
+        self.handle.read(move |store| store.erase_expired(group, clock)).await
+    }
+
+    /// What waits to be read in a group.
+    pub async fn unread(&self, group: GroupId) -> Result<Unread, Error> {
+        self.unread_in(group, self.preferences(group).await?.read + 1..=Position::MAX).await
+    }
+
+    /// Other people's messages at these positions, wherever the read mark is.
+    pub async fn unread_in(
+        &self,
+        group: GroupId,
+        range: RangeInclusive<Position>,
+    ) -> Result<Unread, Error> {
+        let clock = self.clock(wall_ms());
+        self.handle.read(move |store| store.messages(|it| it.unread(group, range, clock))).await
+    }
+
+    /// How much the history takes, and its limit.
+    pub async fn storage(&self) -> Result<Storage, Error> {
+        self.handle.read(Store::storage).await
+    }
+
+    /// Sets or lifts that limit, and deletes what is over it. A group that loses entries begins with a
+    /// [gap](crate::timeline::Kind::Gap), at the position of the last of them.
+    pub async fn set_storage_limit(&self, limit_bytes: Option<u64>) -> Result<(), Error> {
+        if limit_bytes.is_some_and(|it| it < Storage::LEAST_LIMIT_BYTES) {
+            return Err(
+                CommandError::from(Reason::Invalid.because("the least limit is 1 MB")).into()
+            );
+        }
+        self.handle.read(move |store| store.set_limit(limit_bytes)).await
+    }
+
+    fn clock(&self, now_ms: u64) -> Clock {
+        Clock { now_ms, skew_ms: self.handle.state.borrow().clock_skew_ms }
+    }
+}

@@ -1,0 +1,207 @@
+//! Reading messages as they now are, by the index. Any process may do this.
+//!
+//! The index only finds a message's entries. A small [`Conversation`] of those says how it reads.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use hawser_protocol::GroupId;
+use rusqlite::params;
+
+use super::Store;
+use super::index::{Index, MessageSlot, Slot};
+use crate::LoadError;
+use crate::conversation::{Clock, Conversation, Item, Timer};
+use crate::native::Error;
+use crate::preferences::Unread;
+use crate::timeline::{Entry, Kind, Message, Position};
+
+/// Which of a message's amendments to read with it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::native) enum Amendments {
+    /// What decides its words.
+    LastEdit,
+    AllEdits,
+    LastEditAndReactions,
+}
+
+/// The messages, as one transaction sees them.
+pub(in crate::native) struct Messages<'a> {
+    pub(super) store: &'a Store,
+    pub(super) index: Index<'a>,
+}
+
+impl Store {
+    pub(in crate::native) fn messages<T>(
+        &self,
+        read: impl FnOnce(&mut Messages) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.snapshot(|| read(&mut Messages { store: self, index: Index::new(self) }))
+    }
+}
+
+impl Messages<'_> {
+    /// The message in this record, unless the device does not have it or its time is up.
+    pub(in crate::native) fn get(
+        &mut self,
+        group: GroupId,
+        record: u64,
+        clock: Clock,
+    ) -> Result<Option<Item>, Error> {
+        let Some((position, slot)) = self.index.find(group, record)? else { return Ok(None) };
+        let mut conversation =
+            self.fold(group, position, slot, Amendments::LastEditAndReactions)?;
+        conversation.expire(clock);
+        Ok(conversation.message(record).cloned())
+    }
+
+    /// The entries of the message in this record, in order.
+    pub(in crate::native) fn entries_about(
+        &mut self,
+        group: GroupId,
+        record: u64,
+        with: Amendments,
+    ) -> Result<BTreeMap<Position, Entry>, Error> {
+        let found = self.index.find(group, record)?;
+        found.map_or(Ok(BTreeMap::new()), |(position, slot)| {
+            self.entries(group, position, slot, with)
+        })
+    }
+
+    /// The messages of one block that come before a position, and where that block began. `None` if
+    /// there is no such block.
+    pub(in crate::native) fn before(
+        &mut self,
+        group: GroupId,
+        before: Position,
+        clock: Clock,
+    ) -> Result<Option<(Position, Conversation)>, Error> {
+        let Some(id) = self.index.block_at(group, before.saturating_sub(1))? else {
+            return Ok(None);
+        };
+        let mut slots = self.index.slots(id)?.clone();
+        slots.retain(|(position, _)| *position < before);
+        let (last, mut conversation) =
+            (slots.back().map_or(0, |it| it.0), Conversation::new(group));
+        let mut select = self.store.db.prepare_cached(
+            "SELECT position, seed, sealed FROM timeline
+             WHERE group_id = ? AND position BETWEEN ? AND ? ORDER BY position",
+        )?;
+        let mut rows = select.query(params![group.to_bytes(), id.1, last])?;
+        let mut wanted = slots.iter().map(|(position, _)| *position).peekable();
+        while let Some(row) = rows.next()? {
+            if wanted.next_if_eq(&row.get::<_, Position>(0)?).is_some() {
+                let (position, entry) = self.store.entry(row)?;
+                conversation.push(position, entry);
+            }
+        }
+        for (position, slot) in slots {
+            let Slot::Message(slot) = slot else { continue };
+            slot.timer.inspect(|timer| conversation.set_timer(position, *timer));
+            for (at, entry) in
+                self.amendments(group, last, slot, Amendments::LastEditAndReactions)?
+            {
+                conversation.push(at, entry);
+            }
+        }
+        conversation.expire(clock);
+        Ok(Some((id.1, conversation)))
+    }
+
+    /// Other people's messages at these positions.
+    pub(in crate::native) fn unread(
+        &self,
+        group: GroupId,
+        range: RangeInclusive<Position>,
+        clock: Clock,
+    ) -> Result<Unread, Error> {
+        let summaries =
+            self.store.summaries_between(group, *range.start(), *range.end())?.into_iter();
+        let parts = summaries.filter(|(_, it)| it.last >= *range.start()).map(|(id, summary)| {
+            if range.contains(&id.1) && range.contains(&summary.last) && !summary.is_due(clock) {
+                return Ok(summary.unread);
+            }
+            let messages = Index::new(self.store).messages(id)?.into_iter();
+            let left =
+                messages.filter(|(position, it)| range.contains(position) && !it.is_due(clock));
+            Ok(left.map(|(_, it)| it.unread).sum())
+        });
+        parts.sum()
+    }
+
+    pub(in crate::native) fn timers(
+        &self,
+        group: GroupId,
+    ) -> Result<Vec<(Position, Timer)>, Error> {
+        let mut timers = Vec::new();
+        for (id, _) in self.store.summaries(group, 0)? {
+            let messages = Index::new(self.store).messages(id)?.into_iter();
+            timers.extend(messages.filter_map(|(position, it)| Some((position, it.timer?))));
+        }
+        Ok(timers)
+    }
+
+    /// A conversation of one message.
+    pub(super) fn fold(
+        &mut self,
+        group: GroupId,
+        position: Position,
+        slot: MessageSlot,
+        with: Amendments,
+    ) -> Result<Conversation, Error> {
+        let mut conversation = Conversation::new(group);
+        for (position, entry) in self.entries(group, position, slot, with)? {
+            conversation.push(position, entry);
+        }
+        slot.timer.inspect(|timer| conversation.set_timer(position, *timer));
+        Ok(conversation)
+    }
+
+    fn entries(
+        &mut self,
+        group: GroupId,
+        position: Position,
+        slot: MessageSlot,
+        with: Amendments,
+    ) -> Result<BTreeMap<Position, Entry>, Error> {
+        let mut entries = self.amendments(group, position, slot, with)?;
+        entries.insert(position, self.entry(position)?);
+        Ok(entries)
+    }
+
+    /// Those of a message's amendments that come after a position.
+    pub(super) fn amendments(
+        &mut self,
+        group: GroupId,
+        after: Position,
+        slot: MessageSlot,
+        with: Amendments,
+    ) -> Result<BTreeMap<Position, Entry>, Error> {
+        let mut entries = BTreeMap::new();
+        let reactions = slot.last_reaction.filter(|_| with == Amendments::LastEditAndReactions);
+        for (mut next, takes_all) in
+            [(slot.last_edit, with == Amendments::AllEdits), (reactions, true)]
+        {
+            while let Some(position) = next.filter(|it| *it > after) {
+                let entry = self.entry(position)?;
+                // A later edit is judged against the last one that has a record.
+                let has_record = !matches!(entry.kind, Kind::Message(Message { record: None, .. }));
+                entries.insert(position, entry);
+                next = match self.index.get(group, position)? {
+                    Some(Slot::Amendment(previous)) => {
+                        previous.filter(|_| takes_all || !has_record)
+                    }
+                    _ => return Err(LoadError::Damaged.into()),
+                };
+            }
+        }
+        Ok(entries)
+    }
+
+    fn entry(&self, position: Position) -> Result<Entry, Error> {
+        let select = "SELECT position, seed, sealed FROM timeline WHERE position = ?";
+        let mut select = self.store.db.prepare_cached(select)?;
+        let found = select.query_and_then([position], |row| self.store.entry(row))?.next();
+        Ok(found.ok_or(LoadError::Damaged)??.1)
+    }
+}

@@ -1,0 +1,286 @@
+//! Changing the timeline and its index together.
+//!
+//! The transaction that saves a deletion erases its message's words. Expired words are erased when
+//! any process [asks](Store::erase_expired).
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, payload};
+use rusqlite::params;
+
+use super::index::{BlockId, Index, MessageSlot, Slot};
+use super::messages::{Amendments, Messages};
+use super::{End, PAGE, ROW_BYTES, Store, code};
+use crate::conversation::{BLANK, Clock, Conversation, Timer, amended_record};
+use crate::native::Error;
+use crate::preferences::GroupPreferences;
+use crate::timeline::{Entry, Kind, Position};
+
+/// How many blocks one transaction erases from or marks as shown.
+const BLOCKS_AT_ONCE: usize = 16;
+
+/// It must be [finished](Self::finish) within the transaction in which it was made.
+pub(super) struct TimelineEditor<'a> {
+    pub(super) messages: Messages<'a>,
+    /// How much the history has grown.
+    pub(super) growth_bytes: i64,
+}
+
+impl<'a> TimelineEditor<'a> {
+    pub(super) fn new(store: &'a Store) -> Self {
+        Self { messages: Messages { store, index: Index::new(store) }, growth_bytes: 0 }
+    }
+
+    /// Appends entries for the person `me`.
+    pub(super) fn append(
+        &mut self,
+        entries: Vec<Entry>,
+        me: &str,
+        clock: Clock,
+    ) -> Result<(), Error> {
+        let store = self.messages.store;
+        let mut insert = store.db.prepare_cached("INSERT INTO timeline VALUES (?, ?, ?, ?, ?)")?;
+        for (position, entry) in (store.newest()? + 1..).zip(entries) {
+            let (seed, sealed) = store.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
+            insert.execute(params![
+                position,
+                entry.group.to_bytes(),
+                entry.ends.map(code),
+                seed,
+                sealed
+            ])?;
+            self.growth_bytes += sealed.len() as i64 + ROW_BYTES;
+            let timer = Timer::on_arrival(&entry, clock);
+            self.index(position, entry, timer, me)?;
+        }
+        Ok(())
+    }
+
+    /// Takes account of the next stored entry.
+    pub(super) fn index(
+        &mut self,
+        position: Position,
+        entry: Entry,
+        timer: Option<Timer>,
+        me: &str,
+    ) -> Result<(), Error> {
+        let group = entry.group;
+        if let Some(record) = amended_record(&entry) {
+            return self.amend(position, entry, record, me);
+        } else if let Kind::Declined { kept } = entry.kind {
+            return self.erase_request(group, position, kept);
+        }
+        let mut alone = Conversation::new(group);
+        let message = alone.push(position, entry).and_then(|item| Some(item.said()?.record));
+        let timer = timer.or(alone.next_expiry_ms().map(Timer::until));
+        if message.is_some() || timer.is_some() {
+            let unread = GroupPreferences::default().unread(&alone, me);
+            let slot = MessageSlot { record: message.flatten(), unread, timer, ..<_>::default() };
+            self.messages.index.push(group, position, Slot::Message(slot))?;
+        }
+        self.erase(alone.take_erasures())
+    }
+
+    pub(super) fn finish(mut self) -> Result<(), Error> {
+        self.messages.index.save()?;
+        self.messages.store.note_growth(self.growth_bytes)
+    }
+
+    /// Puts entries in place of those at their positions, and drops their files.
+    pub(super) fn erase(&mut self, erasures: Vec<(Position, Entry)>) -> Result<(), Error> {
+        let store = self.messages.store;
+        for (position, entry) in erasures {
+            let mut select = store
+                .db
+                .prepare_cached("SELECT length(sealed) FROM timeline WHERE position = ?")?;
+            let old_bytes: i64 = select.query_one([position], |row| row.get(0))?;
+            let (seed, sealed) = store.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
+            store
+                .db
+                .prepare_cached(
+                    "UPDATE timeline SET errand = ?, seed = ?, sealed = ? WHERE position = ?",
+                )?
+                .execute(params![entry.ends.map(code), seed, sealed, position])?;
+            self.growth_bytes += sealed.len() as i64 - old_bytes - store.drop_copies(position)?;
+            // A deleted message keeps its place.
+            let slot = match entry.kind {
+                Kind::Message(it) => Some(MessageSlot { record: it.record, ..<_>::default() }),
+                _ => None,
+            };
+            self.messages.index.set(entry.group, position, slot)?;
+        }
+        Ok(())
+    }
+
+    /// Forgets an entry that is about to be deleted. A message's edits are erased, as nothing could
+    /// find them afterwards.
+    pub(super) fn unindex(&mut self, group: GroupId, position: Position) -> Result<(), Error> {
+        if let Some(Slot::Message(slot)) = self.messages.index.remove(group, position)? {
+            let edits = self.messages.amendments(group, position, slot, Amendments::AllEdits)?;
+            self.erase(
+                edits.into_iter().map(|(at, edit)| (at, Entry { kind: BLANK, ..edit })).collect(),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn amend(
+        &mut self,
+        position: Position,
+        entry: Entry,
+        record: u64,
+        me: &str,
+    ) -> Result<(), Error> {
+        let group = entry.group;
+        let erasures = |mut conversation: Conversation| {
+            conversation.push(position, entry.clone());
+            (conversation.take_erasures(), conversation)
+        };
+        let Some((target, mut slot)) = self.messages.index.find(group, record)? else {
+            return self.erase(erasures(Conversation::new(group)).0);
+        };
+        let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else {
+            return Ok(());
+        };
+        let mut apply = |with| self.messages.fold(group, target, slot, with).map(erasures);
+        let previous = match Payload::parse(&message.payload).and_then(|it| it.kind) {
+            Some(payload::Kind::Reaction(_)) => slot.last_reaction.replace(position),
+            Some(payload::Kind::Edit(_)) => {
+                let (refused, edited) = apply(Amendments::LastEdit)?;
+                if !refused.is_empty() {
+                    return self.erase(refused);
+                }
+                slot.unread = GroupPreferences::default().unread(&edited, me);
+                slot.last_edit.replace(position)
+            }
+            // Only a deletion that counts may cost the reading of every edit.
+            _ if apply(Amendments::LastEdit)?.0.is_empty() => return Ok(()),
+            _ => return apply(Amendments::AllEdits).and_then(|(erasures, _)| self.erase(erasures)),
+        };
+        self.messages.index.set(group, target, Some(slot))?;
+        self.messages.index.push(group, position, Slot::Amendment(previous))
+    }
+
+    /// Carries out the [`Kind::Declined`] at a position. A request's quota bounds what this reads.
+    fn erase_request(
+        &mut self,
+        group: GroupId,
+        declined: Position,
+        kept: Option<u64>,
+    ) -> Result<(), Error> {
+        let is_start =
+            |it: &Entry| matches!(it.kind, Kind::Removed { epoch } if Some(epoch) == kept);
+        let (mut entries, mut end) = (Vec::new(), declined + 1);
+        while end > 0 {
+            let page = self.messages.store.entries(Some(group), 0..end, End::Newest, PAGE)?;
+            let start = page.iter().rposition(|(_, entry)| is_start(entry));
+            end = page.first().filter(|_| start.is_none()).map_or(0, |(position, _)| *position);
+            entries.extend(page.into_iter().skip(start.unwrap_or(0)).rev());
+        }
+        let mut request = Conversation::new(group);
+        for (position, entry) in entries.into_iter().rev() {
+            // An edit of a message from before the request stays with that message.
+            if amended_record(&entry).is_none_or(|record| request.message(record).is_some()) {
+                request.push(position, entry);
+            }
+        }
+        self.erase(request.take_erasures())
+    }
+}
+
+impl Store {
+    /// Erases a group's messages whose time is up.
+    pub(in crate::native) fn erase_expired(
+        &self,
+        group: GroupId,
+        clock: Clock,
+    ) -> Result<(), Error> {
+        let due = self.summaries(group, 0)?.into_iter().filter(|(_, it)| it.is_due(clock));
+        self.revise(due.map(|(id, _)| id).collect(), |editor, position, slot| {
+            if slot.is_due(clock) {
+                let mut message =
+                    editor.messages.fold(group, position, slot, Amendments::AllEdits)?;
+                message.expire(clock);
+                editor.erase(message.take_erasures())?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Starts the lifetimes of a group's messages in these ranges, where they have yet to start.
+    pub(in crate::native) fn mark_shown(
+        &self,
+        group: GroupId,
+        ranges: impl IntoIterator<Item = RangeInclusive<Position>>,
+        now_ms: u64,
+    ) -> Result<(), Error> {
+        let mut parts = BTreeMap::<BlockId, Vec<_>>::new();
+        self.snapshot(|| {
+            for range in ranges {
+                let summaries = self.summaries_between(group, *range.start(), *range.end())?;
+                for (id, _) in summaries.into_iter().filter(|(_, it)| it.unshown.is_some()) {
+                    parts.entry(id).or_default().push(range.clone());
+                }
+            }
+            Ok(())
+        })?;
+        self.revise(parts.keys().copied().collect(), |editor, position, slot| {
+            let ranges = parts.range(..=(group, position)).next_back().map(|(_, ranges)| ranges);
+            if slot.timer.is_some_and(Timer::is_unshown)
+                && ranges.into_iter().flatten().any(|it| it.contains(&position))
+            {
+                let timer = slot.timer.map(|it| it.shown(now_ms));
+                editor.messages.index.set(group, position, Some(MessageSlot { timer, ..slot }))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Visits each message of those of these blocks that another process has not removed meanwhile.
+    fn revise(
+        &self,
+        blocks: Vec<BlockId>,
+        visit: impl Fn(&mut TimelineEditor, Position, MessageSlot) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
+            let (tx, mut editor) = (self.transaction()?, TimelineEditor::new(self));
+            for &id in blocks {
+                if editor.messages.index.block_at(id.0, id.1)? == Some(id) {
+                    for (position, slot) in editor.messages.index.messages(id)? {
+                        visit(&mut editor, position, slot)?;
+                    }
+                }
+            }
+            editor.finish()?;
+            tx.commit()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the index and the timers that release 0.1.0 did not keep. It counted a lifetime from its
+    /// entry's time, and a message that it had marked as read still does.
+    pub(super) fn index_released(&self, me: &str) -> Result<(), Error> {
+        let sizes = "SELECT coalesce(sum(length(sealed) + ?1), 0) FROM
+            (SELECT sealed FROM timeline UNION ALL SELECT sealed FROM copies)";
+        self.note_growth(self.db.query_one(sizes, [ROW_BYTES], |row| row.get(0))?)?;
+        let mut next = 0;
+        loop {
+            let page = self.entries(None, next..Position::MAX, End::Oldest, PAGE)?;
+            let Some((last, _)) = page.last() else { return Ok(()) };
+            next = last + 1;
+            let mut editor = TimelineEditor::new(self);
+            for (position, entry) in page {
+                let mut timer = Timer::on_arrival(&entry, entry.time_ms.into());
+                if timer.is_some()
+                    && Some(position) <= self.note(&format!("bookmark/{}", entry.group))?
+                {
+                    timer = timer.map(|it| it.shown(entry.time_ms));
+                }
+                editor.index(position, entry, timer, me)?;
+            }
+            editor.finish()?;
+        }
+    }
+}
