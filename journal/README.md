@@ -126,6 +126,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A device that is far behind saves commits before it reads messages](decisions/commits-are-fetched-first.md)
 - [A device holds a relay to the retention that it presents](decisions/retention-is-what-a-relay-presents.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](decisions/conversations-are-folds.md)
+- [A native device's messages have a sealed index, and are erased when saved](decisions/messages-have-a-sealed-index.md)
+- [A storage limit trims the oldest entries, and leaves a gap](decisions/a-limit-trims-the-oldest.md)
 - [A disappearing message's lifetime starts when it is shown](decisions/lifetimes-start-when-shown.md)
 - [A message waits for the additions that were asked for before it](decisions/messages-wait-for-additions.md)
 - [A file keeps its place among its sender's messages](decisions/a-file-keeps-its-place.md)

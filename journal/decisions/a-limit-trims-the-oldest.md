@@ -1,0 +1,13 @@
+# A storage limit trims the oldest entries, and leaves a gap
+
+A week of one busy group is several gigabytes, and a user could only delete the whole device. These choices were made by argument.
+
+- **The limit is on history, not on the file.** Prefetched commits can take 1 GiB for a few minutes, and queued files 100 MiB. Counting those would wipe the history for a passing need.
+  So the store sums its entries and copies of files, with a fixed allowance for each row.
+- **The oldest go first, across all groups.** Taking from the largest group would spare quiet ones, but what is left would be harder to predict.
+- **The gap is a real entry, at the position of the last that the group lost.** An error for a reader below the cut would need handling in every interface, and would stop a bot.
+  This way exactly the readers who have missed something meet it, and it is a kind that they already handle.
+- **A trimmed message's edits are erased with it.** Otherwise a later deletion, or the end of its lifetime, could not find their words.
+- **Failures and alarms stay,** as the user may not have seen them. So an own message with no entry, up to the last that was trimmed, is known to have been saved, and a repeated `send --once` does not wait for ever.
+
+Deleting rows lets SQLite move their neighbours, which could leave a copy of a row that is erased later. `no_file_holds_the_seed_of_an_entry_that_was_erased_or_trimmed` looks for that and finds none, which is evidence and not proof.
