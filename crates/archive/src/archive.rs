@@ -19,6 +19,7 @@ use crate::{
     model::blob::BlobName,
     model::control::Control,
     model::format::FormatError,
+    model::fragment::{Flaw, Fragment},
     model::ids::{Extent, NodeId, SegmentId, ShardId, Stream},
     model::layout::Spreads,
     model::message::{MAX_REPORTED, Message, Report},
@@ -31,6 +32,7 @@ use crate::{
     read::fetch::Fetches,
     read::keeper::RegionCache,
     read::reads::Reads,
+    read::refill::Refill,
     read::walk::{Query, Span},
     replica::arrival::RestartBarrier,
     replica::holder::Holder,
@@ -72,6 +74,7 @@ pub struct Archive {
     debts: Debts,
     scrub: Scrub,
     keeper: RegionCache,
+    refill: Refill,
     inventory_poll: InventoryPoll,
     repairs: Repairs,
     coordinator: SegmentCoordinator,
@@ -102,7 +105,8 @@ impl Archive {
             arrivals: RestartBarrier::new(&context),
             debts: Debts::new(shards),
             scrub: Scrub::new(&config, seed),
-            keeper: RegionCache::default(),
+            keeper: RegionCache::new(),
+            refill: Refill::new(&config),
             inventory_poll: InventoryPoll::new(shards),
             repairs: Repairs::new(shards),
             coordinator: SegmentCoordinator::new(&config, shards),
@@ -119,12 +123,18 @@ impl Archive {
         self.context.set_nodes(nodes);
     }
 
-    /// Gives a node's latest report of its disk. This node's own is among them.
+    /// Gives a node's latest report of its disk. This node's own is among them, and must give its
+    /// [`keeper_bytes`](Self::keeper_bytes) as the cache.
     pub fn set_disk_space(&mut self, node: NodeId, space: DiskSpace) {
         self.context.disk_space.insert(node, space);
-        if node == self.context.me && !space.has_room_for_cache() {
-            self.keeper.evict(&mut self.context);
+        if node == self.context.me {
+            self.keeper.set_disk_space(&space, &mut self.context);
         }
+    }
+
+    /// The size of the whole segments that this node keeps for its region.
+    pub fn keeper_bytes(&self) -> u64 {
+        self.keeper.bytes()
     }
 
     /// A node's latest report of its disk, if there has been one.
@@ -281,6 +291,7 @@ impl Archive {
         self.local_inventory.restart(shard.annex(), &self.context);
         self.local_inventory.restart(shard, &self.context);
         self.keeper.evict(&mut self.context);
+        self.refill.restart();
         arrivals.into_iter().for_each(|(node, process)| self.handle_arrival(shard, node, process));
     }
 
@@ -394,7 +405,7 @@ impl Archive {
             Outcome::Served { to, datagram, unreadable } => {
                 self.holder.served(to, datagram, context);
                 if let Some((fragment, flaw)) = unreadable {
-                    self.local_inventory.unreadable(fragment, flaw, context);
+                    self.unreadable(fragment, flaw);
                 }
             }
             Outcome::Scrubbed { fragment, flaw } => {
@@ -418,6 +429,16 @@ impl Archive {
             }
             Outcome::Cleaned(Ok(())) => {}
             Outcome::Cleaned(Err(error)) => context.outbox.push(Output::Fault(Fault::Disk(error))),
+            Outcome::RemovedKept(copies, result) => self.keeper.removed(&copies, result, context),
+            Outcome::ListedKept(found) => self.keeper.listed(found, context),
+        }
+    }
+
+    fn unreadable(&mut self, fragment: Fragment, flaw: Flaw) {
+        if !fragment.is_kept() {
+            self.local_inventory.unreadable(fragment, flaw, &mut self.context);
+        } else if self.keeper.discard(fragment, &mut self.context) {
+            self.refill.restart();
         }
     }
 
@@ -440,6 +461,11 @@ impl Archive {
         self.arrivals.tick(context);
         self.debts.review(&self.local_inventory, context);
         self.scrub.tick(context);
+        context.update_kept_since();
+        self.keeper.tick(self.debts.share() == Share::Held, context);
+        if self.keeper.is_reconciled() {
+            self.refill.tick(&self.keeper, &mut self.fetches, context);
+        }
         self.inventory_poll
             .tick(|shard, context| self.coordinator.horizon(shard, context), context);
         self.coordinator.tick(&mut self.repairs, &mut self.fetches, context);
@@ -530,6 +556,7 @@ impl Archive {
             self.coordinator.fetched(&extent, &bytes, context);
             let bytes = bytes.ok();
             self.reads.fetched(extent, bytes.clone(), &mut self.fetches, context);
+            self.refill.fetched(&extent, bytes.as_ref(), &mut self.keeper, context);
             self.blob_fetched(&extent, bytes.as_ref());
         } else {
             return false;

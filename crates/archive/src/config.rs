@@ -17,8 +17,10 @@ pub struct Config {
     pub cache_bytes: usize,
     /// Memory for the blobs that were read last.
     pub blob_cache_bytes: usize,
-    /// Disk for the whole segments that this node keeps for its region. Zero turns keepers off.
+    /// The most disk for the whole segments that this node keeps for its region. Zero turns keepers off.
     pub keeper_bytes: u64,
+    /// How far back those go, from the latest segment's time.
+    pub keeper_age: Duration,
     /// Bytes being fetched at once. Further fetches queue.
     pub fetch_bytes: usize,
     /// How long a peer may be silent before it is asked again. Well above the longest round trip.
@@ -28,6 +30,7 @@ pub struct Config {
     /// for as long as it is listed.
     pub presume_lost_after: Duration,
     /// Segment bytes a second that this node reads, to rebuild other nodes' fragments or to recode.
+    /// It refills the segments that it keeps at half this rate.
     pub repair_bytes_per_s: u64,
     /// Fragment bytes a second that this node reads back to check.
     pub scrub_bytes_per_s: u64,
@@ -43,7 +46,8 @@ impl Default for Config {
             recent_bytes: 256 << 20,
             cache_bytes: 128 << 20,
             blob_cache_bytes: 128 << 20,
-            keeper_bytes: 2 << 30,
+            keeper_bytes: 1 << 40,
+            keeper_age: Duration::from_secs(16 * 3600),
             fetch_bytes: 64 << 20,
             peer_timeout: Duration::from_millis(500),
             presume_lost_after: Duration::from_secs(60),

@@ -38,6 +38,8 @@ pub(crate) struct Context {
     pub shards: Vec<Shard>,
     /// The segments that were built here and stored last.
     pub recent: Cache<SegmentId>,
+    /// No segment older than this has a keeper.
+    pub kept_since_ms: u64,
     pub transfers: Transfers,
     pub outbox: Outbox,
     /// Only the counters are kept up to date.
@@ -57,6 +59,7 @@ impl Context {
             leaders: vec![None; shards.into()],
             shards: (0..shards.into()).map(|index| Shard::new(ShardId::at(index))).collect(),
             recent: Cache::new(config.recent_bytes),
+            kept_since_ms: 0,
             transfers: Transfers::new(config.peer_timeout, seed),
             outbox: Outbox::new(me),
             stats: Stats::default(),
@@ -69,6 +72,13 @@ impl Context {
         self.lapses.extend(lapsed.map(|node| (node.id, self.now)));
         nodes.iter().for_each(|node| _ = self.lapses.entry(node.id).or_insert(self.now));
         self.node_list = NodeList::new(nodes);
+    }
+
+    pub(crate) fn update_kept_since(&mut self) {
+        let catalogs = self.shards.iter().map(Shard::catalog);
+        let latest = catalogs.filter_map(|it| it.time_ms(it.retained().end.checked_sub(1)?));
+        let age_ms = self.config.keeper_age.as_millis() as u64;
+        self.kept_since_ms = latest.max().unwrap_or(0).saturating_sub(age_ms);
     }
 
     /// Whether a node has been down for so long that nothing waits for it any more.

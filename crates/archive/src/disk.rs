@@ -14,8 +14,8 @@ use self::space::DiskSpace;
 pub enum Durability {
     /// Through a power cut, from the moment that the write returns.
     Synced,
-    /// It is only a cache, and must be gone when the disk is next opened. Such files, and no
-    /// others, are under `kept/`.
+    /// It is only a cache, which a power cut may lose or damage. Such files, and no others, are
+    /// under `kept/`.
     Scratch,
 }
 

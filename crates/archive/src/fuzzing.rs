@@ -19,7 +19,8 @@ pub fn decode(data: &[u8]) {
     drop(Snapshot::decode(&[data, &format::checksum(data).to_le_bytes()].concat()));
     run::read(&bytes).for_each(drop);
     index::pointers(index::pruned(data, 1)).for_each(drop);
-    if let Some(fragment) = Fragment::parse(ShardId(0), &String::from_utf8_lossy(data)) {
+    let name = String::from_utf8_lossy(data);
+    if let Some(fragment) = Fragment::parse(ShardId(0), &name).or(Fragment::parse_kept(&name)) {
         assert!(fragment.file_length() > fragment.width());
     }
 }

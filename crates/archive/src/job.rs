@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::{
     coding::erasure,
-    disk::{Disk, Durability},
+    disk::{Disk, Durability, space::DiskSpace},
     model::fragment::{self, Flaw, Fragment},
     model::gather::Gathered,
     model::ids::{Extent, NodeId, ShardId},
@@ -50,6 +50,9 @@ pub(crate) enum Work {
         shard: ShardId,
         bucket: u64,
     },
+    /// Lists the keeper's copies, and removes whatever else is among them.
+    ListKept,
+    RemoveKept(Vec<Fragment>),
     Remove(Vec<Fragment>),
     /// Removes every bucket below this one.
     Sweep {
@@ -91,6 +94,8 @@ pub(crate) enum Outcome {
         bucket: u64,
         result: io::Result<Vec<(Fragment, bool)>>,
     },
+    ListedKept(io::Result<Vec<Fragment>>),
+    RemovedKept(Vec<Fragment>, io::Result<()>),
     Cleaned(io::Result<()>),
 }
 
@@ -154,6 +159,11 @@ impl Job {
             Work::List { shard, bucket } => {
                 Outcome::Listed { shard, bucket, result: list(disk, shard, bucket) }
             }
+            Work::ListKept => Outcome::ListedKept(list_kept(disk)),
+            Work::RemoveKept(copies) => {
+                let result = copies.iter().try_for_each(|it| disk.remove(&it.path()));
+                Outcome::RemovedKept(copies, result)
+            }
             Work::Remove(fragments) => {
                 Outcome::Cleaned(fragments.iter().try_for_each(|it| disk.remove(&it.path())))
             }
@@ -168,7 +178,11 @@ impl Job {
 
 fn write(disk: &(impl Disk + ?Sized), fragment: &Fragment, source: Source) -> io::Result<()> {
     // The last of the disk is the log's. Reports of space lag, so this is decided here.
-    if disk.space().is_some_and(|space| !space.has_room_for_fragment(fragment.file_length())) {
+    let has_room = |space: DiskSpace| match fragment.is_kept() {
+        true => space.room_bytes() > fragment.file_length() as u64,
+        false => space.has_room_for_fragment(fragment.file_length()),
+    };
+    if !disk.space().is_none_or(has_room) {
         // A leader asks again if the answer was lost, and a new leader asks again in any case.
         let is_held = !fragment.is_kept() && read(disk, fragment, 0..fragment.width()).is_ok();
         return match is_held {
@@ -205,6 +219,18 @@ fn list(
     let mut fragments: Vec<_> = files.into_iter().filter_map(parse).collect();
     fragments.sort_unstable();
     Ok(fragments)
+}
+
+fn list_kept(disk: &(impl Disk + ?Sized)) -> io::Result<Vec<Fragment>> {
+    let mut copies = Vec::new();
+    for (name, length) in disk.list(fragment::KEPT_DIRECTORY)? {
+        let path = format!("{}/{name}", fragment::KEPT_DIRECTORY);
+        match Fragment::parse_kept(&path).filter(|it| it.file_length() as u64 == length) {
+            Some(copy) => copies.push(copy),
+            None => disk.remove(&path)?,
+        }
+    }
+    Ok(copies)
 }
 
 fn sweep(disk: &(impl Disk + ?Sized), shard: ShardId, first_kept: u64) -> io::Result<()> {

@@ -3,4 +3,5 @@
 pub(crate) mod fetch;
 pub(crate) mod keeper;
 pub(crate) mod reads;
+pub(crate) mod refill;
 pub(crate) mod walk;

@@ -63,12 +63,13 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
 
 fn describe(sizes: &Sizes) -> String {
     let Sizes { record, lost_nodes, cores, .. } = sizes;
-    let [history, share, disk, memory, month, keeper] = [
+    let [history, share, disk, memory, month, keeper, keeper_hour] = [
         sizes.history,
         sizes.share,
         sizes.disk,
         sizes.memory,
         sizes.wide_area_month,
+        sizes.keeper,
         sizes.keeper_hour,
     ]
     .map(|bytes| DecimalBytes(bytes as u64));
@@ -81,7 +82,7 @@ fn describe(sizes: &Sizes) -> String {
          Processor  {cores:.1} cores busy at the peak after that loss.\n\
          Network    {whole} out of a leader at the peak, and {reduced} after that loss.\n\
          Wide area  {wide_area} between regions at the peak, and {month} a month.\n\
-         Keeper     {keeper} on each node, for a region to keep an hour of the peak.\n\
+         Keeper     {keeper} of that disk, for each region to keep 16 hours. An hour of the peak takes {keeper_hour}.\n\
          Scrub      {scrub} to read a disk back once.\n\
          Rebuild    {rebuild} to fill an emptied disk.\n\
          Recode     {recode} to code all history afresh."

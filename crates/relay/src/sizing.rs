@@ -77,6 +77,8 @@ pub struct Sizes {
     pub wide_area_month: f64,
     /// A node's part of its region's cache of whole segments, for an hour at the peak.
     pub keeper_hour: f64,
+    /// The same for the busiest stretch of `archive.keeper_hours`. The disk allows for it.
+    pub keeper: f64,
     /// Seconds to read a node's share back once.
     pub scrub_s: f64,
     /// Seconds to rebuild an emptied disk.
@@ -101,8 +103,16 @@ impl Demand {
         let share = history / fragments_needed(nodes) as f64;
         // Any majority of the nodes that are left must hold enough fragments.
         let needed = fragments_needed(nodes).min((nodes - lost_nodes) / 2 + 1);
-        let space = space_to_fit(history as u64, needed)
-            .saturating_add(u64::from(archive.keeper_mib) << 20);
+        let keeper_hour = self.peak_sends * record * 3600.0 / smallest as f64;
+        // No part of a day has more than the whole. Fragments that are whole segments need no keeper.
+        let day = self.mean_sends * record * DAY_S / smallest as f64;
+        let keeper = match fragments_needed(nodes) {
+            1 => 0.0,
+            _ => day.min(keeper_hour * f64::from(archive.keeper_hours)),
+        };
+        // The keeper's segments give way after a loss, so they need to fit only beside the usual share.
+        let space =
+            space_to_fit(history as u64, needed).max(space_to_fit((share + keeper) as u64, 1));
 
         let repair_rate = f64::from(archive.repair_mib_per_s) * MIB;
         let elsewhere = self.regions.iter().map(|own| own * (nodes - own)).sum::<usize>();
@@ -119,7 +129,8 @@ impl Demand {
             egress: [nodes, nodes - lost_nodes].map(|live| self.egress(record, live, nodes)),
             wide_area: self.peak_sends * record * copies,
             wide_area_month: self.mean_sends * record * copies * 30.0 * DAY_S,
-            keeper_hour: self.peak_sends * record * 3600.0 / smallest as f64,
+            keeper_hour,
+            keeper,
             scrub_s: share / (f64::from(archive.scrub_mib_per_s) * MIB),
             rebuild_s: history / (repair_rate * (nodes - 1).max(1) as f64),
             recode_s: history / (repair_rate * self.leaders()),

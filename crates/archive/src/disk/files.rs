@@ -32,7 +32,7 @@ pub struct FileDisk {
 }
 
 impl FileDisk {
-    /// Opens or creates the directory, and empties its caches. Refuses one of another version.
+    /// Opens or creates the directory, and removes unfinished files. Refuses one of another version.
     pub fn open(root: impl Into<PathBuf>) -> io::Result<Self> {
         let root = std::path::absolute(root.into())?;
         fs::create_dir_all(&root)?;
@@ -41,10 +41,10 @@ impl FileDisk {
         let disk = Self { root, reserve_bytes: None, next_incoming, durable };
         let is_marked = is_marked(&disk.root)?;
         // The directories themselves stay, as a full disk might have no room to make them again.
-        for scratch in ["incoming", "kept"].map(|name| disk.root.join(name)) {
-            fs::create_dir_all(&scratch)?;
-            fs::read_dir(scratch)?.try_for_each(|file| fs::remove_file(file?.path()))?;
-        }
+        fs::create_dir_all(disk.root.join("kept"))?;
+        let incoming = disk.root.join("incoming");
+        fs::create_dir_all(&incoming)?;
+        fs::read_dir(incoming)?.try_for_each(|file| fs::remove_file(file?.path()))?;
         // A damaged marker is simply replaced: every segment carries the version too.
         if !is_marked {
             let marker = format!("hawser archive {VERSION}\n");
@@ -167,8 +167,7 @@ impl Disk for FileDisk {
             capacity_bytes,
             free_bytes: by_blocks.min(by_inodes.unwrap_or(u64::MAX)),
             reserve_bytes: self.reserve_bytes.unwrap_or(DiskSpace::default_reserve(capacity_bytes)),
-            unarchived_bytes: 0,
-            unwritable: false,
+            ..DiskSpace::default()
         })
     }
 }

@@ -1,6 +1,6 @@
 //! A disk in memory, for simulators.
 //!
-//! Its faults: a restart loses every scratch file; a power cut undoes removals;
+//! Its faults: a power cut damages a scratch file and undoes removals;
 //! any file can have a bit flipped or be cut short; reads or writes can be made to fail. Clone it for a backup to roll
 //! back to, and take a new one for a wipe. A write is atomic, as on the real disk, so a crash
 //! during one is a job that never ran or was never handed back.
@@ -25,6 +25,7 @@ struct State {
     files: BTreeMap<String, (Bytes, Durability)>,
     /// What has been removed since the last sync.
     removed: Vec<(String, (Bytes, Durability))>,
+    last_scratch: String,
     /// Unlimited if `None`.
     capacity_bytes: Option<u64>,
     /// What of that is taken by something else.
@@ -35,14 +36,15 @@ struct State {
 }
 
 impl SimDisk {
-    /// Does what a crash and reopening would.
-    pub fn restart(&self) {
-        self.state().files.retain(|_, (_, durability)| *durability == Durability::Synced);
-    }
-
-    /// Brings back the files removed since the last sync, as a power cut may. Returns how many.
-    pub fn undo_removals(&self) -> usize {
-        let State { files, removed, .. } = &mut *self.state();
+    /// Does the worst that a power cut may. It zeroes the second half of the scratch file that was
+    /// written last, and brings back the files removed since the last sync. Returns how many those are.
+    pub fn cut_power(&self) -> usize {
+        let State { files, removed, last_scratch, .. } = &mut *self.state();
+        if let Some((content, _)) = files.get_mut(&std::mem::take(last_scratch)) {
+            let mut torn = content[..content.len() / 2].to_vec();
+            torn.resize(content.len(), 0);
+            *content = torn.into();
+        }
         removed.drain(..).map(|(path, file)| _ = files.entry(path).or_insert(file)).count()
     }
 
@@ -138,8 +140,9 @@ impl Disk for SimDisk {
         if state.full || state.free_bytes().is_some_and(|free| free < content.len() as u64) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        if durability == Durability::Synced {
-            state.removed.clear();
+        match durability {
+            Durability::Synced => state.removed.clear(),
+            Durability::Scratch => state.last_scratch = path.to_owned(),
         }
         state.files.insert(path.to_owned(), (Bytes::copy_from_slice(content), durability));
         Ok(())

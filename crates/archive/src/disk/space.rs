@@ -4,13 +4,14 @@
 //!
 //! | Once less is free than | What stops |
 //! |---|---|
-//! | the reserve and two margins | the keeper's cache, which is emptied |
+//! | the reserve and two margins | the keeper's cache, which shrinks so that this much stays free |
 //! | the reserve and one margin | files |
 //! | the reserve | messages, and key changes that remove nobody |
 //! | half the reserve | all key changes |
 //! | a quarter of the reserve | fragments, so that the rest is the log's |
 //!
-//! The margin is twice the reserve, or an eighth of the disk if that is less.
+//! The margin is twice the reserve, or an eighth of the disk if that is less. Only a fragment
+//! waits for the cache to shrink. For all else, the cache counts as free.
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,9 @@ pub struct DiskSpace {
     pub reserve_bytes: u64,
     /// Records that have been acknowledged and not yet archived. They count as written already.
     pub unarchived_bytes: u64,
+    /// The whole segments that the node keeps for its region. It gives their room to anything else.
+    #[serde(default)]
+    pub cache_bytes: u64,
     /// Whether the last trial write failed although there was room. Real writes are still tried.
     #[serde(default)]
     pub unwritable: bool,
@@ -81,12 +85,13 @@ impl DiskSpace {
         self.free_bytes.saturating_sub(self.reserve_bytes / 4)
     }
 
-    pub(crate) fn has_room_for_cache(&self) -> bool {
-        self.room_bytes() >= 2 * self.margin_bytes()
+    /// How large the keeper's cache may be.
+    pub(crate) fn cache_room_bytes(&self) -> u64 {
+        self.room_bytes().saturating_sub(2 * self.margin_bytes())
     }
 
     fn spare_bytes(&self) -> u64 {
-        self.free_bytes.saturating_sub(self.unarchived_bytes)
+        self.free_bytes.saturating_add(self.cache_bytes).saturating_sub(self.unarchived_bytes)
     }
 
     fn margin_bytes(&self) -> u64 {
@@ -106,7 +111,7 @@ mod tests {
             free_bytes: free_gb * GB,
             reserve_bytes: DiskSpace::default_reserve(4000 * GB),
             unarchived_bytes: unarchived_gb * GB,
-            unwritable: false,
+            ..DiskSpace::default()
         }
     }
 
@@ -116,7 +121,7 @@ mod tests {
         let first = |test: fn(DiskSpace) -> bool| {
             (0..4000).rev().find(|free_gb| test(four_terabytes(*free_gb, 0)))
         };
-        assert_eq!(first(|it| !it.has_room_for_cache()), Some(199));
+        assert_eq!(first(|it| it.cache_room_bytes() == 0), Some(200));
         assert_eq!(first(|it| it.level() == SpaceLevel::NoFiles), Some(119));
         assert_eq!(first(|it| it.level() == SpaceLevel::NoMessages), Some(40));
         assert_eq!(first(|it| it.level() == SpaceLevel::NoCommits), Some(20));

@@ -120,6 +120,10 @@ impl Catalog {
         Some(Entry { time_ms: self.packed(number)?.time_ms, manifest: self.manifest(number) })
     }
 
+    pub(crate) fn time_ms(&self, number: u64) -> Option<u64> {
+        Some(self.packed(number)?.time_ms)
+    }
+
     pub(crate) fn manifest(&self, number: u64) -> Option<Manifest> {
         let (generation, content, key) = self.packed(number)?.manifest?;
         Some(Manifest { generation, content, layout: self.layouts[&key].layout.clone() })

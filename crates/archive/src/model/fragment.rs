@@ -72,6 +72,8 @@ impl From<io::Error> for Flaw {
     }
 }
 
+pub(crate) const KEPT_DIRECTORY: &str = "kept";
+
 pub(crate) fn shard_directory(shard: ShardId) -> String {
     format!("fragments/{}", shard.0)
 }
@@ -111,7 +113,7 @@ impl Fragment {
         let Content { length, checksum } = self.content;
         let name = format!("{number}-{generation}-{needed}-{position}-{length}-{checksum}");
         if self.is_kept() {
-            format!("kept/{}-{name}", shard.0)
+            format!("{KEPT_DIRECTORY}/{}-{name}", shard.0)
         } else {
             format!("{}/{name}", bucket_directory(shard, number / BUCKET))
         }
@@ -131,6 +133,13 @@ impl Fragment {
             content: Content { length: next(fields)?, checksum: next(fields)? },
         };
         (fields.next().is_none() && fragment.is_valid()).then_some(fragment)
+    }
+
+    /// The keeper's copy that has this path.
+    pub(crate) fn parse_kept(path: &str) -> Option<Self> {
+        let (shard, name) = path.split_once('/')?.1.split_once('-')?;
+        let Self { segment, content, .. } = Self::parse(ShardId(shard.parse().ok()?), name)?;
+        Some(Self::kept(segment, content)).filter(|copy| copy.path() == path)
     }
 
     /// The file for this row.

@@ -116,12 +116,14 @@ impl NodeList {
         })
     }
 
-    /// The node that keeps a segment for the region of `me`, by rendezvous hashing.
-    pub(crate) fn keeper(&self, me: NodeId, segment: SegmentId) -> Option<&Node> {
-        let region = self.get(me)?.region;
+    /// The nodes of the region of `me`, ranked as keepers of a segment by rendezvous hashing.
+    pub(crate) fn keepers(&self, me: NodeId, segment: SegmentId) -> Vec<&Node> {
+        let region = self.get(me).map(|me| me.region);
         let seed = format::stable_hash(&segment);
         let score = |id: NodeId| xxhash_rust::xxh3::xxh3_64_with_seed(&id.0.to_le_bytes(), seed);
-        self.nodes.iter().filter(|node| node.region == region).max_by_key(|node| score(node.id))
+        let mut ranked = Vec::from_iter(self.nodes.iter().filter(|it| Some(it.region) == region));
+        ranked.sort_by_cached_key(|node| std::cmp::Reverse(score(node.id)));
+        ranked
     }
 
     pub(crate) fn present(&self) -> List<'_> {

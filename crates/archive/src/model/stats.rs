@@ -90,6 +90,8 @@ pub struct Stats {
     pub fetches_direct: u64,
     /// Counter: fetches that had to be decoded.
     pub fetches_decoded: u64,
+    /// Counter: segment bytes that this node fetched in order to keep them.
+    pub refilled_bytes: u64,
     /// Counter: fragments that this node synced.
     pub fragments_written: u64,
     /// Counter: fragments that were found damaged.

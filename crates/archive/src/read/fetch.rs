@@ -1,6 +1,6 @@
 //! Getting an extent that is not in memory.
 //!
-//! A try asks the region's keeper; or the holders of the plain rows, and if one fails, as many others
+//! A try asks the region's keepers; or the holders of the plain rows, and if one fails, as many others
 //! as decoding needs. Only bytes that match the extent's checksum leave here. Everyone who wants
 //! the same extent shares one fetch, and the bytes in flight are bounded. Fetches that must wait do so
 //! in two queues, which take turns, so that a Welcome is not behind everybody's month of messages.
@@ -67,7 +67,7 @@ pub(crate) enum Operation {
 
 #[derive(Default)]
 struct Fetch {
-    asked_keeper: bool,
+    asked_keepers: bool,
     failures: u32,
     /// How many of those were [`Failure::Lost`].
     losses: u32,
@@ -183,16 +183,19 @@ impl Fetches {
             return self.fail(extent, Failure::Unavailable, context);
         };
         let fetch = self.fetch(&extent);
-        let keeper =
-            keeper::keeper_of(segment, context).filter(|&id| context.node_list.is_live(id));
-        let first = !std::mem::replace(&mut fetch.asked_keeper, true);
-        let (template, holders) = match keeper.filter(|_| first) {
-            Some(keeper) => (Fragment::kept(segment, manifest.content), vec![(0, keeper)]),
-            None => (manifest.template(segment), manifest.layout.holders(segment).collect()),
+        let is_first = !std::mem::replace(&mut fetch.asked_keepers, true);
+        let keepers = if is_first { keeper::keepers_of(segment, context) } else { Vec::new() };
+        let template = match keepers.is_empty() {
+            true => manifest.template(segment),
+            false => Fragment::kept(segment, manifest.content),
         };
         let bands = Band::cover(&extent, &template);
-        let searches =
-            bands.iter().map(|it| Search::new(it, &template, &holders, context)).collect();
+        let searches = if keepers.is_empty() {
+            let holders = Vec::from_iter(manifest.layout.holders(segment));
+            bands.iter().map(|it| Search::new(it, &template, &holders, context)).collect()
+        } else {
+            vec![Search::among_keepers(keepers)]
+        };
         let gathered = Gathered { extent, template, bands };
         fetch.attempt = Some(Attempt { gathered, searches });
         self.advance(extent, context);
@@ -271,6 +274,11 @@ impl Fetches {
 }
 
 impl Search {
+    fn among_keepers(keepers: Vec<NodeId>) -> Self {
+        let untried = keepers.into_iter().map(|node| (0, node)).collect();
+        Self { untried, transfers: Vec::new(), target: 1, silent: 0 }
+    }
+
     /// The band's own rows if all their holders are up. Otherwise any rows, nearest first.
     fn new(band: &Band, template: &Fragment, holders: &[(u16, NodeId)], context: &Context) -> Self {
         let needed = usize::from(template.needed);

@@ -1,55 +1,116 @@
-//! Whole copies of recent segments, one in each region, so that catching up crosses no ocean.
+//! Whole copies of the latest hours' segments, one in each region, so that catching up stays there.
 //!
-//! A keeper already has the segment in memory when it is stored, and writes it out as one file,
-//! without a sync. The oldest go when the budget is reached, and all go at a restart or when the disk is
-//! nearly full. This is a
-//! cache, and no part of any promise.
+//! Rendezvous hashing ranks a region's nodes for each segment, and the first that is up is its
+//! *keeper*. That node has the segment in memory when it is stored, and writes it out as one file,
+//! without a sync. Copies outlast a restart, and what is missing is [refilled](super::refill).
+//!
+//! This is a cache, and no part of any promise. A copy's name has its segment's checksum, which
+//! also seeds that of each block, so a stale or damaged copy reads as a missing one.
 
-use std::{collections::VecDeque, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    time::Duration,
+};
 
 use bytes::Bytes;
 
 use crate::{
     context::Context,
+    disk::space::DiskSpace,
     job::{Source, Work},
-    model::fragment::Fragment,
-    model::ids::{NodeId, SegmentId},
+    model::fragment::{Content, Fragment},
+    model::ids::{NodeId, SegmentId, ShardId},
 };
 
-/// The keeper of a stored segment in this node's region. One whose fragments are whole needs none,
-/// and a blob has none.
-pub(crate) fn keeper_of(segment: SegmentId, context: &Context) -> Option<NodeId> {
-    let coded = context.manifest(segment)?.layout.needed > 1;
-    let keeper = context.node_list.keeper(context.me, segment)?;
-    (coded && !segment.shard.is_annex() && context.config.keeper_bytes > 0).then_some(keeper.id)
-}
+/// The disk is listed again this long after listing it or removing from it has failed.
+const RELIST_AFTER: Duration = Duration::from_secs(10);
 
-fn budget_bytes(context: &Context) -> u64 {
-    match context.disk_space.get(&context.me) {
-        Some(space) if !space.has_room_for_cache() => 0,
-        _ => context.config.keeper_bytes,
+/// The nodes of this region that may have a copy of a segment, the likeliest first. The second
+/// has one if the first was down, or not yet listed, when the segment was stored.
+pub(crate) fn keepers_of(segment: SegmentId, context: &Context) -> Vec<NodeId> {
+    if !is_worth_keeping(segment, context) {
+        return Vec::new();
     }
+    let ranked = context.node_list.keepers(context.me, segment).into_iter();
+    ranked.filter(|node| node.live).map(|node| node.id).take(2).collect()
 }
 
-#[derive(Default)]
+/// A segment whose fragments are whole needs no copy, and neither a blob nor an old one gets any.
+pub(crate) fn is_worth_keeping(segment: SegmentId, context: &Context) -> bool {
+    let Some(entry) = context.catalog(segment.shard).entry(segment.number) else { return false };
+    context.config.keeper_bytes > 0
+        && !segment.shard.is_annex()
+        && entry.time_ms >= context.kept_since_ms
+        && entry.manifest.is_some_and(|it| it.layout.needed > 1)
+}
+
+/// The copies that are on this node's disk.
 pub(crate) struct RegionCache {
-    /// Oldest first.
-    copies: VecDeque<Fragment>,
+    copies: BTreeMap<SegmentId, Content>,
+    writing: BTreeSet<SegmentId>,
     bytes: u64,
+    /// Those of copies that are forgotten, and whose room is not free yet.
+    removing_bytes: u64,
+    /// What the disk had room for, when it was last measured.
+    room_bytes: u64,
+    /// When to list the disk, if that is needed.
+    list_at: Option<Duration>,
+    is_listed: bool,
+    /// Whether every copy is known to be of a segment in the catalogue.
+    is_reconciled: bool,
 }
 
 impl RegionCache {
+    pub(crate) fn new() -> Self {
+        Self {
+            copies: BTreeMap::new(),
+            writing: BTreeSet::new(),
+            bytes: 0,
+            removing_bytes: 0,
+            room_bytes: u64::MAX,
+            list_at: Some(Duration::ZERO),
+            is_listed: false,
+            is_reconciled: false,
+        }
+    }
+
     pub(crate) fn bytes(&self) -> u64 {
-        self.bytes
+        self.bytes + self.removing_bytes
+    }
+
+    pub(crate) fn budget_bytes(&self, context: &Context) -> u64 {
+        self.room_bytes.min(context.config.keeper_bytes)
+    }
+
+    /// Whether a segment that it does not [have](Self::has) is known to be missing.
+    pub(crate) fn is_reconciled(&self) -> bool {
+        self.is_reconciled
+    }
+
+    pub(crate) fn has(&self, segment: SegmentId) -> bool {
+        self.copies.contains_key(&segment) || self.writing.contains(&segment)
+    }
+
+    pub(crate) fn set_disk_space(&mut self, space: &DiskSpace, context: &mut Context) {
+        self.room_bytes = space.cache_room_bytes();
+        self.evict(context);
     }
 
     /// Keeps a newly stored segment, if that falls to this node.
-    pub(crate) fn offer(&self, segment: SegmentId, bytes: &Bytes, context: &mut Context) {
-        if keeper_of(segment, context) == Some(context.me)
-            && budget_bytes(context) > 0
-            && let Some(manifest) = context.manifest(segment)
+    pub(crate) fn offer(&mut self, segment: SegmentId, bytes: &Bytes, context: &mut Context) {
+        if keepers_of(segment, context).first() == Some(&context.me) {
+            self.write(segment, bytes, context);
+        }
+    }
+
+    pub(crate) fn write(&mut self, segment: SegmentId, bytes: &Bytes, context: &mut Context) {
+        let Some(content) = context.manifest(segment).map(|it| it.content) else { return };
+        let fragment = Fragment::kept(segment, content);
+        if fragment.file_length() as u64 <= self.budget_bytes(context)
+            && self.copies.get(&segment) != Some(&content)
+            && self.writing.insert(segment)
         {
-            let fragment = Fragment::kept(segment, manifest.content);
             context.outbox.run(Work::Write { fragment, source: Source::Segment(bytes.clone()) });
         }
     }
@@ -60,30 +121,124 @@ impl RegionCache {
         result: io::Result<()>,
         context: &mut Context,
     ) {
+        self.writing.remove(&copy.segment);
         match result {
-            Ok(()) if self.copies.contains(&copy) => {}
             Ok(()) => {
-                self.bytes += copy.file_length() as u64;
-                self.copies.push_back(copy);
+                let useless = Vec::from_iter(self.insert(copy));
+                self.remove(useless, context);
                 self.evict(context);
             }
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
             Err(error) => tracing::warn!(%error, "could not keep a segment for the region"),
         }
     }
 
-    /// Removes the copies that have expired or are over the budget.
-    pub(crate) fn evict(&mut self, context: &mut Context) {
-        let (mut dropped, budget) = (Vec::new(), budget_bytes(context));
-        self.copies.retain(|copy| {
-            let drop = self.bytes > budget || context.is_expired(copy.segment);
-            if drop {
-                self.bytes -= copy.file_length() as u64;
-                dropped.push(*copy);
-            }
-            !drop
-        });
-        if !dropped.is_empty() {
-            context.outbox.run(Work::Remove(dropped));
+    pub(crate) fn listed(&mut self, found: io::Result<Vec<Fragment>>, context: &mut Context) {
+        let Ok(found) = found else { return self.list_later(context) };
+        let (mut useless, known_bytes) = (Vec::new(), self.bytes);
+        for copy in found {
+            let is_ours = copy.segment.shard.index() < context.shards.len();
+            useless.extend(if is_ours { self.insert(copy) } else { Some(copy) });
+        }
+        // The last measurement took these for something else's.
+        self.room_bytes = self.room_bytes.saturating_add(self.bytes.saturating_sub(known_bytes));
+        (self.is_listed, self.is_reconciled) = (true, false);
+        self.remove(useless, context);
+        self.evict(context);
+    }
+
+    pub(crate) fn removed(
+        &mut self,
+        copies: &[Fragment],
+        result: io::Result<()>,
+        context: &Context,
+    ) {
+        self.removing_bytes -= length_of(copies);
+        if let Err(error) = result {
+            tracing::warn!(%error, "could not remove a kept segment");
+            self.list_later(context);
         }
     }
+
+    fn list_later(&mut self, context: &Context) {
+        self.list_at.get_or_insert(context.now + RELIST_AFTER);
+    }
+
+    /// Removes a copy that could not be read. Returns whether it was thought to be here.
+    pub(crate) fn discard(&mut self, copy: Fragment, context: &mut Context) -> bool {
+        let is_here = self.copies.get(&copy.segment) == Some(&copy.content);
+        if is_here {
+            tracing::warn!(path = copy.path(), "a kept segment is unreadable, and is removed");
+            let useless = Vec::from_iter(self.forget(copy.segment));
+            self.remove(useless, context);
+        }
+        is_here
+    }
+
+    /// `is_current` says that the catalogue has caught up with the logs since this process began.
+    pub(crate) fn tick(&mut self, is_current: bool, context: &mut Context) {
+        if self.list_at.take_if(|at| *at <= context.now).is_some() {
+            context.outbox.run(Work::ListKept);
+        }
+        // After a rollback, the disk may have copies of segments that the log no longer knows.
+        if is_current && self.is_listed && !std::mem::replace(&mut self.is_reconciled, true) {
+            let stray = (self.copies.iter()).filter(|(id, content)| {
+                context.manifest(**id).is_none_or(|it| it.content != **content)
+            });
+            let stray = Vec::from_iter(stray.map(|(id, _)| *id));
+            let useless = stray.into_iter().filter_map(|id| self.forget(id)).collect();
+            self.remove(useless, context);
+        }
+        self.evict(context);
+    }
+
+    /// Removes the copies that have expired or are too old, and then the oldest that are over the budget.
+    pub(crate) fn evict(&mut self, context: &mut Context) {
+        // A segment that the catalogue has yet to reach counts as the newest.
+        let time_ms =
+            |id: &SegmentId| context.catalog(id.shard).time_ms(id.number).unwrap_or(u64::MAX);
+        let is_over =
+            |id: &SegmentId| context.is_expired(*id) || time_ms(id) < context.kept_since_ms;
+        let mut dropped = Vec::new();
+        for shard in context.shard_ids() {
+            while let Some(segment) = self.first_of(shard).filter(is_over) {
+                dropped.extend(self.forget(segment));
+            }
+        }
+        while self.bytes > self.budget_bytes(context) {
+            let oldest = context.shard_ids().filter_map(|it| self.first_of(it)).min_by_key(time_ms);
+            dropped.extend(self.forget(oldest.expect("the bytes are those of some copy")));
+        }
+        self.remove(dropped, context);
+    }
+
+    fn first_of(&self, shard: ShardId) -> Option<SegmentId> {
+        let (first, _) = self.copies.range(SegmentId { shard, number: 0 }..).next()?;
+        Some(*first).filter(|it| it.shard == shard)
+    }
+
+    /// Returns any different copy of the same segment, which this one replaces.
+    fn insert(&mut self, copy: Fragment) -> Option<Fragment> {
+        let replaced = self.forget(copy.segment).filter(|it| *it != copy);
+        self.bytes += copy.file_length() as u64;
+        self.copies.insert(copy.segment, copy.content);
+        replaced
+    }
+
+    fn forget(&mut self, segment: SegmentId) -> Option<Fragment> {
+        let copy = Fragment::kept(segment, self.copies.remove(&segment)?);
+        self.bytes -= copy.file_length() as u64;
+        Some(copy)
+    }
+
+    fn remove(&mut self, copies: Vec<Fragment>, context: &mut Context) {
+        if !copies.is_empty() {
+            self.removing_bytes += length_of(&copies);
+            context.outbox.run(Work::RemoveKept(copies));
+        }
+    }
+}
+
+fn length_of(copies: &[Fragment]) -> u64 {
+    copies.iter().map(|copy| copy.file_length() as u64).sum()
 }

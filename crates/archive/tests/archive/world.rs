@@ -195,7 +195,6 @@ impl World {
 
     pub(crate) fn crash(&mut self, node: NodeId) {
         self.cluster.stop(node);
-        self.cluster.disks[&node].restart();
         self.cluster.elect();
     }
 

@@ -78,6 +78,7 @@ impl Datagram {
                 out.put_u64(space.free_bytes);
                 out.put_u64(space.reserve_bytes);
                 out.put_u64(space.unarchived_bytes);
+                out.put_u64(space.cache_bytes);
                 out.put_u8(space.unwritable.into());
             }
             Self::Retain(retention) => {
@@ -124,6 +125,7 @@ impl Datagram {
                 free_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
                 reserve_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
                 unarchived_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
+                cache_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
                 unwritable: bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
             }),
             9 => Self::Retain(get_message(&bytes)?),
@@ -178,6 +180,7 @@ mod tests {
                 free_bytes: 5,
                 reserve_bytes: 2,
                 unarchived_bytes: 1,
+                cache_bytes: 3,
                 unwritable: true,
             }),
             Datagram::Retain(Retention { serial: 1, days: 7, ..Retention::default() }),

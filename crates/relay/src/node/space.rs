@@ -53,9 +53,10 @@ impl Node {
         let shards = (0..self.settings.layout.shards()).map(ShardId);
         space.unarchived_bytes =
             shards.clone().map(|it| self.archive.unstored_bytes(it) as u64).sum();
-        // A quota can be used up on a file system that has room.
+        space.cache_bytes = self.archive.keeper_bytes();
+        // A quota can be used up on a file system that has room. This empties the cache.
         if self.cluster.is_disk_full() {
-            space.free_bytes = 0;
+            (space.free_bytes, space.cache_bytes) = (0, 0);
         }
         let me = self.cluster.id();
         self.archive.set_disk_space(archive_id(me), space);

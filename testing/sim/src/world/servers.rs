@@ -178,7 +178,6 @@ impl World {
         node.take_unpublished();
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
         let machine = &mut self.servers[server];
-        machine.files.restart();
         machine.process =
             Some(Process { node, porters, mail: Vec::new(), alarm: Alarm::default() });
         (machine.run, machine.powered) = (machine.run + 1, true);
@@ -200,7 +199,7 @@ impl World {
         let Some(process) = process else { return };
         self.narrate(format_args!("node {server} ends: {end:?}"));
         if end == End::PowerCut {
-            let files = self.servers[server].files.undo_removals();
+            let files = self.servers[server].files.cut_power();
             self.coverage.add("fault: a power cut brings back a removed file", files as u64);
         }
         self.count(&process);

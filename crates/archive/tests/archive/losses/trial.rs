@@ -139,6 +139,7 @@ impl Trial {
             free_bytes: self.capacity_bytes - disk.used_bytes(),
             reserve_bytes: self.capacity_bytes / 100,
             unarchived_bytes: 0,
+            cache_bytes: 0,
             unwritable: false,
         }
     }
