@@ -8,6 +8,7 @@ mod assault;
 mod attack;
 mod calendar;
 mod cast;
+mod catch_up;
 mod census;
 mod conductor;
 mod cores;
@@ -78,6 +79,8 @@ enum Command {
     },
     /// Measure what a record costs a relay that only follows, with no phones
     Follower(Box<follower::Options>),
+    /// Measure how fast one relay serves cold history, with no phones
+    CatchUp(Box<catch_up::Options>),
     /// Play a share of the phones for the process that started this one
     #[command(hide = true)]
     Crowd,
@@ -109,6 +112,7 @@ fn perform(command: Command) -> anyhow::Result<ExitCode> {
             return part::merge(&summaries, partial, relay_metrics.as_deref(), &out).map(pronounce);
         }
         Command::Follower(options) => follower::run(*options)?,
+        Command::CatchUp(options) => catch_up::run(*options)?,
         Command::Play(options) => part::play(&options)?,
         Command::History { dir } => hawser_checker::history(&dir, BufWriter::new(stdout().lock()))?,
         Command::Crowd => crowd::serve()?,

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use self::generator::{GROUPS_PER_POSTER, Generator, THREADS};
 use crate::cores::Cores;
 use crate::progress::Phase;
-use crate::stage::{Follower, Stage, StageOptions};
+use crate::stage::{Probe, Stage, StageOptions};
 
 /// The smallest cluster of three regions that has a node to spare. Only its nodes are used.
 const WORKLOAD: &str = "seed = 0\nduration_s = 0\n[cluster]\nnodes = [2, 1, 1]\nrtt_ms = [0, 0, 0]\n\
@@ -93,7 +93,7 @@ fn measure(
     options: &Options,
     groups: u64,
     generator: &Generator,
-    follower: &Follower<'_>,
+    follower: &Probe<'_>,
 ) -> anyhow::Result<Value> {
     let phase = Phase::begin("Creating groups");
     await_count(groups, || generator.logged())?;
@@ -107,11 +107,7 @@ fn measure(
     )
 }
 
-fn steady(
-    options: &Options,
-    generator: &Generator,
-    follower: &Follower<'_>,
-) -> anyhow::Result<Value> {
+fn steady(options: &Options, generator: &Generator, follower: &Probe<'_>) -> anyhow::Result<Value> {
     let _phase = Phase::begin("Posting at a steady rate");
     let records = options.rate * options.seconds;
     let (goal, mut allowed) = (generator.logged()? + records, 0);
@@ -140,7 +136,7 @@ fn steady(
 }
 
 /// The clock starts at the last reading before the first record, so finding the leaders is left out.
-fn backlog(records: u64, generator: &Generator, follower: &Follower<'_>) -> anyhow::Result<Value> {
+fn backlog(records: u64, generator: &Generator, follower: &Probe<'_>) -> anyhow::Result<Value> {
     let (phase, start) = (Phase::begin("Logging a backlog"), generator.logged()?);
     follower.while_paused(|| {
         generator.allow(records);

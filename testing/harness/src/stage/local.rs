@@ -16,9 +16,9 @@ use hawser_relay::Layout;
 use hawser_relay::federation::{self, NodePlan};
 use hawser_workload::{FaultKind, Plan, Region};
 
-use super::follower::Follower;
 use super::network::Network;
 use super::node::{Launcher, Node};
+use super::probe::Probe;
 use super::shim::{Ailment, Shim};
 use super::status::{self, Status};
 use crate::cores::Cores;
@@ -44,6 +44,12 @@ pub(crate) struct StageOptions {
     // journal/decisions/the-backlog-waits-on-the-phones.md.
     #[arg(long, value_name = "LIST")]
     pub(crate) relay_cores: Option<Cores>,
+    /// Put the relays' archives in this new folder, apart from their logs, and leave them there
+    // With --out on a tmpfs, this spares the disk the logs' writes, which are three fifths of all.
+    // It is off because a real relay has one file system, and faults do not follow it. Give it only
+    // to `catch-up`. See journal/decisions/history-has-its-own-threads.md.
+    #[arg(long, value_name = "DIR")]
+    archives: Option<PathBuf>,
     /// Leave the relays' data in DIR/relays
     // This lets you examine what the relays stored. It is off because that takes disk space. Give
     // it to trace a failure. The gain was not measured, and no journal entry covers it.
@@ -130,6 +136,12 @@ impl Stage {
         for ((node, region), config) in description.nodes.iter().zip(regions).zip(founded.configs) {
             writeln!(OpenOptions::new().append(true).open(&config)?, "{settings}")?;
             let node = Node::new(node, region, config, launcher.clone())?;
+            if let Some(archives) = &options.archives {
+                let (archive, data) = (archives.join(&node.name), node.home().join("data"));
+                fs::create_dir_all(archives).and_then(|()| fs::create_dir_all(&data))?;
+                fs::create_dir(&archive).with_context(|| archive.display().to_string())?;
+                std::os::unix::fs::symlink(archive.canonicalize()?, data.join("archive"))?;
+            }
             node.start().with_context(|| format!("starting {}", node.name))?;
             nodes.push(node);
         }
@@ -217,8 +229,12 @@ impl Stage {
         self.nodes.iter().position(|node| node.name == leader)
     }
 
-    pub(crate) fn follower(&self) -> Option<Follower<'_>> {
-        self.nodes.iter().map(Follower).find(Follower::leads_nothing)
+    pub(crate) fn relay(&self, index: usize) -> Probe<'_> {
+        Probe(&self.nodes[index])
+    }
+
+    pub(crate) fn follower(&self) -> Option<Probe<'_>> {
+        self.nodes.iter().map(Probe).find(Probe::leads_nothing)
     }
 
     /// Reports any node that has ended by itself.

@@ -5,16 +5,16 @@
 
 mod disk;
 mod faults;
-mod follower;
 mod journal;
 mod local;
 mod network;
 mod node;
+mod probe;
 mod proxy;
 mod shim;
 mod status;
 
 pub(crate) use faults::Director;
-pub(crate) use follower::Follower;
 pub(crate) use local::{PORTS, Stage, StageOptions};
 pub(crate) use network::Network;
+pub(crate) use probe::Probe;

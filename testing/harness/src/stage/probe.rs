@@ -1,4 +1,4 @@
-//! One relay that leads no shard, as a benchmark sees it from outside.
+//! One relay, as a benchmark sees it from outside.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,9 +14,9 @@ use super::node::Node;
 use super::status;
 use crate::cores::Cores;
 
-pub(crate) struct Follower<'a>(pub(super) &'a Node);
+pub(crate) struct Probe<'a>(pub(super) &'a Node);
 
-impl Follower<'_> {
+impl Probe<'_> {
     pub(crate) fn name(&self) -> &str {
         &self.0.name
     }
@@ -30,10 +30,19 @@ impl Follower<'_> {
         self.metric("hawser_records_total ")
     }
 
-    fn metric(&self, prefix: &str) -> anyhow::Result<u64> {
-        let page = status::metrics(self.0.admin).context("the follower does not answer")?;
+    pub(crate) fn metric(&self, prefix: &str) -> anyhow::Result<u64> {
+        let page = status::metrics(self.0.admin).context("the relay does not answer")?;
         let value = page.lines().find_map(|line| line.strip_prefix(prefix));
-        Ok(value.with_context(|| format!("the follower has no metric {prefix}"))?.parse()?)
+        Ok(value.with_context(|| format!("the relay has no metric {prefix}"))?.parse()?)
+    }
+
+    pub(crate) fn kill(&self) {
+        self.0.kill();
+    }
+
+    pub(crate) fn restart(&self) -> std::io::Result<()> {
+        self.0.kill();
+        self.0.start()
     }
 
     pub(crate) fn while_paused<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -66,7 +75,7 @@ impl Follower<'_> {
         let Cores(Some(set)) = cores else { return Ok(()) };
         self.threads().try_for_each(|(id, _)| match sched_setaffinity(Some(id), set) {
             Err(Errno::SRCH) => Ok(()),
-            outcome => outcome.context("cannot confine the follower to those cores"),
+            outcome => outcome.context("cannot confine the relay to those cores"),
         })
     }
 
