@@ -17,6 +17,6 @@ We had guessed that `fjall` would cost several times the CPU. It does not, and e
 on simplicity: a kept copy is a fragment of a one-row code, so the same code writes, checks and serves it; there
 is no recovery, no background thread and no dependency; and a simulator needs no second disk.
 
-Keepers are chosen for each segment, not each shard, so a hot shard's reads spread over the region. A keeper is
-filled only at the seal and emptied at a restart. Older reads go to the fragments and into the reader's memory,
+Keepers are chosen for each segment, not each shard, so a hot shard's reads spread over the region. A keeper was
+at first filled only at the seal and emptied at a restart, which [has changed](a-region-keeps-the-night.md). Older reads go to the fragments and into the reader's memory,
 where a flood of devices shares one fetch a node. Filling keepers from such reads is not built.

@@ -45,9 +45,9 @@ pub(crate) struct StageOptions {
     #[arg(long, value_name = "LIST")]
     pub(crate) relay_cores: Option<Cores>,
     /// Put the relays' archives in this new folder, apart from their logs, and leave them there
-    // With --out on a tmpfs, this spares the disk the logs' writes, which are three fifths of all.
+    // With --out on a tmpfs, this spares the disk the logs' writes (gain not measured).
     // It is off because a real relay has one file system, and faults do not follow it. Give it only
-    // to `catch-up`. See journal/decisions/history-has-its-own-threads.md.
+    // to `catch-up`. See journal/decisions/a-region-keeps-the-night.md.
     #[arg(long, value_name = "DIR")]
     archives: Option<PathBuf>,
     /// Leave the relays' data in DIR/relays
