@@ -129,7 +129,7 @@ def removals(make):
     check("a leave", leaver, "leave", group)
     mistaken.run("remove", group, "ana", timeout=1)
     check("behind a removal that is forbidden", mistaken, "remove", group, "t7")
-    check("N241: by a name that the group was given in the backlog", renamed, "remove", "north quay", "t8")
+    check("by a name that the group was given in the backlog", renamed, "remove", "north quay", "t8")
     for node, target in zip(world.nodes, ["n1", "t9", "t10"]):
         check(f"as {node.name} dies", failover, "remove", group, target, fault=node.kill, allowed=5)
         world.start()

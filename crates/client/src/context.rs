@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub(crate) connected: bool,
     /// How much longer than usual the relay has said that its answers may take.
     pub(crate) busy_ms: u64,
+    /// The most that a page of commits may take of the receive window.
+    pub(crate) page_bytes: u64,
     /// The files of the groups' queued messages.
     pub(crate) uploads: Uploads,
     /// When each person's token bucket for requests of missed epochs will be full again. It is one for

@@ -8,14 +8,16 @@ mod notices;
 mod push;
 mod requests;
 mod saved;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hawser_mls::SigningKey;
-use hawser_protocol::wire::{Credit, Federation, Invitation, Retention};
+use hawser_protocol::wire::{Credit, Federation, Invitation, Retention, request};
 use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
+use self::window::ReceiveWindow;
 use crate::account::OwnAccount;
 use crate::config::Config;
 use crate::connection::{Action, Connection, LinkId, Wait};
@@ -87,8 +89,7 @@ pub struct Device {
     mid_frame: bool,
     /// Whether repeats wait for the next whole frame, whatever their timers say.
     repeats_held: bool,
-    /// Bytes received and not yet given back as credit.
-    debt_bytes: u64,
+    window: ReceiveWindow,
     /// Whether the relay may have suspended a group that has yet to be followed again.
     has_suspended_feed: bool,
     /// A Hello spends the invitation, so nothing is dialled until the key is safe.
@@ -164,6 +165,7 @@ impl Device {
                 reach: Default::default(),
                 connected: false,
                 busy_ms: 0,
+                page_bytes: 0,
                 uploads: Uploads::default(),
                 rations: BTreeMap::new(),
             },
@@ -183,7 +185,7 @@ impl Device {
             relays_full: false,
             mid_frame: false,
             repeats_held: false,
-            debt_bytes: 0,
+            window: ReceiveWindow::default(),
             has_suspended_feed: false,
             identity_saved: true,
             online: false,
@@ -399,15 +401,20 @@ impl Device {
             self.wake_by(self.account.renewal_ms(&self.cx));
             self.repeat_by(self.directory.repeat.deadline());
             // Credit waits for the disk like any request, so a slow disk slows the relay.
-            if self.debt_bytes > self.cx.config.credit_bytes / 4 {
-                let bytes = std::mem::take(&mut self.debt_bytes);
+            let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+            let has_backlog = || unsettled.any(|it| it.may_have_backlog());
+            if let Some(bytes) = self.window.take_credit(self.cx.config.credit_bytes, has_backlog) {
                 self.cx.output.request(Credit { bytes }.into());
             }
         }
         if self.relays_full && !self.is_waiting_for_room() {
             self.set_relays_full(false);
         }
-        self.connection.send(self.cx.output.take_requests());
+        self.connection.send(self.cx.output.take_requests().into_iter().inspect(|it| {
+            if let Some(request::Kind::Credit(credit)) = &it.kind {
+                self.window.note_sent(credit.bytes, self.cx.now_ms);
+            }
+        }));
         self.connection.set_waiting(self.wait(), self.cx.now_ms);
         self.connection.tend(&mut self.cx.rng, self.cx.now_ms);
         self.wake_by(self.connection.deadline());

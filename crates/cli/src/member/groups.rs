@@ -34,7 +34,10 @@ impl Which {
         // The name may be in a Welcome, or else in any group's backlog.
         for on in [CatchUp::Welcomes, CatchUp::All] {
             if found.is_empty() {
-                let is_fresh = session.try_catch_up(on).await?;
+                let is_fresh = tokio::select! {
+                    is_fresh = session.try_catch_up(on) => is_fresh?,
+                    Ok(()) = self.look_ahead(session), if matches!(on, CatchUp::All) => true,
+                };
                 found = search().await?;
                 if !is_fresh {
                     break;
@@ -69,6 +72,22 @@ impl Which {
         Ok(group)
     }
 
+    /// Ends if the backlogs' commits give some group this name, once they have all been seen.
+    async fn look_ahead(&self, session: &Session) -> Result<()> {
+        session.client.look_ahead().await?;
+        loop {
+            let wanted = fold(&self.group);
+            let is_found = move |device: &Device| {
+                !device.groups().any(|it| it.is_looking_ahead())
+                    && !matching(device, &wanted).is_empty()
+            };
+            if session.client.inspect(is_found).await? {
+                return Ok(());
+            }
+            tokio::time::sleep(super::changes::POLL).await;
+        }
+    }
+
     async fn find_fresh(
         &self,
         session: &Session,
@@ -88,7 +107,7 @@ fn matching(device: &Device, wanted: &str) -> Vec<GroupId> {
         return device.group(id).iter().map(GroupView::id).collect();
     }
     let fits = |group: &GroupView| {
-        (!wanted.is_empty() && fold(group.unverified_name().unwrap_or(group.name())) == wanted)
+        (!wanted.is_empty() && fold(group.latest_name()) == wanted)
             || (wanted.len() >= 6 && group.id().to_string().starts_with(wanted))
     };
     device.groups().filter(fits).map(|group| group.id()).collect()

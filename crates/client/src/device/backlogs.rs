@@ -9,10 +9,23 @@ use super::Device;
 const FETCHES_AT_ONCE: usize = 4;
 
 impl Device {
+    /// Has each group with a long backlog learn its [latest name](crate::GroupView::latest_name) from
+    /// its commits alone. That applies them twice, so ask only when a name is needed and not known.
+    pub fn look_ahead(&mut self, now_ms: u64) {
+        self.set_time(now_ms);
+        self.groups.values_mut().for_each(|it| it.look_ahead(self.cx.connected));
+        self.has_suspended_feed = true;
+        self.settle();
+    }
+
     pub(super) fn advance_backlogs(&mut self) {
         if !std::mem::take(&mut self.has_suspended_feed) {
             return;
         }
+        let unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        let sharers =
+            unsettled.filter(|it| it.lacks_commits()).take(FETCHES_AT_ONCE).count().max(1);
+        self.cx.page_bytes = self.window.size_bytes() / sharers as u64;
         // A stranger's group waits for the accepted ones, and never they for it.
         let mut fetching = 0;
         for is_accepted in [true, false] {
@@ -37,10 +50,9 @@ impl Device {
                 if fetching == 0 {
                     group.resume_feed();
                     self.advance_group(id);
-                } else {
-                    self.has_suspended_feed = true;
                 }
             }
         }
+        self.has_suspended_feed = fetching > 0;
     }
 }

@@ -12,6 +12,7 @@ use hawser_protocol::{GroupId, relays_digest};
 
 use super::Device;
 use super::requests::Cursors;
+use super::window::ReceiveWindow;
 use crate::connection::LinkId;
 use crate::context::Scope;
 use crate::event::{Event, Trouble};
@@ -44,7 +45,7 @@ impl Device {
             }
         }
         if self.connection.is_current(link) {
-            self.debt_bytes += bytes as u64;
+            self.window.charge(bytes, self.cx.now_ms);
             self.connection.heard(self.cx.now_ms);
             self.expectant &= !self.cx.connected;
             self.mid_frame = false;
@@ -202,13 +203,15 @@ impl Device {
         self.account.reconnect();
         self.restart_files();
         let Cursors { followed, accepted, unfollowed } = self.greet_groups();
-        (self.debt_bytes, self.has_suspended_feed) = (0, false);
+        self.has_suspended_feed = false;
+        let has_removal = self.groups.values().any(|it| it.has_unconfirmed_removal());
+        self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
         let hello = Hello {
             cursors: followed,
             accepted,
             unfollowed,
             relays: relays_digest(&self.federation.relays),
-            credit: self.cx.config.credit_bytes,
+            credit: self.window.size_bytes(),
             list_length: self.account.list().head().length,
             ..self.cx.identity.hello(challenge)
         };

@@ -11,6 +11,7 @@
 use hawser_protocol::limits::CURRENT_EPOCH;
 use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Retention};
 
+use super::lookahead::Lookahead;
 use super::{Group, Membership};
 use crate::consent::Consent;
 use crate::context::Scope;
@@ -44,6 +45,28 @@ impl Group {
             && self.prefetch.goes_first()
     }
 
+    pub(crate) fn lacks_commits(&self) -> bool {
+        self.roster().is_some_and(|it| self.prefetch.is_needed(it.epoch(), &self.feed))
+    }
+
+    pub(crate) fn may_have_backlog(&self) -> bool {
+        !self.is_caught_up() && !self.is_paused() && !self.feed.is_refused()
+    }
+
+    pub(crate) fn look_ahead(&mut self, is_connected: bool) {
+        if !is_connected {
+            // The last connection's Head says nothing of the backlog.
+            self.feed.restart();
+        }
+        if let Membership::Member(member) = &self.membership
+            && self.may_have_backlog()
+            && self.prefetch.lookahead.is_none()
+        {
+            let (keys, roster) = (Some(member.keys.clone()), member.roster.clone());
+            self.prefetch.look_ahead(Lookahead { keys, roster, name: self.name.clone() });
+        }
+    }
+
     pub(crate) fn is_feed_suspended(&self) -> bool {
         self.feed.is_suspended()
     }
@@ -54,6 +77,9 @@ impl Group {
 
     pub(crate) fn handle_range(&mut self, range: Range, cx: &mut Scope) {
         if let Some(epoch) = self.roster().map(Roster::epoch) {
+            if let Some(lookahead) = &mut self.prefetch.lookahead {
+                lookahead.follow(&range.records, &self.pending_commits, cx);
+            }
             self.prefetch.handle_range(range, epoch, &self.feed, cx);
         }
     }

@@ -120,6 +120,20 @@ impl Name {
         self.learn(&texts, group, roster);
     }
 
+    /// The same for those in a commit, given the keys of the epoch before it. Returns whether it had any.
+    pub(super) fn learn_from_commit(
+        &mut self,
+        verdict: &Verdict,
+        keys: Option<&hawser_mls::Group>,
+        group: GroupId,
+    ) -> bool {
+        let note = LabelNote::decode(verdict.commit.authenticated_data()).unwrap_or_default();
+        let digests = verdict.next.label_digests();
+        let texts = keys.and_then(|keys| LabelTexts::open(&note.sealed, &digests, keys));
+        self.learn(&texts.clone().unwrap_or_default(), group, &verdict.next);
+        texts.is_some()
+    }
+
     /// Adds the texts to a Welcome's extensions, as its commit's `rename` will leave them.
     pub(super) fn add_to_welcome(
         &self,
@@ -178,10 +192,9 @@ impl Name {
             self.wanted_in = Some(roster.epoch());
         }
         if verdict.commit.extension_change().is_some() {
-            let (before, digests) = (self.label().to_string(), roster.label_digests());
-            let texts = keys.and_then(|keys| LabelTexts::open(&note.sealed, &digests, keys));
-            self.learn(&texts.clone().unwrap_or_default(), cx.group, roster);
-            if texts.is_some() && self.label().to_string() != before {
+            let before = self.label().to_string();
+            if self.learn_from_commit(verdict, keys, cx.group) && self.label().to_string() != before
+            {
                 self.announce(by, cx);
             }
         }

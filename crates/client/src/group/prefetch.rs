@@ -9,6 +9,7 @@ use hawser_protocol::limits::RANGE_BYTES;
 use hawser_protocol::wire::{Range, ReadRange, Reason, Refusal, Stamp};
 
 use super::feed::Feed;
+use super::lookahead::Lookahead;
 use super::saved_commits::SavedCommits;
 use crate::context::Scope;
 use crate::retry_timer::RetryTimer;
@@ -26,6 +27,7 @@ pub(crate) struct Prefetch {
     pub(crate) saved: SavedCommits,
     /// While saved commits are being applied in place of expired records: the first that is kept.
     pub(super) replays_until: Option<u64>,
+    pub(super) lookahead: Option<Box<Lookahead>>,
     is_fetching: bool,
     /// How many requests in a row have had to be repeated.
     failures: u32,
@@ -42,11 +44,22 @@ impl Prefetch {
     /// Begins to fetch, if the backlog may hold commits that are not saved. Returns whether it has.
     pub(super) fn begin(&mut self, epoch: u64, feed: &Feed) -> bool {
         // With pages, it asks in any case, as that is how a rollback of their commits shows.
-        let begins = !self.is_fetching
-            && feed.head() > Some(self.finished_head)
-            && feed.may_hold_commit_after(epoch);
+        let begins = !self.is_fetching && self.is_needed(epoch, feed);
         self.is_fetching |= begins;
         begins
+    }
+
+    pub(super) fn look_ahead(&mut self, lookahead: Lookahead) {
+        (self.lookahead, self.finished_head) = (Some(lookahead.into()), 0);
+    }
+
+    /// Whether commits for the lookahead may still come.
+    pub(super) fn is_looking_ahead(&self, feed: &Feed) -> bool {
+        self.lookahead_epoch().is_some_and(|it| !feed.has_head() || self.is_needed(it, feed))
+    }
+
+    pub(super) fn is_needed(&self, epoch: u64, feed: &Feed) -> bool {
+        feed.head() > Some(self.finished_head) && feed.may_hold_commit_after(epoch)
     }
 
     /// Whether backlogs should wait, so that messages take none of the link from commits.
@@ -61,11 +74,21 @@ impl Prefetch {
         if self.is_fetching && self.asked.is_none() {
             let credit = cx.device.config.credit_bytes / if has_quota { QUOTA_DIVISOR } else { 1 };
             let bytes = (FIRST_PAGE_BYTES << self.full_pages.min(8)).min(RANGE_BYTES);
-            let max_bytes = credit.min(bytes as u64) as u32;
-            let request = ReadRange { max_bytes, ..self.next_request(epoch, feed, cx) };
+            let max_bytes = credit.min(cx.device.page_bytes).clamp(1, bytes as u64) as u32;
+            let mut request = ReadRange { max_bytes, ..self.next_request(epoch, feed, cx) };
+            // It may need commits that were saved before it began.
+            let ahead = self.lookahead_epoch();
+            if let Some(first) = ahead.map(|it| it + 1).filter(|it| *it < request.first) {
+                request =
+                    ReadRange { first, cursor: feed.cursor, stamp: Stamp::default(), ..request };
+            }
             self.asked = Some(request.first);
             cx.device.request(request, &mut self.repeat);
         }
+    }
+
+    fn lookahead_epoch(&self) -> Option<u64> {
+        self.lookahead.as_ref()?.epoch()
     }
 
     fn next_request(&self, epoch: u64, feed: &Feed, cx: &Scope) -> ReadRange {
@@ -91,7 +114,7 @@ impl Prefetch {
             records.is_empty() || self.saved.append(records, next.first, next.cursor, cx);
         if more && is_taken && !is_empty {
             self.full_pages += 1;
-        } else {
+        } else if self.lookahead_epoch().is_none_or(|it| it + 1 >= first) {
             self.finish(feed);
         }
     }

@@ -119,6 +119,10 @@ impl Group {
         }
     }
 
+    pub(crate) fn has_unconfirmed_removal(&self) -> bool {
+        self.intents.has_unconfirmed_removal()
+    }
+
     pub(crate) fn look_for_members(&mut self, people: Vec<String>) {
         self.intents.queries.look_for(people);
     }

@@ -206,6 +206,15 @@ impl Client {
         self.run(move |device, now| device.look_for_members(group, people, now)).await
     }
 
+    /// See [`Device::look_ahead`].
+    pub async fn look_ahead(&self) -> Result<(), Error> {
+        self.run(move |device, now| {
+            device.look_ahead(now);
+            Ok(())
+        })
+        .await
+    }
+
     /// See [`Device::dismiss_failed_removal`].
     pub async fn dismiss_failed_removal(&self, group: GroupId) -> Result<(), Error> {
         self.run(move |device, _| {

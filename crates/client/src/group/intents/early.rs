@@ -142,6 +142,10 @@ impl Intents {
         cx.device.output.request(Ask { group: cx.group, removals, query, ..Ask::default() }.into());
     }
 
+    pub(in crate::group) fn has_unconfirmed_removal(&self) -> bool {
+        self.pending.iter().any(|it| it.aim.takes_access() && it.early.confirmed.is_none())
+    }
+
     /// Whether an intent is an unconfirmed removal or leave, with nothing to wait for but the
     /// backlog.
     fn is_ready(&self, at: usize, first_pending_message: Option<MessageId>) -> bool {

@@ -263,12 +263,59 @@ fn a_removal_that_is_sent_again_after_a_restart_spares_the_new_device_of_one_who
     assert!(is_in(&world, group, 3) && is_in(&world, group, 5));
 }
 
-/// Bug N241. The relay's answer comes behind all the records that the device has given credit for.
+/// The relay's answer comes behind all the records that the device has given credit for.
 #[test]
-#[should_panic(expected = "a target read on")]
 fn a_removal_of_a_newcomer_waits_for_no_backlog_on_a_slow_link() {
     let (mut world, group) = behind(false, |world, group| _ = world.grant(0, group, add("p4")));
     world.phones[1].config.credit_bytes = 1 << 20;
     world.crash(1);
     check((world, group), remove("p4"), &[4], false);
+}
+
+/// Phone 1 has its usual credit, and the relay sends its backlog of large messages at about 256 kbit/s.
+fn far_behind(ending: fn(&mut World, GroupId)) -> (World, GroupId) {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    for n in 0..600 {
+        world.send(0, group, &"old ".repeat(500));
+        if n % 20 == 0 {
+            world.grant(0, group, Intent::Rotate);
+        }
+        world.run(200);
+    }
+    ending(&mut world, group);
+    world.settle();
+    world.transfer_ms = |it| hawser_protocol::wire::Message::encoded_len(it) as u64 / 32;
+    (world, group)
+}
+
+#[test]
+fn a_removal_of_a_newcomer_is_as_quick_in_the_middle_of_a_slow_backlog() {
+    for reading_ms in [4000, 12_000] {
+        let (mut world, group) = far_behind(|world, group| _ = world.grant(0, group, add("p4")));
+        world.go_online(1);
+        world.run(reading_ms);
+        check((world, group), remove("p4"), &[4], false);
+    }
+}
+
+#[test]
+fn a_name_from_the_backlog_is_learnt_ahead_of_its_messages() {
+    // The commits have yet to be fetched, are on their way, or are saved already.
+    for reading_ms in [0, 2500, 12_000] {
+        let (mut world, group) = far_behind(|world, group| {
+            world.phones[0].device.rename(group, "north quay", world.now_ms).unwrap();
+        });
+        world.go_online(1);
+        world.run(reading_ms);
+        world.phones[1].device.look_ahead(world.now_ms);
+        assert!(world.view(1, group).is_looking_ahead());
+        world.run(6000);
+        let view = world.view(1, group);
+        assert_eq!((view.name(), view.latest_name()), ("dock 7", "north quay"));
+        assert!(!view.is_looking_ahead());
+        world.run(60_000);
+        assert_eq!(world.view(1, group).name(), "north quay");
+        assert_eq!(world.phones[1].heard(group).len(), 600);
+    }
 }

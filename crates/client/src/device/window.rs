@@ -1,0 +1,78 @@
+//! The receive window: how many bytes the relay may send ahead of what the device has saved.
+//!
+//! Every answer waits behind the records that are on their way, and a removal may need an answer.
+//! So while there is a backlog, the window is what the device has lately taken in [`HORIZON_MS`], as
+//! in TCP's receive-buffer autotuning. With no backlog it opens fully, for bursts of live records.
+
+/// About the longest that an answer waits. A link with a shorter round trip is kept full.
+const HORIZON_MS: u64 = 750;
+/// The delivery rate is measured over at least this long.
+const SAMPLE_MS: u64 = HORIZON_MS / 2;
+const INITIAL_BYTES: u64 = 32 << 10;
+const LEAST_BYTES: u64 = 2 << 10;
+
+#[derive(Default)]
+pub(super) struct ReceiveWindow {
+    /// Its size while there is a backlog.
+    size_bytes: u64,
+    /// This connection's totals: the credit given, the part of it that has left, and what has come.
+    granted_bytes: u64,
+    sent_bytes: u64,
+    received_bytes: u64,
+    /// When a frame last came, or credit left for a relay that had none. `None` at first.
+    active_ms: Option<u64>,
+    sample_bytes: u64,
+    sample_ms: u64,
+}
+
+impl ReceiveWindow {
+    /// A new connection's. It is as small as can be if a removal is waiting, as the link may be slow.
+    pub(super) fn new(full_bytes: u64, has_removal: bool) -> Self {
+        let size_bytes = full_bytes.min(if has_removal { LEAST_BYTES } else { INITIAL_BYTES });
+        Self { size_bytes, granted_bytes: size_bytes, sent_bytes: size_bytes, ..Self::default() }
+    }
+
+    pub(super) fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// A frame has come.
+    pub(super) fn charge(&mut self, bytes: usize, now_ms: u64) {
+        self.received_bytes += bytes as u64;
+        self.sample_bytes += bytes as u64;
+        self.sample_ms += now_ms - self.active_ms.replace(now_ms).unwrap_or(now_ms);
+        let measured_bytes = self.sample_bytes * HORIZON_MS / self.sample_ms.max(SAMPLE_MS);
+        if self.sample_ms >= SAMPLE_MS {
+            // One sample can only halve it, as the relay may just have paused to read its disk.
+            self.size_bytes /= 2;
+            (self.sample_bytes, self.sample_ms) = (0, 0);
+        }
+        self.size_bytes = self.size_bytes.max(measured_bytes).max(LEAST_BYTES);
+    }
+
+    /// The credit that is due, if any.
+    pub(super) fn take_credit(
+        &mut self,
+        full_bytes: u64,
+        has_backlog: impl FnOnce() -> bool,
+    ) -> Option<u64> {
+        let due = |size_bytes: u64| {
+            let limit = self.received_bytes.saturating_add(size_bytes);
+            limit.checked_sub(self.granted_bytes).filter(|bytes| *bytes > size_bytes / 4)
+        };
+        let mut bytes = due(full_bytes)?;
+        if self.size_bytes < full_bytes && has_backlog() {
+            bytes = due(self.size_bytes)?;
+        }
+        self.granted_bytes += bytes;
+        Some(bytes)
+    }
+
+    /// Credit leaves once the disk is done. A wait for that says nothing of the link's speed.
+    pub(super) fn note_sent(&mut self, bytes: u64, now_ms: u64) {
+        if self.received_bytes >= self.sent_bytes {
+            self.active_ms = Some(now_ms);
+        }
+        self.sent_bytes = self.sent_bytes.saturating_add(bytes);
+    }
+}
