@@ -15,17 +15,25 @@ impl Device {
         self.set_time(now_ms);
         self.groups.values_mut().for_each(|it| it.look_ahead(self.cx.connected));
         self.has_suspended_feed = true;
+        self.size_pages();
         self.settle();
     }
 
-    pub(super) fn advance_backlogs(&mut self) {
-        if !std::mem::take(&mut self.has_suspended_feed) {
+    /// Divides the receive window among the groups that fetch commits at once.
+    pub(super) fn size_pages(&mut self) {
+        if !self.has_suspended_feed {
             return;
         }
         let unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
         let sharers =
             unsettled.filter(|it| it.lacks_commits()).take(FETCHES_AT_ONCE).count().max(1);
         self.cx.page_bytes = self.window.size_bytes() / sharers as u64;
+    }
+
+    pub(super) fn advance_backlogs(&mut self) {
+        if !std::mem::take(&mut self.has_suspended_feed) {
+            return;
+        }
         // A stranger's group waits for the accepted ones, and never they for it.
         let mut fetching = 0;
         for is_accepted in [true, false] {

@@ -46,6 +46,7 @@ impl Device {
         }
         if self.connection.is_current(link) {
             self.window.charge(bytes, self.cx.now_ms);
+            self.size_pages();
             self.connection.heard(self.cx.now_ms);
             self.expectant &= !self.cx.connected;
             self.mid_frame = false;

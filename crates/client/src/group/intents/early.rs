@@ -31,8 +31,8 @@ const BATCHES: usize = ASK_REMOVALS / 4;
 #[derive(Debug, Default)]
 pub(in crate::group) struct SeatQueries {
     last_id: u64,
-    /// The record after the latest one that any answer has given for a seat.
-    known_end: u64,
+    /// How far the log reaches, by the last Head and the seats that have been listed since.
+    pub(in crate::group) known_end: u64,
     repeats: u32,
     repeat_ms: Option<u64>,
     /// The latest answer, if it has yet to be acted on.
@@ -62,10 +62,6 @@ pub(super) struct Early {
 impl SeatQueries {
     pub(in crate::group) fn deadline(&self) -> Option<u64> {
         self.repeat_ms
-    }
-
-    pub(in crate::group) fn known_end(&self) -> u64 {
-        self.known_end
     }
 
     /// Has whatever is unconfirmed sent again at once.

@@ -255,6 +255,7 @@ impl Intents {
 
     /// The relay says how far the log reaches. That may include what an intent has been sent for.
     pub(in crate::group) fn note_head(&mut self, next: u64, cx: &mut Scope) {
+        self.queries.known_end = next;
         for intent in self.pending.iter_mut().filter(|it| !it.may_be_sent) {
             if intent.asked.is_live(cx.device) {
                 intent.asked.advance(next, cx.device);

@@ -312,7 +312,7 @@ fn a_name_from_the_backlog_is_learnt_ahead_of_its_messages() {
         assert!(world.view(1, group).is_looking_ahead());
         world.run(6000);
         let view = world.view(1, group);
-        assert_eq!((view.name(), view.latest_name()), ("dock 7", "north quay"));
+        assert_eq!((view.name(), view.latest_name()), ("dock 7", "north quay"), "{reading_ms}");
         assert!(!view.is_looking_ahead());
         world.run(60_000);
         assert_eq!(world.view(1, group).name(), "north quay");
