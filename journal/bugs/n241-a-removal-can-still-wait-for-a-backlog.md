@@ -4,7 +4,7 @@ Bug: N241
 
 Found by: an independent check of [early removals](../decisions/wishes-have-positions.md), with `audit/promises/backlogs.py removals`.
 
-Open: If your device is far behind, a removal can wait for up to 1 MiB of backlog to cross a slow link, or for the whole backlog if you call the group by a name that it was given there; its target reads on until the command ends.
+Open: A removal can take over 2 s if its target joined within your backlog and your link is slower than about 256 kbit/s, or is full of live messages. If you call the group by a name that it was given in the backlog, the removal waits for the backlog's key changes, and for its messages too if you were removed or reseated before that rename.
 
 **Fixed.** Each has a test in `requests::backlogs::` that failed before.
 
@@ -13,13 +13,30 @@ Open: If your device is far behind, a removal can wait for up to 1 MiB of backlo
 - An answer identifies at most 1,024 newcomers. The search for the rest backed off from 250 ms to 8 s as if it had failed, and its last answer marked those found earlier as absent.
   `remove --from` would then have said that the group has no such members. An answer now settles only the people whom it was asked about, and the next query goes at once.
 
-**Open.**
+**The window follows the link.** The answer that identifies a newcomer came behind 1 MiB of records, which is 8 s at 1 Mbit/s. While a device has a backlog, its [credit](../../crates/client/src/device/window.rs) is now
+what it has lately received in 750 ms, and pages of commits are limited likewise. It starts at 32 KiB, or at 2 KiB if a removal is waiting, and can triple in each round trip. With no backlog it opens fully,
+as otherwise every large commit would put its members behind. Time in which the relay had no credit, because the device's disk was busy, is not counted.
 
-- The answer that identifies a newcomer comes behind the records that the device has given credit for. By arithmetic that is 8 s at 1 Mbit/s.
-  The Head that any early removal waits for may likewise come behind other groups' records. A cure needs credit that follows the link's speed.
-  Since [N244](n244-messages-outran-the-first-page-of-commits.md), a device that has been away for two hours begins with 32 KiB. That should shorten its wait, which was not measured.
-- A new name is encrypted under the epoch in which it was set, so the device must read that far to know it. The group's id or its old name works at once.
+On a simulated link of 256 kbit/s the window settled at 23 KB, and 27 KB arrived in each 0.88 s, which is 96% of the link. By arithmetic a fast link pays four round trips to reach 1 MiB, and each connection sends one more Credit.
+
+**The name comes from the commits alone.** A new name is encrypted under the epoch in which it was set. When the command line meets a name that it does not know, [a copy of each group's keys](../../crates/client/src/group/lookahead.rs)
+follows the commits as they are fetched. That is only on request, as it applies each commit twice.
+
+| Rejected, and not built | Why |
+|---|---|
+| The relay halts the group on an unsigned word that a removal is coming | Whoever may remove could halt it again and again, and leave nothing in the log. |
+| Reconnect, to drop what is on its way | It costs handshakes on a slow link, and a new link [may not move a position](n240-a-removal-outlived-a-sleep.md). |
+| Keep one salt for all of a group's names, and test the name against the relay's digest | It needs no commit, but a removed member and a relay could then guess later names. |
+
+**A wrong guess.** We thought that a device with a Head always had its position. It forgets the Head whenever it follows again, and a removal that then lost its link was refused. The last Head's position is now kept.
+
+**What is left, and why.**
+
+- Only the keys that the commits give tell a member that is behind from one that was removed. So no design that hides a name from the second can show it to the first sooner.
+  The copy stops where its device was removed or reseated, as it takes no Welcome. The group's id or its old name works at once.
+- Credit cannot be taken back. The first 32 KiB take a second at 256 kbit/s. A device with no backlog has given its full credit, so live messages that outrun its link can fill that.
 
 A leave also waits for what was queued before it, even a removal that the relay has confirmed. That is as documented: a device that has left can send nothing.
 
-**Tests.** `a_removal_of_a_newcomer_waits_for_no_backlog_on_a_slow_link` is expected to fail, and so is the line of `backlogs.py removals` that names this bug.
+**Tests.** `a_removal_of_a_newcomer_waits_for_no_backlog_on_a_slow_link` and the renamed group's line in `backlogs.py removals` were expected failures. `a_removal_of_a_newcomer_is_as_quick_in_the_middle_of_a_slow_backlog`
+and `a_name_from_the_backlog_is_learnt_ahead_of_its_messages` are new. `a_name_is_learnt_ahead_by_a_device_that_was_added_again` is expected to fail.

@@ -65,7 +65,7 @@ The command waits 1.5 s for a short backlog, so that it can name the epoch.
 - A wish that is made offline is refused by an unread opposite change, even an earlier one. So is an addition whose first dial fails, in the library. The command line connects first.
 - A removal that is asked for just before a sleep can undo an addition that is made during it. [N240](../bugs/n240-a-removal-outlived-a-sleep.md) has since fixed that, by giving it the rule for additions.
 - A leave still waits for the messages and wishes that were queued before it, and those wait for the backlog.
-- The answer to a query comes behind at most 1 MiB of backlog. On a slow link that delays the removal of a target whom the device does not know.
+- The answer to a query came behind up to 1 MiB of backlog. [N241](../bugs/n241-a-removal-can-still-wait-for-a-backlog.md) has since limited that by the link's speed.
 - A removal that the relay forbids is reported only when the device has caught up.
 
 ## Tests

@@ -90,8 +90,8 @@ pub struct Device {
     /// Whether repeats wait for the next whole frame, whatever their timers say.
     repeats_held: bool,
     window: ReceiveWindow,
-    /// Whether the relay may have suspended a group that has yet to be followed again.
-    has_suspended_feed: bool,
+    /// Whether a suspended group, or one that is looking ahead, may be waiting for commits.
+    awaits_commits: bool,
     /// A Hello spends the invitation, so nothing is dialled until the key is safe.
     identity_saved: bool,
     online: bool,
@@ -186,7 +186,7 @@ impl Device {
             mid_frame: false,
             repeats_held: false,
             window: ReceiveWindow::default(),
-            has_suspended_feed: false,
+            awaits_commits: false,
             identity_saved: true,
             online: false,
             rejection: None,

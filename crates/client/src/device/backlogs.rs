@@ -14,14 +14,14 @@ impl Device {
     pub fn look_ahead(&mut self, now_ms: u64) {
         self.set_time(now_ms);
         self.groups.values_mut().for_each(|it| it.look_ahead(self.cx.connected));
-        self.has_suspended_feed = true;
+        self.awaits_commits = true;
         self.size_pages();
         self.settle();
     }
 
     /// Divides the receive window among the groups that fetch commits at once.
     pub(super) fn size_pages(&mut self) {
-        if !self.has_suspended_feed {
+        if !self.awaits_commits {
             return;
         }
         let unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
@@ -31,7 +31,7 @@ impl Device {
     }
 
     pub(super) fn advance_backlogs(&mut self) {
-        if !std::mem::take(&mut self.has_suspended_feed) {
+        if !std::mem::take(&mut self.awaits_commits) {
             return;
         }
         // A stranger's group waits for the accepted ones, and never they for it.
@@ -61,6 +61,6 @@ impl Device {
                 }
             }
         }
-        self.has_suspended_feed = fetching > 0;
+        self.awaits_commits = fetching > 0;
     }
 }

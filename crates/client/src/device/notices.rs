@@ -97,7 +97,8 @@ impl Device {
             }
             Kind::Range(range) => self.tell(range.group, |group, cx| group.handle_range(range, cx)),
             Kind::Head(head) => {
-                self.has_suspended_feed |= head.suspended;
+                self.awaits_commits |= head.suspended
+                    || self.groups.get(&head.group).is_some_and(|it| it.is_looking_ahead());
                 self.tell(head.group, |group, cx| group.handle_head(&head, cx));
             }
             Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
@@ -204,7 +205,7 @@ impl Device {
         self.account.reconnect();
         self.restart_files();
         let Cursors { followed, accepted, unfollowed } = self.greet_groups();
-        self.has_suspended_feed = false;
+        self.awaits_commits = false;
         let has_removal = self.groups.values().any(|it| it.has_unconfirmed_removal());
         self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
         let hello = Hello {

@@ -67,6 +67,10 @@ impl Group {
         }
     }
 
+    pub(crate) fn is_looking_ahead(&self) -> bool {
+        self.prefetch.is_looking_ahead(&self.feed) && self.may_have_backlog()
+    }
+
     pub(crate) fn is_feed_suspended(&self) -> bool {
         self.feed.is_suspended()
     }

@@ -319,3 +319,17 @@ fn a_name_from_the_backlog_is_learnt_ahead_of_its_messages() {
         assert_eq!(world.phones[1].heard(group).len(), 600);
     }
 }
+
+/// Bug N241. The copy of the keys that looks ahead takes no Welcome.
+#[test]
+#[should_panic(expected = "bug N241")]
+fn a_name_is_learnt_ahead_by_a_device_that_was_added_again() {
+    let (mut world, group) = far_behind(|world, group| {
+        add_again(world, group, "p1");
+        world.phones[0].device.rename(group, "north quay", world.now_ms).unwrap();
+    });
+    world.go_online(1);
+    world.phones[1].device.look_ahead(world.now_ms);
+    world.run(6000);
+    assert_eq!(world.view(1, group).latest_name(), "north quay", "bug N241");
+}
