@@ -403,7 +403,11 @@ impl Device {
             // Credit waits for the disk like any request, so a slow disk slows the relay.
             let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
             let has_backlog = || unsettled.any(|it| it.may_have_backlog());
-            if let Some(bytes) = self.window.take_credit(self.cx.config.credit_bytes, has_backlog) {
+            if let Some(bytes) = self.window.take_credit(
+                self.cx.config.credit_bytes,
+                self.awaits_commits,
+                has_backlog,
+            ) {
                 self.cx.output.request(Credit { bytes }.into());
             }
         }

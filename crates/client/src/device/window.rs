@@ -50,10 +50,11 @@ impl ReceiveWindow {
         self.size_bytes = self.size_bytes.max(measured_bytes).max(LEAST_BYTES);
     }
 
-    /// The credit that is due, if any.
+    /// The credit that is due, if any. Pages of commits need none, so records leave room for them.
     pub(super) fn take_credit(
         &mut self,
         full_bytes: u64,
+        is_fetching_commits: bool,
         has_backlog: impl FnOnce() -> bool,
     ) -> Option<u64> {
         let due = |size_bytes: u64| {
@@ -62,7 +63,7 @@ impl ReceiveWindow {
         };
         let mut bytes = due(full_bytes)?;
         if self.size_bytes < full_bytes && has_backlog() {
-            bytes = due(self.size_bytes)?;
+            bytes = due(self.size_bytes / if is_fetching_commits { 8 } else { 1 })?;
         }
         self.granted_bytes += bytes;
         Some(bytes)
