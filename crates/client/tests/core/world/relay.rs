@@ -75,7 +75,11 @@ impl Relay {
     }
 
     pub(super) fn tell(&mut self, id: u64, notice: impl Into<Notice>) {
-        self.outbound.entry(id).or_default().push(notice.into());
+        let notice: Notice = notice.into();
+        if let Some(hawser_protocol::wire::notice::Kind::Range(range)) = &notice.kind {
+            self.sessions.entry(id).and_modify(|it| it.credit -= range.encoded_len() as i64);
+        }
+        self.outbound.entry(id).or_default().push(notice);
     }
 
     pub(super) fn request(&mut self, id: u64, request: Request) {
