@@ -20,7 +20,8 @@ as otherwise every large commit would put its members behind. Time in which the 
 On a simulated link of 256 kbit/s the window settled at 23 KB, and 27 KB arrived in each 0.88 s, which is 96% of the link. By arithmetic a fast link pays four round trips to reach 1 MiB, and each connection sends one more Credit.
 
 **The name comes from the commits alone.** A new name is encrypted under the epoch in which it was set. When the command line meets a name that it does not know, [a copy of each group's keys](../../crates/client/src/group/lookahead.rs)
-follows the commits as they are fetched. That is only on request, as it applies each commit twice.
+follows the commits as they are fetched. That is only on request, as it applies each commit twice. In one run of `backlogs.py removals`, in a debug build on a busy machine, every line held.
+The removal by a new name, 100,000 messages behind, was in force within 2 s.
 
 | Rejected, and not built | Why |
 |---|---|
