@@ -10,13 +10,12 @@ use hawser_protocol::{GroupId, handle};
 use serde_json::json;
 
 use super::groups::Which;
-use super::session::Session;
+use super::session::{POLL, Session};
 use super::text::{count, line, names};
 use crate::exit::usage;
 
 /// A backlog that is read in this time is waited for, so that a removal is reported with its epoch.
 const SHORT_BACKLOG: Duration = Duration::from_millis(1500);
-pub(super) const POLL: Duration = Duration::from_millis(10);
 
 pub(super) async fn add(which: Which, people: Vec<String>, session: &Session) -> Result<()> {
     let group = which.find_seat(session).await?;

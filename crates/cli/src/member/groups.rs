@@ -12,7 +12,7 @@ use hawser_protocol::{DeviceId, GroupId};
 use serde_json::json;
 
 use super::json as shape;
-use super::session::Session;
+use super::session::{POLL, Session};
 use super::text::{self, BOLD, count, line, names, short, table};
 use crate::exit::{in_part, usage};
 
@@ -84,7 +84,7 @@ impl Which {
             if session.client.inspect(is_found).await? {
                 return Ok(());
             }
-            tokio::time::sleep(super::changes::POLL).await;
+            tokio::time::sleep(POLL).await;
         }
     }
 

@@ -24,6 +24,8 @@ const OTHER_GROUPS: Duration = Duration::from_secs(2);
 /// Quicker work than this shows no spinner.
 const QUIET: Duration = Duration::from_millis(400);
 const SPIN: Duration = Duration::from_millis(100);
+/// How often the device is inspected for an answer that a removal is waiting for.
+pub(super) const POLL: Duration = Duration::from_millis(10);
 /// The bookmark of the last entry that was searched for failures.
 const FAILURES: &str = "failures";
 
