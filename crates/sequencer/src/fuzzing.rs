@@ -22,7 +22,7 @@ pub fn decode(data: &[u8]) {
     drop(Snapshot::decode(data));
     if let Ok(entry) = format::decode(data) {
         let mut state = State::new(Layout { regions: 1, shards_per_region: 1 });
-        drop(state.apply(0, entry, &mut VecDeque::new()));
+        drop(state.machine(0).apply(entry, &mut VecDeque::new()));
     }
 }
 

@@ -257,7 +257,7 @@ impl Sequencer {
     /// Applies a shard's next committed entry.
     pub fn apply(&mut self, now: Now, shard: ShardId, entry: &[u8]) -> Result<(), ApplyError> {
         self.now = now;
-        let applied = self.state.apply(shard, format::decode(entry)?, &mut self.out);
+        let applied = self.state.machine(shard).apply(format::decode(entry)?, &mut self.out);
         if let Some(leadership) = &mut self.leaderships[usize::from(shard)] {
             leadership.note_applied(self.state.shard(shard).time_ms, now, self.time_in_doubt);
         }

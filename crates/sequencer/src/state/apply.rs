@@ -8,7 +8,7 @@ use hawser_protocol::wire::{ListEntry, Message, Reason, Record, record::Body};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::group::Seat;
-use super::{Appended, ClaimId, Device, Group, PushState, Shard, State, Swept};
+use super::{Appended, ClaimId, Device, Group, PushState, Shard, StateMachine, Swept};
 use crate::entry::{Action, Alert, LogEntry, PushAction, Transition};
 use crate::format;
 use crate::history::{EpochStart, Stream};
@@ -50,20 +50,19 @@ impl Effects<'_> {
     }
 }
 
-impl State {
+impl StateMachine {
     pub(crate) fn apply(
         &mut self,
-        shard: ShardId,
         entry: LogEntry,
         out: &mut VecDeque<Output>,
     ) -> Result<Applied, Denial> {
-        let state = &mut self.shards[usize::from(shard)];
+        let (shard, state) = (self.id, &mut self.shard);
         let time_ms = entry.time_ms.max(state.time_ms);
         if let Some(until_ms) = entry.delayed_ms.filter(|_| !state.groups.is_empty()) {
             state.retention.note_delay(state.time_ms, until_ms);
         }
         let previous_ms = std::mem::replace(&mut state.time_ms, time_ms);
-        let mut effects = Effects { shard, time_ms, out, push: &mut self.push[usize::from(shard)] };
+        let mut effects = Effects { shard, time_ms, out, push: &mut self.push };
         match entry.action {
             Action::Record(bytes, transition) => {
                 return state.apply_record(bytes, transition.as_deref(), None, effects);

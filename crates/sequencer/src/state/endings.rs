@@ -42,7 +42,7 @@ impl State {
     pub(crate) fn is_ending_acknowledged(&self, device: DeviceId) -> bool {
         let source = self.layout.device_shard(device);
         let mark = self.shard(source).directory.ending_mark(device);
-        mark.is_some_and(|mark| self.shards.iter().all(|it| it.known_endings.of(source) >= mark))
+        mark.is_some_and(|mark| self.shards().all(|it| it.known_endings.of(source) >= mark))
     }
 
     /// Refuses if a shard's log has acknowledged an ending that may be this device's, and that this

@@ -108,24 +108,40 @@ impl Shard {
     }
 }
 
+/// All that one shard's log adds up to. Applying that log reads and changes nothing else.
+#[derive(Default)]
+pub(crate) struct StateMachine {
+    id: ShardId,
+    shard: Shard,
+    push: PushState,
+}
+
+/// Every shard's state machine, for the questions whose answers may lie in any of them.
 pub(crate) struct State {
     pub(crate) layout: Layout,
-    shards: Vec<Shard>,
-    push: Vec<PushState>,
+    machines: Vec<StateMachine>,
 }
 
 impl State {
     pub(crate) fn new(layout: Layout) -> Self {
-        let shards = vec![Shard::default(); layout.shards().into()];
-        Self { layout, push: vec![PushState::default(); shards.len()], shards }
+        let machines = (0..layout.shards()).map(|id| StateMachine { id, ..<_>::default() });
+        Self { layout, machines: machines.collect() }
+    }
+
+    pub(crate) fn machine(&mut self, shard: ShardId) -> &mut StateMachine {
+        &mut self.machines[usize::from(shard)]
+    }
+
+    fn shards(&self) -> impl Iterator<Item = &Shard> {
+        self.machines.iter().map(|machine| &machine.shard)
     }
 
     pub(crate) fn shard(&self, shard: ShardId) -> &Shard {
-        &self.shards[usize::from(shard)]
+        &self.machines[usize::from(shard)].shard
     }
 
     pub(crate) fn push(&self, shard: ShardId) -> &PushState {
-        &self.push[usize::from(shard)]
+        &self.machines[usize::from(shard)].push
     }
 
     pub(crate) fn subscriber(&self, device: DeviceId) -> Option<&Subscriber> {
@@ -142,13 +158,13 @@ impl State {
     }
 
     pub(crate) fn directories(&self) -> impl Iterator<Item = &Directory> {
-        self.shards.iter().map(|shard| &shard.directory)
+        self.shards().map(|shard| &shard.directory)
     }
 
     /// When the latest proved rollback ended. A restore takes every shard back, but only those with
     /// a lost record that somebody had read can have the proof.
     pub(crate) fn restored_ms(&self) -> Option<u64> {
-        self.shards.iter().filter_map(|shard| shard.continuity.restored_ms()).max()
+        self.shards().filter_map(|shard| shard.continuity.restored_ms()).max()
     }
 
     pub(crate) fn account(&self, id: AccountId) -> Account {
@@ -204,13 +220,13 @@ impl State {
     /// How many groups a person has made whose creator still has its first membership, or had it
     /// within retention.
     pub(crate) fn groups_made_by(&self, person: AccountId) -> usize {
-        self.shards.iter().filter_map(|shard| shard.made.get(&person)).sum()
+        self.shards().filter_map(|shard| shard.made.get(&person)).sum()
     }
 
     /// A device's seats, past and present. Those of one group are together, the earliest first.
     /// This searches every shard.
     pub(crate) fn spans(&self, device: DeviceId) -> impl Iterator<Item = Span> {
-        self.shards.iter().flat_map(move |shard| shard.memberships.of(device))
+        self.shards().flat_map(move |shard| shard.memberships.of(device))
     }
 
     /// The same, but starting at one that an earlier call gave, or where that was.
@@ -223,8 +239,8 @@ impl State {
         let resumed = first.zip(shard).into_iter().flat_map(move |(span, shard)| {
             self.shard(shard).memberships.of_from(device, (span.group, span.record))
         });
-        let later = &self.shards[shard.map_or(0, |shard| usize::from(shard) + 1)..];
-        resumed.chain(later.iter().flat_map(move |shard| shard.memberships.of(device)))
+        let later = self.shards().skip(shard.map_or(0, |shard| usize::from(shard) + 1));
+        resumed.chain(later.flat_map(move |shard| shard.memberships.of(device)))
     }
 
     /// The same, in one shard alone.
@@ -253,13 +269,7 @@ impl State {
     }
 
     /// Replaces a shard's state, and returns the old one.
-    pub(crate) fn replace(
-        &mut self,
-        shard: ShardId,
-        new: Shard,
-        push: PushState,
-    ) -> (Shard, PushState) {
-        let at = usize::from(shard);
-        (std::mem::replace(&mut self.shards[at], new), std::mem::replace(&mut self.push[at], push))
+    pub(crate) fn replace(&mut self, id: ShardId, shard: Shard, push: PushState) -> StateMachine {
+        std::mem::replace(self.machine(id), StateMachine { id, shard, push })
     }
 }
