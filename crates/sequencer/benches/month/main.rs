@@ -13,11 +13,13 @@
 //! | `peak_mb` | The most that it has ever been |
 //! | `restore_s` | From a new process's start until it has read, decoded and installed every shard |
 //! | `snapshots_mb` | The size of those files |
+//! | `encode_s` | Encoding them, one at a time |
 //! | `message_ns` | Applying one message |
 //! | `seats_us` | Listing what one device may read |
 //!
 //! It panics if a sample of devices is ever told wrongly what they may read. It needs about 10 GB of
-//! memory and 4 GB of disk. `SCALE=20` divides the population, and `SEED=2` draws another.
+//! memory and 4 GB of disk. `SCALE=20` divides the population, `SEED=2` draws another, and `DAYS=0`
+//! stops after the first report.
 
 mod node;
 mod population;
@@ -46,7 +48,6 @@ const DEVICES: u32 = 2_000_000;
 const GROUPS: u32 = 60_000;
 /// The share of all memberships that end in a day.
 const DAILY_CHURN: f64 = 0.2;
-const REPORTED_DAYS: [u64; 2] = [0, 31];
 const TIMED_MESSAGES: u32 = 1_000_000;
 /// Set in the new process, to the folder that it restores from.
 const RESTORE_FROM: &str = "MONTH_RESTORE_FROM";
@@ -66,11 +67,12 @@ fn main() {
     let setting = |name, default| env::var(name).map_or(default, |it| it.parse().expect(name));
     let scale = setting("SCALE", 1);
     let mut month = Month::new(DEVICES / scale, GROUPS / scale, setting("SEED", 1).into());
-    for day in 0..=31 {
-        if REPORTED_DAYS.contains(&day) {
+    let days = setting("DAYS", 31).into();
+    for day in 0..=days {
+        if [0, days].contains(&day) {
             month.report(day);
         }
-        if day < 31 {
+        if day < days {
             let (pause, what) = month.node.longest;
             eprintln!("day {day}: {} MB, longest pause {pause:.0?} {what}", month.resident_mb());
             if day % 10 == 0 {
@@ -143,7 +145,7 @@ impl Month {
 
         let folder = PathBuf::from(env!("CARGO_TARGET_TMPDIR"))
             .join(format!("month-{}", std::process::id()));
-        let snapshots_mb = self.save_while_all_speak(&folder) >> 20;
+        let (snapshots_mb, encode_s) = self.save_while_all_speak(&folder);
         let restore_s = self.restart(&folder, &answers);
         fs::remove_dir_all(&folder).unwrap();
 
@@ -152,7 +154,8 @@ impl Month {
         println!(
             "{{\"day\":{day},\"longest_pause_ms\":{pause_ms:.1},\"resident_mb\":{resident_mb},\
              \"restore_s\":{restore_s:.1},\"longest_in\":\"{longest_in}\",\"peak_mb\":{peak_mb},\
-             \"snapshots_mb\":{snapshots_mb},\"message_ns\":{message_ns},\"seats_us\":{seats_us}}}"
+             \"snapshots_mb\":{snapshots_mb},\"encode_s\":{encode_s:.2},\
+             \"message_ns\":{message_ns},\"seats_us\":{seats_us}}}"
         );
     }
 
@@ -189,8 +192,8 @@ impl Month {
     }
 
     /// The worst case for copy-on-write: every shard is captured, and then every group changes
-    /// before any is encoded. Returns the size of the files.
-    fn save_while_all_speak(&mut self, folder: &Path) -> u64 {
+    /// before any is encoded. Returns the files' megabytes, and the seconds of encoding.
+    fn save_while_all_speak(&mut self, folder: &Path) -> (u64, f64) {
         let Self { node, population, .. } = self;
         fs::create_dir_all(folder).unwrap();
         let captures = Vec::from_iter((0..LAYOUT.shards()).map(|shard| node.capture(shard)));
@@ -198,12 +201,16 @@ impl Month {
             node.push("copying", population.message(group, node.log()), 1);
         }
         node.flush("copying");
+        let (mut size, mut encode_s) = (0, 0.0);
         for (shard, capture) in captures.into_iter().enumerate() {
-            let path = folder.join(shard.to_string());
-            node.encode(capture, move |bytes| fs::write(path, bytes).unwrap());
-            node.await_workers();
+            let began = Instant::now();
+            let bytes = capture.encode();
+            drop(capture);
+            (size, encode_s) =
+                (size + bytes.len() as u64, encode_s + began.elapsed().as_secs_f64());
+            fs::write(folder.join(shard.to_string()), bytes).unwrap();
         }
-        fs::read_dir(folder).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum()
+        (size >> 20, encode_s)
     }
 
     /// Returns how long a new process took to restore, having checked that it gives these answers.

@@ -6,7 +6,7 @@ use std::sync::{Mutex, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use hawser_mls::SigningKey;
 use hawser_mls::rand_core::SeedableRng;
 use hawser_protocol::{AccountId, Identity, Terms, wire};
@@ -15,6 +15,7 @@ use mio::{Poll, Token};
 use rand_chacha::ChaCha20Rng;
 
 use super::poster::Poster;
+use super::subscriber::Subscriber;
 use crate::phone::{Directory, Link, Thirst};
 
 pub(super) const THREADS: u64 = 4;
@@ -28,6 +29,8 @@ pub(super) struct Generator {
     /// How many more messages may be posted.
     allowance: AtomicU64,
     logged: AtomicU64,
+    /// How many the follower's gateways have.
+    subscriptions: AtomicU64,
     is_stopped: AtomicBool,
     last_refusal: Mutex<String>,
     failure: OnceLock<anyhow::Error>,
@@ -46,6 +49,10 @@ impl Generator {
         }
     }
 
+    pub(super) fn subscriptions(&self) -> u64 {
+        self.subscriptions.load(Relaxed)
+    }
+
     pub(super) fn last_refusal(&self) -> String {
         self.last_refusal.lock().expect("a panic ends the process").clone()
     }
@@ -54,7 +61,7 @@ impl Generator {
         self.is_stopped.store(true, Relaxed);
     }
 
-    /// Runs these posters until stopped, on every relay but `follower`.
+    /// Runs these posters until stopped, on every relay but `follower`, which gets their subscribers.
     pub(super) fn run(&self, home: &Path, follower: &str, posters: impl Iterator<Item = u64>) {
         if let Err(failure) = self.try_run(home, follower, posters) {
             _ = self.failure.set(failure);
@@ -83,20 +90,27 @@ impl Generator {
             let poster = Poster::new(identity, GROUPS_PER_POSTER as usize, &trust, rng)?;
             posters.push((poster, relays[number as usize % relays.len()]));
         }
-        let dial = |(poster, relay)| {
-            Ok((poster, Link::dial(&directory, relay, poll.registry(), Token(0))?))
-        };
-        let mut posters = posters.into_iter().map(dial).collect::<anyhow::Result<Vec<_>>>()?;
+        let dial = |relay| Link::dial(&directory, relay, poll.registry(), Token(0));
+        let posters = posters.into_iter().map(|(poster, relay)| Ok((poster, dial(relay)?, None)));
+        let mut posters = posters.collect::<anyhow::Result<Vec<_>>>()?;
+        let follower = public.relays.iter().find(|it| it.name == follower);
+        let follower = follower.context("the follower is not listed")?;
 
-        let mut repeated = Instant::now();
+        let (mut repeated, mut subscriptions) = (Instant::now(), 0);
         while !self.is_stopped.load(Relaxed) {
             if repeated.elapsed() > REPEAT_INTERVAL {
                 repeated = Instant::now();
-                posters.iter_mut().for_each(|(poster, _)| poster.repeat_overdue(repeated));
+                posters.iter_mut().for_each(|(poster, ..)| poster.repeat_overdue(repeated));
             }
-            for (poster, link) in &mut posters {
+            let before = std::mem::take(&mut subscriptions);
+            for (poster, link, subscriber) in &mut posters {
                 self.serve(poster, link)?;
+                if subscriber.is_none() && poster.has_created_all() {
+                    *subscriber = Some(Subscriber::new(dial(follower)?));
+                }
+                subscriptions += subscriber.as_mut().map_or(Ok(0), |it| it.serve(poster))?;
             }
+            self.subscriptions.fetch_add(subscriptions.wrapping_sub(before), Relaxed);
             // The first has first call on the allowance.
             let turn = posters.len().min(1);
             posters.rotate_left(turn);

@@ -1,9 +1,10 @@
-//! `hawser-load follower`: what a record costs a relay that leads nothing and has no devices.
+//! `hawser-load follower`: what a record costs a relay that leads nothing and writes to no device.
 //!
 //! It needs only the devices' protocol, two metrics and `/proc`, so it can compare any two builds.
 
 mod generator;
 mod poster;
+mod subscriber;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -15,6 +16,7 @@ use hawser_workload::{Plan, Workload};
 use serde_json::{Value, json};
 
 use self::generator::{GROUPS_PER_POSTER, Generator, THREADS};
+use self::subscriber::FOLLOWED_EVERY;
 use crate::cores::Cores;
 use crate::progress::Phase;
 use crate::stage::{Follower, Stage, StageOptions};
@@ -35,6 +37,9 @@ pub(crate) struct Options {
     /// How many groups the records are spread over, rounded up to a multiple of 250
     #[arg(long, default_value_t = 60_000, value_parser = clap::value_parser!(u64).range(1..))]
     groups: u64,
+    /// How many shards each of the three regions has
+    #[arg(long, default_value_t = 14, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    shards_per_region: u16,
     /// Records a second, while the follower's CPU time is measured
     #[arg(long, default_value_t = 150_000, value_parser = clap::value_parser!(u64).range(1..))]
     rate: u64,
@@ -60,6 +65,7 @@ pub(crate) fn run(mut options: Options) -> anyhow::Result<()> {
     options.stage.add_default_table("[threads]", "");
     // Otherwise the backlog would be trimmed, and the follower sent a snapshot in its place.
     options.stage.add_default_table("[cluster]", "trim_delay_s = 3600");
+    options.stage.shards_per_region = Some(options.shards_per_region);
     fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;
     let out = options.out.canonicalize()?;
     _ = fs::remove_file(out.join("follower.json"));
@@ -98,8 +104,11 @@ fn measure(
     let phase = Phase::begin("Creating groups");
     await_count(groups, || generator.logged())?;
     await_count(groups, || follower.records())?;
+    let subscriptions = groups / FOLLOWED_EVERY as u64;
+    await_count(subscriptions, || Ok(generator.subscriptions()))?;
     drop(phase);
     let steady = steady(options, generator, follower)?;
+    ensure!(generator.subscriptions() == subscriptions, "the follower has lost subscriptions");
     let backlog = backlog(options.backlog, generator, follower)?;
     let load = fs::read_to_string("/proc/loadavg")?.split(' ').next().map(str::parse::<f64>);
     Ok(

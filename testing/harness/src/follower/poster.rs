@@ -11,8 +11,8 @@ use hawser_mls::dealer::{Deal, Order, Shape};
 use hawser_mls::rand_core::Rng;
 use hawser_mls::{ContentType, Epoch, LeafIndex, PrivateMessage};
 use hawser_protocol::wire::{
-    Create, DeviceFrame, Follow, Hello, Message, Policy, Post, Record, RelayFrame, Request,
-    notice::Kind, record::Body,
+    Challenge, Create, DeviceFrame, Follow, Hello, Message, Policy, Post, Record, RelayFrame,
+    Request, notice::Kind, record::Body,
 };
 use hawser_protocol::{GroupId, Identity, Trust, sequence_data};
 use rand_chacha::ChaCha20Rng;
@@ -81,15 +81,24 @@ impl Poster {
         })
     }
 
+    pub(super) fn hello(&self, challenge: &Challenge, credit: u64) -> Request {
+        Hello { version: challenge.version, credit, ..self.identity.hello(challenge) }.into()
+    }
+
+    pub(super) fn has_created_all(&self) -> bool {
+        self.uncreated.is_empty() && self.groups.iter().all(|group| group.next_record > 0)
+    }
+
+    pub(super) fn follows(&self) -> impl Iterator<Item = Request> {
+        self.groups.iter().map(Group::follow)
+    }
+
     /// Returns how many of its requests the frame shows to be in the log.
     pub(super) fn handle_frame(&mut self, frame: Bytes) -> anyhow::Result<u64> {
         let before = self.in_flight;
         for kind in RelayFrame::decode(frame)?.notices.into_iter().filter_map(|it| it.kind) {
             match kind {
-                Kind::Challenge(challenge) => {
-                    let (version, hello) = (challenge.version, self.identity.hello(&challenge));
-                    self.outbox.push(Hello { version, credit: 1 << 40, ..hello }.into());
-                }
+                Kind::Challenge(challenge) => self.outbox.push(self.hello(&challenge, 1 << 40)),
                 Kind::Ready(_) => self.is_greeted = true,
                 Kind::Seat(seat) => {
                     let Some(&index) = self.indexes.get(&seat.group) else { continue };
@@ -110,10 +119,7 @@ impl Poster {
             return Ok(());
         }
         let is_expected = group.unanswered.take().is_some_and(|(request, _)| match record.body {
-            Some(Body::Message(it)) => {
-                request
-                    == Post { group: group.id, ciphertext: it.ciphertext, ..Post::default() }.into()
-            }
+            Some(Body::Message(it)) => request == group.post(it.ciphertext).into(),
             _ => record.number == 0,
         });
         ensure!(
@@ -189,6 +195,11 @@ impl Group {
             encrypted_sender_data,
             ciphertext,
         };
-        Post { group: self.id, ciphertext: message.to_bytes().into(), ..Post::default() }
+        self.post(message.to_bytes().into())
+    }
+
+    /// It alerts, as a text does.
+    fn post(&self, ciphertext: Bytes) -> Post {
+        Post { group: self.id, ciphertext, alert: true, mentions: Vec::new() }
     }
 }

@@ -49,6 +49,9 @@ pub(crate) struct StageOptions {
     // it to trace a failure. The gain was not measured, and no journal entry covers it.
     #[arg(long)]
     pub(crate) keep_disks: bool,
+    /// By default, as many as the largest region has nodes.
+    #[arg(skip)]
+    pub(crate) shards_per_region: Option<u16>,
 }
 
 impl StageOptions {
@@ -121,7 +124,7 @@ impl Stage {
         let description = federation::Plan {
             name: "Harborline".into(),
             regions: REGIONS.map(Into::into).into(),
-            shards_per_region: None,
+            shards_per_region: options.shards_per_region,
             nodes: plans,
         };
         let founded = federation::found(home, &description)?;
