@@ -46,6 +46,9 @@ pub(crate) struct Options {
     /// For how long
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
+    /// Before that, and reported apart: seconds at the same rate, in which memory grows to its working size
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
+    warm_up: u64,
     /// How many records are then logged while the follower is paused, for it to apply at full speed
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     backlog: u64,
@@ -107,28 +110,32 @@ fn measure(
     let subscriptions = groups / FOLLOWED_EVERY as u64;
     await_count(subscriptions, || Ok(generator.subscriptions()))?;
     drop(phase);
-    let steady = steady(options, generator, follower)?;
+    let warm_up = steady("Warming up", options.rate, options.warm_up, generator, follower)?;
+    let steady =
+        steady("Posting at a steady rate", options.rate, options.seconds, generator, follower)?;
     ensure!(generator.subscriptions() == subscriptions, "the follower has lost subscriptions");
     let backlog = backlog(options.backlog, generator, follower)?;
     let load = fs::read_to_string("/proc/loadavg")?.split(' ').next().map(str::parse::<f64>);
     Ok(
-        json!({"groups": groups, "steady": steady, "backlog": backlog, "machine_load": load.transpose()?}),
+        json!({"groups": groups, "warm_up": warm_up, "steady": steady, "backlog": backlog, "machine_load": load.transpose()?}),
     )
 }
 
 fn steady(
-    options: &Options,
+    phase: &'static str,
+    rate: u64,
+    seconds: u64,
     generator: &Generator,
     follower: &Follower<'_>,
 ) -> anyhow::Result<Value> {
-    let _phase = Phase::begin("Posting at a steady rate");
-    let records = options.rate * options.seconds;
+    let _phase = Phase::begin(phase);
+    let records = rate * seconds;
     let (goal, mut allowed) = (generator.logged()? + records, 0);
     let (began, cpu_before, threads_before) =
         (Instant::now(), follower.cpu(), follower.cpu_by_thread());
     while allowed < records {
         thread::sleep(TICK);
-        let due = records.min((began.elapsed().as_secs_f64() * options.rate as f64) as u64);
+        let due = records.min((began.elapsed().as_secs_f64() * rate as f64) as u64);
         generator.allow(due - std::mem::replace(&mut allowed, due));
     }
     await_count(goal, || generator.logged())?;
