@@ -23,9 +23,10 @@ use crate::{
     model::layout::Spreads,
     model::message::{MAX_REPORTED, Message, Report},
     model::node_list::Node,
-    model::page::{Read, Record},
+    model::page::Read,
     model::snapshot::Snapshot,
     model::stats::{Health, Stats},
+    model::tail::NewRecord,
     output::{Fault, Output},
     planning::budget::Inventory,
     read::fetch::Fetches,
@@ -149,9 +150,19 @@ impl Archive {
         time_ms: u64,
         data: Bytes,
     ) {
+        self.append_all(
+            shard,
+            &data,
+            &[NewRecord { stream, number, time_ms, range: 0..data.len() }],
+        );
+    }
+
+    /// The same for many records, whose data is in one buffer. All of the buffer stays in memory
+    /// until they are sealed, so it should hold little else.
+    pub fn append_all(&mut self, shard: ShardId, data: &Bytes, records: &[NewRecord]) {
         let Context { shards, outbox, config, .. } = &mut self.context;
         let state = &mut shards[shard.index()];
-        state.append(stream, Record { number, time_ms, data }, outbox);
+        state.append(data, records, outbox);
         if state.tail().bytes() >= config.seal_bytes {
             self.coordinator.consider_seal(shard, &mut self.context);
         }

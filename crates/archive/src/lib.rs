@@ -62,6 +62,7 @@ pub use model::node_list::{Node, Role};
 pub use model::page::{Page, Read, Record, Ticket, Unavailable};
 pub use model::snapshot::Snapshot;
 pub use model::stats::{Health, Readability, Stats};
+pub use model::tail::NewRecord;
 pub use output::{Fault, Output};
 pub use planning::budget::{Inventory, space_to_fit};
 pub use planning::forecast::{Forecast, Obstacle};

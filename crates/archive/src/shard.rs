@@ -16,14 +16,13 @@ use crate::{
     job::Work,
     model::blob::{Blob, Register},
     model::catalog::Catalog,
-    model::ids::{NodeId, SegmentId, ShardId, Stream},
+    model::ids::{NodeId, SegmentId, ShardId},
     model::index::Index,
     model::layout::Manifest,
-    model::page::Record,
     model::segment::{Build, Built, Segment},
     model::snapshot::{Annex, IndexSlot, Snapshot},
     model::stats::Stats,
-    model::tail::Tail,
+    model::tail::{NewRecord, Tail},
     output::{Fault, Outbox, Output},
 };
 
@@ -97,11 +96,14 @@ impl Shard {
         self.sealed.front().map_or(self.catalog.retained().end, |sealed| sealed.number)
     }
 
-    pub(crate) fn append(&mut self, stream: Stream, record: Record, outbox: &mut Outbox) {
-        if self.tail.is_closed_to(record.time_ms) {
+    pub(crate) fn append(&mut self, data: &Bytes, mut records: &[NewRecord], outbox: &mut Outbox) {
+        loop {
+            records = self.tail.extend(data, records);
+            if records.is_empty() {
+                return;
+            }
             self.cut(outbox);
         }
-        self.tail.push(stream, record);
     }
 
     pub(crate) fn seal(&mut self, number: u64, outbox: &mut Outbox) {
@@ -233,7 +235,8 @@ impl Shard {
     }
 
     fn cut(&mut self, outbox: &mut Outbox) {
-        let tail = Arc::new(mem::take(&mut self.tail));
+        let next = self.tail.successor();
+        let tail = Arc::new(mem::replace(&mut self.tail, next));
         let number = self.catalog.push(tail.latest_time_ms());
         let floor = self.catalog.floor();
         self.sealed.push_back(Sealed { number, floor, tail, index: IndexSlot::default() });

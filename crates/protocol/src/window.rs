@@ -49,7 +49,7 @@ impl Window {
 
     /// Whether a message for this epoch may enter the log at this time.
     pub fn admits(&self, epoch: u64, time_ms: u64) -> bool {
-        (self.oldest(time_ms)..=self.epoch).contains(&epoch)
+        epoch == self.epoch || (self.oldest(time_ms)..self.epoch).contains(&epoch)
     }
 }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
+use hawser_sequencer::{LoggedMessage, MessageRun};
 
 /// One connection to one of a node's gateways. A running node does not use an id twice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -88,6 +89,9 @@ pub enum Command {
 pub enum Update {
     /// The next record of a group.
     Publish(Publication),
+    /// The next records of many groups, all of them messages. Gateways share one copy, since at
+    /// scale each has followers for few of them.
+    Messages(Arc<Vec<MessageRun>>),
     /// A notice for one session, if it is still open.
     Notify(Caller, Box<Notice>),
     /// An answer to [`Command::Locate`].
@@ -142,6 +146,7 @@ impl Update {
             }
             Self::Page(gateway, _) | Self::Refer { gateway, .. } => Some(*gateway),
             Self::Publish(_)
+            | Self::Messages(_)
             | Self::PresenceQuery { .. }
             | Self::Push(..)
             | Self::Revoked(..)
@@ -169,6 +174,15 @@ pub struct Publication {
     pub sender: Option<(DeviceId, u64)>,
     /// Set if it begins or ends seats.
     pub seating: Option<Arc<Seating>>,
+}
+
+impl Publication {
+    /// The record is copied, as one that a device leaves unread must not keep its whole run in memory.
+    pub fn of_message(run: &MessageRun, message: &LoggedMessage) -> Self {
+        let LoggedMessage { group, number, sender, sequence, .. } = *message;
+        let record = Bytes::copy_from_slice(&run.records[message.range()]);
+        Self { group, number, record, sender: Some((sender, sequence)), seating: None }
+    }
 }
 
 /// The seats that a record begins and ends.

@@ -88,7 +88,7 @@ pub(crate) enum Action {
 }
 
 /// What is logged with such a message, but not sent to members.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Alert {
     /// The sender's account, which this shard's own directory may not hold.
     pub(crate) sender: AccountId,

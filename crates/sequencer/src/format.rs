@@ -71,11 +71,20 @@ where
     Old: DeserializeOwned + Into<T>,
     T: DeserializeOwned,
 {
-    let value = match bytes {
-        [VERSION, body @ ..] => postcard::from_bytes(body).ok(),
-        [V9, body @ ..] => postcard::from_bytes(body).ok().map(Old::into),
-        [other, ..] => return Err(Unreadable::Version(*other)),
-        [] => None,
+    let body = body(bytes)?;
+    let value = match bytes[0] {
+        V9 => postcard::from_bytes(body).map(Old::into),
+        _ => postcard::from_bytes(body),
     };
-    value.ok_or(Unreadable::Malformed)
+    value.map_err(|_| Unreadable::Malformed)
+}
+
+/// What follows the version byte, if this build reads that version.
+#[inline]
+pub(crate) fn body(bytes: &[u8]) -> Result<&[u8], Unreadable> {
+    match bytes {
+        [VERSION | V9, body @ ..] => Ok(body),
+        [other, ..] => Err(Unreadable::Version(*other)),
+        [] => Err(Unreadable::Malformed),
+    }
 }

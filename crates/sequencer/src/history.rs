@@ -23,6 +23,7 @@ pub enum Stream {
 
 impl Stream {
     /// A key that names this stream and no other.
+    #[inline]
     pub fn key(self) -> [u8; 17] {
         let (kind, id) = match self {
             Self::Records(group) => (0, group.to_bytes()),

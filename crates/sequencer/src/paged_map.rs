@@ -84,6 +84,7 @@ impl<K: Ord + Hash, V> PagedMap<K, V> {
 }
 
 impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
+    #[inline]
     pub(crate) fn get<Q: Ord + Hash + ?Sized>(&self, key: &Q) -> Option<&V>
     where
         K: Borrow<Q>,

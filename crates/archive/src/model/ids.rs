@@ -47,6 +47,13 @@ pub struct Stream {
     pub id: [u8; 16],
 }
 
+impl Stream {
+    /// It orders streams as they order themselves, in fewer instructions.
+    pub(crate) fn sort_key(&self) -> (u8, u128) {
+        (self.kind, u128::from_be_bytes(self.id))
+    }
+}
+
 /// A segment. Each shard numbers its own from zero, without gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SegmentId {

@@ -7,7 +7,20 @@ use bytes::Bytes;
 
 use crate::{model::format, model::page::Record};
 
-pub(crate) fn write(out: &mut Vec<u8>, records: &[Record]) {
+/// A [`Record`] whose data is borrowed.
+pub(crate) struct RecordRef<'a> {
+    pub number: u64,
+    pub time_ms: u64,
+    pub data: &'a [u8],
+}
+
+pub(crate) fn write(out: &mut Vec<u8>, records: &[RecordRef<'_>]) {
+    // The records are scattered over a tail. Reading a byte of each cache line first lets the
+    // misses overlap, which those of one copy after another do not.
+    for record in records {
+        let lines = record.data.iter().step_by(64).chain(record.data.last());
+        std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
+    }
     let (mut number, mut time_ms) = (0, 0u64);
     for record in records {
         let elapsed = record.time_ms.wrapping_sub(time_ms);

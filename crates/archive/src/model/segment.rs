@@ -11,8 +11,7 @@ use crate::{
     model::format,
     model::fragment::Content,
     model::index::{self, FANOUT, Index, Pointer},
-    model::page::Record,
-    model::run,
+    model::run::{self, RecordRef},
     model::tail::Tail,
 };
 
@@ -52,12 +51,20 @@ impl Build {
         let spines =
             self.index.iter().map(|(stream, spine)| (stream, index::pruned(spine, self.floor)));
         let mut spines = spines.peekable();
-        for (stream, records) in self.tail.sorted() {
-            while let Some((idle, spine)) = spines.next_if(|(other, _)| *other < stream) {
+        let mut records = Vec::new();
+        for (stream, slots) in self.tail.sorted() {
+            records.clear();
+            records.extend(slots.map(|slot| RecordRef {
+                number: slot.number,
+                time_ms: slot.time_ms,
+                data: self.tail.data(slot),
+            }));
+            while let Some((idle, spine)) = spines.next_if(|it| it.0.sort_key() < stream.sort_key())
+            {
                 index.push(idle, spine);
             }
             let spine = spines.next_if(|(other, _)| *other == stream).map_or(&[][..], |(_, s)| s);
-            index.push(stream, &writer.write_stream(spine, records));
+            index.push(stream, &writer.write_stream(spine, &records));
         }
         spines.for_each(|(idle, spine)| index.push(idle, spine));
 
@@ -77,7 +84,7 @@ struct Writer {
 
 impl Writer {
     /// Writes a stream's new runs and the pages that they fill. Returns its new spine.
-    fn write_stream(&mut self, spine: &[u8], records: &[Record]) -> Vec<u8> {
+    fn write_stream(&mut self, spine: &[u8], records: &[RecordRef<'_>]) -> Vec<u8> {
         let mut spine: Vec<Pointer> = index::pointers(spine).collect();
         // What was pruned before an expired pointer must still show once that is inside a page.
         if let Some(expired) = spine.first_mut().filter(|pointer| pointer.segment < self.floor) {
@@ -125,9 +132,9 @@ impl Writer {
 }
 
 /// How many of these records make the next run. A large record gets one to itself.
-fn run_length(records: &[Record]) -> usize {
+fn run_length(records: &[RecordRef<'_>]) -> usize {
     let mut bytes = 0;
-    let fits = |record: &&Record| {
+    let fits = |record: &&RecordRef<'_>| {
         bytes += record.data.len() + 8;
         bytes <= RUN_BYTES
     };

@@ -1,5 +1,11 @@
 //! Records that are not yet in a segment, by stream.
+//!
+//! They stay in the buffers in which they came, many to a buffer. So a record costs no allocation
+//! and no reference count, either to add or to free.
 
+use std::{hint::black_box, ops::Range};
+
+use bytes::Bytes;
 use foldhash::HashMap;
 
 use crate::{model::ids::Stream, model::page::Record};
@@ -14,15 +20,55 @@ const MAX_BYTES: usize = 256 << 20;
 /// What a record costs in memory beyond its data. Fixed, because cuts depend on it.
 const RECORD_OVERHEAD: usize = 48;
 
+/// A record to [append](crate::Archive::append_all), whose data is part of a buffer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NewRecord {
+    /// The stream that it continues.
+    pub stream: Stream,
+    /// Its place in the stream.
+    pub number: u64,
+    /// The log's time.
+    pub time_ms: u64,
+    /// Where its data is in the buffer.
+    pub range: Range<usize>,
+}
+
+/// A record in a tail.
+#[derive(Clone, Copy)]
+pub(crate) struct Slot {
+    pub number: u64,
+    pub time_ms: u64,
+    buffer: u32,
+    start: u32,
+    end: u32,
+}
+
+#[derive(Default)]
+struct StreamSlots {
+    /// The number of its last record, which spares an append the cache miss of reading that.
+    last: u64,
+    /// The places of its records in [`Tail::slots`].
+    places: Vec<u32>,
+}
+
 #[derive(Default)]
 pub(crate) struct Tail {
-    streams: HashMap<Stream, Vec<Record>>,
+    buffers: Vec<Bytes>,
+    /// In order of arrival.
+    slots: Vec<Slot>,
+    streams: HashMap<Stream, StreamSlots>,
     bytes: usize,
     first_time_ms: u64,
     latest_time_ms: u64,
 }
 
 impl Tail {
+    /// An empty tail with room for about as many records as `self` has.
+    pub(crate) fn successor(&self) -> Self {
+        let streams = HashMap::with_capacity_and_hasher(self.streams.len(), <_>::default());
+        Self { slots: Vec::with_capacity(self.slots.len() * 9 / 8), streams, ..Self::default() }
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.bytes == 0
     }
@@ -41,29 +87,68 @@ impl Tail {
             || (!self.is_empty() && time_ms.saturating_sub(self.first_time_ms) > MAX_SPAN_MS)
     }
 
-    pub(crate) fn push(&mut self, stream: Stream, record: Record) {
-        let records = self.streams.entry(stream).or_default();
-        if records.last().is_some_and(|last| last.number >= record.number) {
-            tracing::error!(?stream, record.number, "dropped a record whose number did not rise");
-            return;
+    /// Adds records until it is [closed](Self::is_closed_to) to one. Returns the rest.
+    pub(crate) fn extend<'a>(&mut self, data: &Bytes, records: &'a [NewRecord]) -> &'a [NewRecord] {
+        // In a loop this short, the lookups' cache misses overlap.
+        for record in records {
+            black_box(self.streams.get(&record.stream).map(|it| (it.last, it.places.len())));
         }
-        if self.bytes == 0 {
-            self.first_time_ms = record.time_ms;
+        let buffer = self.buffers.len();
+        for (at, &NewRecord { stream, number, time_ms, ref range }) in records.iter().enumerate() {
+            if self.is_closed_to(time_ms) {
+                return &records[at..];
+            }
+            let known = self.streams.entry(stream).or_default();
+            if !known.places.is_empty() && known.last >= number {
+                tracing::error!(?stream, number, "dropped a record whose number did not rise");
+                continue;
+            }
+            known.last = number;
+            known.places.push(self.slots.len() as u32);
+            if self.buffers.len() == buffer {
+                self.buffers.push(data.clone());
+            }
+            let (buffer, start, end) = (buffer as u32, range.start as u32, range.end as u32);
+            self.slots.push(Slot { number, time_ms, buffer, start, end });
+            if self.bytes == 0 {
+                self.first_time_ms = time_ms;
+            }
+            self.latest_time_ms = self.latest_time_ms.max(time_ms);
+            self.bytes += data[range.clone()].len() + RECORD_OVERHEAD;
         }
-        self.latest_time_ms = self.latest_time_ms.max(record.time_ms);
-        self.bytes += record.data.len() + RECORD_OVERHEAD;
-        records.push(record);
+        &[]
     }
 
-    pub(crate) fn records(&self, stream: &Stream) -> &[Record] {
-        self.streams.get(stream).map_or(&[], Vec::as_slice)
+    /// A stream's records whose numbers are from `first` to `last`.
+    pub(crate) fn find(
+        &self,
+        stream: &Stream,
+        first: u64,
+        last: u64,
+    ) -> impl DoubleEndedIterator<Item = Slot> + Clone + use<'_> {
+        let places = self.streams.get(stream).map_or(&[][..], |it| &it.places);
+        let number = |place: &u32| self.slots[*place as usize].number;
+        let places = &places[places.partition_point(|it| number(it) < first)..];
+        self.slots_at(&places[..places.partition_point(|it| number(it) <= last)])
     }
 
     /// Every stream with its records, in the same order on every node.
-    pub(crate) fn sorted(&self) -> Vec<(Stream, &[Record])> {
-        let mut streams: Vec<_> =
-            self.streams.iter().map(|(stream, records)| (*stream, &records[..])).collect();
-        streams.sort_unstable_by_key(|(stream, _)| *stream);
-        streams
+    pub(crate) fn sorted(&self) -> impl Iterator<Item = (Stream, impl Iterator<Item = Slot>)> {
+        let mut streams = Vec::from_iter(self.streams.iter().map(|(id, it)| (*id, &it.places[..])));
+        streams.sort_unstable_by_key(|(stream, _)| stream.sort_key());
+        streams.into_iter().map(|(stream, places)| (stream, self.slots_at(places)))
+    }
+
+    pub(crate) fn data(&self, slot: Slot) -> &[u8] {
+        &self.buffers[slot.buffer as usize][slot.start as usize..slot.end as usize]
+    }
+
+    pub(crate) fn record(&self, slot: Slot) -> Record {
+        let data = self.buffers[slot.buffer as usize].slice_ref(self.data(slot));
+        Record { number: slot.number, time_ms: slot.time_ms, data }
+    }
+
+    fn slots_at(&self, places: &[u32]) -> impl DoubleEndedIterator<Item = Slot> + Clone {
+        places.iter().map(|place| self.slots[*place as usize])
     }
 }

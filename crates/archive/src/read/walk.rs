@@ -119,11 +119,10 @@ impl Walk<'_> {
             return Err(Full);
         }
         for (segment, tail) in self.shard.tails() {
-            let records = tail.records(&self.query.stream);
-            let records = &records[records.partition_point(|record| record.number < budget.from)..];
-            match records.last() {
+            let slots = tail.find(&self.query.stream, budget.from, u64::MAX);
+            match slots.clone().next_back() {
                 Some(last) if segment < self.floor => self.page.expired_through = Some(last.number),
-                _ => self.take(records.iter().cloned(), budget)?,
+                _ => self.take(slots.map(|slot| tail.record(slot)), budget)?,
             }
         }
         Ok(())
@@ -146,12 +145,12 @@ impl Walk<'_> {
 
     fn last(&mut self, at_most: u64) {
         for (segment, tail) in self.shard.tails().rev() {
-            let records = tail.records(&self.query.stream);
-            match records[..records.partition_point(|record| record.number <= at_most)].last() {
+            let last = |at_most| tail.find(&self.query.stream, 0, at_most).next_back();
+            match last(at_most) {
                 Some(_) if segment < self.floor => {
-                    return self.page.expired_through = records.last().map(|last| last.number);
+                    return self.page.expired_through = last(u64::MAX).map(|last| last.number);
                 }
-                Some(record) => return self.page.records.push(record.clone()),
+                Some(slot) => return self.page.records.push(tail.record(slot)),
                 None => {}
             }
         }

@@ -1,13 +1,15 @@
 //! What a gateway does with its node's updates.
 
+use std::hint::black_box;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::wire::{
     Follow, Notice, Offers, Reason, Relay, Relays, Retention, Seat, Subject, notice::Kind,
 };
 use hawser_protocol::{About, DeviceId, GroupId, digest_number, relays_digest};
-use hawser_sequencer::Now;
+use hawser_sequencer::{MessageRun, Now};
 use rand::seq::IteratorRandom;
 
 use super::Gateway;
@@ -25,12 +27,16 @@ use crate::queue_quota::Pool;
 
 /// A session with this much unsent is given no more large answers.
 const ANSWER_BYTES: usize = 2 << 20;
+/// How many messages have their followers prefetched together, and how many followers of each.
+const PREFETCHED_MESSAGES: usize = 32;
+const PREFETCHED_FOLLOWERS: usize = 4;
 
 impl Gateway {
     /// Takes the node's next update. They must come in order, with none left out.
     pub fn handle_update(&mut self, now: Now, update: Update) {
         match update {
             Update::Publish(publication) => self.publish(now, &publication),
+            Update::Messages(runs) => self.publish_messages(now, &runs),
             Update::Notify(caller, notice) => self.notify(now, caller, *notice),
             Update::Position(id, position) => {
                 if let Some(session) = self.sessions.get(id) {
@@ -84,12 +90,45 @@ impl Gateway {
         }
     }
 
-    /// The same for an [`Update::Publish`], which need not be this gateway's own copy.
-    pub fn publish(&mut self, now: Now, publication: &Publication) {
-        let group = publication.group;
-        if let Some((sender, sequence)) = publication.sender {
-            self.admission.note_record(sender, Letter { group, sequence });
+    /// Most messages have no follower here, which the compact part of a hash table shows. The way
+    /// to the others' subscriptions is prefetched a step at a time, so that its cache misses overlap.
+    fn publish_messages(&mut self, now: Now, runs: &[MessageRun]) {
+        let mut followed = Vec::new();
+        for run in runs {
+            for message in &run.messages {
+                let letter = Letter { group: message.group, sequence: message.sequence };
+                self.admission.note_record(message.sender, letter);
+                if !self.feed.followers(message.group).is_empty() {
+                    followed.push((run, message));
+                }
+            }
         }
+        let mut slots: Vec<u32> = Vec::new();
+        for followed in followed.chunks(PREFETCHED_MESSAGES) {
+            for (run, message) in followed {
+                slots.extend(self.feed.followers(message.group).iter().take(PREFETCHED_FOLLOWERS));
+                black_box(run.records[message.range()].iter().step_by(64).fold(0, |a, b| a ^ b));
+            }
+            for slot in slots.drain(..) {
+                let session = self.sessions.at(slot as usize).expect("followers are open");
+                let middle = session.subscriptions.get(session.subscriptions.len() / 2);
+                black_box((session.takes_live(), session.id, middle.map(|it| it.next)));
+            }
+            for (run, message) in followed {
+                self.deliver(now, &Publication::of_message(run, message));
+            }
+        }
+    }
+
+    fn publish(&mut self, now: Now, publication: &Publication) {
+        if let Some((sender, sequence)) = publication.sender {
+            self.admission.note_record(sender, Letter { group: publication.group, sequence });
+        }
+        self.deliver(now, publication);
+    }
+
+    fn deliver(&mut self, now: Now, publication: &Publication) {
+        let group = publication.group;
         if let Some(seating) = &publication.seating {
             self.end_seats(publication, seating);
         }
@@ -236,9 +275,10 @@ impl Gateway {
     fn supply(&mut self, now: Now, page: Page) {
         let Page { group, from, mut content } = page;
         if let Content::Records(records) = &mut content
-            && records.len() > 1
+            && (records.len() > 1 || records.iter().any(|it| it.len() <= 2 * MESSAGE_BYTES))
         {
-            // An unread record counts by its own size, so it must not keep the rest of its page alive.
+            // An unread record counts by its own size, so it must not keep the rest of its page alive,
+            // nor a message the rest of its run.
             records.iter_mut().for_each(|record| *record = Bytes::copy_from_slice(record));
         }
         let end = match &content {

@@ -93,10 +93,17 @@ impl Batch {
         std::mem::take(&mut self.0).into_boxed_slice().into()
     }
 
-    /// Takes the first entry off what follows a batch's tag, if it is whole.
-    pub(super) fn split(rest: &mut Bytes) -> Option<Bytes> {
-        let len = rest.try_get_u32_le().ok()? as usize;
-        (len <= rest.len()).then(|| rest.split_to(len))
+    /// The entries in what follows a batch's tag, if they are all whole.
+    pub(super) fn split(mut rest: &[u8]) -> Option<Vec<&[u8]>> {
+        // A batch has left the cache by the time that it is committed. Reading it in order is
+        // quicker than missing the cache at each length, which only the one before leads to.
+        std::hint::black_box(rest.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+        let mut entries = Vec::with_capacity(128);
+        while !rest.is_empty() {
+            let len = rest.try_get_u32_le().ok()? as usize;
+            entries.push(rest.split_off(..len)?);
+        }
+        Some(entries)
     }
 }
 
@@ -134,11 +141,9 @@ mod tests {
         let mut batch = Batch::default();
         batch.push(1, b"one");
         batch.push(1, b"three");
-        let mut rest = batch.take().slice(1..);
-        let mut cut = rest.slice(7..rest.len() - 1);
-        assert_eq!(Batch::split(&mut rest).unwrap(), "one");
-        assert_eq!(Batch::split(&mut rest).unwrap(), "three");
-        assert!(rest.is_empty() && batch.is_empty());
-        assert_eq!(Batch::split(&mut cut), None);
+        let rest = batch.take().slice(1..);
+        assert_eq!(Batch::split(&rest).unwrap(), [&b"one"[..], b"three"]);
+        assert!(batch.is_empty());
+        assert_eq!(Batch::split(&rest[..rest.len() - 1]), None);
     }
 }

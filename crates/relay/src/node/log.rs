@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use hawser_archive::{Archive, Fault};
+use hawser_archive::{Archive, Fault, NewRecord};
 use hawser_cluster::{NodeId, ProposeError, ShardId};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Reason, notice::Kind};
-use hawser_sequencer::{ApplyError, Fence, Output, Published};
+use hawser_sequencer::{ApplyError, Fence, MessageRun, Output, Published, Stream};
 
 use super::batch_timer::Batch;
 use super::datagram::Datagram;
@@ -42,7 +42,7 @@ impl Node {
     pub(super) fn apply(&mut self, shard: u16, index: u64, entry: Bytes) -> Result<(), NodeError> {
         self.stats.log_bytes += entry.len() as u64;
         match entry.first() {
-            Some(&SEQUENCER) => self.apply_batch(shard, index, entry.slice(1..))?,
+            Some(&SEQUENCER) => self.apply_batch(shard, index, &entry[1..])?,
             Some(&ARCHIVE) => {
                 self.stats.entries += 1;
                 let stored = Archive::needed_by(&entry[1..]).map(|needed| (needed, index));
@@ -57,7 +57,7 @@ impl Node {
         Ok(())
     }
 
-    fn apply_batch(&mut self, shard: u16, index: u64, mut batch: Bytes) -> Result<(), NodeError> {
+    fn apply_batch(&mut self, shard: u16, index: u64, batch: &[u8]) -> Result<(), NodeError> {
         let state = &mut self.shards[usize::from(shard)];
         if state.leading {
             state.traffic.replication_window.note_committed(self.now.instant, batch.len());
@@ -65,11 +65,19 @@ impl Node {
         if let Some(at) = state.appended_at.pop_front().filter(|_| state.leading) {
             self.record_latency(Stage::Quorum, self.now.instant - at);
         }
-        while !batch.is_empty() {
-            let entry = Batch::split(&mut batch)
-                .ok_or_else(|| NodeError::unreadable(shard, "a batch is cut short"))?;
-            self.stats.entries += 1;
-            match self.sequencer.apply(self.now, shard, &entry) {
+        let entries = Batch::split(batch);
+        let entries =
+            entries.ok_or_else(|| NodeError::unreadable(shard, "a batch is cut short"))?;
+        self.stats.entries += entries.len() as u64;
+        let mut rest = &entries[..];
+        loop {
+            let run = self.sequencer.apply_messages(self.now, shard, rest);
+            rest = &rest[run.messages.len()..];
+            self.keep_and_publish(shard, run);
+            self.drain_sequencer();
+
+            let Some(entry) = rest.split_off_first() else { return Ok(()) };
+            match self.sequencer.apply(self.now, shard, entry) {
                 Ok(()) => {}
                 Err(ApplyError::Unreadable(error)) => {
                     return Err(NodeError::unreadable(shard, error));
@@ -81,7 +89,30 @@ impl Node {
             }
             self.drain_sequencer();
         }
-        Ok(())
+    }
+
+    /// Gives messages to the archive and the gateways, which all share the run's buffer.
+    fn keep_and_publish(&mut self, shard: u16, run: MessageRun) {
+        if run.messages.is_empty() {
+            return;
+        }
+        self.stats.records += run.messages.len() as u64;
+        let records = Vec::from_iter(run.messages.iter().map(|message| NewRecord {
+            stream: archived(Stream::Records(message.group)),
+            number: message.number,
+            time_ms: message.time_ms,
+            range: message.range(),
+        }));
+        self.archive.append_all(hawser_archive::ShardId(shard), &run.records, &records);
+        if self.service == Service::Closed {
+            if let Some(unpublished) = &mut self.unpublished {
+                unpublished.extend(run.messages.iter().map(|it| Publication::of_message(&run, it)));
+            }
+        } else if let Some(Update::Messages(runs)) = self.updates.back_mut() {
+            Arc::make_mut(runs).push(run);
+        } else {
+            self.updates.push_back(Update::Messages(Arc::new(vec![run])));
+        }
     }
 
     /// Leaves entries in the log while this node's archive is too far behind to take them, or too many

@@ -1,6 +1,5 @@
 //! The thread that runs the node: the log, the sequencer and the archive's bookkeeping.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -129,28 +128,23 @@ pub(super) fn run(
     Ok(())
 }
 
-/// Adds the node's updates to each gateway's batch. Gateways share one copy of a run of records,
-/// since at scale each has followers for few of them. Returns whether there were any records.
+/// Adds the node's updates to each gateway's batch. Returns whether there were any records.
 fn sort_updates(now: Instant, node: &mut Node, batches: &mut [Vec<GatewayMail>]) -> bool {
-    let (mut run, mut has_records) = (Vec::new(), false);
+    let mut has_records = false;
     loop {
-        let update = node.poll_update();
-        if let Some(Update::Publish(publication)) = update {
-            has_records = true;
-            run.push(publication);
-            continue;
-        }
-        if !run.is_empty() {
-            let run = Arc::new(std::mem::take(&mut run));
-            batches.iter_mut().for_each(|it| it.push(GatewayMail::Records(now, run.clone())));
-        }
-        let Some(update) = update else { return has_records };
+        let Some(update) = node.poll_update() else { return has_records };
         match update.gateway() {
             // An answer to an earlier run of this node may name a gateway that it now lacks.
             Some(index) => {
                 if let Some(batch) = batches.get_mut(usize::from(index)) {
                     batch.push(GatewayMail::Update(update));
                 }
+            }
+            None if matches!(update, Update::Publish(_) | Update::Messages(_)) => {
+                has_records = true;
+                batches
+                    .iter_mut()
+                    .for_each(|it| it.push(GatewayMail::Records(now, update.clone())));
             }
             None => batches.iter_mut().for_each(|it| it.push(GatewayMail::Update(update.clone()))),
         }

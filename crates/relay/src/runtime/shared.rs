@@ -2,7 +2,7 @@
 
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::{Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use hawser_sequencer::{Now, Push, PushOutcome};
@@ -11,7 +11,7 @@ use super::handshake_limiter::{Occupant, Place};
 use super::mailbox::Mailbox;
 use crate::flow::Class;
 use crate::latency::Latencies;
-use crate::link::{Command, Publication, Update};
+use crate::link::{Command, Update};
 use crate::queue_quota::{COMMAND_BYTES, Charge, NODE_BYTES};
 use crate::{gateway, node};
 
@@ -51,8 +51,8 @@ pub(super) enum NodeMail {
 
 pub(super) enum GatewayMail {
     Update(Update),
-    /// A run of [`Update::Publish`], and when it was applied.
-    Records(Instant, Arc<Vec<Publication>>),
+    /// An update that publishes records, and when they were applied.
+    Records(Instant, Update),
     Connection(TcpStream, Place),
     /// A connection, perhaps of another gateway, has lost its place.
     Evict(Occupant),

@@ -82,12 +82,22 @@ impl Node {
     }
 
     pub(crate) fn flush(&mut self, what: &'static str) {
-        let batch = std::mem::take(&mut self.batch);
+        let mut batch = std::mem::take(&mut self.batch);
+        batch.sort_by_key(|(shard, _)| *shard);
         self.batch_weight = 0;
         self.round(what, |node| {
-            for (shard, entry) in &batch {
-                node.sequencer.apply(node.now, *shard, entry).expect("every entry is valid");
-                node.drain();
+            for batch in batch.chunk_by(|a, b| a.0 == b.0) {
+                let (shard, entries) =
+                    (batch[0].0, Vec::from_iter(batch.iter().map(|it| &it.1[..])));
+                let mut rest = &entries[..];
+                while !rest.is_empty() {
+                    let run = node.sequencer.apply_messages(node.now, shard, rest);
+                    rest = &rest[run.messages.len()..];
+                    if let Some(entry) = rest.split_off_first() {
+                        node.sequencer.apply(node.now, shard, entry).expect("every entry is valid");
+                    }
+                    node.drain();
+                }
             }
         });
     }

@@ -56,6 +56,7 @@ use crate::entry::{Action, LogEntry};
 use crate::format::{self, Unreadable};
 use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Payer, Work};
 use crate::layout::{Layout, Route, ShardId};
+use crate::message_run::MessageRun;
 use crate::origin::{Now, Origin};
 use crate::output::{Fence, Output, Purpose, Ticket};
 use crate::push::Dispatcher;
@@ -258,27 +259,25 @@ impl Sequencer {
     pub fn apply(&mut self, now: Now, shard: ShardId, entry: &[u8]) -> Result<(), ApplyError> {
         self.now = now;
         let applied = self.state.machine(shard).apply(format::decode(entry)?, &mut self.out);
-        if let Some(leadership) = &mut self.leaderships[usize::from(shard)] {
-            leadership.note_applied(self.state.shard(shard).time_ms, now, self.time_in_doubt);
-        }
+        let time_ms = self.state.shard(shard).time_ms;
         let refusal = match &applied {
             Ok(Applied::Listed(Err(denial))) => Some(denial.clone()),
             _ => None,
         };
-        self.answer_applied(shard, refusal);
+        self.note_applied(shard, time_ms, refusal);
         match applied.map_err(ApplyError::Skipped)? {
             Applied::Routine => {}
             Applied::Message(sender, sequence, alert) => {
                 if let Some((group, mentions)) = alert {
                     self.push.note_alert(group, &mentions, now.instant);
                 }
-                self.charge(shard, sender, quota::message_bytes(entry.len(), sequence));
+                self.charge(time_ms, sender, quota::message_bytes(entry.len(), sequence));
                 // A message halts no group, so no revoker can be answered.
                 return Ok(());
             }
-            Applied::Stocked(device) => self.charge(shard, device, entry.len()),
+            Applied::Stocked(device) => self.charge(time_ms, device, entry.len()),
             Applied::Epoch(group, author, added) => {
-                self.charge(shard, author, entry.len());
+                self.charge(time_ms, author, entry.len());
                 self.epoch_began(group, &added);
                 for device in added.into_iter().filter(|it| self.state.subscriber(*it).is_some()) {
                     self.push.check_soon(device, group, now.instant);
@@ -302,11 +301,37 @@ impl Sequencer {
         Ok(())
     }
 
-    fn charge(&mut self, shard: ShardId, device: DeviceId, bytes: usize) {
+    /// Applies a shard's next committed entries for as long as they are messages, far faster than
+    /// [`apply`](Self::apply), which must be given the first that is left. No [`Output`] names these
+    /// messages. The node must add them to their [streams](crate::Stream::Records) and publish them
+    /// before it polls, and must have polled everything before this call.
+    pub fn apply_messages(&mut self, now: Now, shard: ShardId, entries: &[&[u8]]) -> MessageRun {
+        self.now = now;
+        let applied = self.state.machine(shard).apply_messages(entries);
+        for (message, entry) in applied.iter().zip(entries) {
+            self.note_applied(shard, message.time_ms, None);
+            if let Some(alert) = &message.alert {
+                self.push.note_alert(message.group, &alert.mentions, now.instant);
+            }
+            let bytes = quota::message_bytes(entry.len(), message.header.sequence);
+            self.charge(message.time_ms, message.header.sender, bytes);
+        }
+        MessageRun::new(&applied)
+    }
+
+    /// A leader counts each entry that is applied, and answers the request that waited for it.
+    fn note_applied(&mut self, shard: ShardId, time_ms: u64, refusal: Option<Denial>) {
+        if let Some(leadership) = &mut self.leaderships[usize::from(shard)] {
+            leadership.note_applied(time_ms, self.now, self.time_in_doubt);
+            self.answer_applied(shard, refusal);
+        }
+    }
+
+    fn charge(&mut self, time_ms: u64, device: DeviceId, bytes: usize) {
         if bytes > 0
             && let Some(person) = self.state.person(device)
         {
-            self.quota.charge(person, bytes, self.state.shard(shard).time_ms);
+            self.quota.charge(person, bytes, time_ms);
         }
     }
 

@@ -57,11 +57,8 @@ impl StateMachine {
         out: &mut VecDeque<Output>,
     ) -> Result<Applied, Denial> {
         let (shard, state) = (self.id, &mut self.shard);
-        let time_ms = entry.time_ms.max(state.time_ms);
-        if let Some(until_ms) = entry.delayed_ms.filter(|_| !state.groups.is_empty()) {
-            state.retention.note_delay(state.time_ms, until_ms);
-        }
-        let previous_ms = std::mem::replace(&mut state.time_ms, time_ms);
+        let previous_ms = state.time_ms;
+        let time_ms = state.advance_time(entry.time_ms, entry.delayed_ms);
         let mut effects = Effects { shard, time_ms, out, push: &mut self.push };
         match entry.action {
             Action::Record(bytes, transition) => {

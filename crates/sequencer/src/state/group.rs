@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::checkpoints::Checkpoints;
 use crate::entry::Transition;
 use crate::history::EpochDigest;
+use crate::message_entry::MessageHeader;
 use crate::reseats::Reseats;
 
 /// A device's membership of a group.
@@ -101,11 +102,12 @@ impl Group {
         record: &Record,
         transition: Option<&Transition>,
     ) -> Result<(), Denial> {
-        if record.number != self.next_record {
-            return Err(Reason::Invalid.because(format!("the next record is {}", self.next_record)));
-        }
+        self.check_number(record.number)?;
         match (&record.body, transition) {
-            (Some(Body::Message(message)), None) => self.take_message(message, record.time_ms)?,
+            (&Some(Body::Message(MessageBody { sender, sequence, epoch, .. })), None) => {
+                let header = MessageHeader { sender, sequence, epoch, time_ms: record.time_ms };
+                return self.apply_message(record.number, header);
+            }
             (Some(Body::Commit(commit)), Some(transition)) => {
                 self.take_commit(record, commit, transition)?;
             }
@@ -118,13 +120,18 @@ impl Group {
         Ok(())
     }
 
-    /// The gate.
-    fn take_message(&mut self, message: &MessageBody, time_ms: u64) -> Result<(), Denial> {
+    /// The gate: takes a message as the record with this number, or refuses it and changes nothing.
+    pub(crate) fn apply_message(
+        &mut self,
+        number: u64,
+        message: MessageHeader,
+    ) -> Result<(), Denial> {
+        self.check_number(number)?;
         let seat = self.seats.get_mut(&message.sender).ok_or_else(stranger)?;
         if !self.departure.devices.is_empty() {
             return Err(Reason::Halted.because("a departure must be committed first"));
         }
-        if message.epoch < seat.earliest || !self.window.admits(message.epoch, time_ms) {
+        if message.epoch < seat.earliest || !self.window.admits(message.epoch, message.time_ms) {
             return Err(wrong_epoch(self.window.epoch()));
         }
         if message.sequence != seat.sequence {
@@ -132,6 +139,14 @@ impl Group {
         }
         seat.sequence += 1;
         seat.earliest = message.epoch;
+        self.next_record += 1;
+        Ok(())
+    }
+
+    fn check_number(&self, number: u64) -> Result<(), Denial> {
+        if number != self.next_record {
+            return Err(Reason::Invalid.because(format!("the next record is {}", self.next_record)));
+        }
         Ok(())
     }
 
@@ -254,6 +269,7 @@ impl Group {
         self.find_seat(device).ok_or_else(stranger)
     }
 
+    #[inline]
     pub(crate) fn find_seat(&self, device: DeviceId) -> Option<Seat> {
         self.seats.get(&device).copied()
     }

@@ -8,6 +8,7 @@ mod directory;
 mod endings;
 mod group;
 mod memberships;
+mod messages;
 mod push;
 mod retention;
 mod sweep;
@@ -101,6 +102,15 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
+    /// Takes an entry's times. Returns the log's, which never goes back.
+    fn advance_time(&mut self, time_ms: u64, delayed_ms: Option<u64>) -> u64 {
+        if let Some(until_ms) = delayed_ms.filter(|_| !self.groups.is_empty()) {
+            self.retention.note_delay(self.time_ms, until_ms);
+        }
+        self.time_ms = self.time_ms.max(time_ms);
+        self.time_ms
+    }
+
     /// The groups from this id on, in order.
     pub(crate) fn groups_from(&self, first: GroupId) -> impl Iterator<Item = (GroupId, &Group)> {
         let groups = self.groups.iter_from(&first).inspect(|_| crate::steps::count(1));

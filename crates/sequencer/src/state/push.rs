@@ -86,6 +86,12 @@ impl PushState {
         self.mentions.get(&(group, device)).copied().unwrap_or_default()
     }
 
+    /// Brings what [`Self::note_alert`] will change into the processor's cache.
+    #[inline]
+    pub(super) fn prefetch_alerts(&self, group: GroupId) {
+        std::hint::black_box(self.alerts.get(&group).copied());
+    }
+
     pub(super) fn note_alert(&mut self, group: GroupId, record: u64, epoch: u64, alert: &Alert) {
         let sender = alert.sender;
         match self.alerts.get_mut(&group) {

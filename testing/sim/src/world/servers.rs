@@ -9,7 +9,7 @@ use hawser_cluster::{Completeness, Config, NodeId};
 use hawser_protocol::GroupId;
 use hawser_relay::Now;
 use hawser_relay::gateway::Gateway;
-use hawser_relay::link::{Command, SessionId, Update};
+use hawser_relay::link::{Command, Publication, SessionId, Update};
 use hawser_relay::node::{Class, Done, Node, NodeError, Settings};
 
 use super::volumes::Volume;
@@ -349,6 +349,13 @@ impl World {
         while let Some(update) = self.process(server).node.poll_update() {
             if let Update::Publish(publication) = &update {
                 self.ledger.note(publication, self.latest_ms())?;
+            } else if let Update::Messages(runs) = &update {
+                for run in runs.iter() {
+                    for message in &run.messages {
+                        self.ledger
+                            .note(&Publication::of_message(run, message), self.latest_ms())?;
+                    }
+                }
             }
             match update {
                 Update::Page(AUDITOR, page) => self.pages.push(page),

@@ -151,9 +151,9 @@ impl Server {
         for mail in mail.drain(..) {
             match mail {
                 GatewayMail::Update(update) => self.gateway.handle_update(now, update),
-                GatewayMail::Records(at, run) => {
+                GatewayMail::Records(at, update) => {
                     applied.get_or_insert(at);
-                    run.iter().for_each(|it| self.gateway.publish(now, it))
+                    self.gateway.handle_update(now, update);
                 }
                 GatewayMail::Connection(socket, place) => self.open(now, socket, place),
                 GatewayMail::Evict(occupant) => {
