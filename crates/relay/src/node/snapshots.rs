@@ -39,10 +39,20 @@ pub(super) struct Schedule {
 }
 
 impl Node {
-    fn snapshot_is_due(&self, shard: u16) -> bool {
+    /// How much log there should be between the shard's last snapshot and its next.
+    fn snapshot_interval(&self, shard: u16) -> usize {
+        let (least, shards) = (self.settings.snapshot_bytes, self.settings.layout.shards());
+        match self.shards[usize::from(shard)].snapshots.snapshot_bytes {
+            // Shards that began together would otherwise be sealed together ever after, which takes
+            // twice the memory and every storing thread.
+            0 => least / usize::from(shards) * usize::from(shards - shard),
+            last => least.max(last),
+        }
+    }
+
+    fn snapshot_is_due(&self, shard: u16, enough: usize) -> bool {
         let schedule = &self.shards[usize::from(shard)].snapshots;
-        let enough = schedule.snapshot_bytes.max(self.settings.snapshot_bytes);
-        (schedule.log_bytes >= enough || schedule.expired)
+        (schedule.log_bytes >= enough.max(1) || schedule.expired)
             && schedule.captured.is_none()
             && !schedule.encoding
             && !self.is_saving_snapshot(shard)
@@ -61,7 +71,8 @@ impl Node {
     }
 
     fn capture_if_due(&mut self, shard: u16) {
-        if self.snapshot_is_due(shard)
+        // A seal that comes a little early will do. Otherwise one more would soon be needed.
+        if self.snapshot_is_due(shard, self.snapshot_interval(shard) / 4 * 3)
             && let Some(index) = self.shards[usize::from(shard)].snapshots.applied
             && let Some(archive) = self.archive.capture(ShardId(shard))
         {
@@ -79,7 +90,7 @@ impl Node {
     /// seal that this must wait for.
     pub(super) fn hasten_snapshot(&mut self, shard: u16) {
         self.capture_if_due(shard);
-        if self.snapshot_is_due(shard) {
+        if self.snapshot_is_due(shard, self.snapshot_interval(shard)) {
             self.archive.seal_soon(ShardId(shard));
         }
     }
