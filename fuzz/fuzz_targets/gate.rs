@@ -2,4 +2,7 @@
 
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|data: &[u8]| hawser_sequencer::fuzzing::gate(data));
+libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+    hawser_sequencer::fuzzing::gate(data);
+    hawser_sequencer::fuzzing::message_runs(data);
+});

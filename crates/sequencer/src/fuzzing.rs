@@ -2,18 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use hawser_protocol::wire::{
     CommitBody, CreationBody, Message, MessageBody, Policy, ReadRange, Record, Removal, Revocation,
     Warrants, record::Body,
 };
-use hawser_protocol::{DeviceId, Window};
+use hawser_protocol::{AccountId, DeviceId, GroupId, Window};
 
-use crate::entry::Transition;
+use crate::entry::{Action, Alert, LogEntry, Transition};
 use crate::format;
-use crate::history::{Checkpoint, EpochStart, Welcomes};
+use crate::history::{Checkpoint, EpochStart, Stream, Welcomes};
 use crate::layout::Layout;
+use crate::message_entry::{MessageEntry, MessageHeader};
+use crate::message_run::MessageRun;
+use crate::output::Output;
 use crate::range_read::RangeRead;
-use crate::state::{Group, Snapshot, Span, State};
+use crate::state::{Applied, Group, Snapshot, Span, State};
 
 /// Gives the same bytes to each decoder. Any result will do but a panic or a large allocation.
 pub fn decode(data: &[u8]) {
@@ -24,6 +28,100 @@ pub fn decode(data: &[u8]) {
         let mut state = State::new(Layout { regions: 1, shards_per_region: 1 });
         drop(state.machine(0).apply(entry, &mut VecDeque::new()));
     }
+    check_message_entry(data);
+}
+
+/// Whatever is read in place must be just what the general decoders read.
+fn check_message_entry(data: &[u8]) {
+    let Some(parsed) = MessageEntry::parse(data) else { return };
+    let LogEntry { time_ms, delayed_ms, action } = format::decode(data).expect("it is an entry");
+    let (record, alert) = match action {
+        Action::Record(record, None) => (record, None),
+        Action::AlertingMessage(record, alert) => (record, Some(alert)),
+        _ => panic!("{parsed:?} is another action"),
+    };
+    let decoded = Record::decode(&record[..]).expect("it is a record");
+    let Some(Body::Message(MessageBody { sender, sequence, epoch, .. })) = decoded.body else {
+        panic!("{parsed:?} is another record");
+    };
+    let header = MessageHeader { sender, sequence, epoch, time_ms: decoded.time_ms };
+    let (group, number, record) = (decoded.group, decoded.number, &record[..]);
+    assert_eq!(parsed, MessageEntry { time_ms, delayed_ms, group, number, header, record, alert });
+}
+
+/// Lets the bytes choose a log, some of whose entries break the rules. Applying its messages in runs
+/// must leave the same state and history as applying every entry alone, and take every sound message.
+pub fn message_runs(data: &[u8]) {
+    let entries = draw_log(data);
+    let entries = Vec::from_iter(entries.iter().map(|entry| &entry[..]));
+    let apply = |in_runs: bool| {
+        let mut state = State::new(Layout { regions: 1, shards_per_region: 1 });
+        let (mut rest, mut history, mut out) = (&entries[..], Vec::new(), VecDeque::new());
+        loop {
+            let run = state.machine(0).apply_messages(if in_runs { rest } else { &[] });
+            let MessageRun { records, messages } = MessageRun::new(&run);
+            rest = &rest[run.len()..];
+            history.extend(messages.iter().map(|it| {
+                (Stream::Records(it.group), it.number, it.time_ms, records.slice(it.range()))
+            }));
+            let Some(entry) = rest.split_off_first() else { break };
+            let entry = format::decode(entry).expect("it was just encoded");
+            let applied = state.machine(0).apply(entry, &mut out);
+            assert!(!(in_runs && matches!(applied, Ok(Applied::Message(..)))));
+            for output in out.drain(..) {
+                if let Output::Append { stream, number, time_ms, bytes, .. } = output {
+                    history.push((stream, number, time_ms, bytes));
+                }
+            }
+        }
+        (format::encode(&(state.shard(0), state.push(0))), history)
+    };
+    assert_eq!(apply(true), apply(false));
+}
+
+fn draw_log(data: &[u8]) -> Vec<Bytes> {
+    let group = |index: usize| GroupId { high: index as u64, low: 7 };
+    let founders = Vec::from_iter((0..4).map(device));
+    let mut log = Vec::from_iter((0..3).map(|index| {
+        let body = Some(Body::Creation(CreationBody::default()));
+        let record = Record { group: group(index), body, ..Record::default() };
+        let (policy, checkpoint) = (Some(Policy::open()), Some(Bytes::new()));
+        let first = Transition { policy, checkpoint, founders: founders.clone(), ..<_>::default() };
+        let action = Action::Record(record.encode_to_vec().into(), Some(Box::new(first)));
+        format::encode(&LogEntry { time_ms: 0, delayed_ms: None, action })
+    }));
+    // The fourth group does not exist.
+    let (mut numbers, mut epochs, mut sent) = ([0; 4], [0; 4], [[0; 4]; 4]);
+    for &[a, b, c, d] in data.as_chunks().0 {
+        let (index, member) = (usize::from(a % 4), usize::from(a / 4 % 4));
+        let (is_commit, flaw) = (b == 0, |which| u64::from(b == which));
+        let (sender, epoch) = (founders[member], epochs[index] + flaw(1));
+        let body = if is_commit {
+            epochs[index] += 1;
+            Body::Commit(CommitBody { committer: sender, epoch: epoch + 1, ..<_>::default() })
+        } else {
+            let sequence = sent[index][member] + 1 + flaw(2);
+            let ciphertext = vec![d; c.into()].into();
+            Body::Message(MessageBody { sender, sequence, epoch, ciphertext })
+        };
+        let (number, time_ms) = (numbers[index] + 1 + flaw(3), u64::from(c) << (d % 32));
+        if !(1..=3).contains(&b) {
+            numbers[index] += 1;
+            sent[index][member] += u64::from(!is_commit);
+        }
+        let (group, time_tag) = (group(index), d.into());
+        let record = Record { group, number, time_ms, time_tag, body: Some(body) };
+        let record = record.encode_to_vec().into();
+        let action = if a >= 128 && !is_commit {
+            let sender = AccountId::from_bytes([c % 3; 16]);
+            Action::AlertingMessage(record, Alert { sender, mentions: devices(c & d).collect() })
+        } else {
+            Action::Record(record, is_commit.then(Box::default))
+        };
+        let delayed_ms = (d >= 250).then_some(time_ms << 1);
+        log.push(format::encode(&LogEntry { time_ms, delayed_ms, action }));
+    }
+    log
 }
 
 /// Reads the bytes as a ReadRange from a device that was added by record 6 and removed by record 21,
@@ -165,6 +263,31 @@ fn devices(set: u8) -> impl Iterator<Item = DeviceId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn noise(seed: u64, length: usize) -> Vec<u8> {
+        let mut bytes = vec![0; length];
+        fastrand::Rng::with_seed(seed).fill(&mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn messages_that_are_applied_in_runs_leave_the_same_state_and_history() {
+        (0..40).for_each(|seed| message_runs(&noise(seed, 2000)));
+    }
+
+    #[test]
+    fn a_damaged_entry_is_read_in_place_only_as_the_general_decoders_read_it() {
+        for entry in draw_log(&noise(1, 32)) {
+            for at in 0..entry.len() {
+                check_message_entry(&entry[..at]);
+                let mut damaged = entry.to_vec();
+                for byte in 0..=255 {
+                    damaged[at] = byte;
+                    check_message_entry(&damaged);
+                }
+            }
+        }
+    }
 
     #[test]
     fn a_ranged_read_gives_what_was_asked_for_within_the_membership_and_nothing_else() {

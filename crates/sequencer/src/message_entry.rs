@@ -61,7 +61,9 @@ impl<'a> MessageEntry<'a> {
 
         let sender = body.id(1).map(|(high, low)| DeviceId { high, low })?;
         let (sequence, epoch) = (body.number(2)?, body.number(3)?);
-        let _ciphertext = body.delimited(4)?;
+        if !body.0.is_empty() {
+            let _ciphertext = body.delimited(4)?;
+        }
 
         let header = MessageHeader { sender, sequence, epoch, time_ms: dated_ms };
         let entry = Self { time_ms, delayed_ms, group, number, header, record, alert };
