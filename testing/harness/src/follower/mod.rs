@@ -64,7 +64,8 @@ pub(crate) fn run(mut options: Options) -> anyhow::Result<()> {
     options
         .stage
         .add_default_table("[limits]", "requests_per_s = 1000000\nrequest_kib_per_s = 1000000");
-    options.stage.add_default_table("[archive]", "person_mib_per_day = 1000000");
+    // One of four relays already stores far more of each segment than one of forty, keeper or not.
+    options.stage.add_default_table("[archive]", "person_mib_per_day = 1000000\nkeeper_mib = 0");
     options.stage.add_default_table("[threads]", "");
     // Otherwise the backlog would be trimmed, and the follower sent a snapshot in its place.
     options.stage.add_default_table("[cluster]", "trim_delay_s = 3600");
