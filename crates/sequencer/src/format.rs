@@ -46,8 +46,18 @@ pub(crate) fn encode_derived(value: &impl Serialize) -> Bytes {
 fn encode_as(version: u8, value: &impl Serialize) -> Bytes {
     let size = postcard::experimental::serialized_size(value).unwrap_or(0);
     let mut bytes = Vec::with_capacity(1 + size);
-    bytes.push(version);
-    postcard::to_io(value, bytes).expect("our types always serialise into memory").into()
+    put(version, value, &mut bytes);
+    bytes.into()
+}
+
+/// Like [`encode`], but without first going through the value to find its size.
+pub(crate) fn encode_into(value: &impl Serialize, out: &mut Vec<u8>) {
+    put(VERSION, value, out);
+}
+
+fn put(version: u8, value: &impl Serialize, out: &mut Vec<u8>) {
+    out.push(version);
+    postcard::to_io(value, out).expect("our types always serialise into memory");
 }
 
 /// Writes a map in order of key, so that equal states have equal bytes on every node.

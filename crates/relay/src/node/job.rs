@@ -36,7 +36,11 @@ pub(super) enum Work {
     Sequencer(hawser_sequencer::Job),
     /// With its number among the [`ArchiveJobs`].
     Archive(u64, hawser_archive::Job),
-    Snapshot(u16, Box<ShardSnapshot>),
+    Snapshot {
+        shard: u16,
+        capture: Box<ShardSnapshot>,
+        last_bytes: usize,
+    },
     Decode {
         shard: u16,
         index: u64,
@@ -91,7 +95,7 @@ impl Job {
             Work::Sequencer(_) | Work::Digest(..) => Class::Checking,
             Work::Archive(_, job) if job.is_decoding() => Class::Checking,
             Work::Archive(_, job) if job.is_urgent() => Class::Reading,
-            Work::Archive(..) | Work::Snapshot(..) | Work::Decode { .. } | Work::Discard(_) => {
+            Work::Archive(..) | Work::Snapshot { .. } | Work::Decode { .. } | Work::Discard(_) => {
                 Class::Storing
             }
         }
@@ -121,8 +125,8 @@ impl Job {
                 drop(garbage);
                 Outcome::Nothing
             }
-            Work::Snapshot(shard, capture) => {
-                Outcome::Snapshot { shard, index: capture.index, bytes: capture.encode() }
+            Work::Snapshot { shard, capture, last_bytes } => {
+                Outcome::Snapshot { shard, index: capture.index, bytes: capture.encode(last_bytes) }
             }
         })
     }

@@ -19,19 +19,21 @@ pub(super) struct ShardSnapshot {
 }
 
 impl ShardSnapshot {
-    pub(super) fn encode(&self) -> Bytes {
-        let (sequencer, archive) = (self.sequencer.encode(), self.archive.encode());
-        let mut out =
-            Vec::with_capacity(11 + 10 * self.stored_at.len() + sequencer.len() + archive.len());
+    /// The size of the shard's last snapshot usually spares the buffer from growing.
+    pub(super) fn encode(&self, last_bytes: usize) -> Bytes {
+        let mut out = Vec::with_capacity(last_bytes + last_bytes / 16);
         out.put_u8(VERSION);
         out.put_u16(self.stored_at.len() as u16);
         for (needed, index) in &self.stored_at {
             out.put_u16(*needed);
             out.put_u64(*index);
         }
-        out.put_u64(sequencer.len() as u64);
-        out.put_slice(&sequencer);
-        out.put_slice(&archive);
+        out.put_u64(0);
+        let start = out.len();
+        self.sequencer.encode_into(&mut out);
+        let length = (out.len() - start) as u64;
+        out[start - 8..start].copy_from_slice(&length.to_be_bytes());
+        out.put_slice(&self.archive.encode());
         out.into()
     }
 

@@ -20,6 +20,11 @@ use super::shard_snapshot::ShardSnapshot;
 const BYTES_PER_MS: usize = (128 << 20) / 1000;
 /// No snapshot is encoded while this many are in memory, waiting for the disk.
 const MAX_SAVING: usize = 2;
+/// A log grows to this many times its snapshot's size, which is Raft's expansion factor.
+/// A byte of snapshot costs more to make than a byte of log does to apply.
+const EXPANSION: usize = 4;
+/// This much of a snapshot costs too little to be worth a longer log.
+const CHEAP_BYTES: usize = 1 << 20;
 
 /// How far one shard is towards its next snapshot.
 #[derive(Default)]
@@ -46,7 +51,7 @@ impl Node {
             // Shards that began together would otherwise be sealed together ever after, which takes
             // twice the memory and every storing thread.
             0 => least / usize::from(shards) * usize::from(shards - shard),
-            last => least.max(last),
+            last => least.max(last).max(EXPANSION * last.saturating_sub(CHEAP_BYTES)),
         }
     }
 
@@ -118,7 +123,8 @@ impl Node {
             && let Some(capture) = schedule.captured.take()
         {
             (schedule.turn, schedule.encoding) = (None, true);
-            self.jobs.push_back(Job(Work::Snapshot(shard, capture)));
+            let last_bytes = schedule.snapshot_bytes;
+            self.jobs.push_back(Job(Work::Snapshot { shard, capture, last_bytes }));
         }
     }
 

@@ -65,7 +65,14 @@ impl From<SnapshotV9> for Snapshot {
 impl Snapshot {
     /// Its bytes, for a disk or a peer.
     pub fn encode(&self) -> Bytes {
-        format::encode(self)
+        let mut bytes = Vec::new();
+        self.encode_into(&mut bytes);
+        bytes.into()
+    }
+
+    /// Appends the same bytes to a buffer.
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
+        format::encode_into(self, out);
     }
 
     /// Reads what [`encode`](Self::encode) wrote.
