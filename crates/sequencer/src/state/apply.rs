@@ -8,6 +8,7 @@ use hawser_protocol::wire::{ListEntry, Message, Reason, Record, record::Body};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::group::Seat;
+use super::push::AlertRecord;
 use super::{Appended, ClaimId, Device, Group, PushState, Shard, StateMachine, Swept};
 use crate::entry::{Action, Alert, LogEntry, PushAction, Transition};
 use crate::format;
@@ -194,7 +195,12 @@ impl Shard {
             _ => None,
         };
         if let (Some(alert), Some(Body::Message(message))) = (&alert, &record.body) {
-            effects.push.note_alert(id, number, message.epoch, alert);
+            effects.push.note_alert(
+                id,
+                AlertRecord { record: number, time_ms: record.time_ms },
+                message.epoch,
+                alert,
+            );
         }
         let alert = alert.map(|alert| (id, alert.mentions));
         let (mut applied, author) = match &record.body {

@@ -8,6 +8,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use super::StateMachine;
+use super::push::AlertRecord;
 use crate::message_entry::MessageEntry;
 
 /// What this many messages touch fits in the first-level cache.
@@ -40,7 +41,7 @@ impl StateMachine {
             black_box((Arc::strong_count(group), group.epoch(), group.is_halted()));
         }
         for entry in entries.iter().filter(|entry| entry.alert.is_some()) {
-            self.push.prefetch_alerts(entry.group);
+            self.push.alerts(entry.group).inspect(|alerts| alerts.prefetch());
         }
         for (group, entry) in groups.iter().zip(entries) {
             black_box(group.and_then(|group| group.find_seat(entry.header.sender)));
@@ -53,7 +54,8 @@ impl StateMachine {
         Arc::make_mut(group).apply_message(entry.number, entry.header).ok()?;
         entry.time_ms = self.shard.advance_time(entry.time_ms, entry.delayed_ms);
         if let Some(alert) = &entry.alert {
-            self.push.note_alert(entry.group, entry.number, entry.header.epoch, alert);
+            let latest = AlertRecord { record: entry.number, time_ms: entry.header.time_ms };
+            self.push.note_alert(entry.group, latest, entry.header.epoch, alert);
         }
         Some(())
     }
