@@ -67,8 +67,9 @@ pub(crate) fn run(mut options: Options) -> anyhow::Result<()> {
     // One of four relays already stores far more of each segment than one of forty, keeper or not.
     options.stage.add_default_table("[archive]", "person_mib_per_day = 1000000\nkeeper_mib = 0");
     options.stage.add_default_table("[threads]", "");
-    // Otherwise the backlog would be trimmed, and the follower sent a snapshot in its place.
-    options.stage.add_default_table("[cluster]", "trim_delay_s = 3600");
+    // The backlog must not be trimmed, or the follower would be sent a snapshot in its place.
+    // The pulse is the shortest that forty relays have.
+    options.stage.add_default_table("[cluster]", "trim_delay_s = 3600\npulse_ms = 10");
     options.stage.shards_per_region = Some(options.shards_per_region);
     fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;
     let out = options.out.canonicalize()?;
