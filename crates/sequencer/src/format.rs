@@ -10,9 +10,8 @@
 //! must depend on nothing but its input, as every replica must reach the same state.
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Serialize, Serializer};
 
 /// The version that is written. It rises once in each release that changes a stored type, even
 /// by adding a variant, so that peers and disks of different releases are told apart.
@@ -58,16 +57,6 @@ pub(crate) fn encode_into(value: &impl Serialize, out: &mut Vec<u8>) {
 fn put(version: u8, value: &impl Serialize, out: &mut Vec<u8>) {
     out.push(version);
     postcard::to_io(value, out).expect("our types always serialise into memory");
-}
-
-/// Writes a map in order of key, so that equal states have equal bytes on every node.
-pub(crate) fn sorted<K: Ord + Serialize, V: Serialize, S: Serializer>(
-    map: &HashMap<K, V>,
-    to: S,
-) -> Result<S::Ok, S::Error> {
-    let mut pairs = Vec::from_iter(map);
-    pairs.sort_unstable_by_key(|(key, _)| *key);
-    to.collect_map(pairs)
 }
 
 /// Reads a type whose layout is the same in every version.

@@ -37,6 +37,7 @@ mod sequencer;
 pub mod sim;
 mod state;
 mod steps;
+mod table;
 mod trees;
 mod turn_terms;
 

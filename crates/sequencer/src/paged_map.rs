@@ -13,30 +13,33 @@ use std::hash::Hash;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::table::Table;
 
 /// A page splits at this size, which is the most that a hash table of 512 buckets holds.
 const PAGE_ENTRIES: usize = 448;
 
 #[derive(Clone)]
 struct Page<K, V> {
-    values: HashMap<K, V>,
+    values: Table<K, V>,
     /// The same keys, in order.
     keys: Vec<K>,
 }
 
 impl<K, V> Default for Page<K, V> {
     fn default() -> Self {
-        Self { values: HashMap::default(), keys: Vec::new() }
+        Self { values: Table::default(), keys: Vec::new() }
     }
 }
 
 impl<K: Ord + Hash, V> Page<K, V> {
     fn iter_from(&self, place: usize) -> impl Iterator<Item = (&K, &V)> {
-        self.keys[place..].iter().map(|key| (key, &self.values[key]))
+        self.keys[place..]
+            .iter()
+            .map(|key| (key, self.values.get(key).expect("each key has a value")))
     }
 
     /// The place of the first key that is at least this one.
@@ -92,6 +95,15 @@ impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
         self.pages[self.page_of(key)].values.get(key)
     }
 
+    /// See [`Table::prefetch`].
+    #[inline]
+    pub(crate) fn prefetch<T>(&self, key: &K, read: impl FnOnce(&V) -> T)
+    where
+        K: Copy,
+    {
+        self.pages[self.page_of(key)].values.prefetch(key, read);
+    }
+
     pub(crate) fn get_mut<Q: Ord + Hash + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
     where
         K: Borrow<Q>,
@@ -113,7 +125,9 @@ impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
         if page.keys.len() >= PAGE_ENTRIES {
             let keys = page.keys.split_off(PAGE_ENTRIES / 2);
             // Both tables are built anew, as tombstones would make the old one grow.
-            let (lower, values) = page.values.drain().partition(|(key, _)| *key < keys[0]);
+            let (lower, values) = std::mem::take(&mut page.values)
+                .into_entries()
+                .partition(|(key, _)| *key < keys[0]);
             page.values = lower;
             self.bounds.insert(at, keys[0].clone());
             self.pages.insert(at + 1, Arc::new(Page { values, keys }));
@@ -178,7 +192,7 @@ impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
         // Room is left, or every page would split on its first insertion.
         if last.keys.len() >= PAGE_ENTRIES * 7 / 8 {
             self.bounds.push(key.clone());
-            let values = HashMap::with_capacity_and_hasher(PAGE_ENTRIES, Default::default());
+            let values = Table::with_capacity(PAGE_ENTRIES);
             self.pages.push(Arc::new(Page { values, keys: Vec::with_capacity(PAGE_ENTRIES) }));
         }
         let last = Arc::make_mut(self.pages.last_mut().expect("there is always a page"));

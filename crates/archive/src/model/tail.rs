@@ -3,10 +3,11 @@
 //! They stay in the buffers in which they came, many to a buffer. So a record costs no allocation
 //! and no reference count, either to add or to free.
 
-use std::{hint::black_box, ops::Range};
+use std::{hash::BuildHasher, hint::black_box, ops::Range};
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 
 use crate::{model::ids::Stream, model::page::Record};
 
@@ -43,8 +44,10 @@ pub(crate) struct Slot {
     end: u32,
 }
 
-#[derive(Default)]
+/// It fills one cache line.
+#[repr(align(64))]
 struct StreamSlots {
+    stream: Stream,
     /// The number of its last record, which spares an append the cache miss of reading that.
     last: u64,
     /// The places of its records in [`Tail::slots`].
@@ -56,7 +59,8 @@ pub(crate) struct Tail {
     buffers: Vec<Bytes>,
     /// In order of arrival.
     slots: Vec<Slot>,
-    streams: HashMap<Stream, StreamSlots>,
+    streams: HashTable<StreamSlots>,
+    hasher: RandomState,
     bytes: usize,
     first_time_ms: u64,
     latest_time_ms: u64,
@@ -65,7 +69,7 @@ pub(crate) struct Tail {
 impl Tail {
     /// An empty tail with room for about as many records as `self` has.
     pub(crate) fn successor(&self) -> Self {
-        let streams = HashMap::with_capacity_and_hasher(self.streams.len(), <_>::default());
+        let streams = HashTable::with_capacity(self.streams.len());
         Self { slots: Vec::with_capacity(self.slots.len() * 9 / 8), streams, ..Self::default() }
     }
 
@@ -89,16 +93,22 @@ impl Tail {
 
     /// Adds records until it is [closed](Self::is_closed_to) to one. Returns the rest.
     pub(crate) fn extend<'a>(&mut self, data: &Bytes, records: &'a [NewRecord]) -> &'a [NewRecord] {
-        // In a loop this short, the lookups' cache misses overlap.
+        // Most streams are where their searches begin. In a loop this short, the cache misses overlap.
         for record in records {
-            black_box(self.streams.get(&record.stream).map(|it| (it.last, it.places.len())));
+            let home =
+                hash(&self.hasher, &record.stream) as usize & (self.streams.num_buckets() - 1);
+            black_box(self.streams.get_bucket(home).map(|it| it.last));
         }
         let buffer = self.buffers.len();
         for (at, &NewRecord { stream, number, time_ms, ref range }) in records.iter().enumerate() {
             if self.is_closed_to(time_ms) {
                 return &records[at..];
             }
-            let known = self.streams.entry(stream).or_default();
+            let hash = |stream: &Stream| hash(&self.hasher, stream);
+            let entry =
+                self.streams.entry(hash(&stream), |it| it.stream == stream, |it| hash(&it.stream));
+            let new = || StreamSlots { stream, last: 0, places: Vec::with_capacity(16) };
+            let known = entry.or_insert_with(new).into_mut();
             if !known.places.is_empty() && known.last >= number {
                 tracing::error!(?stream, number, "dropped a record whose number did not rise");
                 continue;
@@ -126,7 +136,8 @@ impl Tail {
         first: u64,
         last: u64,
     ) -> impl DoubleEndedIterator<Item = Slot> + Clone + use<'_> {
-        let places = self.streams.get(stream).map_or(&[][..], |it| &it.places);
+        let known = self.streams.find(hash(&self.hasher, stream), |it| it.stream == *stream);
+        let places = known.map_or(&[][..], |it| &it.places);
         let number = |place: &u32| self.slots[*place as usize].number;
         let places = &places[places.partition_point(|it| number(it) < first)..];
         self.slots_at(&places[..places.partition_point(|it| number(it) <= last)])
@@ -134,7 +145,7 @@ impl Tail {
 
     /// Every stream with its records, in the same order on every node.
     pub(crate) fn sorted(&self) -> impl Iterator<Item = (Stream, impl Iterator<Item = Slot>)> {
-        let mut streams = Vec::from_iter(self.streams.iter().map(|(id, it)| (*id, &it.places[..])));
+        let mut streams = Vec::from_iter(self.streams.iter().map(|it| (it.stream, &it.places[..])));
         streams.sort_unstable_by_key(|(stream, _)| stream.sort_key());
         streams.into_iter().map(|(stream, places)| (stream, self.slots_at(places)))
     }
@@ -151,4 +162,8 @@ impl Tail {
     fn slots_at(&self, places: &[u32]) -> impl DoubleEndedIterator<Item = Slot> + Clone {
         places.iter().map(|place| self.slots[*place as usize])
     }
+}
+
+fn hash(hasher: &RandomState, stream: &Stream) -> u64 {
+    hasher.hash_one(stream.sort_key())
 }

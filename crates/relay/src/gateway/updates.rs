@@ -93,7 +93,7 @@ impl Gateway {
     /// Most messages have no follower here, which the compact part of a hash table shows. The way
     /// to the others' subscriptions is prefetched a step at a time, so that its cache misses overlap.
     fn publish_messages(&mut self, now: Now, runs: &[MessageRun]) {
-        let mut followed = Vec::new();
+        let mut followed = Vec::with_capacity(runs.iter().map(|it| it.messages.len()).sum());
         for run in runs {
             for message in &run.messages {
                 let letter = Letter { group: message.group, sequence: message.sequence };
@@ -103,16 +103,19 @@ impl Gateway {
                 }
             }
         }
-        let mut slots: Vec<u32> = Vec::new();
+        let mut slots = Vec::with_capacity(PREFETCHED_MESSAGES * PREFETCHED_FOLLOWERS);
         for followed in followed.chunks(PREFETCHED_MESSAGES) {
             for (run, message) in followed {
-                slots.extend(self.feed.followers(message.group).iter().take(PREFETCHED_FOLLOWERS));
+                let followers = self.feed.followers(message.group).iter();
+                slots.extend(followers.take(PREFETCHED_FOLLOWERS).map(|it| (*it, message.group)));
                 black_box(run.records[message.range()].iter().step_by(64).fold(0, |a, b| a ^ b));
             }
-            for slot in slots.drain(..) {
-                let session = self.sessions.at(slot as usize).expect("followers are open");
-                let middle = session.subscriptions.get(session.subscriptions.len() / 2);
-                black_box((session.takes_live(), session.id, middle.map(|it| it.next)));
+            for (slot, _) in &slots {
+                let session = self.sessions.at(*slot as usize);
+                black_box(session.map(|it| (it.takes_live(), it.id, it.subscriptions.len())));
+            }
+            for (slot, group) in slots.drain(..) {
+                black_box(self.sessions.at(slot as usize).map(|it| it.find(group)));
             }
             for (run, message) in followed {
                 self.deliver(now, &Publication::of_message(run, message));

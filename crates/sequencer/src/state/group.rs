@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashMap;
 use hawser_protocol::wire::{
     CommitBody, MessageBody, Policy, Reason, Record, Removal, Sibling, Warrants, record::Body,
 };
@@ -17,6 +16,7 @@ use crate::entry::Transition;
 use crate::history::EpochDigest;
 use crate::message_entry::MessageHeader;
 use crate::reseats::Reseats;
+use crate::table::Table;
 
 /// A device's membership of a group.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -56,8 +56,7 @@ pub(crate) struct Departure {
 pub(crate) struct Group {
     pub(crate) creator: DeviceId,
     pub(crate) next_record: u64,
-    #[serde(serialize_with = "crate::format::sorted")]
-    seats: HashMap<DeviceId, Seat>,
+    seats: Table<DeviceId, Seat>,
     window: Window,
     pub(crate) departure: Departure,
     pub(crate) policy: Policy,
@@ -234,7 +233,7 @@ impl Group {
         let Warrants { removals, revocations } = &mut departure.warrants;
         removals.retain(|removal| self.targets(removal).next().is_some());
         revocations.retain(|it| self.seat(it.device).is_ok());
-        departure.devices.retain(|device| self.seats.contains_key(device));
+        departure.devices.retain(|device| self.seats.get(device).is_some());
         if !departure.devices.is_empty() {
             self.departure = departure;
         }
@@ -272,6 +271,11 @@ impl Group {
     #[inline]
     pub(crate) fn find_seat(&self, device: DeviceId) -> Option<Seat> {
         self.seats.get(&device).copied()
+    }
+
+    #[inline]
+    pub(super) fn prefetch_seat(&self, device: DeviceId) {
+        self.seats.prefetch(&device, |seat| *seat);
     }
 
     /// Whether every member is departing, so that nobody is left to commit that.
@@ -337,7 +341,7 @@ impl Group {
 
     /// Gives up the tree and the seats of a group that is over.
     pub(crate) fn disband(&mut self) -> Vec<(DeviceId, Seat)> {
-        let mut seats = Vec::from_iter(std::mem::take(&mut self.seats));
+        let mut seats = Vec::from_iter(std::mem::take(&mut self.seats).into_entries());
         seats.sort_unstable_by_key(|(device, _)| *device);
         self.account_epochs.clear();
         (self.departure, self.policy, self.checkpoints, self.reseats) = Default::default();

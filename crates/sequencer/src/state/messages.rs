@@ -33,17 +33,27 @@ impl StateMachine {
     }
 
     fn prefetch(&self, entries: &[MessageEntry<'_>]) {
-        let mut groups = [None; PREFETCHED];
-        for (group, entry) in groups.iter_mut().zip(entries) {
-            *group = self.shard.groups.get(&entry.group);
+        for entry in entries {
+            self.shard.groups.prefetch(&entry.group, Arc::as_ptr);
+            if entry.alert.is_some() {
+                self.push.prefetch_alerts(entry.group);
+            }
         }
-        for group in groups.iter().flatten() {
-            black_box((Arc::strong_count(group), group.epoch(), group.is_halted()));
+        let mut found = [(None, None); PREFETCHED];
+        let found = &mut found[..entries.len()];
+        for (found, entry) in found.iter_mut().zip(entries) {
+            let alerts = entry.alert.as_ref().and_then(|_| self.push.alerts(entry.group));
+            *found = (self.shard.groups.get(&entry.group), alerts);
         }
-        for entry in entries.iter().filter(|entry| entry.alert.is_some()) {
-            self.push.alerts(entry.group).inspect(|alerts| alerts.prefetch());
+        for (group, alerts) in &*found {
+            black_box(group.map(|it| (Arc::strong_count(it), it.epoch(), it.is_halted())));
+            alerts.inspect(|alerts| alerts.prefetch());
         }
-        for (group, entry) in groups.iter().zip(entries) {
+        for ((group, _), entry) in found.iter().zip(entries) {
+            group.inspect(|group| group.prefetch_seat(entry.header.sender));
+        }
+        // Some seats are not where their searches begin.
+        for ((group, _), entry) in found.iter().zip(entries) {
             black_box(group.and_then(|group| group.find_seat(entry.header.sender)));
         }
     }

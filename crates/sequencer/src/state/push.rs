@@ -86,6 +86,11 @@ impl PushState {
     }
 
     #[inline]
+    pub(super) fn prefetch_alerts(&self, group: GroupId) {
+        self.alerts.prefetch(&group, GroupAlerts::len);
+    }
+
+    #[inline]
     pub(super) fn alerts(&self, group: GroupId) -> Option<&GroupAlerts> {
         self.alerts.get(&group)
     }

@@ -29,6 +29,10 @@ struct Since {
 }
 
 impl GroupAlerts {
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
     /// Brings what [`Self::note`] usually changes into the processor's cache.
     #[inline]
     pub(crate) fn prefetch(&self) {
