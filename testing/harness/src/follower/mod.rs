@@ -19,7 +19,7 @@ use self::generator::{GROUPS_PER_POSTER, Generator, THREADS};
 use self::subscriber::FOLLOWED_EVERY;
 use crate::cores::Cores;
 use crate::progress::Phase;
-use crate::stage::{Follower, Stage, StageOptions};
+use crate::stage::{Probe, Stage, StageOptions};
 
 /// The smallest cluster of three regions that has a node to spare. Only its nodes are used.
 const WORKLOAD: &str = "seed = 0\nduration_s = 0\n[cluster]\nnodes = [2, 1, 1]\nrtt_ms = [0, 0, 0]\n\
@@ -104,7 +104,7 @@ fn measure(
     options: &Options,
     groups: u64,
     generator: &Generator,
-    follower: &Follower<'_>,
+    follower: &Probe<'_>,
 ) -> anyhow::Result<Value> {
     let phase = Phase::begin("Creating groups");
     await_count(groups, || generator.logged())?;
@@ -128,7 +128,7 @@ fn steady(
     rate: u64,
     seconds: u64,
     generator: &Generator,
-    follower: &Follower<'_>,
+    follower: &Probe<'_>,
 ) -> anyhow::Result<Value> {
     let _phase = Phase::begin(phase);
     let records = rate * seconds;
@@ -158,7 +158,7 @@ fn steady(
 }
 
 /// The clock starts at the last reading before the first record, so finding the leaders is left out.
-fn backlog(records: u64, generator: &Generator, follower: &Follower<'_>) -> anyhow::Result<Value> {
+fn backlog(records: u64, generator: &Generator, follower: &Probe<'_>) -> anyhow::Result<Value> {
     let (phase, start) = (Phase::begin("Logging a backlog"), generator.logged()?);
     follower.while_paused(|| {
         generator.allow(records);
