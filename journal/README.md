@@ -111,6 +111,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
+- [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
 
 ### Devices
 
