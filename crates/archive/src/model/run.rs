@@ -25,7 +25,7 @@ pub(crate) fn write(out: &mut Vec<u8>, records: &[RecordRef<'_>]) {
     for record in records {
         let elapsed = record.time_ms.wrapping_sub(time_ms);
         format::put(out, &(record.number - number, elapsed, record.data.len()));
-        out.extend_from_slice(&record.data);
+        out.extend_from_slice(record.data);
         (number, time_ms) = (record.number, record.time_ms);
     }
 }
