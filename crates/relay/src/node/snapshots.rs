@@ -20,6 +20,11 @@ use super::shard_snapshot::ShardSnapshot;
 const BYTES_PER_MS: usize = (128 << 20) / 1000;
 /// No snapshot is encoded while this many are in memory, waiting for the disk.
 const MAX_SAVING: usize = 2;
+/// A log grows to this many times its snapshot's size, which is Raft's expansion factor.
+/// A byte of snapshot costs more to make than a byte of log does to apply.
+const EXPANSION: usize = 4;
+/// This much of a snapshot costs too little to be worth a longer log.
+const CHEAP_BYTES: usize = 1 << 20;
 
 /// How far one shard is towards its next snapshot.
 #[derive(Default)]
@@ -39,10 +44,20 @@ pub(super) struct Schedule {
 }
 
 impl Node {
-    fn snapshot_is_due(&self, shard: u16) -> bool {
+    /// How much log there should be between the shard's last snapshot and its next.
+    fn snapshot_interval(&self, shard: u16) -> usize {
+        let (least, shards) = (self.settings.snapshot_bytes, self.settings.layout.shards());
+        match self.shards[usize::from(shard)].snapshots.snapshot_bytes {
+            // Shards that began together would otherwise be sealed together ever after, which takes
+            // twice the memory and every storing thread.
+            0 => least / usize::from(shards) * usize::from(shards - shard),
+            last => least.max(last).max(EXPANSION * last.saturating_sub(CHEAP_BYTES)),
+        }
+    }
+
+    fn snapshot_is_due(&self, shard: u16, enough: usize) -> bool {
         let schedule = &self.shards[usize::from(shard)].snapshots;
-        let enough = schedule.snapshot_bytes.max(self.settings.snapshot_bytes);
-        (schedule.log_bytes >= enough || schedule.expired)
+        (schedule.log_bytes >= enough.max(1) || schedule.expired)
             && schedule.captured.is_none()
             && !schedule.encoding
             && !self.is_saving_snapshot(shard)
@@ -61,7 +76,8 @@ impl Node {
     }
 
     fn capture_if_due(&mut self, shard: u16) {
-        if self.snapshot_is_due(shard)
+        // A seal that comes a little early will do. Otherwise one more would soon be needed.
+        if self.snapshot_is_due(shard, self.snapshot_interval(shard) / 4 * 3)
             && let Some(index) = self.shards[usize::from(shard)].snapshots.applied
             && let Some(archive) = self.archive.capture(ShardId(shard))
         {
@@ -79,7 +95,7 @@ impl Node {
     /// seal that this must wait for.
     pub(super) fn hasten_snapshot(&mut self, shard: u16) {
         self.capture_if_due(shard);
-        if self.snapshot_is_due(shard) {
+        if self.snapshot_is_due(shard, self.snapshot_interval(shard)) {
             self.archive.seal_soon(ShardId(shard));
         }
     }
@@ -107,7 +123,8 @@ impl Node {
             && let Some(capture) = schedule.captured.take()
         {
             (schedule.turn, schedule.encoding) = (None, true);
-            self.jobs.push_back(Job(Work::Snapshot(shard, capture)));
+            let last_bytes = schedule.snapshot_bytes;
+            self.jobs.push_back(Job(Work::Snapshot { shard, capture, last_bytes }));
         }
     }
 

@@ -16,7 +16,7 @@ pub(crate) struct AlertRecord {
 /// In order of epoch, with one entry for each run of epochs that have the same answers. Each further
 /// entry needs a message that was logged late, so their number is bounded by the epoch window.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct GroupAlerts(Vec<Since>);
+pub(crate) struct GroupAlerts(Vec<Since>);
 
 /// The latest of the alerts that were sent in `epoch` or later.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -29,6 +29,17 @@ struct Since {
 }
 
 impl GroupAlerts {
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Brings what [`Self::note`] usually changes into the processor's cache.
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        let (first, last) = (self.0.first(), self.0.last());
+        std::hint::black_box((first.map(|it| it.epoch), last.map(|it| it.by_another)));
+    }
+
     pub(super) fn latest(&self, reader: AccountId, joined: u64) -> AlertRecord {
         let since = self.0.iter().find(|it| it.epoch >= joined).copied().unwrap_or_default();
         if since.sender == reader { since.by_another } else { since.latest }
