@@ -29,6 +29,9 @@ pub struct Config {
     /// A device with a store is sent at most this much of its backlogs on a connection before it has
     /// saved their commits, which might otherwise expire unread.
     pub prefetch_after_bytes: u32,
+    /// With a backlog of more records than this, a device sends before it has read them, and can
+    /// [preview](crate::Device::preview) the newest.
+    pub lead_after_records: u64,
     /// How long a connection may be silent, with nothing awaited, before it is pinged. It is
     /// pinged sooner just after a message.
     pub idle_ping_ms: u64,
@@ -98,6 +101,7 @@ impl Default for Config {
             reads_pages: false,
             credit_bytes: 1 << 20,
             prefetch_after_bytes: 64 << 10,
+            lead_after_records: 1024,
             idle_ping_ms: 20_000,
             key_packages: Some(16),
             rotate_every_ms: Some(7 * DAY_MS),

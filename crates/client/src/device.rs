@@ -424,6 +424,7 @@ impl Device {
         list(&mut self.unsettled, !group.is_settled());
         list(&mut self.operations, group.has_operations() && !group.is_paused());
         self.inbox.note(id, &group.consent);
+        self.has_suspended_feed |= group.is_feed_suspended();
         // A stranger's group is no reason to disturb the others.
         if group.take_need_for_other_relay() && group.consent.request().is_none() {
             self.connection.try_elsewhere(&mut self.cx.rng, self.cx.now_ms);

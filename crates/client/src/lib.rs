@@ -45,6 +45,7 @@ mod output;
 mod peer;
 pub mod people_list;
 pub mod preferences;
+mod preview;
 mod push;
 mod retention;
 mod retry_timer;
@@ -67,15 +68,16 @@ pub use device::{Device, PAYLOAD_BYTES};
 pub use display_names::DisplayNames;
 pub use error::CommandError;
 pub use event::{
-    Change, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent, Listing, LookupId,
-    MessageId, Peer, Received, RelayMisbehaviour, Task, Transfer, Trouble, UnverifiedRejoin,
-    Upload, Via,
+    Acknowledgement, Change, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent,
+    Listing, LookupId, MessageId, Peer, Received, RelayMisbehaviour, Task, Transfer, Trouble,
+    UnverifiedRejoin, Upload, Via,
 };
 pub use group::{GroupView, Status};
 pub use handle_set::HandleSet;
 pub use hawser_protocol::limits::NAME_BYTES;
 pub use intent::{Hold, Intent, IntentId, Outcome, PolicyEdit};
 pub use label::Label;
+pub use preview::{PREVIEW_RECORDS, Preview};
 pub use push::PushStatus;
 pub use shared::Shared;
 pub use store::{Batch, LoadError, page_key_prefix};

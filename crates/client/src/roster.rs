@@ -38,6 +38,13 @@ pub(crate) struct Verdict {
     pub(crate) joins_sibling: Vec<(DeviceId, DeviceId)>,
 }
 
+impl Verdict {
+    /// Whether it neither removes nor recovers. The relay takes such a commit only if nobody is departing.
+    pub(crate) fn is_plain(&self) -> bool {
+        self.change.removed.is_empty() && self.change.reseated.is_empty() && !self.is_rejoin
+    }
+}
+
 impl Roster {
     /// The roster of a group whose tree is already trusted.
     pub(crate) fn new(public: PublicGroup) -> Result<Self, Denial> {

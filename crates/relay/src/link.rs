@@ -193,6 +193,8 @@ pub struct Position {
     pub head: u64,
     /// The group's epoch at the head.
     pub epoch: u64,
+    /// The number of the device's next message there, if it is a member.
+    pub sequence: Option<u64>,
     /// What the device may read from there.
     pub access: Access,
 }

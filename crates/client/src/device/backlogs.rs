@@ -2,6 +2,7 @@
 //!
 //! Every answer waits behind the records that are on their way. So once the relay has suspended any
 //! group, every group's missing commits are fetched before the suspended ones are followed again.
+//! They also wait while a group's newest messages are read ahead, or a reply is sent.
 
 use super::Device;
 
@@ -20,7 +21,7 @@ impl Device {
                 self.groups.get(id).is_some_and(|it| it.consent.request().is_none() == is_accepted)
             };
             let due = Vec::from_iter(self.unsettled.iter().copied().filter(is_due));
-            fetching += due.iter().filter(|id| self.groups[id].is_prefetching()).count();
+            fetching += due.iter().filter(|id| self.groups[id].goes_first()).count();
             for id in &due {
                 if fetching < FETCHES_AT_ONCE
                     && self.groups.get_mut(id).is_some_and(|it| it.begin_prefetch())

@@ -94,10 +94,7 @@ impl Device {
                 self.tell_with_shelf(gap.group, |it, shelf, cx| it.handle_gap(&gap, shelf, cx));
             }
             Kind::Range(range) => self.tell(range.group, |group, cx| group.handle_range(range, cx)),
-            Kind::Head(head) => {
-                self.has_suspended_feed |= head.suspended;
-                self.tell(head.group, |group, cx| group.handle_head(&head, cx));
-            }
+            Kind::Head(head) => self.tell(head.group, |group, cx| group.handle_head(&head, cx)),
             Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
             Kind::Seat(seat) => self.handle_seat(seat),
             Kind::Offered(offered) => self.handle_offered(offered),

@@ -133,11 +133,7 @@ impl Device {
         self.set_time(now_ms);
         if let Ok(Key::CommitPage(id, first_epoch)) = decode(key) {
             self.tell_with_shelf(id, |group, shelf, cx| {
-                match value {
-                    Some(value) => group.prefetch.saved.load_page(first_epoch, value),
-                    None => group.prefetch.saved.clear(cx),
-                }
-                group.replay(shelf, cx);
+                group.handle_page(first_epoch, value, shelf, cx);
             });
         }
         self.settle();

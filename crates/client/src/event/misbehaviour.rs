@@ -69,6 +69,14 @@ pub enum RelayMisbehaviour {
         /// Which.
         device: DeviceId,
     },
+    /// The message was sent ahead of a backlog, which showed that this member was to go.
+    #[error(
+        "the relay took a message that {device} can read, although that device was to be removed"
+    )]
+    IgnoredRemoval {
+        /// Which.
+        device: DeviceId,
+    },
     /// The device is not added.
     #[error("the relay offered a key package that is not a valid one of {device}")]
     WrongKeyPackage {

@@ -36,12 +36,12 @@ impl Group {
         epoch.is_some_and(|epoch| self.prefetch.begin(epoch, &self.feed))
     }
 
-    /// Whether commits are being fetched, and backlogs should wait for them.
-    pub(crate) fn is_prefetching(&self) -> bool {
+    /// Whether backlogs should wait for its commits, or for its lead.
+    pub(crate) fn goes_first(&self) -> bool {
         self.roster().is_some()
             && !self.is_paused()
             && !self.feed.is_caught_up()
-            && self.prefetch.goes_first()
+            && (self.prefetch.goes_first() || self.lead.goes_first(&self.prefetch))
     }
 
     pub(crate) fn is_feed_suspended(&self) -> bool {
@@ -53,7 +53,9 @@ impl Group {
     }
 
     pub(crate) fn handle_range(&mut self, range: Range, cx: &mut Scope) {
-        if let Some(epoch) = self.roster().map(Roster::epoch) {
+        if !range.commits {
+            self.lead.handle_range(range);
+        } else if let Some(epoch) = self.roster().map(Roster::epoch) {
             self.prefetch.handle_range(range, epoch, &self.feed, cx);
         }
     }
@@ -139,9 +141,12 @@ impl Group {
         self.prefetch.replays_until.is_some() && self.is_blind()
     }
 
-    /// The page of saved commits that [`Self::replay`] is waiting for.
+    /// The page of saved commits that [`Self::replay`] or the lead is waiting for.
     pub(crate) fn wanted_page(&self) -> Option<u64> {
-        self.prefetch.replays_until.and_then(|_| self.prefetch.saved.missing_page())
+        match self.prefetch.replays_until {
+            Some(_) => self.prefetch.saved.missing_page(),
+            None => self.lead.wanted_page(&self.prefetch.saved),
+        }
     }
 
     fn report_gap(&mut self, cx: &mut Scope) {

@@ -35,6 +35,10 @@ pub(super) struct Feed {
     is_suspended: bool,
     /// Whether the relay is no longer to do so, as commits have had their turn.
     takes_whole_backlog: bool,
+    /// If so, even a device without a store has a long backlog suspended.
+    pub(super) is_preview_wanted: bool,
+    /// Of the last record that the lead has acted on. A rollback must show if it has lost that.
+    pub(super) lead_stamp: Stamp,
     pub(super) repeat: RetryTimer,
 }
 
@@ -78,10 +82,23 @@ impl Feed {
         self.is_suspended
     }
 
-    /// Asks for the whole backlog, however long it is.
+    /// Has the relay stop sending the backlog. The records on their way are still taken.
+    pub(super) fn suspend(&mut self, cx: &mut Scope) {
+        if self.head > Some(self.cursor) && !std::mem::replace(&mut self.is_suspended, true) {
+            cx.device.output.request(Unfollow { group: cx.group }.into());
+        }
+    }
+
+    /// Asks for the whole backlog, however long it is. Progress is still counted from where it began.
     pub(super) fn resume(&mut self) {
+        let backlog = self.backlog;
         self.restart();
-        self.takes_whole_backlog = true;
+        (self.takes_whole_backlog, self.backlog) = (true, backlog);
+    }
+
+    /// Counts the records before this one as part of the backlog.
+    pub(super) fn extend_to(&mut self, next: u64) {
+        self.head = self.head.map(|head| head.max(next));
     }
 
     /// Starts afresh on a new connection.
@@ -104,7 +121,7 @@ impl Feed {
             None if self.has_turned_back => self.restart(),
             Some(next) if self.has_head() && self.again.is_none_or(|again| again > next) => {
                 (self.has_turned_back, self.again, self.head) = (true, Some(next), None);
-                self.is_suspended = false;
+                (self.is_suspended, self.backlog) = (false, None);
                 let follow = Follow { group: cx.group, next, ..Follow::default() };
                 cx.device.output.request(follow.into());
             }
@@ -116,9 +133,10 @@ impl Feed {
     pub(super) fn follow(&mut self, cx: &Scope) -> Follow {
         (self.following, self.followed_ms) = (true, cx.device.now_ms);
         let config = &cx.device.config;
-        let is_limited = config.persistent && !self.takes_whole_backlog;
+        let is_limited = (config.persistent || self.is_preview_wanted) && !self.takes_whole_backlog;
         let backlog_bytes = if is_limited { config.prefetch_after_bytes.max(1) } else { 0 };
-        Follow { group: cx.group, next: self.cursor, last: self.last, backlog_bytes }
+        let last = std::cmp::max_by_key(self.lead_stamp, self.last, |it| it.time_ms);
+        Follow { group: cx.group, next: self.cursor, last, backlog_bytes }
     }
 
     /// Sends the cursor if the relay lacks it.
@@ -165,7 +183,7 @@ impl Feed {
         if self.following && self.head.is_none() {
             (self.rolled_back, self.refused) = (false, false);
             (self.head, self.head_epoch) = (Some(head.next), head.epoch);
-            self.backlog = Some((self.cursor, None));
+            self.backlog = Some((self.backlog.map_or(self.cursor, |(start, _)| start), None));
         }
         self.is_suspended |= self.following && head.suspended;
     }

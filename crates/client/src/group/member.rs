@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hawser_mls::{Limits, Padding};
 use hawser_protocol::limits::GENERATION_GAP;
-use hawser_protocol::wire::{Create, MessageBody, Reason};
+use hawser_protocol::wire::{Create, MessageBody, Reason, Revocation};
 use hawser_protocol::{DeviceId, GroupId, Window};
 use serde::{Deserialize, Serialize};
 
@@ -149,16 +149,24 @@ impl Member {
         }));
     }
 
-    /// Encrypts and posts what the outbox will let go. See [`Content::to_plaintext`] for `is_waiting`.
+    /// Learns of revocations from the log.
+    pub(super) fn hear_of(&mut self, revocations: &[Revocation], cx: &mut Scope) {
+        revocations.iter().for_each(|it| self.revoked.hear(it, &self.roster, cx));
+        let believed = revocations.iter().filter(|it| cx.device.revoked.contains(&it.device));
+        believed.for_each(|it| self.unlisted.hear(it, &self.roster));
+    }
+
+    /// Encrypts for [`Outbox::post`]. See [`Content::to_plaintext`] for `is_waiting`.
     pub(super) fn post(
         &mut self,
         outbox: &mut Outbox,
+        logged: usize,
         held_by: Option<IntentId>,
         is_waiting: bool,
         cx: &mut Scope,
-    ) {
+    ) -> bool {
         if outbox.first().is_none() {
-            return;
+            return false;
         }
         if !self.roster.policy().may_post(cx.device.identity.account()) {
             // The commit that set this policy closed the window, so no earlier copy can get in.
@@ -174,7 +182,7 @@ impl Member {
                 .ok()
                 .map(Into::into)
         };
-        outbox.post(&self.roster, held_by, seal, cx);
+        outbox.post(&self.roster, logged, held_by, seal, cx)
     }
 
     /// Notes that the leaf key was replaced at this time.

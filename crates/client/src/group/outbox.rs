@@ -170,19 +170,23 @@ impl Outbox {
 
     /// Posts what may be in flight, up to the first pending message that waits for the intent
     /// `held_by`, or for its file. Intent 0 holds every pending message of the user's. `seal`
-    /// encrypts for the roster's epoch, given the authenticated data and the content.
+    /// encrypts for the roster's epoch, given the authenticated data and the content. The first
+    /// `logged` are in the log already. Returns whether it has posted any.
     pub(super) fn post(
         &mut self,
         roster: &Roster,
+        logged: usize,
         held_by: Option<IntentId>,
         mut seal: impl FnMut(&[u8], &Content, &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
-    ) {
-        let epoch = roster.epoch();
+    ) -> bool {
+        self.posted = self.posted.max(logged);
+        let (epoch, posted_before) = (roster.epoch(), self.posted);
         let size =
             |pending: &PendingMessage| pending.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
-        let mut bytes: usize = self.pending_messages.iter().take(self.posted).map(size).sum();
-        let most = FLIGHT_PENDING_MESSAGES - self.restraint;
+        let mut bytes: usize =
+            self.pending_messages.iter().take(self.posted).skip(logged).map(size).sum();
+        let most = logged + FLIGHT_PENDING_MESSAGES - self.restraint;
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(pending) = self.pending_messages.get_mut(self.posted) else { break };
             if pending.id != AHEAD && held_by.is_some_and(|intent| intent <= pending.after) {
@@ -209,9 +213,31 @@ impl Outbox {
             }
             self.posted += 1;
         }
-        if self.posted > 0 {
+        if self.posted > logged {
             cx.device.arm(&mut self.repeat);
         }
+        self.posted > posted_before
+    }
+
+    /// How many of the numbers before this one have yet to be read in the log.
+    pub(super) fn count_before(&self, sequence: u64) -> u64 {
+        sequence.saturating_sub(1).saturating_sub(self.counters.taken)
+    }
+
+    /// The pending message that this copy of the device encrypted so, and what it put in it.
+    pub(super) fn recognise(&self, message: &MessageBody) -> Option<(MessageId, Content)> {
+        let index = usize::try_from(self.count_before(message.sequence)).ok()?;
+        let pending = self.pending_messages.get(index)?;
+        let is_blank = tag_in(&message.ciphertext) != Some(pending.tag);
+        let content = || if is_blank { Content::Blank } else { pending.content.clone() };
+        let is_own = pending.fingerprints.contains(&fingerprint(&message.ciphertext));
+        is_own.then(|| (pending.id, content()))
+    }
+
+    /// The log has taken a pending message.
+    pub(super) fn note_progress(&mut self) {
+        self.restraint = self.restraint.saturating_sub(1);
+        self.repeat.progress();
     }
 
     /// Posts everything again.
@@ -270,8 +296,7 @@ impl Outbox {
         report(id, event, cx);
         self.counters.taken = message.sequence;
         self.posted = self.posted.saturating_sub(1);
-        self.restraint = self.restraint.saturating_sub(1);
-        self.repeat.progress();
+        self.note_progress();
         if self.pending_messages.is_empty() {
             self.repeat.reset();
             self.pending_messages.shrink_to(0);

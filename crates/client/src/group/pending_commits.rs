@@ -54,6 +54,12 @@ impl PendingCommits {
         cx.touch(Part::PendingCommits);
     }
 
+    /// Takes a secret that is saved elsewhere, and that another copy of the device may hold.
+    pub(super) fn adopt(&mut self, secret: PendingCommit, copied: bool) {
+        self.commits.push(secret);
+        self.copied |= copied;
+    }
+
     pub(super) fn hold_update(&mut self, secret: UpdateSecret, cx: &mut Scope) {
         self.updates.push(secret);
         cx.touch(Part::PendingCommits);

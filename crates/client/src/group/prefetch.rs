@@ -54,6 +54,14 @@ impl Prefetch {
         self.is_fetching && self.failures < FAILURES
     }
 
+    pub(super) fn is_fetching(&self) -> bool {
+        self.is_fetching
+    }
+
+    pub(super) fn is_failing(&self) -> bool {
+        self.is_fetching && !self.goes_first()
+    }
+
     /// Asks for the next page if one is needed. A group that `has_quota` gets small pages, as it is
     /// paused only after it has exceeded that.
     pub(super) fn advance(&mut self, epoch: u64, has_quota: bool, feed: &Feed, cx: &mut Scope) {

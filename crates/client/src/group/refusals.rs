@@ -119,7 +119,10 @@ impl Group {
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
         if refusal.subject() == Subject::ReadRange {
-            return self.prefetch.handle_refusal(refusal, &self.feed, cx);
+            if !self.lead.handle_refusal(refusal, cx) {
+                self.prefetch.handle_refusal(refusal, &self.feed, cx);
+            }
+            return;
         }
         let denial = refusal.reason().because(&refusal.detail);
         let epoch = self.roster().map(Roster::epoch);
@@ -135,7 +138,9 @@ impl Group {
             self.intents.has_leave() && denial == Denial::suspended_by_operator();
         match (refusal.subject(), denial.reason.is_final()) {
             (Subject::Post, _) if self.outbox.is_misnumbered(refusal) => self.recount(cx),
-            (Subject::Post, _) => self.outbox.refused(refusal, epoch.unwrap_or_default(), cx),
+            (Subject::Post, _) => {
+                self.outbox.refused(refusal, self.lead.epoch().or(epoch).unwrap_or_default(), cx)
+            }
             (Subject::Follow | Subject::Enter | Subject::Create, _) => {
                 self.seat_refused(refusal, denial, cx);
             }

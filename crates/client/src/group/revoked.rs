@@ -33,6 +33,11 @@ impl RevokedMembers {
         self.members.keys().copied()
     }
 
+    /// Those of them that the group has been told of.
+    pub(super) fn announced(&self) -> impl Iterator<Item = DeviceId> {
+        self.members.iter().filter(|(_, due_ms)| due_ms.is_none()).map(|(device, _)| *device)
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.members.is_empty()
     }

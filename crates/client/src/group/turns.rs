@@ -38,6 +38,10 @@ impl Turns {
         self.asked.is_some()
     }
 
+    pub(super) fn has_turn(&self) -> bool {
+        self.turn.is_some()
+    }
+
     pub(super) fn rewind(&mut self) {
         self.asked = None;
     }
@@ -49,7 +53,7 @@ impl Turns {
     }
 
     /// Asks, unless the relay has been asked for just this.
-    fn ask(
+    pub(super) fn ask(
         &mut self,
         need: Need,
         agenda: &Agenda,
@@ -79,7 +83,7 @@ impl Turns {
     }
 
     /// Takes the invitations for this epoch, and drops those for earlier ones.
-    fn invitations(&mut self, epoch: u64) -> (bool, Option<Box<Turn>>) {
+    pub(super) fn invitations(&mut self, epoch: u64) -> (bool, Option<Box<Turn>>) {
         let collect = self.collect.take_if(|invited| *invited <= epoch);
         let turn = self.turn.take_if(|turn| turn.epoch <= epoch);
         (collect == Some(epoch), turn.filter(|turn| turn.epoch == epoch))
@@ -295,6 +299,6 @@ impl Group {
 }
 
 /// Gives back a turn. Whatever the device still needs, it asks for again after a while.
-fn pass(cx: &mut Scope) {
+pub(super) fn pass(cx: &mut Scope) {
     cx.device.output.request(Ask { group: cx.group, ..Ask::default() }.into());
 }

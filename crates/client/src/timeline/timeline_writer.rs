@@ -43,7 +43,7 @@ impl TimelineWriter {
         for group in device.groups() {
             timeline_writer.meet(Some(group));
             group
-                .unsent()
+                .pending()
                 .for_each(|(id, payload)| timeline_writer.queued(group.id(), id, payload.clone()));
         }
         timeline_writer
@@ -177,6 +177,8 @@ impl TimelineWriter {
             GroupEvent::Overtaken { messages, .. } => Kind::Overtaken { count: messages.len() },
             &GroupEvent::Declined { kept } => Kind::Declined { kept },
             GroupEvent::Progress { .. }
+            | GroupEvent::Acknowledged(_)
+            | GroupEvent::Previewed(_)
             | GroupEvent::Requested(_)
             | GroupEvent::Held { .. }
             | GroupEvent::Troubled(_)

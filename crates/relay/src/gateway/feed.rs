@@ -98,7 +98,7 @@ impl Feed {
 
     /// Takes the node's word on where a cursor stands, and tells the device.
     pub(super) fn locate(&mut self, session: &mut Session, position: Position) {
-        let Position { cursor, head, epoch, access } = position;
+        let Position { cursor, head, epoch, sequence, access } = position;
         let (group, next) = (cursor.group, cursor.next);
         let asked = |it: &&mut Subscription| it.progress == Progress::Locating && it.next == next;
         let Some(subscription) = session.subscription(group).filter(asked) else { return };
@@ -130,7 +130,8 @@ impl Feed {
         let missed = head.min(end).saturating_sub(next);
         let suspended = session.would_exceed(backlog_limit, missed * LEAST_RECORD_BYTES);
         let epoch = (access == Access::Open && missed > 0).then_some(epoch);
-        session.push_notice(Head { group, next: next + missed, suspended, epoch });
+        let sequence = epoch.and(sequence);
+        session.push_notice(Head { group, next: next + missed, suspended, epoch, sequence });
         if suspended {
             let index = session.find(group).expect("it has just been located");
             session.subscriptions.remove(index);

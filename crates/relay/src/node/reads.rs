@@ -38,7 +38,8 @@ impl Node {
                 StampVerdict::Lost | StampVerdict::ProvesRollback => Access::RolledBack,
             };
             let epoch = self.sequencer.epoch(cursor.group).unwrap_or(0);
-            let position = Position { cursor: *cursor, head, epoch, access };
+            let sequence = self.sequencer.next_sequence(caller.device, cursor.group);
+            let position = Position { cursor: *cursor, head, epoch, sequence, access };
             self.updates.push_back(Update::Position(caller.session, position));
             self.stats.lost_cursors += u64::from(access == Access::RolledBack);
             if verdict == StampVerdict::ProvesRollback {

@@ -265,7 +265,13 @@ impl Relay {
                         |it: &mut Host, group| it.sequencer.seat_as_of(caller.device, group, 0);
                     self.input(|it| cursors.iter().for_each(|at| _ = seats(it, at.group)));
                     for cursor in cursors {
-                        let position = Position { cursor, head: 1, epoch: 0, access: Access::Open };
+                        let position = Position {
+                            cursor,
+                            head: 1,
+                            epoch: 0,
+                            sequence: None,
+                            access: Access::Open,
+                        };
                         self.update(Update::Position(caller.session, position));
                     }
                 }

@@ -167,8 +167,13 @@ impl Rig {
                             }
                             _ => Access::None,
                         };
-                        let position =
-                            Position { cursor, head: log.records.len() as u64, epoch: 0, access };
+                        let position = Position {
+                            cursor,
+                            head: log.records.len() as u64,
+                            epoch: 0,
+                            sequence: None,
+                            access,
+                        };
                         self.updates.push_back(Update::Position(caller.session, position));
                     }
                 }

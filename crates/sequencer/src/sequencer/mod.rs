@@ -442,6 +442,11 @@ impl Sequencer {
         self.state.group(group).map(|group| group.epoch())
     }
 
+    /// The number of a member's next message.
+    pub fn next_sequence(&self, device: DeviceId, group: GroupId) -> Option<u64> {
+        Some(self.state.group(group)?.find_seat(device)?.sequence)
+    }
+
     fn leadership(&mut self, shard: ShardId) -> Result<&mut LeaderState, Denial> {
         self.leaderships[usize::from(shard)].as_mut().ok_or_else(not_leading)
     }

@@ -25,6 +25,8 @@ pub(crate) struct Phone {
     pub(crate) dies_in: Option<usize>,
     /// Whether it gets no records, as if each connection ended before they came.
     pub(crate) stays_behind: bool,
+    /// The same for one connection, which ends at this time by its own clock.
+    hangs_up_ms: Option<u64>,
     pub(super) run: u64,
     clock_ms: i64,
     config: Config,
@@ -62,9 +64,13 @@ impl World {
             region: self.shape.region(index) as u32,
             credit_bytes: self.shape.credit_bytes,
             reads_pages: true,
-            prefetch_after_bytes: match crate::harsh::on("behind") {
+            prefetch_after_bytes: match crate::harsh::on("behind") || crate::harsh::on("lead") {
                 true => 0,
                 false => Config::default().prefetch_after_bytes,
+            },
+            lead_after_records: match reads_ahead(index) {
+                true => 2,
+                false => Config::default().lead_after_records,
             },
             key_packages: Some(self.shape.key_packages),
             unaccepted: Some(self.shape.quota(index)),
@@ -77,6 +83,7 @@ impl World {
             device,
             online: false,
             stays_behind: false,
+            hangs_up_ms: None,
             jitter: Duration::ZERO,
             dies_in: None,
             run: 0,
@@ -204,7 +211,18 @@ impl World {
                 let Some(link) = self.links.get(&link) else { return Ok(()) };
                 let mut notices =
                     RelayFrame::decode(frame.clone()).expect("a gateway made it").notices;
-                if phone.stays_behind {
+                let is_ready = notices.iter().any(|it| matches!(it.kind, Some(Kind::Ready(_))));
+                if is_ready && crate::harsh::on("lead") && !self.shape.hostile {
+                    phone.hangs_up_ms =
+                        self.dice.of([None, None, Some(500), Some(5000)]).map(|ms| now_ms + ms);
+                }
+                if phone.hangs_up_ms.take_if(|time_ms| *time_ms <= now_ms).is_some() {
+                    let online = phone.online;
+                    self.set_online(index, false);
+                    self.set_online(index, online);
+                    return Ok(());
+                }
+                if phone.stays_behind || phone.hangs_up_ms.is_some() {
                     notices.retain(|notice| !matches!(notice.kind, Some(Kind::Record(_))));
                     frame = RelayFrame { notices: notices.clone() }.encode_to_vec().into();
                 }
@@ -220,7 +238,10 @@ impl World {
                         Kind::Seat(seat) => {
                             _ = phone.diary.offers.insert((seat.group, seat.record))
                         }
-                        Kind::Range(range) if !range.records.is_empty() => {
+                        Kind::Head(head) if reads_ahead(index) && head.next % 2 == 0 => {
+                            phone.device.preview(head.group, now_ms);
+                        }
+                        Kind::Range(range) if range.commits && !range.records.is_empty() => {
                             self.coverage.hit("device: commits are fetched ahead of messages");
                         }
                         Kind::Turn(turn) if !turn.newcomers.is_empty() => {
@@ -265,7 +286,9 @@ impl World {
         let now_ms = self.phone_ms(index);
         let phone = &mut self.phones[index];
         while let Some(key) = phone.device.poll_read() {
-            self.coverage.hit("recovery: saved commits are read after a gap");
+            if !reads_ahead(index) {
+                self.coverage.hit("recovery: saved commits are read after a gap");
+            }
             phone.device.handle_read(&key, phone.store.get(&key).map(Vec::as_slice), now_ms);
         }
         if let Some(batch) = phone.device.poll_batch() {
@@ -308,4 +331,9 @@ impl World {
     fn phone_ms(&self, phone: usize) -> u64 {
         self.true_ms().saturating_add_signed(self.phones[phone].clock_ms)
     }
+}
+
+/// Whether a phone reads and sends ahead of backlogs as short as those of a simulated run.
+fn reads_ahead(index: usize) -> bool {
+    index % 3 == 1 || crate::harsh::on("lead")
 }

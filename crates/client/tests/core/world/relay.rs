@@ -139,7 +139,8 @@ impl Relay {
         session.backlog_limits.extend(limit.map(|it| (group, it)));
         let is_told = next < end && self.host.sequencer.head(group) == Some(end);
         let epoch = self.host.sequencer.epoch(group).filter(|_| is_told);
-        self.tell(id, Head { group, next: end, suspended, epoch });
+        let sequence = epoch.and(self.host.sequencer.next_sequence(device, group));
+        self.tell(id, Head { group, next: end, suspended, epoch, sequence });
     }
 
     fn read_range(&mut self, id: u64, request: ReadRange) {

@@ -71,8 +71,13 @@ impl Bench {
                 Update::Notify(caller, Box::new(Ready::default().into()))
             }
             NodeMail::Command(Command::Locate { caller, cursors, .. }, ..) => {
-                let position =
-                    Position { cursor: cursors[0], head: 1, epoch: 0, access: Access::Open };
+                let position = Position {
+                    cursor: cursors[0],
+                    head: 1,
+                    epoch: 0,
+                    sequence: None,
+                    access: Access::Open,
+                };
                 Update::Position(caller.session, position)
             }
             _ => {

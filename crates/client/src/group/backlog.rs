@@ -1,0 +1,88 @@
+//! How a group's reader and its [lead](super::lead) share a backlog.
+
+use super::lead::Reader;
+use super::{Group, Membership};
+use crate::context::Scope;
+use crate::event::RelayMisbehaviour;
+use crate::shelf::Shelf;
+
+impl Group {
+    pub(crate) fn want_preview(&mut self) {
+        self.lead.is_preview_wanted = true;
+    }
+
+    /// Takes a page of saved commits from the store, or the news that it is not there.
+    pub(crate) fn handle_page(
+        &mut self,
+        first_epoch: u64,
+        page: Option<&[u8]>,
+        shelf: &mut Shelf,
+        cx: &mut Scope,
+    ) {
+        let saved = &mut self.prefetch.saved;
+        match page {
+            Some(page) if self.lead.wanted_page(saved) == Some(first_epoch) => {
+                self.lead.handle_page(first_epoch, page);
+            }
+            Some(page) => saved.load_page(first_epoch, page),
+            None => saved.clear(cx),
+        }
+        self.replay(shelf, cx);
+    }
+
+    /// Gives the reader what the lead has left for its epoch. This must precede any encryption by the
+    /// reader, and any commit that it applies.
+    pub(super) fn take_over_from_lead(&mut self, cx: &mut Scope) {
+        let epoch = self.roster().map_or(u64::MAX, |roster| roster.epoch());
+        let ledger = &mut self.lead.ledger;
+        ledger.hand_over(epoch, &mut self.pending_commits, cx);
+        ledger.forget_ended(&self.outbox, cx);
+        if let Membership::Member(member) = &mut self.membership {
+            ledger.skip_used_keys(&mut member.keys, cx);
+        }
+    }
+
+    /// Runs the lead of a reader that is behind, unless that is in an unusual state.
+    pub(super) fn advance_lead(&mut self, cx: &mut Scope) {
+        let is_usual = self.known.is_none()
+            && self.seats.is_empty()
+            && self.consent.request().is_none()
+            && !self.delayed.is_active()
+            && !self.feed.is_refused()
+            && self.prefetch.replays_until.is_none()
+            && (self.was_current(cx) || !cx.device.may_have_expired(self.read_ms));
+        let (Membership::Member(member), true) = (&self.membership, is_usual) else {
+            return self.lead.discard(&mut self.outbox);
+        };
+        let Self {
+            pending_commits, departing, intents, name, feed, prefetch, outbox, turns, ..
+        } = self;
+        let reader = Reader {
+            member,
+            pending_commits,
+            departing,
+            intents,
+            name,
+            feed,
+            prefetch,
+            outbox,
+            turns,
+        };
+        self.lead.advance(reader, cx);
+        self.take_over_from_lead(cx);
+    }
+
+    /// The reader has come to a message that the lead may have encrypted. The gate would not have
+    /// taken that if an earlier record showed a member to be going.
+    pub(super) fn check_sent_ahead(&self, record: u64, epoch: u64, cx: &mut Scope) {
+        if let Membership::Member(member) = &self.membership
+            && self.lead.ledger.has_encrypted_in(epoch)
+        {
+            let departing = self.departing.iter().copied().filter(|_| !self.doubts_departure);
+            let mut going = departing.chain(member.revoked.announced());
+            if let Some(device) = going.find(|it| member.roster.contains(*it)) {
+                cx.alarm(record, RelayMisbehaviour::IgnoredRemoval { device });
+            }
+        }
+    }
+}
