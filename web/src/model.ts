@@ -205,7 +205,15 @@ export interface Stretch {
     replyTo: number;
     cancellable: boolean;
     withdrawn: boolean;
+    /** It is in the log, beyond a backlog that is still being read. */
+    acknowledged: boolean;
   }[];
+}
+
+/** The newest messages, read ahead of a long backlog. */
+export interface Preview {
+  rows: Message[];
+  unsent: Stretch["unsent"];
 }
 
 export interface Member {
@@ -242,6 +250,8 @@ type In<T = unknown> = { group: string } & T;
 export interface Queries {
   overview(_: object): Overview;
   group(_: In): Group | null;
+  /** Asking has the device read ahead, if the backlog is long. */
+  preview(args: { group: string }): Preview | null;
   timeline(_: In<{ around: number | null }>): Stretch;
   members(_: In<{ filter: string; limit: number; also?: string[] }>): {
     people: Member[];

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_client::conversation::Conversation;
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
 use hawser_client::{GroupView, HandleSet, Hold, Status, Task, UnverifiedRejoin, agreement_code};
@@ -18,6 +19,8 @@ use crate::rows;
 
 /// How many rows of a timeline the page has at once.
 const WINDOW: usize = 120;
+/// And of a preview, which is drawn while the device is at its busiest.
+const PREVIEW_ROWS: usize = 50;
 /// How many kinds of reaction to a message are listed, and how many people for each.
 const REACTIONS: usize = 12;
 const REACTORS: usize = 200;
@@ -125,8 +128,34 @@ pub(crate) fn timeline(
         }
         row
     });
+    Ok(json!({
+        "rows": shown.collect::<Value>(),
+        "earlier": earlier,
+        "later": later,
+        "unsent": unsent(phone, group),
+    }))
+}
+
+/// The newest messages, if they have been read ahead of a backlog. Their positions are their records.
+pub(crate) fn preview(phone: &Phone, group: GroupId) -> Value {
+    let device = &phone.device;
+    let Some(preview) = device.group(group).and_then(|it| it.preview()) else { return Value::Null };
+    let mut newest = Conversation::new(group);
+    for (record, entry) in preview.entries(group, device.id()) {
+        newest.push(record, entry);
+    }
+    let (items, queued) = (newest.items(), Queued::of(device, group));
+    let rows = items[items.len().saturating_sub(PREVIEW_ROWS)..].iter().map(|item| {
+        let quoted = item.said().and_then(|said| newest.message(said.reply_to?));
+        rows::row(item, quoted, &queued, device.person())
+    });
+    json!({ "rows": rows.collect::<Value>(), "unsent": unsent(phone, group) })
+}
+
+/// The user's messages that the timeline does not have yet.
+fn unsent(phone: &Phone, group: GroupId) -> Value {
     let unsent = phone.device.group(group).into_iter().flat_map(|view| {
-        view.unsent().filter_map(move |(id, bytes)| {
+        view.pending().filter_map(move |(id, bytes)| {
             let is_wanted = !phone.notes.operations.is_retracted(group, id);
             let payload = Payload::parse(bytes).filter(|_| is_wanted)?;
             let reply_to = if let Some(Kind::Text(it)) = &payload.kind { it.reply_to } else { 0 };
@@ -138,16 +167,12 @@ pub(crate) fn timeline(
                 "hold": view.hold(id).map(Hold::name),
                 "replyTo": reply_to,
                 "cancellable": view.can_cancel(id),
+                "acknowledged": view.acknowledgement(id).is_some(),
                 "withdrawn": !view.means_to_send(id),
             }))
         })
     });
-    Ok(json!({
-        "rows": shown.collect::<Value>(),
-        "earlier": earlier,
-        "later": later,
-        "unsent": unsent.collect::<Value>(),
-    }))
+    unsent.collect()
 }
 
 #[derive(Default)]

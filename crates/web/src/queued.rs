@@ -23,7 +23,7 @@ impl<'a> Queued<'a> {
     pub(crate) fn of(device: &'a Device, group: GroupId) -> Self {
         let mut queued = Self { me: device.person(), changes: BTreeMap::new() };
         let Some(group) = device.group(group) else { return queued };
-        let unsent = group.unsent().filter(|(id, _)| group.means_to_send(*id));
+        let unsent = group.pending().filter(|(id, _)| group.means_to_send(*id));
         for change in unsent.filter_map(|(_, bytes)| Payload::parse(bytes)?.kind) {
             let record = match &change {
                 Kind::Text(_) => continue,

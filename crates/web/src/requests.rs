@@ -25,6 +25,9 @@ pub(crate) enum Request {
         group: String,
         around: Option<Position>,
     },
+    Preview {
+        group: String,
+    },
     Members {
         group: String,
         filter: String,
@@ -253,6 +256,11 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Overview {} => queries::overview(phone),
         Request::Group { group } => queries::group(phone, group.parse()?),
         Request::Timeline { group, around } => queries::timeline(phone, group.parse()?, around)?,
+        Request::Preview { group } => {
+            let group = group.parse()?;
+            phone.device.preview(group, now_ms);
+            queries::preview(phone, group)
+        }
         Request::Members { group, filter, limit, also } => {
             queries::members(phone, group.parse()?, &filter, &also.unwrap_or_default(), limit)
         }

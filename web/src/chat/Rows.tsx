@@ -6,7 +6,7 @@ import { call } from "../app/device";
 import { drafts } from "../app/drafts";
 import { count, notice as wording, opening, tamed, time } from "../app/words";
 import { Attachment, Cover, thumbnailOf } from "../files/Attachment";
-import type { Failure, Group, Message, Notice, Stretch } from "../model";
+import type { Failure, Group, Message, Notice, Row, Stretch } from "../model";
 import { Avatar, hue } from "../parts/Avatar";
 import { Name } from "../parts/Name";
 import { Confirm } from "../parts/Sheet";
@@ -19,6 +19,8 @@ import { Link, splitAtLinks } from "./links";
 const MENTION = /((?<![\p{Cased}\p{N}])@[\p{L}\p{M}\p{N}._-]*[\p{L}\p{M}\p{N}])/u;
 /** A message with more links and mentions than this is shown plain. */
 const SPECIALS = 100;
+/** One person's messages this close together are shown as a run. */
+const RUN_MS = 5 * 60_000;
 const ALARMS: Notice["kind"][] = [
   "removed",
   "failed",
@@ -45,7 +47,8 @@ interface Props {
   /** Its sender's display name. */
   name?: string;
   posting: boolean;
-  onChoose: (message: Message) => void;
+  /** Absent for a message that is not in the timeline yet. */
+  onChoose?: (message: Message) => void;
   onJump: (position: number) => void;
 }
 
@@ -54,7 +57,7 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
   const id = useId();
   const tap = ({ target }: MouseEvent) => {
     const busy = (target as Element).closest("a, button, dialog") || String(getSelection());
-    if (!busy && text !== null) onChoose(message);
+    if (!busy && text !== null) onChoose?.(message);
   };
   const classes = ["message", mine && "mine", opens && "opens", message.mentionsMe && "mentions"];
   return (
@@ -79,7 +82,7 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
               </div>
             )
           )}
-          {file && <Attachment {...{ group, position, file, progress }} />}
+          {file && (onChoose ? <Attachment {...{ group, position, file, progress }} /> : <Cover file={file} photo={false} />)}
           {text === null ? (
             <em>
               {message.deleted
@@ -118,7 +121,7 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
           </div>
         )}
       </div>
-      {text !== null && (
+      {text !== null && onChoose && (
         <button
           className="icon more"
           aria-label={`Actions for a message from ${mine ? "you" : from}`}
@@ -130,6 +133,15 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
         </button>
       )}
     </article>
+  );
+}
+
+/** Whether a message goes on with the run of the row before it. */
+export function continues(before: Row | undefined, message: Message): boolean {
+  return (
+    before?.kind === "message" &&
+    before.from === message.from &&
+    message.timeMs - before.timeMs < RUN_MS
   );
 }
 
@@ -266,16 +278,16 @@ export function Unsent({
   group: Group;
   unsent: Stretch["unsent"];
 }) {
-  const changes = unsent.filter(({ text }) => text === null).length;
+  const changes = unsent.filter((it) => it.text === null && !it.acknowledged).length;
   const bubble = (queued: Queued) => {
-    const { id, text, file, progress, hold, withdrawn } = queued;
+    const { id, text, file, progress, hold, withdrawn, acknowledged } = queued;
     return (
       <article key={id} className="message mine sending" aria-label="You">
         <div className="stack">
           <div className="bubble">
             {file && (
               <Cover {...{ file, progress }}>
-                {!withdrawn && (
+                {!withdrawn && !acknowledged && (
                   <button
                     className="icon"
                     aria-label={`Stop sending ${file.name}`}
@@ -288,14 +300,14 @@ export function Unsent({
             )}
             <Words text={text!} />
             <span className="meta">
-              {rejected
+              {acknowledged ? "Sent" : rejected
                 ? "Not confirmed as sent"
                 : withdrawn
                   ? "Cancelling"
                   : hold
                     ? HOLDS[hold]
                     : "Sending"}{" "}
-              <Clock size={12} />
+{acknowledged ? <Check size={14} /> : <Clock size={12} />}
             </span>
           </div>
           {!file && queued.cancellable && (

@@ -4,7 +4,7 @@
 // A group is read while the view follows its end. So the view stops following rather than scroll
 // past a message that the reader has had no time to see.
 
-import { ArrowDown, AtSign } from "lucide-react";
+import { ArrowDown, ArrowUp, AtSign } from "lucide-react";
 import { Fragment, useEffect, useLayoutEffect, useRef, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { step } from "../app/focus";
@@ -13,13 +13,11 @@ import { day, sameDay } from "../app/words";
 import type { Group, Message, Row } from "../model";
 import { Announcer } from "./Announcer";
 import { useMention, usePlace } from "./reading";
-import { Bubble, Remark, Unsent } from "./Rows";
+import { Bubble, continues, Remark, Unsent } from "./Rows";
 
 /** How near an end of the stretch counts as at it, and how near calls for the next. */
 const AT_PX = 40;
 const NEAR_PX = 1200;
-/** One person's messages this close together are shown as a run. */
-const RUN_MS = 5 * 60_000;
 /** How long a new message must have been in view before later ones may push it out. */
 const SEEN_MS = 1000;
 
@@ -29,15 +27,20 @@ interface Props {
   /** Goes up when the user sends. */
   sent: number;
   posting: boolean;
+  /** Whether the user was looking at the newest messages, with unread ones before them. */
+  followsPreview: boolean;
   onChoose: (message: Message) => void;
 }
 
 /** A row, and how far below the top of the view it is to stay. With none, the view follows the end. */
 type Anchor = { position: number; offset: number } | null;
 
-export function Timeline({ group, at, sent, posting, onChoose }: Props) {
+export function Timeline({ group, at, sent, posting, followsPreview, onChoose }: Props) {
+  /** The view is at the end although the reader has not chosen to pass what is unread. */
+  const [isAhead, setIsAhead] = useState(followsPreview);
+  const sentBefore = useRef(sent).current;
   const [firstUnread, setFirstUnread] = useState(group.unread > 0 ? group.read + 1 : null);
-  const [around, setAround] = useState(at ?? firstUnread);
+  const [around, setAround] = useState(isAhead ? null : (at ?? firstUnread));
   const [marked, setMarked] = useState(at);
   const [following, setFollowing] = useState(around === null);
   const stretch = useQuery("timeline", { group: group.id, around });
@@ -106,7 +109,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
   };
 
   const stopAtUnseen = () => {
-    if (anchor.current || !stretch || stretch === stale.current) return;
+    if (isAhead || anchor.current || !stretch || stretch === stale.current) return;
     const index = stretch.rows.findIndex(
       (it) => it.position > seen.current && it.kind === "message" && !it.mine,
     );
@@ -121,7 +124,8 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
   };
 
   useLayoutEffect(() => (stopAtUnseen(), place(), observe()), [stretch]);
-  useEffect(() => void (sent > 0 && jump(null)), [sent]);
+  const leave = (position: number | null) => (setIsAhead(false), jump(position));
+  useEffect(() => void (sent > sentBefore && leave(null)), [sent]);
   useEffect(() => {
     const resizing = new ResizeObserver(() => view.current && place());
     resizing.observe(view.current!);
@@ -130,14 +134,14 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
   useEffect(() => {
     const mark = () => {
       // The anchor is set a render before `following` is.
-      if (!following || anchor.current || document.hidden) return;
+      if (isAhead || !following || anchor.current || document.hidden) return;
       if (last > group.read) call("read", { group: group.id, position: last }).catch(console.warn);
       setTimeout(() => see(last), SEEN_MS);
     };
     mark();
     document.addEventListener("visibilitychange", mark);
     return () => document.removeEventListener("visibilitychange", mark);
-  }, [following, last, group.read]);
+  }, [isAhead, following, last, group.read]);
 
   const unread = group.unread > 999 ? "999+" : group.unread;
   return (
@@ -188,6 +192,14 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
           {stretch && !stretch.later && <Unsent group={group} unsent={stretch.unsent} />}
         </div>
       </div>
+      {isAhead && group.unread > 0 && (
+        <button
+          className="unread"
+          onClick={() => (setFirstUnread(group.read + 1), leave(group.read + 1), setMarked(null))}
+        >
+          <ArrowUp size={16} /> {unread} unread
+        </button>
+      )}
       {mention && (
         <button
           className="icon latest mention"
@@ -214,13 +226,5 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
       )}
       <Announcer last={group.last} />
     </div>
-  );
-}
-
-function continues(before: Row | undefined, message: Message): boolean {
-  return (
-    before?.kind === "message" &&
-    before.from === message.from &&
-    message.timeMs - before.timeMs < RUN_MS
   );
 }

@@ -39,6 +39,7 @@ impl Group {
         ledger.forget_ended(&self.outbox, cx);
         if let Membership::Member(member) = &mut self.membership {
             ledger.skip_used_keys(&mut member.keys, cx);
+            ledger.forget_used_keys(&member.keys, &self.outbox, cx);
         }
     }
 

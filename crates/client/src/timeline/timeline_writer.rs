@@ -15,7 +15,7 @@ use crate::group::GroupView;
 use crate::intent::Outcome;
 
 /// The latest date of an entry, early in the year 9999. A relay could give one that no app can show.
-const LATEST_MS: u64 = 253_370_764_800_000;
+pub(crate) const LATEST_MS: u64 = 253_370_764_800_000;
 
 /// Writes a device's timeline.
 ///
@@ -255,7 +255,7 @@ impl TimelineWriter {
     }
 }
 
-fn message(received: &Received) -> Message {
+pub(crate) fn message(received: &Received) -> Message {
     let Received { author, record, epoch, payload, .. } = received;
     let (sender, payload) = (author.clone(), payload.clone());
     Message { sender, record: Some(*record), epoch: Some(*epoch), payload }

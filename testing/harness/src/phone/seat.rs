@@ -273,6 +273,8 @@ impl Seat {
             // A gap is noted when it ends.
             GroupEvent::Gap { .. } => self.lapsed = true,
             GroupEvent::CommitRefused { commit: None, .. }
+            | GroupEvent::Acknowledged(_)
+            | GroupEvent::Previewed(_)
             | GroupEvent::Held { .. }
             | GroupEvent::Overtaken { .. }
             | GroupEvent::Troubled(_)

@@ -50,6 +50,21 @@ impl Ledger {
         }
     }
 
+    /// Forgets those that the reader has skipped, once none of their ciphertexts is outstanding.
+    pub(in crate::group) fn forget_used_keys(
+        &mut self,
+        keys: &hawser_mls::Group,
+        outbox: &Outbox,
+        cx: &mut Scope,
+    ) {
+        if !self.generations.is_empty()
+            && outbox.has_room_ahead()
+            && self.generations.remove(&name(keys)).is_some()
+        {
+            cx.touch(Part::Lead);
+        }
+    }
+
     pub(super) fn note_used_keys(&mut self, keys: &hawser_mls::Group, at: Stamp, cx: &mut Scope) {
         self.generations.insert(name(keys), keys.own_generation());
         self.stamp = at;

@@ -1,0 +1,66 @@
+// The newest messages, read ahead of a long backlog. They have no place in the timeline yet, so
+// nothing can be done to them, and looking at them marks nothing as read.
+
+import { Fragment, useLayoutEffect, useRef } from "react";
+import { useNames } from "../app/names";
+import { day, sameDay } from "../app/words";
+import type { Group, Preview } from "../model";
+import { Bubble, continues, Unsent } from "./Rows";
+
+/** How near the end counts as at it. */
+const AT_PX = 40;
+
+export function Newest({ group, preview }: { group: Group; preview: Preview }) {
+  const view = useRef<HTMLDivElement>(null);
+  const following = useRef(true);
+  const names = useNames(preview.rows.flatMap((it) => (it.mine ? [] : it.from)).reverse());
+  useLayoutEffect(() => {
+    const box = view.current!;
+    const resizing = new ResizeObserver(() => {
+      if (following.current) box.scrollTop = box.scrollHeight;
+    });
+    [box, box.firstElementChild!].forEach((it) => resizing.observe(it));
+    return () => resizing.disconnect();
+  }, []);
+  const observe = () => {
+    const { scrollTop, scrollHeight, clientHeight } = view.current!;
+    following.current = scrollHeight - scrollTop - clientHeight < AT_PX;
+  };
+  const jump = (record: number) =>
+    view.current!.querySelector(`[data-record="${record}"]`)?.scrollIntoView({ block: "center" });
+  return (
+    <div className="timeline newest">
+      <div
+        className="scroll"
+        ref={view}
+        onScroll={observe}
+        tabIndex={0}
+        role="log"
+        aria-label="Newest messages"
+      >
+        <div className="rows">
+          {preview.rows.map((row, index) => {
+            const before = preview.rows[index - 1];
+            const dawn = index === 0 || !sameDay(before.timeMs, row.timeMs);
+            return (
+              <Fragment key={row.record}>
+                {dawn && <p className="day">{day(row.timeMs)}</p>}
+                <div data-record={row.record}>
+                  <Bubble
+                    message={row}
+                    opens={dawn || !continues(before, row)}
+                    name={names.get(row.from)}
+                    group={group.id}
+                    posting={false}
+                    onJump={jump}
+                  />
+                </div>
+              </Fragment>
+            );
+          })}
+          <Unsent group={group} unsent={preview.unsent.filter((it) => !it.acknowledged)} />
+        </div>
+      </div>
+    </div>
+  );
+}
