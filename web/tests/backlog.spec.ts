@@ -19,6 +19,7 @@ function withholdBacklog(earlierHead?: number[]) {
   const now = Date.now;
   if (earlierHead) Date.now = () => now() + 20 * 86_400_000;
   let heads = 0;
+  const scope = Object.assign(self, { withholding: true });
   const filter = (frame: number[]) => {
     const kept: number[][] = [];
     for (let at = 0; at < frame.length;) {
@@ -28,7 +29,7 @@ function withholdBacklog(earlierHead?: number[]) {
       const [notice, kind] = [frame.slice(at, body + length), frame[body]];
       if (kind === HEAD) Object.assign(self, { head: notice });
       if (kind === HEAD && earlierHead && ++heads === 1) kept.push(earlierHead.with(2, GAP));
-      else kept.push(kind !== RECORD || heads > 1 ? notice : notice.with(0, UNKNOWN));
+      else kept.push(kind !== RECORD || heads > 1 || !scope.withholding ? notice : notice.with(0, UNKNOWN));
       at = body + length;
     }
     return kept.flat();
@@ -76,4 +77,44 @@ test("a saved key change opens the messages after it once the relays' copy has e
   });
   await ada.reads(["Young"]);
   await expect(ada.page.locator(".remark.alarm")).toHaveCount(1);
+});
+
+test("the newest messages show and a reply is sent before a long backlog is read", async ({
+  harbor,
+  phone,
+}) => {
+  const eve = await harbor.member("eve");
+  const ada = await (await phone()).join(await harbor.invite("ada"));
+  await eve(["create", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  await ada.tap("Accept");
+  await expect(ada.page.getByRole("region", { name: "Request" })).toHaveCount(0);
+  await ada.offline(async () => {
+    await eve(["send", GROUP], "Old\n".repeat(1200));
+    await eve(["rotate", GROUP]);
+    await eve(["send", GROUP, "--disappear=1h", "Gate code 4411"]);
+    await eve(["send", GROUP, "Who can take berth 4?"]);
+    await ada.page.reload();
+    await ada.sees(/You were added/);
+    await ada.page.workers().at(-1)!.evaluate(withholdBacklog, undefined);
+  });
+  const newest = ada.page.getByRole("log", { name: "Newest messages" }).locator("[data-record] .words");
+  await expect(newest.last()).toHaveText("Who can take berth 4?");
+  await expect(newest.nth(-2)).toHaveText("A disappearing message");
+  await ada.say("I can");
+  await expect(newest.last()).toHaveText("I can");
+  await expect(ada.page.getByRole("progressbar", { name: "Catching up" })).toBeVisible();
+  await ada.page.screenshot({ path: "/tmp/rd_a.png" }); // SHOT
+  await ada.tap("Show earlier");
+  await ada.sees(/^Sent/);
+  await ada.page.screenshot({ path: "/tmp/rd_b.png" }); // SHOT
+  await ada.tap("Show newest");
+
+  await ada.offline(() => ada.page.workers().at(-1)!.evaluate("withholding = false"));
+  await expect(ada.saved().last()).toHaveText("I can");
+  await expect(ada.saved().last()).toBeInViewport();
+  await ada.sees("Gate code 4411");
+  await ada.page.screenshot({ path: "/tmp/rd_c.png" }); // SHOT
+  await ada.tap("999+ unread");
+  await expect(ada.page.getByText(/You were added/)).toBeInViewport();
 });

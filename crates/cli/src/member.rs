@@ -14,6 +14,7 @@ mod offline;
 mod options;
 mod policy;
 mod preferences;
+mod preview;
 mod read;
 mod requests;
 mod restored;

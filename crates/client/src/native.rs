@@ -44,6 +44,7 @@ mod handle;
 mod links;
 mod lock;
 mod preferences;
+mod preview;
 mod push;
 mod reader;
 mod seal;

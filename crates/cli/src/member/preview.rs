@@ -10,7 +10,11 @@ use super::{json, text};
 
 /// Prints a group's last lines ahead of its backlog, and returns true. If that cannot be done, or is
 /// not needed, it catches up instead.
-pub(super) async fn print_or_catch_up(session: &Session, group: GroupId, count: usize) -> Result<bool> {
+pub(super) async fn print_or_catch_up(
+    session: &Session,
+    group: GroupId,
+    count: usize,
+) -> Result<bool> {
     if count > PREVIEW_RECORDS {
         return session.freshen().await.map(|()| false);
     }
@@ -28,7 +32,9 @@ pub(super) async fn print_or_catch_up(session: &Session, group: GroupId, count: 
         return Ok(false);
     };
     session.warn(group).await?;
-    eprintln!("hawser: these are the newest of many unread messages, which --new fetches and shows");
+    eprintln!(
+        "hawser: these are the newest of many unread messages, which --new fetches and shows"
+    );
     let position = session.client.newest().await?;
     for (entry, line) in &lines[first..] {
         let mut object = json::entry(position, entry);

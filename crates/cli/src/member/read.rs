@@ -44,8 +44,14 @@ pub(crate) struct Args {
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (group, client) = (args.which.find(session).await?, &session.client);
-    if !args.follow {
-        session.freshen().await?;
+    match args {
+        Args { follow: true, .. } => {}
+        Args { all: false, new: false, after: None, last, .. } => {
+            if super::preview::print_or_catch_up(session, group, last).await? {
+                return Ok(());
+            }
+        }
+        _ => session.freshen().await?,
     }
     session.warn(group).await?;
     // What was deleted or has disappeared must not be printed.

@@ -27,9 +27,38 @@ fn a_command_ends_without_another_groups_backlog_and_a_timeout_ends_the_wait_for
 
     bram.ok(&["send", "Quiet", "hello"]);
     assert_eq!(said(&bram.ok(&["read", "Quiet"])), ["bram: hello"]);
-    let read = bram.plain(&["read", "Busy", "-n1", "--timeout=200ms"]).output().unwrap();
+    let read = bram.plain(&["read", "Busy", "--new", "--timeout=200ms"]).output().unwrap();
     assert!(!String::from_utf8_lossy(&read.stdout).contains("the end"), "one of them waited");
     assert!(String::from_utf8_lossy(&read.stderr).contains("may be out of date"));
+}
+
+#[test]
+fn the_newest_lines_and_a_reply_come_ahead_of_a_long_backlog_which_is_then_read_in_order() {
+    let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    bram.ok(&["create", "Busy", "ada"]);
+    fill(&ada, "Busy", 40_000, 10);
+    ada.ok(&["rotate", "Busy"]);
+    ada.ok(&["send", "Busy", "taken back"]);
+    let newest = || {
+        let read = bram.plain(&["read", "Busy", "-n3"]).output().unwrap();
+        assert!(String::from_utf8_lossy(&read.stderr).contains("newest of many unread"));
+        String::from_utf8(read.stdout).unwrap()
+    };
+    let last = bram.plain(&["--json", "read", "Busy", "-n1"]).output().unwrap();
+    let last: serde_json::Value = serde_json::from_slice(&last.stdout).unwrap();
+    assert_eq!((&last["text"], &last["preview"]), (&"taken back".into(), &true.into()));
+    ada.ok(&["delete", "Busy", &last["record"].to_string()]);
+    assert!(!newest().contains("taken back"));
+
+    bram.ok(&["send", "Busy", "here"]);
+    assert_eq!(said(&ada.ok(&["read", "Busy", "-n1"])), ["bram: here"]);
+    assert!(newest().contains("here"));
+    // Only the timeline can time a disappearing message.
+    ada.ok(&["send", "Busy", "--disappear=1h", "fleeting"]);
+    assert_eq!(said(&bram.ok(&["read", "Busy", "-n1"])), ["ada: fleeting"]);
+    let all = said(&bram.ok(&["read", "Busy", "--new"]));
+    assert_eq!(all, said(&ada.ok(&["read", "Busy", "--all"])));
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub enum CatchUp {
     All,
     /// One group, however far behind the others are.
     Group(GroupId),
+    /// One group, or every group, as far as a [preview](super::Client::preview) if its backlog is long.
+    Newest(Option<GroupId>),
     /// The Welcomes that are waiting, and not the messages after them.
     Welcomes,
     /// The device's own requests, and no group.
@@ -33,13 +35,31 @@ pub enum CatchUp {
 impl CatchUp {
     /// The groups that this still has to wait for.
     pub fn pending(self, device: &Device) -> impl Iterator<Item = GroupView<'_>> {
-        let named = if let Self::Group(id) = self { device.group(id) } else { None };
+        let named = if let Self::Group(id) | Self::Newest(Some(id)) = self {
+            device.group(id)
+        } else {
+            None
+        };
         let others = device.groups().filter(move |group| match self {
-            Self::All => true,
-            Self::Group(_) | Self::Account => false,
+            Self::All | Self::Newest(None) => true,
+            Self::Group(_) | Self::Newest(Some(_)) | Self::Account => false,
             Self::Welcomes => group.status() == Status::Joining,
         });
-        named.into_iter().chain(others).filter(|group| !is_caught_up(device, *group))
+        let is_previewed = move |group: &GroupView| {
+            matches!(self, Self::Newest(_)) && group.preview().is_some_and(|it| it.is_current())
+        };
+        named
+            .into_iter()
+            .chain(others)
+            .filter(move |it| !is_caught_up(device, *it) && !is_previewed(it))
+    }
+
+    /// Asks for the previews that this waits for.
+    pub(super) fn begin(self, device: &mut Device, now_ms: u64) {
+        if let Self::Newest(_) = self {
+            let groups = Vec::from_iter(self.pending(device).map(|it| it.id()));
+            groups.into_iter().for_each(|group| device.preview(group, now_ms));
+        }
     }
 
     pub(super) fn is_done(self, device: &Device) -> bool {
@@ -47,8 +67,11 @@ impl CatchUp {
         // What holds up a group's work, such as full disks, may hold up the account's too.
         let is_rest_done = || match self {
             Self::All => device.is_settled() || device.groups().any(is_busy),
-            Self::Group(id) => device.is_account_settled() || device.group(id).is_some_and(is_busy),
+            Self::Group(id) | Self::Newest(Some(id)) => {
+                device.is_account_settled() || device.group(id).is_some_and(is_busy)
+            }
             Self::Welcomes => true,
+            Self::Newest(None) => device.is_account_settled() || device.groups().any(is_busy),
             Self::Account => device.is_account_settled(),
         };
         device.relay().is_some() && self.pending(device).next().is_none() && is_rest_done()

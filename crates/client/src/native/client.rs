@@ -122,11 +122,12 @@ impl Client {
     /// The same, for only a part of that.
     pub async fn catch_up_on(&self, on: CatchUp) -> Result<(), Error> {
         let asking = self.handle.ask(move |session, reply| {
-            let person = session.device.person().to_owned();
+            let (person, now_ms) = (session.device.person().to_owned(), session.now_ms());
+            on.begin(&mut session.device, now_ms);
             Question::Seats(session.device.lookup(&person, false, session.now_ms()), on, reply)
         });
         asking.await?;
-        if on == CatchUp::All && self.may_be_restored().await? {
+        if matches!(on, CatchUp::All | CatchUp::Newest(None)) && self.may_be_restored().await? {
             self.handle.read(|store| store.set_note(RESTORED, 0)).await?;
         }
         Ok(())
@@ -237,10 +238,16 @@ impl Client {
     }
 
     /// Waits until the relays have saved what a ticket stands for, and returns the entry that
-    /// says so. It is done whether or not anyone waits.
+    /// says so. It is done whether or not anyone waits. A message that is sent behind a long backlog
+    /// enters the timeline only after that.
     pub async fn outcome(&self, ticket: Ticket) -> Result<Entry, Error> {
         let ending = move |store: &Store| store.ending(ticket.group, ticket.operation);
-        match self.handle.read_until(ending).await? {
+        let ended = tokio::select! {
+            biased;
+            ended = self.handle.read_until(ending) => ended?,
+            Some(entry) = self.acknowledgement(ticket) => entry,
+        };
+        match ended {
             Entry { kind: Kind::Failed { reason, .. }, .. } => Err(Error::Refused(reason)),
             Entry { kind: Kind::Partial { reason }, .. } => Err(Error::Partial(reason)),
             Entry { kind: Kind::Unknown { reason, .. }, .. } => Err(Error::Unknown(reason)),

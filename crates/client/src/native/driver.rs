@@ -163,6 +163,7 @@ impl Driver {
         };
         self.waiting.drain(..).for_each(|command| command(Ok((session, &self.store))));
         if listens {
+            session.supply_page(&self.store)?;
             session.listen();
         }
         session.turn(&mut self.store, state)?;

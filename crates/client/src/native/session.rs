@@ -26,6 +26,8 @@ const REGION: &str = "region";
 pub(super) const REFUSED_NAME: &str = "refused name";
 /// The one pair that is not the device's. Notes will not do, as they are not sealed.
 const OPERATIONS: &[u8] = b"errands";
+/// A shorter backlog is read in order within about half a second.
+const LEAD_AFTER_RECORDS: u64 = 10_000;
 /// How long unanswered questions may keep the device from another process.
 const LEASE: Duration = Duration::from_secs(2);
 /// The same for a part of a file, which would otherwise start again.
@@ -85,6 +87,7 @@ impl DeviceSession {
         let config = Config {
             any_relay: true,
             reads_pages: true,
+            lead_after_records: LEAD_AFTER_RECORDS,
             awaits_intents,
             ..Config::watchful(region)
         };
@@ -155,12 +158,17 @@ impl DeviceSession {
         Ok(id)
     }
 
-    /// Saves what the device has changed, and only then acts for it.
-    pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
-        state.clock_skew_ms = self.device.clock_skew_ms(self.now_ms()).or(state.clock_skew_ms);
+    /// Gives the device a page of saved commits, if it is waiting for one.
+    pub(super) fn supply_page(&mut self, store: &Store) -> Result<(), Error> {
         if let Some(key) = self.device.poll_read() {
             self.device.handle_read(&key, store.value(&key)?.as_deref(), self.now_ms());
         }
+        Ok(())
+    }
+
+    /// Saves what the device has changed, and only then acts for it.
+    pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
+        state.clock_skew_ms = self.device.clock_skew_ms(self.now_ms()).or(state.clock_skew_ms);
         while let Some(mut batch) = self.device.poll_batch() {
             let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let mut entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
@@ -189,6 +197,8 @@ impl DeviceSession {
             self.notice(event, state);
         }
         state.announcements = self.device.announcements().len();
+        let groups = self.device.groups();
+        state.acknowledged = groups.filter_map(|it| Some((it.id(), it.last_logged()?))).collect();
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());
