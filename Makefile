@@ -88,7 +88,7 @@ month: setup
 
 ## bench-web: the web app's size, and its speed in a group of 8,000
 bench-web: web
-	cargo build --locked -p hawser-cli --bin hawser --example crowd
+	cargo build --locked -p hawser-cli --bin hawser --example crowd --example backlog
 	@export KIND=measure; $(BROWSER_TESTS)
 
 ## pictures: takes the web app's pictures in docs/ again

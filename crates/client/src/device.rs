@@ -249,6 +249,9 @@ impl Device {
         // The answer may be in or behind a long frame, and a repeat would only fetch another.
         self.repeats_held = self.mid_frame || self.connection.is_probing();
         self.repeat_requests();
+        let is_leading =
+            |id: &&_| self.groups.get(*id).is_some_and(|it| it.lead_deadline().is_some());
+        self.stirred.extend(self.unsettled.iter().filter(is_leading));
         self.settle();
     }
 
@@ -429,8 +432,9 @@ impl Device {
         if group.take_need_for_other_relay() && group.consent.request().is_none() {
             self.connection.try_elsewhere(&mut self.cx.rng, self.cx.now_ms);
         }
-        let deadline = group.deadline(self.cx.now_ms);
+        let (deadline, lead_ms) = (group.deadline(self.cx.now_ms), group.lead_deadline());
         self.repeat_by(deadline);
+        self.wake_by(lead_ms.filter(|_| self.cx.connected));
     }
 
     fn is_waiting_for_room(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Every answer waits behind the records that are on their way. So once the relay has suspended any
 //! group, every group's missing commits are fetched before the suspended ones are followed again.
-//! They also wait while a group's newest messages are read ahead, or a reply is sent.
+//! Long ones also wait while a group's newest messages are read ahead, or a reply is sent.
 
 use super::Device;
 
@@ -16,12 +16,14 @@ impl Device {
         }
         // A stranger's group waits for the accepted ones, and never they for it.
         let mut fetching = 0;
+        let mut groups = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        let is_lead_urgent = groups.any(|it| it.is_lead_urgent());
         for is_accepted in [true, false] {
             let is_due = |id: &_| {
                 self.groups.get(id).is_some_and(|it| it.consent.request().is_none() == is_accepted)
             };
             let due = Vec::from_iter(self.unsettled.iter().copied().filter(is_due));
-            fetching += due.iter().filter(|id| self.groups[id].goes_first()).count();
+            fetching += due.iter().filter(|id| self.groups[id].is_prefetching()).count();
             for id in &due {
                 if fetching < FETCHES_AT_ONCE
                     && self.groups.get_mut(id).is_some_and(|it| it.begin_prefetch())
@@ -35,7 +37,7 @@ impl Device {
                 else {
                     continue;
                 };
-                if fetching == 0 {
+                if fetching == 0 && !(is_lead_urgent && group.yields_to_leads()) {
                     group.resume_feed();
                     self.advance_group(id);
                 } else {

@@ -4,11 +4,27 @@ use super::lead::Reader;
 use super::{Group, Membership};
 use crate::context::Scope;
 use crate::event::RelayMisbehaviour;
+use crate::preview::PREVIEW_RECORDS;
 use crate::shelf::Shelf;
 
 impl Group {
     pub(crate) fn want_preview(&mut self) {
         self.lead.is_preview_wanted = true;
+    }
+
+    /// Whether the user is waiting for answers to the lead, which would queue behind any backlog.
+    pub(crate) fn is_lead_urgent(&self) -> bool {
+        self.lead.goes_first(&self.prefetch)
+    }
+
+    /// Whether its own backlog should wait while any group's lead is urgent.
+    pub(crate) fn yields_to_leads(&self) -> bool {
+        self.is_lead_urgent() || self.feed.known_end() - self.feed.cursor > PREVIEW_RECORDS as u64
+    }
+
+    /// When the lead next has something to do, other than to repeat a request.
+    pub(crate) fn lead_deadline(&self) -> Option<u64> {
+        self.lead.deadline()
     }
 
     /// Takes a page of saved commits from the store, or the news that it is not there.

@@ -20,12 +20,16 @@ use crate::shelf::Shelf;
 use crate::store::Part;
 
 impl Group {
-    /// Sends what it takes to be reading the log, and to have the commits of a long backlog.
-    pub(super) fn follow(&mut self, cx: &mut Scope) {
+    /// Asks for the next page of a long backlog's commits, if one is needed.
+    pub(super) fn fetch_commits(&mut self, cx: &mut Scope) {
         if let Some(epoch) = self.roster().map(Roster::epoch) {
             let has_quota = matches!(self.consent, Consent::Pending(_));
             self.prefetch.advance(epoch, has_quota, &self.feed, cx);
         }
+    }
+
+    /// Sends what it takes to be reading the log.
+    pub(super) fn follow(&mut self, cx: &mut Scope) {
         self.feed.fetch_again(self.delayed.first_due(), cx);
         self.feed.advance(cx);
     }
@@ -36,12 +40,12 @@ impl Group {
         epoch.is_some_and(|epoch| self.prefetch.begin(epoch, &self.feed))
     }
 
-    /// Whether backlogs should wait for its commits, or for its lead.
-    pub(crate) fn goes_first(&self) -> bool {
+    /// Whether commits are being fetched, and backlogs should wait for them.
+    pub(crate) fn is_prefetching(&self) -> bool {
         self.roster().is_some()
             && !self.is_paused()
             && !self.feed.is_caught_up()
-            && (self.prefetch.goes_first() || self.lead.goes_first(&self.prefetch))
+            && self.prefetch.goes_first()
     }
 
     pub(crate) fn is_feed_suspended(&self) -> bool {

@@ -196,7 +196,13 @@ impl Lead {
         }
     }
 
-    /// When [`Self::advance`] next has something to do.
+    /// When [`Self::advance`] next has a request to repeat.
+    pub(super) fn repeat_ms(&self) -> Option<u64> {
+        let attempt = self.attempt.as_ref().filter(|_| self.end.is_some())?;
+        attempt.tail.repeat.deadline().into_iter().chain(attempt.sending.repeat_ms()).min()
+    }
+
+    /// When it next has anything else to do.
     pub(super) fn deadline(&self) -> Option<u64> {
         let attempt = self.attempt.as_ref().filter(|_| self.end.is_some())?;
         attempt.tail.deadline().into_iter().chain(attempt.sending.deadline()).min()

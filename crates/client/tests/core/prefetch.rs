@@ -408,3 +408,20 @@ fn the_commits_of_a_strangers_group_count_against_its_quota() {
     // The second was asked for before the first had been counted.
     assert_eq!(Vec::from_iter(reads(&world).iter().map(|read| read.max_bytes >> 10)), [32, 32]);
 }
+
+#[test]
+fn a_backup_from_before_a_groups_creation_was_logged_reads_a_long_backlog() {
+    let mut world = World::new(1);
+    world.config.prefetch_after_bytes = LONG_BACKLOG_BYTES;
+    world.enrol("p0");
+    world.settle();
+    let group =
+        world.phones[0].device.create_group("dock 7", Policy::open(), world.now_ms).unwrap();
+    world.pump(0);
+    let backup = world.phones[0].disk.clone();
+    rotate(&mut world, group, 1);
+    chatter(&mut world, group);
+    world.restore(0, backup);
+    world.settle();
+    assert_eq!(world.view(0, group).status(), Status::Member);
+}

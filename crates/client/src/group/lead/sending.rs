@@ -43,8 +43,11 @@ impl Sending {
     }
 
     pub(super) fn deadline(&self) -> Option<u64> {
-        let priority_ms = self.priority_since_ms.map(|since_ms| since_ms + PRIORITY_MS);
-        priority_ms.into_iter().chain(self.turns.repeat.deadline()).min()
+        self.priority_since_ms.map(|since_ms| since_ms + PRIORITY_MS)
+    }
+
+    pub(super) fn repeat_ms(&self) -> Option<u64> {
+        self.turns.repeat.deadline()
     }
 
     /// Sends what may go. Returns whether a new record is now to be expected.

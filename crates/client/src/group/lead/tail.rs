@@ -24,7 +24,7 @@ pub(super) struct Tail {
     state: State,
     wait_ms: u64,
     full_pages: u32,
-    repeat: RetryTimer,
+    pub(super) repeat: RetryTimer,
 }
 
 #[derive(Default)]
@@ -131,7 +131,7 @@ impl Tail {
     pub(super) fn deadline(&self) -> Option<u64> {
         match self.state {
             State::WaitingUntil(time_ms) => Some(time_ms),
-            _ => self.repeat.deadline(),
+            _ => None,
         }
     }
 
