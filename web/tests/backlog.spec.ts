@@ -29,7 +29,10 @@ function withholdBacklog(earlierHead?: number[]) {
       const [notice, kind] = [frame.slice(at, body + length), frame[body]];
       if (kind === HEAD) Object.assign(self, { head: notice });
       if (kind === HEAD && earlierHead && ++heads === 1) kept.push(earlierHead.with(2, GAP));
-      else kept.push(kind !== RECORD || heads > 1 || !scope.withholding ? notice : notice.with(0, UNKNOWN));
+      else
+        kept.push(
+          kind !== RECORD || heads > 1 || !scope.withholding ? notice : notice.with(0, UNKNOWN),
+        );
       at = body + length;
     }
     return kept.flat();
@@ -98,7 +101,9 @@ test("the newest messages show and a reply is sent before a long backlog is read
     await ada.sees(/You were added/);
     await ada.page.workers().at(-1)!.evaluate(withholdBacklog, undefined);
   });
-  const newest = ada.page.getByRole("log", { name: "Newest messages" }).locator("[data-record] .words");
+  const newest = ada.page
+    .getByRole("log", { name: "Newest messages" })
+    .locator("[data-record] .words");
   await expect(newest.last()).toHaveText("Who can take berth 4?");
   await expect(newest.nth(-2)).toHaveText("A disappearing message");
   await ada.say("I can");

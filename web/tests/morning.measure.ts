@@ -48,7 +48,8 @@ test("50,000 messages behind, at a quarter of the speed", async ({ harbor, insta
   const began = Date.now();
   const shown = async (what: string, rows: string, text: string) => {
     await page.waitForFunction(
-      ([rows, text]) => [...document.querySelectorAll(rows)].some((it) => it.textContent!.includes(text)),
+      ([rows, text]) =>
+        [...document.querySelectorAll(rows)].some((it) => it.textContent!.includes(text)),
       [rows, text],
       { polling: 20, timeout: 300_000 },
     );

@@ -15,7 +15,9 @@ export function Messages(props: Omit<ComponentProps<typeof Timeline>, "followsPr
     <>
       {preview && (
         <p className="banner calm">
-          <span>{wantsNewest ? "These are the newest messages." : "Newer messages are ready."}</span>
+          <span>
+            {wantsNewest ? "These are the newest messages." : "Newer messages are ready."}
+          </span>
           <button className="quiet" onClick={() => setWantsNewest(!wantsNewest)}>
             {wantsNewest ? "Show earlier" : "Show newest"}
           </button>

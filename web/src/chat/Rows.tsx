@@ -82,7 +82,12 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
               </div>
             )
           )}
-          {file && (onChoose ? <Attachment {...{ group, position, file, progress }} /> : <Cover file={file} photo={false} />)}
+          {file &&
+            (onChoose ? (
+              <Attachment {...{ group, position, file, progress }} />
+            ) : (
+              <Cover file={file} photo={false} />
+            ))}
           {text === null ? (
             <em>
               {message.deleted
@@ -300,14 +305,16 @@ export function Unsent({
             )}
             <Words text={text!} />
             <span className="meta">
-              {acknowledged ? "Sent" : rejected
-                ? "Not confirmed as sent"
-                : withdrawn
-                  ? "Cancelling"
-                  : hold
-                    ? HOLDS[hold]
-                    : "Sending"}{" "}
-{acknowledged ? <Check size={14} /> : <Clock size={12} />}
+              {acknowledged
+                ? "Sent"
+                : rejected
+                  ? "Not confirmed as sent"
+                  : withdrawn
+                    ? "Cancelling"
+                    : hold
+                      ? HOLDS[hold]
+                      : "Sending"}{" "}
+              {acknowledged ? <Check size={14} /> : <Clock size={12} />}
             </span>
           </div>
           {!file && queued.cancellable && (

@@ -172,7 +172,9 @@ fn no_key_is_reused_and_nothing_is_left_on_disk_although_the_device_is_killed_at
         world.send(READER, group, "in order");
         world.verify(group);
         assert!(!world.reused_a_key(READER));
-        assert_eq!(world.view(0, group).epoch(), Some(if is_copy { 6 } else { 4 }));
+        // A load that is killed before it saves is followed by one with proof, which needs no rotation.
+        let (rotations, most) = (world.view(0, group).epoch().unwrap() - 4, 2 * u64::from(is_copy));
+        assert!(rotations == most || (crash_at.is_some() && rotations + 1 == most));
         let prefix = postcard::to_stdvec(&(5u8, group)).unwrap();
         let mut parts =
             world.phones[READER].disk.keys().filter_map(|it| it.strip_prefix(&prefix[..]));
