@@ -36,6 +36,7 @@ the secrets of its commits, and which messages it has seen logged. Those stay in
 - The polls' timer was first one of the repeat timers, which are held while a frame seems to be partly received. Natively that is often just after a whole one, so each poll waited 400 ms for a ping. A `send` with a rotation took 2.04 s, of which 0.8 s was that.
 - At first every suspended backlog waited for any lead. With every backlog suspended, the simulator then kept an addition waiting behind two records. Only those of over 128 records wait now.
 - The simulator also found that a backup from before its group's creation was logged began to fetch commits and never asked for them, which held up all its suspended groups.
+  With poison, it found that the lead reported the acknowledgement of a message that was the device's own, and not its user's.
 
 **The cost.** Commits are applied twice, and once more by each command that ends before the reader has caught up. SECURITY.md has [the rest](../../SECURITY.md#reading-ahead-of-a-backlog).
 

@@ -109,17 +109,14 @@ test("the newest messages show and a reply is sent before a long backlog is read
   await ada.say("I can");
   await expect(newest.last()).toHaveText("I can");
   await expect(ada.page.getByRole("progressbar", { name: "Catching up" })).toBeVisible();
-  await ada.page.screenshot({ path: "/tmp/rd_a.png" }); // SHOT
   await ada.tap("Show earlier");
   await ada.sees(/^Sent/);
-  await ada.page.screenshot({ path: "/tmp/rd_b.png" }); // SHOT
   await ada.tap("Show newest");
 
   await ada.offline(() => ada.page.workers().at(-1)!.evaluate("withholding = false"));
   await expect(ada.saved().last()).toHaveText("I can");
   await expect(ada.saved().last()).toBeInViewport();
   await ada.sees("Gate code 4411");
-  await ada.page.screenshot({ path: "/tmp/rd_c.png" }); // SHOT
   await ada.tap("999+ unread");
   await expect(ada.page.getByText(/You were added/)).toBeInViewport();
 });

@@ -344,8 +344,9 @@ fn a_false_tail_is_not_shown_and_costs_the_reader_nothing() {
 #[test]
 fn a_relay_that_serves_no_tail_only_delays_the_backlog() {
     let (mut world, group) = behind(2);
-    world.tamper =
-        Box::new(|_, mut notice| Vec::from_iter(tail(&mut notice).is_none().then_some(notice)));
+    world.intercept = Box::new(|request| {
+        matches!(request.kind, Some(request::Kind::ReadRange(it)) if !it.commits).then(Vec::new)
+    });
     world.send(READER, group, "reply");
     open(&mut world, group);
     world.verify(group);

@@ -17,7 +17,7 @@ use crate::event::{Acknowledgement, GroupEvent, Peer, Received};
 use crate::group::content::Content;
 use crate::group::log::{find_fault, is_borrowed};
 use crate::group::member::Member;
-use crate::group::outbox::Outbox;
+use crate::group::outbox::{AHEAD, Outbox};
 use crate::preview::PREVIEW_RECORDS;
 use crate::roster::{Verdict, peer};
 
@@ -215,10 +215,11 @@ fn acknowledge(
     cx: &mut Scope,
 ) -> Result<Option<(Peer, Content)>, Stop> {
     let (id, content) = outbox.recognise(message).ok_or(Stop(record.number))?;
-    // A blank in a message's place is a failure, which the reader reports.
     let Record { number: record, time_ms, .. } = *record;
     let acknowledgement = Acknowledgement { id, epoch: message.epoch, record, time_ms };
-    let acknowledgement = Some(acknowledgement).filter(|_| content != Content::Blank);
+    // A blank in a message's place is a failure, which the reader reports.
+    let acknowledgement =
+        Some(acknowledgement).filter(|_| id != AHEAD && content != Content::Blank);
     if ledger.note_logged(id, acknowledgement, cx) {
         outbox.note_progress();
         acknowledgement.into_iter().for_each(|it| cx.event(GroupEvent::Acknowledged(it)));

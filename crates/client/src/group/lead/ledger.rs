@@ -23,7 +23,7 @@ pub(in crate::group) struct Ledger {
     commits: Vec<(PendingCommit, bool)>,
     /// Of the last record that had been read when any of those was made.
     stamp: Stamp,
-    /// The pending messages that are in the log. `None` is a blank in one's place.
+    /// The pending messages that are in the log. `None` is a blank, or not the user's.
     logged: BTreeMap<MessageId, Option<Acknowledgement>>,
 }
 
