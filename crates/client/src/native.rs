@@ -45,6 +45,7 @@ mod history;
 mod links;
 mod lock;
 mod preferences;
+mod preview;
 mod push;
 mod reader;
 mod seal;

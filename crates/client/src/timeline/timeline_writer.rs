@@ -15,7 +15,7 @@ use crate::group::GroupView;
 use crate::intent::Outcome;
 
 /// The latest date of an entry, early in the year 9999. A relay could give one that no app can show.
-const LATEST_MS: u64 = 253_370_764_800_000;
+pub(crate) const LATEST_MS: u64 = 253_370_764_800_000;
 
 /// Writes a device's timeline.
 ///
@@ -43,7 +43,7 @@ impl TimelineWriter {
         for group in device.groups() {
             timeline_writer.meet(Some(group));
             group
-                .unsent()
+                .pending()
                 .for_each(|(id, payload)| timeline_writer.queued(group.id(), id, payload.clone()));
         }
         timeline_writer
@@ -177,6 +177,8 @@ impl TimelineWriter {
             GroupEvent::Overtaken { messages, .. } => Kind::Overtaken { count: messages.len() },
             &GroupEvent::Declined { kept } => Kind::Declined { kept },
             GroupEvent::Progress { .. }
+            | GroupEvent::Acknowledged(_)
+            | GroupEvent::Previewed(_)
             | GroupEvent::Requested(_)
             | GroupEvent::Held { .. }
             | GroupEvent::Troubled(_)
@@ -253,7 +255,7 @@ impl TimelineWriter {
     }
 }
 
-fn message(received: &Received) -> Message {
+pub(crate) fn message(received: &Received) -> Message {
     let Received { author, record, epoch, payload, .. } = received;
     let (sender, payload) = (author.clone(), payload.clone());
     Message { sender, record: Some(*record), epoch: Some(*epoch), payload }
