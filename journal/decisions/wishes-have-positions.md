@@ -76,5 +76,9 @@ The command waits 1.5 s for a short backlog, so that it can name the epoch.
 for either clock: done if online, and refused with its held message if not. A leave that meets a later seat is refused, where it was called done. The random histories accept a refusal over an unread change
 if the device was without a relay or restarted, where they asked for a restart or a minute's wait. They and the simulator still demand that change in the log.
 
+The simulator's checker went on forbidding any removal to end as `EXPIRED`, against rule 6. Seed 8301345 of the backups mode showed that at `c8077ffd`: one target was removed and added again inside the asker's gap.
+The client is right. That device is a member by a later addition, so P6 does not cover it, and P14 is kept, as the removal ends with a stated reason and its held messages fail. The checker now allows
+a *partial* removal, and only if the log shows that a target was added inside the asker's gap, after the epoch of the request and before its end.
+
 The simulator must hand an addition to another member five times in its 200 seeds. That happened in 24 of 800 seeds before these changes and in 15 after, so the check passed or failed by chance.
 We did not establish whether the difference is noise. Its users now sometimes sleep just after asking for an addition, and the limit is unchanged.

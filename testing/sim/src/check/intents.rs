@@ -182,8 +182,11 @@ fn is_just(
                     removals.iter().any(|it| *it >= made_in) || diary.has_quit(epochs.group)
                 }
                 (Reason::WrongEpoch, _) => is_overtaken(epochs, diaries, phone, intent, life),
-                // A removal outlasts a gap.
-                (Reason::Expired, Intent::Remove(_) | Intent::RemovePeople(_)) => false,
+                // A removal outlasts a gap, except for those who were added in it.
+                (Reason::Expired, Intent::Remove(_) | Intent::RemovePeople(_)) => {
+                    matches!(outcome, Outcome::Partial(_))
+                        && was_added_in_gap(epochs, diaries, phone, intent, life)
+                }
                 (Reason::Expired, _) if !gaps.is_empty() => true,
                 // A device that has been away for a year has no key package left.
                 (Reason::Expired, Intent::Add(_)) if crate::harsh::on("days") => true,
@@ -197,6 +200,40 @@ fn is_just(
             }
         }
     }
+}
+
+/// Phones are owned in pairs.
+fn owner(diaries: &[&Diary], device: DeviceId) -> Option<usize> {
+    diaries.iter().position(|it| it.device == device).map(|at| at / 2)
+}
+
+fn removes(diaries: &[&Diary], intent: &Intent, device: DeviceId) -> bool {
+    match intent {
+        Intent::Remove(devices) => devices.contains(&device),
+        Intent::RemovePeople(people) => {
+            owner(diaries, device).is_some_and(|it| people.contains(&format!("person{it}")))
+        }
+        _ => false,
+    }
+}
+
+/// Whether a device that the removal names was added after the last epoch that its asker had shown,
+/// and before it ended, in a record that the asker was told it had missed.
+fn was_added_in_gap(
+    epochs: &Epochs,
+    diaries: &[&Diary],
+    phone: usize,
+    intent: &Intent,
+    Life { made_in, ended_ms, .. }: Life,
+) -> bool {
+    let seen = epochs.all.get(&made_in).map_or(0, |epoch| epoch.entered.record);
+    epochs.ledger.steps(epochs.group).any(|(record, before, after)| {
+        let is_added = |it: &DeviceId| !before.has(*it) && after.has(*it);
+        record.number > seen
+            && record.time_ms <= ended_ms
+            && epochs.paths[phone].is_in_gap(record.number)
+            && after.seats.keys().any(|it| is_added(it) && removes(diaries, intent, *it))
+    })
 }
 
 /// Whether the intent would undo something that its device had not shown when it was made, and that
@@ -214,16 +251,8 @@ fn is_overtaken(
         let steps = epochs.ledger.steps(group);
         steps.filter(|(record, ..)| record.number > seen && record.time_ms <= ended_ms)
     };
-    // Phones are owned in pairs.
-    let owner =
-        |device: DeviceId| diaries.iter().position(|it| it.device == device).map(|at| at / 2);
-    let is_named = |intent: &Intent, device: DeviceId| match intent {
-        Intent::Remove(devices) => devices.contains(&device),
-        Intent::RemovePeople(people) => {
-            owner(device).is_some_and(|it| people.contains(&format!("person{it}")))
-        }
-        _ => false,
-    };
+    let owner = |device| owner(diaries, device);
+    let is_named = |intent: &Intent, device| removes(diaries, intent, device);
     let is_called_off = |device| {
         let mut later = diaries[phone].told_in(group).filter(|command| command.id > id);
         later.any(|it| matches!(&it.order, Order::Intent(it, _) if is_named(it, device)))
@@ -319,5 +348,33 @@ mod tests {
         assert!(is_just(&ids[3..], 2));
         assert!(!is_just(&ids[3..], 1), "it was refused before the departure");
         assert!(!is_just(&ids[2..], 2), "the person stays");
+    }
+
+    #[test]
+    fn a_removal_may_spare_only_a_device_that_was_added_in_its_askers_gap() {
+        let (group, ids) = (GroupId::default(), [0, 1, 2, 3].map(|low| DeviceId { high: 0, low }));
+        let adds = |epoch, device| {
+            Body::Commit(CommitBody { epoch, added: vec![device], ..<_>::default() })
+        };
+        let creation = Body::Creation(CreationBody { creator: ids[0], epoch: 0 });
+        let mut ledger = Ledger::default();
+        for (number, body) in (0..).zip([creation, adds(1, ids[2]), adds(2, ids[3])]) {
+            let record = Record { number, time_ms: number, body: Some(body), ..<_>::default() };
+            let (record, sender, seating) = (record.encode_to_vec().into(), None, None);
+            ledger.note(&Publication { group, number, record, sender, seating }, 2).unwrap();
+        }
+        let diaries = ids.map(Diary::new);
+        let diaries = diaries.each_ref();
+        let mut epochs = Epochs::gather(group, &diaries, &ledger).unwrap();
+        epochs.paths[0].gaps.push(2..3);
+        let is_just = |targets: &[DeviceId], ended_ms, outcome: fn(_) -> Outcome| {
+            let (life, outcome) =
+                (Life { id: 1, made_in: 0, ended_ms }, outcome(Reason::Expired.because("")));
+            super::is_just(&epochs, &diaries, 0, &Intent::Remove(targets.into()), life, &outcome)
+        };
+        assert!(is_just(&ids[2..], 2, Outcome::Partial));
+        assert!(!is_just(&ids[1..3], 2, Outcome::Partial), "it was added before the gap");
+        assert!(!is_just(&ids[2..], 1, Outcome::Partial), "it was added after the removal ended");
+        assert!(!is_just(&ids[2..], 2, Outcome::Refused), "the other must still be removed");
     }
 }
