@@ -354,6 +354,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N39: A restored device made a queued removal a second time](bugs/n39-a-restored-device-repeated-a-removal.md)
 - [N40: A backup from before a forgotten seat was entered called sent messages unsent](bugs/n40-a-backup-called-sent-messages-unsent.md)
 - [N41: A connected device that missed a departure does not learn that its group is forgotten](bugs/n41-a-connected-device-waits-in-a-forgotten-group.md)
+- [N300: A device at the end of a forgotten group's log waits for ever](bugs/n300-a-cursor-at-the-end-of-a-forgotten-group.md)
 - [N42: An expired Welcome is called unreadable if the relay's time lags](bugs/n42-an-expired-welcome-is-called-unreadable.md)
 - [N43: A device that dialled as it expired was told that it had been revoked](bugs/n43-an-expired-device-was-told-it-was-revoked.md)
 - [N45: A device left a relay that had just resumed](bugs/n45-a-device-left-a-relay-that-had-resumed.md)

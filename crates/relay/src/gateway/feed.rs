@@ -111,7 +111,8 @@ impl Feed {
             }
             // Seats may begin or end before this node reaches the cursor, so ask again then.
             _ if next > head => (Progress::Ahead, u64::MAX),
-            Access::None if next == head => (Progress::Ahead, u64::MAX),
+            // Its creator follows a group before it exists.
+            Access::None if head == 0 => (Progress::Ahead, u64::MAX),
             Access::Open if next == head => (Progress::Live, u64::MAX),
             Access::Open => (Progress::Behind, u64::MAX),
             Access::Until(end) if next < end => (Progress::Behind, end),

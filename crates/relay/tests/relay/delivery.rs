@@ -143,6 +143,18 @@ fn a_cursor_ahead_of_this_node_waits_and_is_judged_when_reached() {
 }
 
 #[test]
+fn a_cursor_with_no_seat_is_refused_even_at_the_end_of_a_log_that_never_grows() {
+    let (mut rig, _) = group_of(1);
+    rig.chatter(2, 10);
+    rig.settle();
+    for next in 1..=3 {
+        let forgotten = rig.identity();
+        let id = rig.follow(&forgotten, next, PLENTY);
+        assert_eq!(rig.refusals(id), [(Subject::Follow, Reason::NotAMember)], "from {next}");
+    }
+}
+
+#[test]
 fn a_connected_device_is_told_of_a_new_seat_and_sent_none_of_it_unasked() {
     let (mut rig, members) = group_of(1);
     let id = rig.follow(&members[0], 1, PLENTY);
