@@ -30,17 +30,20 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 const FIRST_PIECE: u8 = 1;
 const LAST_PIECE: u8 = 2;
 
-/// One of the two connections between a pair of nodes.
+/// One of the three connections between a pair of nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     /// The logs, and datagrams that are small and urgent.
     Log,
     /// Snapshots, and datagrams that are large and must not delay the logs.
     Bulk,
+    /// Datagrams that pass between the application's own threads, by way of
+    /// [`DirectLinks`](crate::DirectLinks). The [`Cluster`](crate::Cluster) never sees this lane.
+    Direct,
 }
 
 impl Lane {
-    /// Both lanes.
+    /// Both of the lanes that the cluster uses.
     pub const ALL: [Self; 2] = [Self::Log, Self::Bulk];
 }
 

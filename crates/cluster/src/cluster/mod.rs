@@ -201,8 +201,8 @@ impl Cluster {
             self.context.events.push_back(Event::Received { from: to, bytes });
             return Ok(());
         }
-        let peer = self.context.peers.get_mut(&to).ok_or(SendError::Unreachable)?;
-        peer.outbox(lane).offer(&Item::Datagram(bytes))
+        let peer = self.context.peers.get_mut(&to).filter(|_| lane != Lane::Direct);
+        peer.ok_or(SendError::Unreachable)?.outbox(lane).offer(&Item::Datagram(bytes))
     }
 
     /// How much is waiting to be sent to a peer on a lane, for pacing bulk transfers.

@@ -35,6 +35,10 @@ impl Connection {
         &self.tls
     }
 
+    pub(super) fn socket(&mut self) -> &mut TcpStream {
+        &mut self.socket
+    }
+
     /// Whether the other machine has answered at all.
     pub(super) fn is_connected(&self) -> bool {
         self.socket.peer_addr().is_ok()
@@ -45,6 +49,20 @@ impl Connection {
         let parts = [IoSlice::new(&length), IoSlice::new(frame)];
         let taken = self.tls.writer().write_vectored(&parts)?;
         assert_eq!(taken, length.len() + frame.len(), "the buffer has no limit");
+        self.flush()
+    }
+
+    /// Sends several frames in as few TLS records and writes as will hold them.
+    pub(super) fn send_all(&mut self, frames: &[Bytes]) -> io::Result<()> {
+        let lengths = Vec::from_iter(frames.iter().map(|it| (it.len() as u32).to_le_bytes()));
+        let parts = lengths.iter().zip(frames).flat_map(|(length, frame)| [&length[..], frame]);
+        let parts = Vec::from_iter(parts.map(IoSlice::new));
+        let taken = self.tls.writer().write_vectored(&parts)?;
+        assert_eq!(
+            taken,
+            parts.iter().map(|it| it.len()).sum::<usize>(),
+            "the buffer has no limit"
+        );
         self.flush()
     }
 

@@ -101,7 +101,8 @@ impl Hello {
             other => return Err(Refusal::Version(other)),
         }
         let (from, to) = (input.node()?, input.node()?);
-        let lane = *Lane::ALL.get(usize::from(input.byte()?)).ok_or(Malformed("lane"))?;
+        let lanes = [Lane::Log, Lane::Bulk, Lane::Direct];
+        let lane = *lanes.get(usize::from(input.byte()?)).ok_or(Malformed("lane"))?;
         let (uid, shards) = (input.varint()?, input.short()?);
         let homes = input.varint()?.try_into().map_err(|_| Malformed("checksum"))?;
         let formats = input.text()?;

@@ -5,6 +5,7 @@
 
 mod connection;
 mod dialer;
+mod direct;
 mod disk;
 mod engine;
 mod generation;
@@ -24,6 +25,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
+pub use self::direct::{DirectLinks, DirectSender};
 use self::disk::Disk;
 use self::generation::Generation;
 use self::network::Network;
@@ -199,6 +201,11 @@ impl Driver {
     /// log's engine does when a sync fails.
     pub fn restart_marker(&self) -> Option<&Path> {
         self.disk.restart_marker()
+    }
+
+    /// Has this node keep a [direct lane](crate::Lane::Direct) to each peer. Call it once, on every node.
+    pub fn open_direct_lane(&mut self) -> io::Result<DirectLinks> {
+        DirectLinks::new().inspect(|links| self.network.direct = Some(direct::Handover::new(links)))
     }
 
     /// A handle by which other threads can end a turn.

@@ -1,8 +1,9 @@
-//! The connections to a node's peers: two to each, one for each lane.
+//! The connections to a node's peers: three to each, one for each lane.
 //!
 //! The node with the lower id dials. A connection carries frames once both sides have sent a
 //! [`Hello`] that their certificates bear out. One that falls silent is closed and dialled again.
-//! The bulk lane has no node heartbeats, so empty frames show that it is alive.
+//! The bulk lane has no node heartbeats, so empty frames show that it is alive. The direct lane is
+//! [handed over](super::direct) as soon as it is up.
 //!
 //! Whatever its id, a node also dials the peers that it has no link with, only to introduce its list
 //! of nodes. They close that connection once they have read it.
@@ -18,6 +19,7 @@ use rustix::event::{PollFd, PollFlags};
 
 use super::connection::Connection;
 use super::dialer::Dialer;
+use super::direct::Handover;
 use super::hello::{Hello, Refusal};
 use super::tls::Authenticator;
 use crate::cluster::{Cluster, Frame};
@@ -49,6 +51,8 @@ pub(super) struct Network {
     /// Links that have more to read than one turn allows.
     unread: Vec<Token>,
     dialer: Dialer,
+    /// None unless the application uses the direct lane.
+    pub(super) direct: Option<Handover>,
     /// The latest connection on which each node was offered our list, and when to make the next.
     introductions: BTreeMap<NodeId, Token>,
     introducer: Dialer,
@@ -89,6 +93,7 @@ impl Network {
             routes: BTreeMap::new(),
             unread: Vec::new(),
             dialer: Dialer::new(config, overrides.clone()),
+            direct: None,
             introductions: BTreeMap::new(),
             introducer: Dialer::new(config, overrides),
             next_tend: Instant::now(),
@@ -223,7 +228,24 @@ impl Network {
         tracing::debug!(peer = from.0, ?lane, "connected");
         self.routes.insert((from, lane), token);
         self.dialer.succeeded(from, lane);
+        if lane == Lane::Direct {
+            self.hand_over(from, token);
+        }
         Ok(())
+    }
+
+    fn hand_over(&mut self, peer: NodeId, token: Token) {
+        self.routes.remove(&(peer, Lane::Direct));
+        if let (Some(mut link), Some(direct)) = (self.links.remove(&token), &mut self.direct)
+            && self.poll.registry().deregister(link.connection.socket()).is_ok()
+        {
+            direct.open(peer, link.connection);
+        }
+    }
+
+    fn lacks_link(&self, peer: NodeId, lane: Lane) -> bool {
+        !self.routes.contains_key(&(peer, lane))
+            && (lane != Lane::Direct || self.direct.as_ref().is_some_and(|it| !it.is_open(peer)))
     }
 
     /// Passes on a caller's list of nodes, if its certificate bears out its place there, and hangs up.
@@ -281,8 +303,14 @@ impl Network {
         if !link.up {
             self.dialer.failed(node, lane, why);
         }
+        if lane == Lane::Direct {
+            return;
+        }
         cluster.handle_link(now, node, lane, LinkState::Down);
-        // The bulk lane is probably dead too, and would take longer to show it.
+        // The other lanes are probably dead too, and would take longer to show it.
+        if let Some(direct) = self.direct.as_mut().filter(|_| link.up && lane == Lane::Log) {
+            direct.retain(|peer| peer != node);
+        }
         if let Some(&bulk) = self.routes.get(&(node, Lane::Bulk)).filter(|_| link.up) {
             self.close(bulk, &io::Error::other("the log lane has closed"), cluster, now);
         }
@@ -302,6 +330,9 @@ impl Network {
 
     /// Closes links that are silent, stuck in their handshake, or no longer wanted.
     fn prune(&mut self, cluster: &mut Cluster, now: Instant) {
+        if let Some(direct) = &mut self.direct {
+            direct.retain(|peer| cluster.links().iter().any(|it| it.id == peer));
+        }
         let is_stale = |link: &Link| {
             let wanted =
                 link.route.is_none_or(|(id, _)| cluster.links().iter().any(|it| it.id == id));
@@ -325,8 +356,8 @@ impl Network {
     fn dial(&mut self, cluster: &Cluster, now: Instant) {
         let own = self.hello.from;
         for node in cluster.links().iter().filter(|node| node.id > own) {
-            for lane in Lane::ALL {
-                if !self.routes.contains_key(&(node.id, lane))
+            for lane in [Lane::Log, Lane::Bulk, Lane::Direct] {
+                if self.lacks_link(node.id, lane)
                     && let Some(socket) = self.dialer.poll(node, lane, cluster.link_timeout(), now)
                     && let Err(error) = socket.and_then(|it| self.connect(node, lane, it, now))
                 {

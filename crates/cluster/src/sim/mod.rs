@@ -86,6 +86,12 @@ enum Kind {
 }
 
 impl Input {
+    /// A datagram of the direct lane, with its sender. That is not for the cluster.
+    pub fn direct(&self) -> Option<(NodeId, Bytes)> {
+        let Kind::Frame(from, Lane::Direct, bytes) = &self.0 else { return None };
+        Some((*from, bytes.clone()))
+    }
+
     /// Hands the input over, and runs the cluster's timers as a driver's turn would.
     pub fn give_to(self, cluster: &mut Cluster, now: Instant) {
         match self.0 {
@@ -352,6 +358,15 @@ impl Hardware {
         if self.machine(node).timer.is_none_or(|timer| at < timer) {
             self.machine(node).timer = Some(at);
             self.schedule(at, node, Kind::Timeout);
+        }
+    }
+
+    /// Sends a datagram on the direct lane, which shares the others' pipes and faults.
+    pub fn send_direct(&mut self, from: NodeId, to: NodeId, bytes: Bytes) {
+        if self.machine(from).links.contains(&to) && self.machine(to).links.contains(&from) {
+            let pipe = self.pipes.iter_mut().find(|pipe| pipe.routes.contains(&(from, to)));
+            let leaves = pipe.map_or(self.now, |pipe| pipe.carry(bytes.len(), self.now));
+            self.transmit(from, Frame { to, lane: Lane::Direct, bytes }, leaves);
         }
     }
 
