@@ -1,8 +1,9 @@
 //! The archive's face: it takes the host's calls, and routes events between the parts.
 
 mod blobs;
+mod reads;
 
-use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 
@@ -24,16 +25,16 @@ use crate::{
     model::layout::Spreads,
     model::message::{MAX_REPORTED, Message, Report},
     model::node_list::Node,
-    model::page::{Read, Record},
+    model::page::Record,
     model::snapshot::Snapshot,
     model::stats::{Health, Stats},
     output::{Fault, Output},
     planning::budget::Inventory,
     read::fetch::Fetches,
     read::keeper::RegionCache,
+    read::publication::Changes,
     read::reads::Reads,
     read::refill::Refill,
-    read::walk::{Query, Span},
     replica::arrival::RestartBarrier,
     replica::holder::Holder,
     replica::local_inventory::LocalInventory,
@@ -66,6 +67,7 @@ const LEAST_BLOBS: usize = 4;
 pub struct Archive {
     context: Context,
     next_tick: Duration,
+    changes: Changes,
     reads: Reads,
     fetches: Fetches,
     holder: Holder,
@@ -98,7 +100,8 @@ impl Archive {
             blob_reads: BTreeMap::new(),
             blob_cache: Cache::new(config.blob_cache_bytes).keeping(LEAST_BLOBS),
             next_tick: Duration::ZERO,
-            reads: Reads::new(&config),
+            changes: Changes::default(),
+            reads: Reads::new(config.cache_bytes / 4, 0, 0),
             fetches: Fetches::default(),
             holder: Holder::default(),
             local_inventory: LocalInventory::new(shards),
@@ -121,6 +124,7 @@ impl Archive {
     /// that is gone for good can simply be left out.
     pub fn set_nodes(&mut self, nodes: Vec<Node>) {
         self.context.set_nodes(nodes);
+        self.changes.nodes = true;
     }
 
     /// Gives a node's latest report of its disk. This node's own is among them, and must give its
@@ -189,6 +193,7 @@ impl Archive {
                 self.handle_arrival(shard, node, process);
             }
             Control::Extend { newcomers, staying } => {
+                self.changes.shards.insert(shard);
                 for shard in [shard, shard.annex()] {
                     self.context.shards[shard.index()].extend(&newcomers, &staying);
                     if newcomers.contains(&self.context.me) {
@@ -292,6 +297,7 @@ impl Archive {
         self.local_inventory.restart(shard, &self.context);
         self.keeper.evict(&mut self.context);
         self.refill.restart();
+        self.changes.shards.insert(shard);
         arrivals.into_iter().for_each(|(node, process)| self.handle_arrival(shard, node, process));
     }
 
@@ -299,34 +305,6 @@ impl Archive {
         if self.arrivals.applied(shard, node, process, &mut self.context) {
             self.debts.arrived(shard, &mut self.local_inventory, &mut self.context);
         }
-    }
-
-    /// Reads a stream's records numbered `from` and up, as far as this node has applied them.
-    /// A page holds at most `max_bytes` of data, unless its only record is larger.
-    pub fn read(&mut self, shard: ShardId, stream: Stream, from: u64, max_bytes: usize) -> Read {
-        self.read_through(shard, stream, from..=u64::MAX, max_bytes)
-    }
-
-    /// The same, for a reader that needs no record after these. It may be given some, but none
-    /// is fetched for their sake.
-    pub fn read_through(
-        &mut self,
-        shard: ShardId,
-        stream: Stream,
-        numbers: RangeInclusive<u64>,
-        max_bytes: usize,
-    ) -> Read {
-        let (number, through) = numbers.into_inner();
-        let query = Query { shard, stream, span: Span::From { number, through, max_bytes } };
-        self.reads.start(query, &mut self.fetches, &mut self.context)
-    }
-
-    /// Reads the last record of a stream that is numbered `at_most` or lower, such as the
-    /// checkpoint to start from. The page holds that record or none, and `more` is false. If it
-    /// has expired, `expired_through` is set, though later records may have expired too.
-    pub fn read_last(&mut self, shard: ShardId, stream: Stream, at_most: u64) -> Read {
-        let query = Query { shard, stream, span: Span::Last { at_most } };
-        self.reads.start(query, &mut self.fetches, &mut self.context)
     }
 
     /// Takes a datagram from another node's archive.
@@ -423,6 +401,7 @@ impl Archive {
                 }
                 self.debts.review(&self.local_inventory, context);
             }
+            Outcome::Unreadable(fragment, flaw) => self.unreadable(fragment, flaw),
             Outcome::Assembled { extent, bytes } => self.fetches.assembled(extent, bytes, context),
             Outcome::Encoded { template, fragments } => {
                 self.coordinator.encoded(&template, fragments, context);
@@ -559,22 +538,26 @@ impl Archive {
             self.refill.fetched(&extent, bytes.as_ref(), &mut self.keeper, context);
             self.blob_fetched(&extent, bytes.as_ref());
         } else {
-            return false;
+            // Polling the fetches may have begun some at this node's own disk.
+            return !context.outbox.loopback.is_empty();
         }
         true
     }
 
-    /// Moves the segments that no longer depend on the log into the caches.
+    /// Moves the segments that no longer depend on the log into the caches. It follows every build,
+    /// manifest and expiry, so the reader is told of those here.
     fn retire_stored(&mut self, shard: ShardId) {
         let context = &mut self.context;
         for (id, bytes) in context.shards[shard.index()].take_stored(&mut context.outbox) {
             self.local_inventory.touch(id);
+            self.changes.stored.push(id);
             self.keeper.offer(id, &bytes, context);
             let evicted = context.recent.insert(id, bytes);
             if !evicted.is_empty() {
                 context.outbox.discard(evicted);
             }
         }
+        self.changes.shards.insert(shard.owner());
         context.outbox.push(Output::Stored(shard.owner()));
     }
 }

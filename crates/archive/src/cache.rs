@@ -40,9 +40,18 @@ impl<K: Hash + Eq> Cache<K> {
 
     /// Returns the values that had to go.
     pub(crate) fn insert(&mut self, key: K, value: Bytes) -> Vec<Bytes> {
-        let mut evicted = Vec::new();
         self.bytes += value.len() + ENTRY_OVERHEAD;
-        let mut next = self.entries.put(key, value);
+        let replaced = self.entries.put(key, value);
+        self.evict(replaced)
+    }
+
+    pub(crate) fn resize(&mut self, limit: usize) {
+        self.limit = limit;
+        self.evict(None);
+    }
+
+    fn evict(&mut self, mut next: Option<Bytes>) -> Vec<Bytes> {
+        let mut evicted = Vec::new();
         loop {
             if let Some(value) = next {
                 self.bytes -= value.len() + ENTRY_OVERHEAD;

@@ -13,7 +13,8 @@ pub struct Config {
     pub seal_age: Duration,
     /// Memory for the segments stored most recently, over all shards.
     pub recent_bytes: usize,
-    /// Memory for runs and index pages that were fetched, over all shards.
+    /// Memory for runs and index pages that were fetched, over all shards. The reader has three
+    /// quarters of this, and uses up to two of those to read ahead.
     pub cache_bytes: usize,
     /// Memory for the blobs that were read last.
     pub blob_cache_bytes: usize,

@@ -164,7 +164,7 @@ impl Context {
     pub(crate) fn segment(&self, id: SegmentId) -> Option<(Content, &Bytes)> {
         match self.shards[id.shard.index()].unstored().get(&id.number) {
             Some(segment) => Some((segment.content, &segment.bytes)),
-            None => Some((self.manifest(id)?.content, self.recent.peek(&id)?)),
+            None => self.recent.peek(&id).and_then(|it| Some((self.manifest(id)?.content, it))),
         }
     }
 }

@@ -80,6 +80,8 @@ pub(crate) enum Outcome {
         datagram: Option<Bytes>,
         unreadable: Option<(Fragment, Flaw)>,
     },
+    /// Not a job's: a [`Reader`](crate::Reader) reports this.
+    Unreadable(Fragment, Flaw),
     Assembled {
         extent: Extent,
         bytes: Option<Bytes>,

@@ -23,6 +23,7 @@
 //!
 //! [`Archive`] does no I/O, reads no clock, and is deterministic. Whatever is slow leaves it as a
 //! [`Job`], to be run against a [`Disk`] on any thread. Its documentation has the calling contract.
+//! A [`Reader`] is a second such core, which reads sealed history for devices on another thread.
 
 mod archive;
 mod cache;
@@ -39,6 +40,7 @@ mod output;
 mod planning;
 mod rate_limiter;
 mod read;
+mod reader;
 mod replica;
 mod shard;
 mod transfer;
@@ -66,4 +68,6 @@ pub use output::{Fault, Output};
 pub use planning::budget::{Inventory, space_to_fit};
 pub use planning::forecast::{Forecast, Obstacle};
 pub use planning::redundancy::fragments_needed;
+pub use read::{prepared::PreparedRead, publication::Publication, reads::ReadHint};
+pub use reader::{Reader, ReaderOutput};
 pub use replica::share::Share;

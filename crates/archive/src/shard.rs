@@ -93,6 +93,12 @@ impl Shard {
         &self.built
     }
 
+    /// A copy without the tails, which shares all that is large.
+    pub(crate) fn sealed_part(&self) -> Self {
+        let (catalog, index) = (self.catalog.clone(), self.index.clone());
+        Self { catalog, index, built: self.built.clone(), ..Self::new(self.id) }
+    }
+
     pub(crate) fn first_unbuilt(&self) -> u64 {
         self.sealed.front().map_or(self.catalog.retained().end, |sealed| sealed.number)
     }

@@ -7,6 +7,8 @@ use bytes::Bytes;
 
 use crate::{model::format, model::page::Record};
 
+const CACHE_LINE: usize = 64;
+
 pub(crate) fn write(out: &mut Vec<u8>, records: &[Record]) {
     let (mut number, mut time_ms) = (0, 0u64);
     for record in records {
@@ -19,6 +21,9 @@ pub(crate) fn write(out: &mut Vec<u8>, records: &[Record]) {
 
 /// The records of a run whose checksum has been verified.
 pub(crate) fn read(run: &Bytes) -> impl Iterator<Item = Record> {
+    // Each header gives the place of the next, so a cold run would cost one cache miss after another.
+    // These loads are independent, and the processor overlaps them.
+    std::hint::black_box(run.iter().step_by(CACHE_LINE).fold(0, |sum, byte| sum ^ byte));
     let mut rest = &run[..];
     let (mut number, mut time_ms) = (0u64, 0u64);
     std::iter::from_fn(move || {

@@ -105,3 +105,17 @@ pub struct Stats {
     /// Counter: layouts that this node, as leader, gave up because too few nodes synced.
     pub replans: u64,
 }
+
+impl Stats {
+    /// Adds the figures of the archive's [`Reader`](crate::Reader).
+    pub fn add_reader(&mut self, reader: &Self) {
+        self.cache_bytes += reader.cache_bytes;
+        self.pending_reads += reader.pending_reads;
+        self.reads_ready += reader.reads_ready;
+        self.reads_waited += reader.reads_waited;
+        self.reads_failed += reader.reads_failed;
+        self.fetches_kept += reader.fetches_kept;
+        self.fetches_direct += reader.fetches_direct;
+        self.fetches_decoded += reader.fetches_decoded;
+    }
+}

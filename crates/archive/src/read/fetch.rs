@@ -51,6 +51,8 @@ pub(crate) struct Fetches {
     turn: usize,
     admitted: usize,
     admitted_bytes: usize,
+    /// Those, and the queued ones'.
+    wanted_bytes: usize,
     /// For each transfer: its fetch, band and position.
     transfers: BTreeMap<u64, (Extent, usize, u16)>,
     resting: BTreeMap<Extent, Duration>,
@@ -60,7 +62,7 @@ pub(crate) struct Fetches {
 /// What a fetch is part of.
 #[derive(Clone, Copy)]
 pub(crate) enum Operation {
-    /// A read that needs only a few.
+    /// A read that is urgent, or needs only a few.
     Short,
     Long,
 }
@@ -96,8 +98,18 @@ impl Fetches {
     pub(crate) fn want(&mut self, extent: Extent, operation: Operation) {
         self.fetches.entry(extent).or_insert_with(|| {
             self.queued[operation as usize].push_back(extent);
+            self.wanted_bytes += extent.length as usize;
             Fetch::default()
         });
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.fetches.is_empty()
+    }
+
+    /// Whether a fetch that nobody waits for would leave half the room to those that somebody does.
+    pub(crate) fn has_spare_room(&self, context: &Context) -> bool {
+        self.fetches.len() < AT_ONCE / 2 && self.wanted_bytes < context.config.fetch_bytes / 2
     }
 
     /// A fetch that has ended, with its bytes if it succeeded. Also starts those that may.
@@ -115,6 +127,7 @@ impl Fetches {
         }
         let (extent, bytes) = self.ended.pop_front()?;
         self.fetches.remove(&extent);
+        self.wanted_bytes -= extent.length as usize;
         self.admitted -= 1;
         self.admitted_bytes -= extent.length as usize;
         Some((extent, bytes))

@@ -1,25 +1,38 @@
 //! Reads that wait for fetches, and the cache of what was fetched.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 
 use crate::{
     cache::Cache,
-    config::Config,
     context::Context,
     model::ids::Extent,
     model::page::{Page, Read, Ticket, Unavailable},
     output::Output,
+    read::ahead::ReadAhead,
     read::fetch::{Fetches, Operation},
+    read::plan::{Use, plan},
     read::walk::{self, Query},
 };
 
 /// A read that needs no more fetches than this is a short one.
 const FEW: usize = 8;
 
+/// How a [`Reader`](crate::Reader) should go about a read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadHint {
+    /// How much more will probably be asked for after this page. It is fetched if there is room.
+    pub ahead_bytes: usize,
+    /// Whether its fetches should not queue behind those of backlogs.
+    pub is_urgent: bool,
+}
+
 pub(crate) struct Reads {
     cache: Cache<Extent>,
+    ahead: ReadAhead,
+    /// For those two together.
+    limit_bytes: usize,
     next_ticket: u64,
     pending: BTreeMap<Ticket, Pending>,
     waiters: BTreeMap<Extent, Vec<Ticket>>,
@@ -27,6 +40,8 @@ pub(crate) struct Reads {
 
 struct Pending {
     query: Query,
+    /// With a hint, the read waits for a full page. Without, it ends with any records at hand.
+    hint: Option<ReadHint>,
     /// All that the read has used or been brought, so that no eviction can set it back.
     pinned: BTreeMap<Extent, Bytes>,
     awaited: usize,
@@ -34,17 +49,27 @@ struct Pending {
 }
 
 impl Reads {
-    pub(crate) fn new(config: &Config) -> Self {
+    pub(crate) fn new(cache_bytes: usize, ahead_bytes: usize, first_ticket: u64) -> Self {
         Self {
-            cache: Cache::new(config.cache_bytes),
-            next_ticket: 0,
+            cache: Cache::new(cache_bytes),
+            ahead: ReadAhead::new(ahead_bytes),
+            limit_bytes: cache_bytes,
+            next_ticket: first_ticket,
             pending: BTreeMap::new(),
             waiters: BTreeMap::new(),
         }
     }
 
     pub(crate) fn cache_bytes(&self) -> usize {
-        self.cache.bytes()
+        self.cache.bytes() + self.ahead.bytes()
+    }
+
+    pub(crate) fn has_read_ahead(&self) -> bool {
+        self.ahead.bytes() > 0
+    }
+
+    pub(crate) fn tick(&mut self, now: Duration) {
+        self.ahead.tick(now);
     }
 
     pub(crate) fn pending_count(&self) -> u64 {
@@ -54,11 +79,13 @@ impl Reads {
     pub(crate) fn start(
         &mut self,
         query: Query,
+        hint: Option<ReadHint>,
         fetches: &mut Fetches,
         context: &mut Context,
     ) -> Read {
-        let mut read = Pending { query, pinned: BTreeMap::new(), awaited: 0, failed: Vec::new() };
-        match self.walk(&mut read, context) {
+        let mut read =
+            Pending { query, hint, pinned: BTreeMap::new(), awaited: 0, failed: Vec::new() };
+        match self.attempt(&mut read, fetches, context) {
             Ok(page) => {
                 context.stats.reads_ready += 1;
                 Read::Ready(page)
@@ -80,6 +107,7 @@ impl Reads {
         fetches: &mut Fetches,
         context: &mut Context,
     ) {
+        self.ahead.fetched(&extent, &bytes);
         let Some(tickets) = self.waiters.remove(&extent) else { return };
         if let Some(bytes) = &bytes {
             self.cache.insert(extent, bytes.clone());
@@ -99,7 +127,7 @@ impl Reads {
 
     fn resume(&mut self, ticket: Ticket, fetches: &mut Fetches, context: &mut Context) {
         let mut read = self.pending.remove(&ticket).expect("it was waiting");
-        let result = match self.walk(&mut read, context) {
+        let result = match self.attempt(&mut read, fetches, context) {
             Ok(page) => Ok(page),
             Err(needs) if read.failed.contains(&needs[0]) => {
                 context.stats.reads_failed += 1;
@@ -110,13 +138,76 @@ impl Reads {
         context.outbox.push(Output::Read { ticket, result });
     }
 
+    fn attempt(
+        &mut self,
+        read: &mut Pending,
+        fetches: &mut Fetches,
+        context: &Context,
+    ) -> Result<Page, Vec<Extent>> {
+        if let Some(hint) = read.hint.filter(|_| read.failed.is_empty()) {
+            let (needs, later) = self.gather(read, hint, context);
+            // These are asked for here, so as to come before the later ones.
+            needs.iter().for_each(|extent| fetches.want(*extent, read.operation(needs.len())));
+            for extent in later {
+                if !(fetches.has_spare_room(context) && self.ahead.reserve(extent, context.now)) {
+                    break;
+                }
+                fetches.want(extent, Operation::Long);
+            }
+            self.cache.resize(self.limit_bytes - self.ahead.bytes());
+            if !needs.is_empty() {
+                return Err(needs);
+            }
+        }
+        self.walk(read, context)
+    }
+
+    /// Pins what is at hand of a page. Returns what the page lacks, and what could be read ahead.
+    fn gather(
+        &mut self,
+        read: &mut Pending,
+        hint: ReadHint,
+        context: &Context,
+    ) -> (Vec<Extent>, Vec<Extent>) {
+        let (mut needs, mut later) = (Vec::new(), Vec::new());
+        let ahead_bytes = hint.ahead_bytes.min(self.ahead.window_bytes());
+        let shard = &context.shards[read.query.shard.index()];
+        plan(&read.query, shard, ahead_bytes, &mut |extent, Use { is_needed, is_ahead }| {
+            if let Some(bytes) = in_memory(&extent, context) {
+                return Some(bytes);
+            }
+            let held = match is_ahead {
+                true => self.ahead.touch(&extent, context.now),
+                false => self
+                    .ahead
+                    .take(&extent)
+                    .inspect(|it| drop(self.cache.insert(extent, it.clone())))
+                    .map(Some),
+            };
+            let should_hold = is_ahead && ahead_bytes > 0 && held.is_none();
+            let found = held
+                .flatten()
+                .or_else(|| read.pinned.get(&extent).or_else(|| self.cache.get(&extent)).cloned());
+            match &found {
+                Some(bytes) if is_needed => {
+                    if should_hold && self.ahead.reserve(extent, context.now) {
+                        self.ahead.fetched(&extent, &found);
+                    }
+                    read.pinned.insert(extent, bytes.clone());
+                }
+                None if is_needed => needs.push(extent),
+                None if should_hold => later.push(extent),
+                _ => {}
+            }
+            found
+        });
+        (needs, later)
+    }
+
     fn walk(&mut self, read: &mut Pending, context: &Context) -> Result<Page, Vec<Extent>> {
         let mut used = Vec::new();
         let mut load = |extent: &Extent| {
-            if let Some((_, segment)) = context.segment(extent.segment) {
-                return segment.get(extent.range()).map(|bytes| segment.slice_ref(bytes));
-            }
-            read.pinned.get(extent).cloned().or_else(|| {
+            read.pinned.get(extent).cloned().or_else(|| in_memory(extent, context)).or_else(|| {
                 let bytes = self.cache.get(extent)?;
                 used.push((*extent, bytes.clone()));
                 Some(bytes.clone())
@@ -134,11 +225,23 @@ impl Reads {
         fetches: &mut Fetches,
     ) {
         read.awaited = needs.len();
-        let operation = if needs.len() <= FEW { Operation::Short } else { Operation::Long };
+        let operation = read.operation(needs.len());
         self.pending.insert(ticket, read);
         for extent in needs {
             self.waiters.entry(extent).or_default().push(ticket);
             fetches.want(extent, operation);
         }
     }
+}
+
+impl Pending {
+    fn operation(&self, fetches: usize) -> Operation {
+        let is_urgent = self.hint.is_some_and(|hint| hint.is_urgent);
+        if is_urgent || fetches <= FEW { Operation::Short } else { Operation::Long }
+    }
+}
+
+fn in_memory(extent: &Extent, context: &Context) -> Option<Bytes> {
+    let (_, segment) = context.segment(extent.segment)?;
+    segment.get(extent.range()).map(|bytes| segment.slice_ref(bytes))
 }

@@ -223,7 +223,7 @@ impl Run {
         self.collect();
         self.pending.retain(|(question, _)| question.node != node);
         let Some(process) = self.world.cluster.running.get(&node) else { return };
-        let stats: Stats = process.archive.stats();
+        let stats: Stats = process.stats();
         self.count("reads from memory", stats.reads_ready);
         self.count("reads that waited", stats.reads_waited);
         self.count("reads unavailable", stats.reads_failed);

@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use hawser_archive::{
-    Archive, BlobName, Config, Disk, Done, Fault, Job, Node, NodeId, Output, Page, Record, Role,
-    ShardId, Snapshot, Stream, Ticket, Unavailable,
+    Archive, BlobName, Config, Disk, Done, Fault, Job, Node, NodeId, Output, Page, Read, ReadHint,
+    Reader, ReaderOutput, Record, Role, ShardId, Snapshot, Stats, Stream, Ticket, Unavailable,
 };
 
 #[derive(Clone)]
@@ -37,16 +37,45 @@ impl Log {
     }
 }
 
+/// With the `applied` that its records are as of, and that of when it was given.
+type Answer = ([Vec<u64>; 2], Result<Page, Unavailable>);
+
 pub(crate) struct Process {
     pub archive: Archive,
+    reader: Reader,
+    /// What had been applied when each of the reader's pending reads was prepared.
+    prepared: BTreeMap<Ticket, Vec<u64>>,
     /// For each shard, how many entries it has applied.
     pub applied: Vec<u64>,
-    /// Each with the `applied` of when it was given.
-    pub answers: BTreeMap<Ticket, (Vec<u64>, Result<Page, Unavailable>)>,
+    pub answers: BTreeMap<Ticket, Answer>,
     pub blobs_read: BTreeMap<BlobName, Result<Bytes, Unavailable>>,
     pub paused_until: Duration,
     captured: Vec<VecDeque<(u64, Snapshot)>>,
     serial: u64,
+}
+
+impl Process {
+    pub(crate) fn stats(&self) -> Stats {
+        let mut stats = self.archive.stats();
+        stats.add_reader(&self.reader.stats());
+        stats
+    }
+
+    /// Reads as a relay does for a device.
+    pub(crate) fn read_by_reader(
+        &mut self,
+        (shard, stream): (ShardId, Stream),
+        from: u64,
+        max_bytes: usize,
+        hint: ReadHint,
+    ) -> Read {
+        let prepared = self.archive.prepare_read(shard, stream, from..=u64::MAX, max_bytes);
+        let read = self.reader.read(prepared, hint);
+        if let Read::Pending(ticket) = read {
+            self.prepared.insert(ticket, self.applied.clone());
+        }
+        read
+    }
 }
 
 enum Event {
@@ -56,6 +85,8 @@ enum Event {
     Datagram(NodeId, Bytes),
     Run(Job),
     Done(Done),
+    ReaderDatagram(NodeId, Bytes),
+    ReaderRun(Job),
     Commit(ShardId, Bytes),
 }
 
@@ -130,6 +161,8 @@ impl<D: Disk> Cluster<D> {
         self.serial += 1;
         let process = Process {
             archive,
+            reader: Reader::new(self.config.clone(), node, shards as u16, self.serial << 20),
+            prepared: BTreeMap::new(),
             applied: vec![0; shards],
             answers: BTreeMap::new(),
             blobs_read: BTreeMap::new(),
@@ -206,6 +239,7 @@ impl<D: Disk> Cluster<D> {
             Event::Tick => {
                 let now = self.now;
                 self.archive(node).tick(now);
+                self.process(node).reader.tick(now);
                 let wait = (self.archive(node).deadline() - now).as_millis() as u64;
                 self.schedule(node, wait..wait + 3, Event::Tick);
             }
@@ -231,6 +265,13 @@ impl<D: Disk> Cluster<D> {
                 self.schedule(node, 0..3, Event::Done(done));
             }
             Event::Done(done) => self.archive(node).handle_done(done),
+            Event::ReaderDatagram(from, datagram) => {
+                self.process(node).reader.handle_datagram(from, datagram).unwrap();
+            }
+            Event::ReaderRun(job) => {
+                let done = job.run(&self.disks[&node]);
+                self.process(node).reader.handle_done(done);
+            }
             Event::Commit(shard, entry) => drop(self.commit(shard, Entry::Control(entry))),
         }
         self.drain(node);
@@ -293,29 +334,14 @@ impl<D: Disk> Cluster<D> {
                         self.schedule(node, 70..slowest, Event::Commit(shard, entry.clone()));
                     }
                 }
-                Output::Send { to, datagram } => {
-                    assert!(to != node && datagram.len() <= Archive::MAX_DATAGRAM);
-                    let far = region(to) != region(node);
-                    self.sent_bytes += datagram.len() as u64;
-                    for _ in 0..if self.deaf.contains(&to) { 0 } else { self.arrivals() } {
-                        let delay_ms = if far { 35..76 } else { 0..2 };
-                        let queued_ms = self.links.get_mut(&to).map_or(0, |(rate, idle)| {
-                            let takes =
-                                Duration::from_micros(datagram.len() as u64 * 1_000_000 / *rate);
-                            *idle = self.now.max(*idle) + takes;
-                            (*idle - self.now).as_millis() as u64
-                        });
-                        let delay_ms = delay_ms.start + queued_ms..delay_ms.end + queued_ms;
-                        self.schedule(to, delay_ms, Event::Datagram(node, datagram.clone()));
-                    }
-                }
+                Output::Send { to, datagram } => self.send(node, to, &datagram, Event::Datagram),
                 Output::Job(job) => {
                     let slowest = if job.is_urgent() { 2 } else { 40 };
                     self.schedule(node, 0..slowest, Event::Run(job));
                 }
                 Output::Read { ticket, result } => {
                     let process = self.process(node);
-                    let answer = (process.applied.clone(), result);
+                    let answer = ([process.applied.clone(), process.applied.clone()], result);
                     assert!(process.answers.insert(ticket, answer).is_none(), "answered twice");
                 }
                 Output::BlobRead { name, result } => {
@@ -325,6 +351,48 @@ impl<D: Disk> Cluster<D> {
                 Output::Stored(shard) => self.trim(node, shard),
                 Output::Fault(fault) => self.faults.push(fault),
             }
+        }
+        self.drain_reader(node);
+    }
+
+    fn drain_reader(&mut self, node: NodeId) {
+        let Process { archive, reader, .. } = self.process(node);
+        archive.poll_publication().into_iter().for_each(|it| reader.handle_publication(it));
+        while let Some(output) = self.process(node).reader.poll() {
+            match output {
+                ReaderOutput::Send(to, datagram) => {
+                    self.send(node, to, &datagram, Event::ReaderDatagram)
+                }
+                ReaderOutput::Job(job) => self.schedule(node, 0..4, Event::ReaderRun(job)),
+                ReaderOutput::Read(ticket, result) => {
+                    let process = self.process(node);
+                    let prepared = process.prepared.remove(&ticket).expect("answered twice");
+                    process.answers.insert(ticket, ([prepared, process.applied.clone()], result));
+                }
+                ReaderOutput::Report(done) => self.schedule(node, 0..3, Event::Done(done)),
+            }
+        }
+    }
+
+    fn send(
+        &mut self,
+        node: NodeId,
+        to: NodeId,
+        datagram: &Bytes,
+        event: fn(NodeId, Bytes) -> Event,
+    ) {
+        assert!(to != node && datagram.len() <= Archive::MAX_DATAGRAM);
+        let far = region(to) != region(node);
+        self.sent_bytes += datagram.len() as u64;
+        for _ in 0..if self.deaf.contains(&to) { 0 } else { self.arrivals() } {
+            let delay_ms = if far { 35..76 } else { 0..2 };
+            let queued_ms = self.links.get_mut(&to).map_or(0, |(rate, idle)| {
+                let takes = Duration::from_micros(datagram.len() as u64 * 1_000_000 / *rate);
+                *idle = self.now.max(*idle) + takes;
+                (*idle - self.now).as_millis() as u64
+            });
+            let delay_ms = delay_ms.start + queued_ms..delay_ms.end + queued_ms;
+            self.schedule(to, delay_ms, event(node, datagram.clone()));
         }
     }
 }

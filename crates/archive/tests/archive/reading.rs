@@ -164,3 +164,69 @@ fn nothing_is_fetched_beyond_the_last_record_that_is_needed() {
     assert_eq!(world.collect(&from_start(0), ticket).unwrap().unwrap().records.len(), 5);
     assert_eq!(world.total(fetches), 5 + 1, "their runs, and the index page");
 }
+
+/// Reads stream 0 in pages of about five runs, a second apart. Returns how many had to wait.
+fn waits_of_a_slow_reader(world: &mut World, mut between: impl FnMut(&mut World)) -> usize {
+    let (mut number, mut waits) = (0, 0);
+    loop {
+        let question = Question { ask: Ask::From { number, max_bytes: 60_000 }, ..from_start(0) };
+        let read = world.ask(&question);
+        world.cluster.run_for(seconds(1));
+        let page = match read {
+            Read::Ready(page) => page,
+            Read::Pending(ticket) => {
+                waits += 1;
+                world.collect(&question, ticket).unwrap().unwrap()
+            }
+        };
+        match page.records.last() {
+            Some(last) if page.more => number = last.number + 1,
+            _ => return waits,
+        }
+        between(world);
+    }
+}
+
+#[test]
+fn only_the_first_page_waits_if_the_rest_are_read_ahead_though_others_flush_the_cache() {
+    let waits = |ahead_bytes| {
+        let mut world = World::new(5, 1, Config { cache_bytes: 4 << 20, ..uncached() }, 14);
+        world.fill(60);
+        world.append(SHARD, &[(stream(100), 60_000); 100]);
+        world.store_all();
+        world.hint.ahead_bytes = ahead_bytes;
+        let flood =
+            Question { ask: Ask::From { number: 0, max_bytes: 8 << 20 }, ..from_start(100) };
+        waits_of_a_slow_reader(&mut world, |world| drop(world.answer(&flood)))
+    };
+    assert!(waits(0) > 10, "the control");
+    assert_eq!(waits(200_000), 1);
+}
+
+#[test]
+fn an_urgent_read_does_not_wait_for_a_backlog() {
+    let mut world = World::new(5, 1, Config { fetch_bytes: 1, ..uncached() }, 15);
+    world.fill(12);
+    (0..6).for_each(|n| drop(world.ask(&from_start(n))));
+    world.hint.is_urgent = true;
+    assert!(!world.answer(&from_start(6)).unwrap().more);
+    assert!(world.total(fetches) < 30, "{}", world.total(fetches));
+}
+
+#[test]
+fn a_reader_gives_no_record_that_was_applied_after_the_read_was_prepared() {
+    let mut world = World::new(5, 1, uncached(), 16);
+    world.fill(5);
+    world.append(SHARD, &[(stream(0), 10)]);
+    world.cluster.run_for(seconds(1) / 5);
+    let count = world.history.streams[&(SHARD, stream(0))].len();
+    world.cluster.deaf = vec![NodeId(0)];
+    let Read::Pending(ticket) = world.ask(&from_start(0)) else { panic!("nothing is cached") };
+    world.chatter(SHARD, 250);
+    world.cluster.run_for(seconds(1) / 2);
+    assert!(world.collect(&from_start(0), ticket).is_none());
+    assert_eq!(world.cluster.archive(NodeId(0)).stats().segments, 6);
+    world.cluster.deaf.clear();
+    world.cluster.run_for(seconds(5));
+    assert_eq!(world.collect(&from_start(0), ticket).unwrap().unwrap().records.len(), count);
+}

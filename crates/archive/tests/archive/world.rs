@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use hawser_archive::{
-    Config, Durability, Health, NodeId, Page, Read, Record, Role, ShardId, SimDisk, Stats, Stream,
-    Ticket, Unavailable,
+    Config, Durability, Health, NodeId, Page, Read, ReadHint, Record, Role, ShardId, SimDisk,
+    Stats, Stream, Ticket, Unavailable,
 };
 
 use crate::cluster::{Cluster, Entry};
@@ -58,17 +58,21 @@ pub(crate) struct History {
 
 impl History {
     /// Panics unless this is a right answer from a node that has applied so much of each log.
-    fn check(&self, question: &Question, applied: &[u64], page: &Page) {
-        let applied = applied[usize::from(question.shard.0)];
+    /// What has expired by the second count, when the answer was given, may be left out.
+    fn check(&self, question: &Question, applied: [&[u64]; 2], page: &Page) {
+        let [applied, answered] = applied.map(|it| it[usize::from(question.shard.0)]);
         let all = self.streams.get(&(question.shard, question.stream)).into_iter().flatten();
         let all: Vec<_> = all.filter(|(index, _)| *index < applied).map(|(_, it)| it).collect();
-        let expiries = self.expiries.iter().filter(|it| it.0 == question.shard && it.1 < applied);
-        let before = expiries.map(|it| it.2).max().unwrap_or(0);
+        let [before, latest] = [applied, answered].map(|applied| {
+            let expiries =
+                self.expiries.iter().filter(|it| it.0 == question.shard && it.1 < applied);
+            expiries.map(|it| it.2).max().unwrap_or(0)
+        });
 
         let (gone, kept) =
             all.split_at(all.partition_point(|it| Some(it.number) <= page.expired_through));
         assert_eq!(gone.last().map(|it| it.number), page.expired_through, "{question:?}");
-        assert!(gone.iter().all(|it| it.time_ms < before), "expired early: {question:?}");
+        assert!(gone.iter().all(|it| it.time_ms < latest), "expired early: {question:?}");
         assert!(page.records.iter().all(|it| it.time_ms + HOUR_MS >= before), "kept too long");
         match question.ask {
             Ask::From { number, max_bytes } => {
@@ -97,6 +101,7 @@ pub(crate) struct World {
     pub history: History,
     /// The log's time.
     pub time_ms: u64,
+    pub hint: ReadHint,
 }
 
 impl World {
@@ -106,7 +111,8 @@ impl World {
         (0..nodes).for_each(|id| cluster.start(NodeId(id)));
         cluster.elect();
         cluster.run_for(seconds(1));
-        Self { cluster, history: History::default(), time_ms: 20_000 * DAY_MS }
+        let hint = ReadHint { ahead_bytes: 100_000, is_urgent: false };
+        Self { cluster, history: History::default(), time_ms: 20_000 * DAY_MS, hint }
     }
 
     /// Commits one entry with a record of random bytes for each stream and length.
@@ -179,7 +185,7 @@ impl World {
 
     /// A figure summed over the running nodes.
     pub(crate) fn total(&self, figure: impl Fn(&Stats) -> u64) -> u64 {
-        self.cluster.running.values().map(|process| figure(&process.archive.stats())).sum()
+        self.cluster.running.values().map(|process| figure(&process.stats())).sum()
     }
 
     pub(crate) fn disk_bytes(&self, kind: Durability) -> u64 {
@@ -230,18 +236,21 @@ impl World {
         roles.filter(|(_, role)| **role != Role::Joining).map(|(id, _)| *id).collect()
     }
 
-    /// Begins a read. A page that is ready is checked.
+    /// Begins a read. A page that is ready is checked. Nodes with even ids use their readers.
     pub(crate) fn ask(&mut self, question: &Question) -> Read {
         let Question { node, shard, stream, ask } = *question;
         let process = self.cluster.process(node);
         let read = match ask {
+            Ask::From { number, max_bytes } if node.0 % 2 == 0 => {
+                process.read_by_reader((shard, stream), number, max_bytes, self.hint)
+            }
             Ask::From { number, max_bytes } => {
                 process.archive.read(shard, stream, number, max_bytes)
             }
             Ask::Last { at_most } => process.archive.read_last(shard, stream, at_most),
         };
         if let Read::Ready(page) = &read {
-            self.history.check(question, &process.applied, page);
+            self.history.check(question, [&process.applied[..]; 2], page);
         }
         read
     }
@@ -253,7 +262,7 @@ impl World {
         ticket: Ticket,
     ) -> Option<Result<Page, Unavailable>> {
         let (applied, result) = self.cluster.process(question.node).answers.remove(&ticket)?;
-        Some(result.inspect(|page| self.history.check(question, &applied, page)))
+        Some(result.inspect(|page| self.history.check(question, [&applied[0], &applied[1]], page)))
     }
 
     pub(crate) fn answer(&mut self, question: &Question) -> Result<Page, Unavailable> {
@@ -296,7 +305,7 @@ impl World {
         let mut cluster = Cluster::new(uncached(), disks, old.logs.len() as u16, old.rng.u64(..));
         (cluster.logs, cluster.roles) = (old.logs.clone(), old.roles.clone());
         survivors.iter().for_each(|&node| cluster.start(node));
-        Self { cluster, history: self.history.clone(), time_ms: self.time_ms }
+        Self { cluster, history: self.history.clone(), time_ms: self.time_ms, hint: self.hint }
     }
 
     /// Checks that everything outlives a random largest minority that includes `lost`.
