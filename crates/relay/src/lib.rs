@@ -1,12 +1,13 @@
-//! A Hawser relay node, in three layers.
+//! A Hawser relay node, in four parts.
 //!
-//! | Layer | What it does | I/O |
+//! | Part | What it does | I/O |
 //! |---|---|---|
 //! | [`node`] | Wires the cluster, the sequencer and the archive together | none |
 //! | [`gateway`] | Holds devices' sessions, and feeds them records | none |
-//! | [`Relay`] | Runs a node and its gateways on threads, sockets and a disk | all |
+//! | [`history`] | Reads sealed history for the gateways | none |
+//! | [`Relay`] | Runs those on threads, sockets and a disk | all |
 //!
-//! The first two speak only through [`link`], and run unchanged in a simulator, as does the
+//! The first two speak only through [`link`], and all three run unchanged in a simulator, as does the
 //! [`round`] in which requests take turns at a node. [`flow`] is the
 //! congestion control for the node's network link. [`federation`]
 //! makes the keys and files that nodes start from, and [`Config`] reads them. [`admin`] is how
@@ -26,6 +27,7 @@ mod founding;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 pub mod gateway;
+pub mod history;
 pub mod latency;
 mod learned_nodes;
 pub mod link;

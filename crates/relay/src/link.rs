@@ -2,7 +2,7 @@
 //!
 //! Each direction must keep its order and lose nothing. Order is what makes delivery gap-free: a
 //! [`Position`] is true at its place among the [`Publication`]s, so every record from its `head`
-//! on is still to come.
+//! on is still to come. Only pages and ranges of [history](crate::history) may come late.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
+
+/// The most that a [`Page`] holds, unless its only record is larger.
+pub const PAGE_BYTES: usize = 128 << 10;
 
 /// One connection to one of a node's gateways. A running node does not use an id twice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -71,6 +74,8 @@ pub enum Command {
         group: GroupId,
         /// The first record wanted, which has been published.
         from: u64,
+        /// How much a device has credit for after this page, which is worth reading ahead.
+        ahead_bytes: usize,
     },
     /// The answer to an [`Update::PresenceQuery`].
     Present {

@@ -16,8 +16,8 @@ use crate::state::Span;
 
 /// A [`ReadRange`] that its sender is entitled to.
 ///
-/// Do not keep one while history is being read. The device may be removed meanwhile, so
-/// [check](Self::check) the request again just before [answering](Self::answer).
+/// The device may be removed while history is being read, so [answer](Self::answer) only from
+/// records that had been applied when the request was [checked](Self::check).
 #[derive(Debug)]
 pub struct RangeRead {
     request: ReadRange,

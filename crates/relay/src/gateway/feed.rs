@@ -13,7 +13,7 @@ use hawser_protocol::limits::LEAST_RECORD_BYTES;
 use hawser_protocol::wire::{Follow, Gap, Head, Reason, Subject};
 use hawser_protocol::{About, GroupId};
 
-use super::pages::{Pages, Place};
+use super::pages::{Demand, Pages, Place};
 use super::session::{Progress, Session, Subscription};
 use super::stats::Stats;
 use crate::link::{Access, Position, Publication};
@@ -159,8 +159,11 @@ impl Feed {
             let place = (group, subscription.next);
             if self.pages.get(place).is_empty() {
                 subscription.progress = Progress::Reading;
+                let records =
+                    self.channels[&group].head.min(subscription.end).saturating_sub(place.1);
                 session.reading += 1;
-                self.pages.want(place, session.id);
+                let demand = Demand { records, credit_bytes: session.credit_bytes() };
+                self.pages.want(place, session.id, demand);
             } else {
                 let head = self.channels[&group].head;
                 let fits = queue(session, place, self.pages.get(place), head, stats);

@@ -246,9 +246,9 @@ impl Gateway {
     /// The same, with a charge if a device asked for it. Keep that until the node has taken it.
     pub fn poll_charged(&mut self, now: Now) -> Option<(Command, Option<Charge>)> {
         self.commands.pop_front().or_else(|| {
-            let (group, from) = self.feed.pages.poll_read(now.instant)?;
+            let ((group, from), ahead_bytes) = self.feed.pages.poll_read(now.instant)?;
             self.stats.reads += 1;
-            Some((Command::Read { gateway: self.settings.index, group, from }, None))
+            Some((Command::Read { gateway: self.settings.index, group, from, ahead_bytes }, None))
         })
     }
 

@@ -1,26 +1,46 @@
 //! Reads of history, shared between the sessions that are catching up.
 //!
-//! Sessions that want the same record wait on one read. Reads start in the order in which they
-//! were first wanted, a bounded number at a time, and their pages are kept briefly for those who
-//! come after. Losing any of this costs only another read.
+//! Sessions that want the same record wait on one read. The bytes being read are bounded. Beyond
+//! that, the reads that end a backlog take turns with the rest, so a short absence is not queued
+//! behind long ones. Pages are kept briefly for those who come after.
+//! Losing any of this costs only another read.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_protocol::GroupId;
 
-use crate::link::SessionId;
+use crate::link::{PAGE_BYTES, SessionId};
 
 /// A group, and the number of a record in it.
 pub(super) type Place = (GroupId, u64);
 
-const READS_AT_ONCE: usize = 64;
+const BYTES_AT_ONCE: usize = 32 << 20;
+/// A read is expected to give this much for each record that is lacking, and counts as the second at least.
+const RECORD_BYTES: usize = 400;
+const LEAST_READ_BYTES: usize = 32 << 10;
+/// The most that is read ahead for a session, whatever its credit.
+const AHEAD_BYTES: usize = 2 << 20;
 /// However small the cache, or a reader with little credit would have each page read many times.
 const LEAST_PAGES: usize = 4;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const PAGE_LIFETIME: Duration = Duration::from_secs(20);
+
+/// What a session could use, from the record that it wants on.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Demand {
+    pub(super) records: u64,
+    pub(super) credit_bytes: u64,
+}
+
+impl Demand {
+    fn page_bytes(self) -> usize {
+        (self.records as usize).saturating_mul(RECORD_BYTES).clamp(LEAST_READ_BYTES, PAGE_BYTES)
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Pages {
@@ -30,16 +50,29 @@ pub(super) struct Pages {
     /// The cached pages, oldest first.
     ages: VecDeque<(Instant, Place)>,
     waiters: BTreeMap<Place, Vec<SessionId>>,
-    /// Reads that have not started, in order of first asking.
-    queued: VecDeque<Place>,
+    /// Reads that have not started, in order of first asking: those of last pages, and the rest.
+    queued: [VecDeque<(Place, Demand)>; 2],
+    /// Which of those gave the last read.
+    turn: usize,
     /// Reads under way, and when each is to be given up.
-    reading: BTreeMap<Place, Instant>,
+    reading: BTreeMap<Place, (Instant, Demand)>,
+    reading_bytes: usize,
 }
 
 impl Pages {
     pub(super) fn new(capacity: usize) -> Self {
         let (cached, ages, waiters, queued, reading) = Default::default();
-        Self { capacity, bytes: 0, cached, ages, waiters, queued, reading }
+        Self {
+            capacity,
+            bytes: 0,
+            cached,
+            ages,
+            waiters,
+            queued,
+            turn: 0,
+            reading,
+            reading_bytes: 0,
+        }
     }
 
     /// The cached records from this one on, which may be none.
@@ -53,12 +86,11 @@ impl Pages {
     }
 
     /// Has `session` named by [`Pages::finish`] when there is news of this record.
-    pub(super) fn want(&mut self, place: Place, session: SessionId) {
-        let waiters = self.waiters.entry(place).or_insert_with(|| {
-            self.queued.push_back(place);
-            Vec::new()
-        });
-        waiters.push(session);
+    pub(super) fn want(&mut self, place: Place, session: SessionId, demand: Demand) {
+        if !self.waiters.contains_key(&place) {
+            self.enqueue(place, demand);
+        }
+        self.waiters.entry(place).or_default().push(session);
     }
 
     /// Undoes [`Pages::want`].
@@ -68,14 +100,22 @@ impl Pages {
         }
     }
 
-    /// The next read to start.
-    pub(super) fn poll_read(&mut self, now: Instant) -> Option<Place> {
-        while self.reading.len() < READS_AT_ONCE {
-            let place = self.queued.pop_front()?;
+    /// The next read to start, and how much to read ahead of it.
+    pub(super) fn poll_read(&mut self, now: Instant) -> Option<(Place, usize)> {
+        while self.reading_bytes < BYTES_AT_ONCE {
+            let (place, demand) = (0..2).find_map(|_| {
+                self.turn ^= 1;
+                self.queued[self.turn].pop_front()
+            })?;
             if self.waiters.get(&place).is_none_or(Vec::is_empty) {
                 self.waiters.remove(&place);
-            } else if self.reading.insert(place, now + READ_TIMEOUT).is_none() {
-                return Some(place);
+            } else if let Entry::Vacant(reading) = self.reading.entry(place) {
+                reading.insert((now + READ_TIMEOUT, demand));
+                self.reading_bytes += demand.page_bytes();
+                return Some((
+                    place,
+                    (demand.credit_bytes as usize).saturating_sub(PAGE_BYTES).min(AHEAD_BYTES),
+                ));
             }
         }
         None
@@ -84,14 +124,14 @@ impl Pages {
     /// Ends the read at `place`, which settled the records before `end`. Returns all who waited
     /// for one of those, and for which.
     pub(super) fn finish(&mut self, place: Place, end: u64) -> Vec<(u64, SessionId)> {
-        self.reading.remove(&place);
+        self.reading_bytes -= self.reading.remove(&place).map_or(0, |(_, it)| it.page_bytes());
         let settled = self.waiters.extract_if(place..(place.0, end), |_, _| true);
         settled.flat_map(|((_, at), all)| all.into_iter().map(move |one| (at, one))).collect()
     }
 
     /// Starts a failed read again, after a pause.
     pub(super) fn fail(&mut self, now: Instant, place: Place) {
-        self.reading.entry(place).and_modify(|deadline| *deadline = now + RETRY_AFTER);
+        self.reading.entry(place).and_modify(|(deadline, _)| *deadline = now + RETRY_AFTER);
     }
 
     pub(super) fn insert(&mut self, now: Instant, place: Place, records: Vec<Bytes>) {
@@ -104,13 +144,20 @@ impl Pages {
     }
 
     pub(super) fn handle_timeout(&mut self, now: Instant) {
-        let overdue = self.reading.extract_if(.., |_, deadline| *deadline <= now);
-        self.queued.extend(overdue.map(|(place, _)| place));
+        let overdue = self.reading.extract_if(.., |_, (deadline, _)| *deadline <= now);
+        for (place, (_, demand)) in Vec::from_iter(overdue) {
+            self.reading_bytes -= demand.page_bytes();
+            self.enqueue(place, demand);
+        }
         self.evict(now);
     }
 
     pub(super) fn cached_bytes(&self) -> usize {
         self.bytes
+    }
+
+    fn enqueue(&mut self, place: Place, demand: Demand) {
+        self.queued[usize::from(demand.page_bytes() == PAGE_BYTES)].push_back((place, demand));
     }
 
     fn evict(&mut self, now: Instant) {
@@ -131,6 +178,19 @@ fn weight(records: &[Bytes]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reads_are_bounded_by_their_size_and_a_short_backlog_is_not_queued_behind_long_ones() {
+        let (mut pages, group, now) = (Pages::new(0), GroupId::default(), Instant::now());
+        let demand = |records| Demand { records, credit_bytes: 1 << 20 };
+        (0..1000).for_each(|at| pages.want((group, at), SessionId(at), demand(50_000)));
+        let started = Vec::from_iter(std::iter::from_fn(|| pages.poll_read(now)));
+        assert_eq!((started.len(), started[0].1), (256, (1 << 20) - PAGE_BYTES));
+
+        pages.want((group, 5000), SessionId(5000), demand(10));
+        (0..2).for_each(|at| drop(pages.finish((group, at), at + 1)));
+        assert!(std::iter::from_fn(|| pages.poll_read(now)).any(|((_, at), _)| at == 5000));
+    }
 
     #[test]
     fn the_latest_pages_stay_however_small_the_cache() {

@@ -197,6 +197,10 @@ impl Session {
         self.credit = self.credit.saturating_add_unsigned(bytes);
     }
 
+    pub(super) fn credit_bytes(&self) -> u64 {
+        self.credit.max(0).unsigned_abs()
+    }
+
     pub(super) fn takes_live(&self) -> bool {
         let most = if self.is_rationed { HISTORY_BYTES } else { BACKED_UP_BYTES };
         self.credit > 0 && self.outbox.weight() < most

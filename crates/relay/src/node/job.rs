@@ -9,6 +9,7 @@ use hawser_protocol::DeviceId;
 
 use super::error::NodeError;
 use super::shard_snapshot::ShardSnapshot;
+use crate::history::{Finding, Report};
 
 /// A part of a file, and who is sending it. Nobody can spoil another's upload.
 pub(super) type UploadId = (BlobName, DeviceId);
@@ -53,7 +54,14 @@ pub(super) enum Outcome {
     Snapshot { shard: u16, index: u64, bytes: Bytes },
     Decoded { shard: u16, index: u64, capture: Result<Box<ShardSnapshot>, NodeError> },
     Digest(UploadId, Bytes, [u8; 32]),
+    History(Finding),
     Nothing,
+}
+
+impl From<Report> for Done {
+    fn from(Report(finding): Report) -> Self {
+        Self(Outcome::History(finding))
+    }
 }
 
 /// When each of the archive's unfinished jobs was given out, by which a disk that hangs is noticed.

@@ -18,7 +18,7 @@ use hawser_sequencer::{ApplyError, Fence, Output, Published};
 use super::batch_timer::Batch;
 use super::datagram::Datagram;
 use super::job::{Job, Work};
-use super::reads::{Reader, archived};
+use super::reads::archived;
 use super::service::Service;
 use super::{Node, NodeError};
 use crate::latency::Stage;
@@ -136,7 +136,7 @@ impl Node {
                     self.notify(to, *notice);
                 }
                 Output::Read { ticket, shard, stream, numbers } => {
-                    self.read(shard, stream, numbers, Reader::Sequencer(ticket));
+                    self.read(shard, stream, numbers, ticket);
                 }
                 Output::Job(job) => {
                     self.stats.sequencing_jobs += 1;
@@ -242,12 +242,7 @@ impl Node {
                 Output::Job(job) => {
                     self.jobs.push_back(self.archive_jobs.begin(job, self.now.instant))
                 }
-                Output::Read { ticket, result } => {
-                    if let Some(reader) = self.readers.remove(&ticket) {
-                        self.answer_read(reader, result);
-                        self.drain_sequencer();
-                    }
-                }
+                Output::Read { ticket, result } => self.answer_read(ticket, result),
                 Output::BlobStored(shard, name) => self.part_stored(shard, name),
                 Output::BlobRead { name, result } => self.part_read(name, result),
                 Output::Stored(shard) => self.queue_if_safe(shard.0),

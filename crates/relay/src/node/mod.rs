@@ -29,14 +29,14 @@ mod snapshots;
 mod space;
 mod stats;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Cluster, Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
-use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, Stream};
+use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer};
 
 use self::balance::Balance;
 pub use self::balance::Load;
@@ -52,8 +52,7 @@ pub use self::job::{Class, Done, Job};
 use self::links::Links;
 use self::lookups::Lookups;
 use self::offers::OfferQueue;
-use self::range_limit::RangeLimit;
-use self::reads::Reader;
+use self::reads::Reads;
 pub use self::service::PARTING;
 use self::service::Service;
 pub use self::settings::Settings;
@@ -110,8 +109,7 @@ pub struct Node {
     relays: Vec<Relay>,
     /// The serial of the retention that the gateways were last told of.
     retention_serial: u64,
-    readers: BTreeMap<hawser_archive::Ticket, Reader>,
-    range_limit: RangeLimit,
+    reads: Reads,
     files: Files,
     links: Links,
     lookups: Lookups,
@@ -153,8 +151,7 @@ impl Node {
             neighbours: Vec::new(),
             relays: Vec::new(),
             retention_serial: 0,
-            readers: BTreeMap::new(),
-            range_limit: RangeLimit::default(),
+            reads: Reads::default(),
             files: Files::default(),
             links: Links::default(),
             lookups: Lookups::new(seed),
@@ -268,10 +265,8 @@ impl Node {
             Command::Request(caller, request) => self.submit(caller, request),
             Command::Locate { caller, cursors } => self.locate(caller, &cursors),
             Command::Offers(caller, asked) => self.offer_seats(caller, &asked),
-            Command::Read { gateway, group, from } => {
-                let shard = self.settings.layout.group_shard(group);
-                let reader = Reader::Gateway { gateway, group, from };
-                self.read(shard, Stream::Records(group), from..=u64::MAX, reader);
+            Command::Read { gateway, group, from, ahead_bytes } => {
+                self.read_page(gateway, group, from, ahead_bytes);
             }
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
@@ -296,6 +291,7 @@ impl Node {
             Outcome::Decoded { shard, index, capture } => {
                 self.snapshot_decoded(shard, index, capture);
             }
+            Outcome::History(finding) => self.handle_finding(finding),
             Outcome::Nothing => {}
         }
     }
@@ -519,7 +515,7 @@ impl Node {
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
         self.forget_idle_transfers();
-        self.range_limit.forget_idle(self.now.instant);
+        self.reads.range_limit.forget_idle(self.now.instant);
         self.links.forget_idle(&self.cluster);
         self.complete_changes();
         self.abort_blocking_changes();

@@ -1,32 +1,66 @@
 //! Answering what gateways, devices and the sequencer ask about the past.
+//!
+//! For gateways and devices, the node only checks access and reads what is not sealed yet. The rest
+//! is left to its [`History`].
 
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_archive::{Read, ShardId, Unavailable};
-use hawser_protocol::wire::{Follow, Notice, ReadRange, Reason, Request};
-use hawser_protocol::{AccountId, GroupId};
+use hawser_archive::{Page, PreparedRead, Read, ReadHint, Reader, ShardId, Ticket, Unavailable};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Follow, ReadRange, Request};
 use hawser_sequencer::{Origin, RangeRead, Span, StampVerdict, Stream};
 
-use super::Node;
-use crate::link::{Access, Caller, Content, Page, Position, Update, has_entered};
+use super::range_limit::RangeLimit;
+use super::{Node, archive_id};
+use crate::history::{Asker, Finding, History, Order, Task, content};
+use crate::link::{self, Access, Caller, PAGE_BYTES, Position, SessionId, Update, has_entered};
 use crate::overload::Overload;
 
-/// The size of a page for a gateway, and for the sequencer when it replays commits.
-const PAGE_BYTES: usize = 128 << 10;
+/// The size of a page for the sequencer when it replays commits.
 const REPLAY_BYTES: usize = 1 << 20;
 /// How long a device is told to wait when there is no room for its ranged read.
 const RANGE_RETRY: Duration = Duration::from_millis(250);
 
-/// Who is waiting for a read.
-pub(super) enum Reader {
-    Gateway { gateway: u8, group: GroupId, from: u64 },
-    Device { origin: Origin, person: AccountId, request: ReadRange },
-    Sequencer(hawser_sequencer::Ticket),
+#[derive(Default)]
+pub(super) struct Reads {
+    /// The sequencer's reads that wait for the archive.
+    tickets: BTreeMap<Ticket, hawser_sequencer::Ticket>,
+    orders: VecDeque<Order>,
+    pub(super) range_limit: RangeLimit,
+}
+
+impl Reads {
+    fn order(&mut self, prepared: PreparedRead, hint: ReadHint, asker: Asker) {
+        self.orders.push_back(Order(Task::Read(Box::new((prepared, hint, asker)))));
+    }
 }
 
 impl Node {
+    /// Makes the core that takes this node's [orders](Self::poll_order). `seed` must differ on
+    /// every start.
+    pub fn history(&self, seed: u64) -> History {
+        let (me, shards) = (archive_id(self.cluster.id()), self.settings.layout.shards());
+        History::new(Reader::new(self.settings.archive.clone(), me, shards, seed), self.started)
+    }
+
+    /// The next order for the node's [`History`]. Drain these after passing on the updates.
+    pub fn poll_order(&mut self) -> Option<Order> {
+        let publication = self.archive.poll_publication();
+        publication.map(|it| Order(Task::Publish(it))).or_else(|| self.reads.orders.pop_front())
+    }
+
+    pub(super) fn handle_finding(&mut self, finding: Finding) {
+        match finding {
+            Finding::Archive(done) => self.archive.handle_done(*done),
+            Finding::RangeRead(permit, bytes) => {
+                self.reads.range_limit.finish(permit, bytes, self.now.instant);
+            }
+        }
+    }
+
     pub(super) fn locate(&mut self, caller: Caller, cursors: &[Follow]) {
         for cursor in cursors {
             let read = cursor.next.saturating_sub(1);
@@ -48,83 +82,71 @@ impl Node {
         }
     }
 
+    pub(super) fn read_page(&mut self, gateway: u8, group: GroupId, from: u64, ahead_bytes: usize) {
+        let shard = ShardId(self.settings.layout.group_shard(group));
+        let stream = archived(Stream::Records(group));
+        let mut prepared = self.archive.prepare_read(shard, stream, from..=u64::MAX, PAGE_BYTES);
+        if let Some(page) = prepared.take_unsealed() {
+            let page = link::Page { group, from, content: content(from, page) };
+            return self.updates.push_back(Update::Page(gateway, page));
+        }
+        let hint = ReadHint { ahead_bytes, is_urgent: false };
+        self.reads.order(prepared, hint, Asker::Gateway { gateway, group, from });
+    }
+
+    /// Devices read commits and their newest messages this way, so it goes ahead of backlogs.
+    pub(super) fn read_range(&mut self, origin: Origin, request: ReadRange) {
+        let about = Request::from(request).about();
+        let checked = RangeRead::check(&self.sequencer, origin.device, request)
+            .and_then(|read| Ok((read, self.sequencer.owner(origin.device)?)));
+        let (read, person) = match checked {
+            Ok(checked) => checked,
+            Err(denial) => return self.notify(origin, about.refuse(denial)),
+        };
+        let (stream, max_bytes) = (archived(read.stream()), read.max_bytes());
+        let Some(permit) = self.reads.range_limit.admit(person, max_bytes, self.now.instant) else {
+            let refusal = self.stats.refusals.refuse(about, Overload::RangeReads, RANGE_RETRY);
+            return self.notify(origin, refusal.into());
+        };
+        let shard = ShardId(self.settings.layout.group_shard(request.group));
+        let prepared =
+            self.archive.prepare_read(shard, stream, request.first..=request.last, max_bytes);
+        let caller = Caller { session: SessionId(origin.session), device: origin.device };
+        let hint = ReadHint { ahead_bytes: max_bytes, is_urgent: true };
+        self.reads.order(prepared, hint, Asker::Device { caller, permit, about, read });
+    }
+
+    /// Reads for the sequencer.
     pub(super) fn read(
         &mut self,
         shard: u16,
         stream: Stream,
         numbers: RangeInclusive<u64>,
-        reader: Reader,
+        ticket: hawser_sequencer::Ticket,
     ) {
         let max_bytes = match stream {
             Stream::Records(_) => PAGE_BYTES,
             Stream::Epochs(_) => REPLAY_BYTES,
             Stream::Welcomes(_) | Stream::Checkpoints(_) | Stream::KeyPackages(_) => 1,
         };
-        self.read_page(shard, stream, numbers, max_bytes, reader);
-    }
-
-    pub(super) fn read_range(&mut self, origin: Origin, request: ReadRange) {
-        let about = Request::from(request).about();
-        let checked = RangeRead::check(&self.sequencer, origin.device, request)
-            .and_then(|read| Ok((read, self.sequencer.owner(origin.device)?)));
-        match checked {
-            Err(denial) => self.notify(origin, about.refuse(denial)),
-            Ok((read, person)) if self.range_limit.admit(person, self.now.instant) => {
-                let shard = self.settings.layout.group_shard(request.group);
-                let reader = Reader::Device { origin, person, request };
-                let numbers = request.first..=request.last;
-                self.read_page(shard, read.stream(), numbers, read.max_bytes(), reader);
-            }
-            Ok(_) => {
-                let refusal = self.stats.refusals.refuse(about, Overload::RangeReads, RANGE_RETRY);
-                self.notify(origin, refusal.into());
-            }
-        }
-    }
-
-    fn read_page(
-        &mut self,
-        shard: u16,
-        stream: Stream,
-        numbers: RangeInclusive<u64>,
-        max_bytes: usize,
-        reader: Reader,
-    ) {
         match self.archive.read_through(ShardId(shard), archived(stream), numbers, max_bytes) {
-            Read::Ready(page) => self.answer_read(reader, Ok(page)),
-            Read::Pending(ticket) => drop(self.readers.insert(ticket, reader)),
+            Read::Ready(page) => self.answer_sequencer(ticket, page),
+            Read::Pending(pending) => drop(self.reads.tickets.insert(pending, ticket)),
         }
     }
 
-    pub(super) fn answer_read(
-        &mut self,
-        reader: Reader,
-        result: Result<hawser_archive::Page, Unavailable>,
-    ) {
-        match reader {
-            Reader::Gateway { gateway, group, from } => {
-                let content = result.map_or(Content::Unavailable, |page| content(from, page));
-                self.updates.push_back(Update::Page(gateway, Page { group, from, content }));
-            }
-            Reader::Device { origin, person, request } => {
-                let bytes = result.iter().flat_map(|page| &page.records).map(|it| it.data.len());
-                self.range_limit.finish(person, bytes.sum(), self.now.instant);
-                let page = result.map_err(|error| Reason::Unavailable.because(error));
-                let range = page.and_then(|page| {
-                    let read = RangeRead::check(&self.sequencer, origin.device, request)?;
-                    let items = page.records.into_iter().map(|it| (it.number, it.data));
-                    read.answer(items, page.more, page.expired_through)
-                });
-                let refuse = |denial| Request::from(request).about().refuse(denial);
-                self.notify(origin, range.map_or_else(refuse, Notice::from));
-            }
-            Reader::Sequencer(ticket) => {
-                // Copied, as the sequencer keeps some for long and each may be part of a segment.
-                let records = result.unwrap_or_default().records.into_iter();
-                let items = records.map(|it| (it.number, Bytes::copy_from_slice(&it.data)));
-                self.sequencer.handle_read(self.now, ticket, items.collect());
-            }
+    pub(super) fn answer_read(&mut self, pending: Ticket, result: Result<Page, Unavailable>) {
+        if let Some(ticket) = self.reads.tickets.remove(&pending) {
+            self.answer_sequencer(ticket, result.unwrap_or_default());
+            self.drain_sequencer();
         }
+    }
+
+    fn answer_sequencer(&mut self, ticket: hawser_sequencer::Ticket, page: Page) {
+        // Copied, as the sequencer keeps some for long and each may be part of a segment.
+        let items =
+            page.records.into_iter().map(|it| (it.number, Bytes::copy_from_slice(&it.data)));
+        self.sequencer.handle_read(self.now, ticket, items.collect());
     }
 }
 
@@ -144,17 +166,6 @@ fn access(seats: &[Span], cursor: Follow) -> Access {
         Some(Some(last)) => Access::Until(last + 1),
         None => Access::None,
     }
-}
-
-fn content(from: u64, page: hawser_archive::Page) -> Content {
-    if let Some(last) = page.expired_through {
-        return Content::Expired(last + 1);
-    }
-    let consecutive = (from..).zip(page.records).take_while(|(number, it)| it.number == *number);
-    let records: Vec<Bytes> = consecutive.map(|(_, record)| record.data).collect();
-    // A slow reader would otherwise keep alive the whole segment that each record lies in.
-    let mut copy = Bytes::from(records.concat());
-    Content::Records(records.iter().map(|record| copy.split_to(record.len())).collect())
 }
 
 #[cfg(test)]

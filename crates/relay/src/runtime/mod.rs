@@ -3,6 +3,7 @@
 //! ```text
 //! acceptor ──sockets──▶ gateways ──commands──▶ node ──jobs──▶ workers
 //!                       gateways ◀──updates─── node ◀─results─ workers
+//!                       gateways ◀── history ◀─ node      history ◀──▶ peers, disk
 //!  push services ◀───── push ◀──────pushes────▶ node
 //!                       admin ◀─────visits────▶ node ◀────────▶ peers, log
 //! ```
@@ -12,6 +13,7 @@ mod check;
 pub(crate) mod devices;
 mod error;
 mod handshake_limiter;
+mod history;
 mod kernel;
 mod listener;
 mod mailbox;
@@ -102,7 +104,7 @@ impl Relay {
             formats: formats::for_peers(),
         };
         formats::check(data_dir).map_err(|error| RelayError::Data(data_dir.clone(), error))?;
-        let (driver, cluster) = Driver::open(config.cluster(), site)?;
+        let (mut driver, cluster) = Driver::open(config.cluster(), site)?;
         let mut disk = formats::record(data_dir)
             .and_then(|()| FileDisk::open(data_dir.join("archive")))
             .and_then(|disk| crate::file::sync_above(data_dir).map(|()| disk))
@@ -119,15 +121,17 @@ impl Relay {
         let mut threads = Threads::new(Shared::new(Mailbox::new(move || waker.wake()), mailboxes));
 
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
-        threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let vapid = vapid_key.map(|key| Vapid::new(key, config.push_contact()));
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
         let node = Node::new(now(), config.node(directory_key), cluster, rand::random());
+        let (history, links) = (node.history(rand::random()), driver.open_direct_lane()?);
+        let orders = history::start(history, links, &disk, &mut threads)?;
+        threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
         let permit = config.permit.clone();
         threads.spawn("node", move |shared| {
-            ordering::run(node, driver, (workers, pushes), rest, balanced, permit, shared)
+            ordering::run(node, driver, (workers, pushes, orders), rest, balanced, permit, shared)
         })?;
         for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
             let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());

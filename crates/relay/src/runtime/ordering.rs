@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use crossbeam_channel::Sender;
 use hawser_cluster::Driver;
 use hawser_sequencer::Push;
 use tokio::sync::mpsc::UnboundedSender;
@@ -15,6 +16,7 @@ use super::shared::{GatewayMail, Shared, now};
 use super::workers::Workers;
 use crate::flow::TcpCounters;
 use crate::founding::Permit;
+use crate::history::Input;
 use crate::latency::Stage;
 use crate::link::Update;
 use crate::node::{Node, PARTING};
@@ -55,7 +57,7 @@ impl Machine for Host {
 pub(super) fn run(
     mut node: Node,
     mut driver: Driver,
-    (workers, pushes): (Workers, UnboundedSender<Push>),
+    (workers, pushes, history): (Workers, UnboundedSender<Push>, Sender<Input>),
     rest: Duration,
     balanced: Option<usize>,
     permit: Permit,
@@ -106,6 +108,9 @@ pub(super) fn run(
             if !batch.is_empty() {
                 gateway.mailbox.post(batch.drain(..));
             }
+        }
+        while let Some(order) = node.poll_order() {
+            drop(history.send(Input::Order(order)));
         }
         while let Some(job) = node.poll_job() {
             workers.submit(job, shared);

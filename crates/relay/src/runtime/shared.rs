@@ -30,6 +30,7 @@ pub(super) struct Shared {
     renewed: Mutex<Option<hawser_cluster::Tls>>,
     /// Set when the node should hand over, and then return.
     leaving: AtomicBool,
+    history_stats: Mutex<hawser_archive::Stats>,
     /// Set when every thread should return.
     stopped: AtomicBool,
 }
@@ -91,6 +92,7 @@ impl Shared {
             backpressure: Backpressure::default(),
             renewed: Mutex::default(),
             leaving: false.into(),
+            history_stats: Mutex::default(),
             stopped: false.into(),
         }
     }
@@ -147,6 +149,14 @@ impl Shared {
 
     pub(super) fn is_leaving(&self) -> bool {
         self.leaving.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn history_stats(&self) -> hawser_archive::Stats {
+        self.history_stats.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(super) fn set_history_stats(&self, stats: hawser_archive::Stats) {
+        *self.history_stats.lock().unwrap_or_else(PoisonError::into_inner) = stats;
     }
 
     /// Runs something on the node's thread. `None` if that is stuck or the relay has stopped, though

@@ -5,6 +5,7 @@
 
 mod attackers;
 mod gateways;
+mod history;
 mod links;
 mod phones;
 mod servers;
@@ -52,6 +53,7 @@ enum ServerStep {
     GatewayWakes(usize),
     JobRuns(Box<Job>),
     JobReturns(Box<Done>),
+    History(history::HistoryStep),
     Connects(u64),
     Frame(u64, Bytes),
     /// The link's socket can take more.

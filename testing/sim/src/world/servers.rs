@@ -8,11 +8,13 @@ use hawser_cluster::sim::{Backup, Input};
 use hawser_cluster::{Completeness, Config, NodeId};
 use hawser_protocol::GroupId;
 use hawser_relay::gateway::Gateway;
+use hawser_relay::history;
 use hawser_relay::link::{Command, SessionId, Update};
 use hawser_relay::node::{Class, Node, NodeError, Settings};
 use hawser_relay::round::{Backpressure, GatewayLoad, Machine, NodeMail, Round};
 use hawser_relay::{Charge, Now};
 
+use super::history::HistoryThread;
 use super::volumes::Volume;
 use super::{Alarm, ServerStep, World};
 use crate::dice::{Dice, ms};
@@ -48,6 +50,7 @@ pub(crate) struct Server {
 
 pub(super) struct Process {
     pub(super) node: Node,
+    pub(super) history: HistoryThread,
     pub(super) porters: Vec<Porter>,
     pub(super) backpressure: Backpressure,
     round: Round,
@@ -199,12 +202,13 @@ impl World {
         }
         let mut node = Node::new(self.clock(server), settings, cluster, self.dice.number());
         node.take_unpublished();
+        let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
         let round = Round::new(Some(hawser_relay::gateway::Limits::default().connections));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let machine = &mut self.servers[server];
         machine.process =
-            Some(Process { node, porters, backpressure, round, mail, busy_until, alarm });
+            Some(Process { node, history, porters, backpressure, round, mail, busy_until, alarm });
         (machine.run, machine.powered) = (machine.run + 1, true);
         self.wake_node(server);
     }
@@ -265,7 +269,10 @@ impl World {
 
     /// Asks a node for a page, which comes to [`World::pages`].
     pub(crate) fn read_history(&mut self, server: usize, group: GroupId, from: u64) {
-        self.command(server, (Command::Read { gateway: AUDITOR, group, from }, None));
+        self.command(
+            server,
+            (Command::Read { gateway: AUDITOR, group, from, ahead_bytes: 0 }, None),
+        );
     }
 
     pub(super) fn clock(&self, server: usize) -> Now {
@@ -279,6 +286,9 @@ impl World {
     }
 
     pub(super) fn give(&mut self, server: usize, input: Input) {
+        if let Some((from, bytes)) = input.direct() {
+            return self.mail_history(server, history::Input::Datagram(from, bytes));
+        }
         let (_span, now) = (self.span(server), self.clock(server).instant);
         input.give_to(self.process(server).node.cluster_mut(), now);
         self.wake_node(server);
@@ -302,6 +312,7 @@ impl World {
             }
             ServerStep::JobReturns(done) => self.mail_node(server, NodeMail::Done(done)),
             ServerStep::GatewayWakes(index) => self.wake_porter(server, index),
+            ServerStep::History(step) => self.step_history(server, step),
             ServerStep::Connects(link) => self.accept(server, link),
             ServerStep::Frame(link, frame) => self.receive(server, link, &frame),
             ServerStep::Writable(link) => self.release(server, link),
@@ -383,10 +394,10 @@ impl World {
             if let Update::Publish(publication) = &update {
                 self.ledger.note(publication, self.latest_ms())?;
             }
-            match update {
-                Update::Page(AUDITOR, page) => self.pages.push(page),
-                update => self.mail_porters(server, update),
-            }
+            self.pass_update(server, update);
+        }
+        while let Some(order) = self.process(server).node.poll_order() {
+            self.mail_history(server, history::Input::Order(order));
         }
         while let Some(job) = self.process(server).node.poll_job() {
             let mut at = self.soon(self.servers[server].job_time);
@@ -400,6 +411,13 @@ impl World {
         let deadline = node.deadline().max(now.instant + ms(1) / 10);
         self.wake_node_at(server, self.time_of(server, deadline));
         Ok(())
+    }
+
+    pub(super) fn pass_update(&mut self, server: usize, update: Update) {
+        match update {
+            Update::Page(AUDITOR, page) => self.pages.push(page),
+            update => self.mail_porters(server, update),
+        }
     }
 
     fn span(&self, server: usize) -> tracing::span::EnteredSpan {

@@ -85,7 +85,8 @@ impl World {
     }
 
     pub(super) fn count(&mut self, process: &Process) {
-        let (node, archive) = (process.node.stats(), process.node.archive().stats());
+        let (node, mut archive) = (process.node.stats(), process.node.archive().stats());
+        archive.add_reader(&process.history.core.stats());
         let gateways = || process.porters.iter().map(|porter| porter.gateway.stats());
         for (name, hits) in [
             ("log: snapshots", node.snapshots),

@@ -77,7 +77,8 @@ impl Report {
         certificate: &Certificate,
         shared: &Shared,
     ) -> Option<Self> {
-        let inside = shared.visit(|node| Inside::of(node))?;
+        let mut inside = shared.visit(|node| Inside::of(node))?;
+        inside.archive.add_reader(&shared.history_stats());
         let gateways: Vec<_> = shared.gateways.iter().map(|gateway| gateway.figures()).collect();
         // Connections that are open outlast the certificate, but no new one can be made.
         let expired = UnixTime::now().as_secs() > certificate.expires_s();

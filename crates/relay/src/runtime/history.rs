@@ -1,0 +1,103 @@
+//! The threads that serve sealed history: one for its core, one for the direct lane's sockets, and
+//! pools that read the disk and decode.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender};
+use hawser_archive::{FileDisk, Job};
+use hawser_cluster::{DirectLinks, DirectSender};
+
+use super::shared::{GatewayMail, NodeMail, Shared};
+use super::threads::Threads;
+use crate::history::{History, Input, Output};
+
+/// How many reads the disk is given at once.
+const DISK_THREADS: usize = 16;
+const DECODING_THREADS: usize = 2;
+/// The most inputs that are taken before their outputs are passed on.
+const ROUND_INPUTS: usize = 256;
+/// How often an idle thread looks whether the relay has stopped.
+const STOP_POLL: Duration = Duration::from_millis(250);
+
+struct Ports {
+    peers: DirectSender,
+    disk: Sender<Job>,
+    /// Decoding is how a node reads past its own disk, so it must not wait for that.
+    decoding: Sender<Job>,
+}
+
+/// Returns the way to the history's thread.
+pub(super) fn start(
+    history: History,
+    mut links: DirectLinks,
+    disk: &Arc<FileDisk>,
+    threads: &mut Threads,
+) -> io::Result<Sender<Input>> {
+    let (sender, inputs) = crossbeam_channel::unbounded();
+    let mut pool = |name, count| {
+        let (queue, jobs) = crossbeam_channel::unbounded::<Job>();
+        for _ in 0..count {
+            let (jobs, disk, results) = (jobs.clone(), disk.clone(), sender.clone());
+            threads.spawn(name, move |shared| {
+                let jobs = jobs.iter().take_while(|_| !shared.is_stopped());
+                // Here and below, a channel closes only when the relay is stopping.
+                jobs.for_each(|job| drop(results.send(Input::Done(job.run(&*disk)))));
+                Ok(())
+            })?;
+        }
+        io::Result::Ok(queue)
+    };
+    let ports = Ports {
+        peers: links.sender(),
+        disk: pool("history-disk", DISK_THREADS)?,
+        decoding: pool("history-decode", DECODING_THREADS)?,
+    };
+    let arrivals = sender.clone();
+    threads.spawn("history-links", move |shared| {
+        while !shared.is_stopped() {
+            for (from, bytes) in links.turn()? {
+                drop(arrivals.send(Input::Datagram(from, bytes)));
+            }
+        }
+        Ok(())
+    })?;
+    threads.spawn("history", move |shared| {
+        run(history, &inputs, &ports, shared);
+        Ok(())
+    })?;
+    Ok(sender)
+}
+
+fn run(mut history: History, inputs: &Receiver<Input>, ports: &Ports, shared: &Shared) {
+    while !shared.is_stopped() {
+        let wait = history.deadline().map(|due| due.saturating_duration_since(Instant::now()));
+        let first = inputs.recv_timeout(wait.unwrap_or(STOP_POLL).min(STOP_POLL));
+        history.handle_time(Instant::now());
+        for input in first.into_iter().chain(inputs.try_iter()).take(ROUND_INPUTS) {
+            history.handle_input(input);
+        }
+        let (mut datagrams, mut updates) = (Vec::new(), Vec::new());
+        while let Some(output) = history.poll() {
+            match output {
+                Output::Update(update) => updates.push(update),
+                Output::Send(to, bytes) => datagrams.push((to, bytes)),
+                Output::Job(job) if job.is_decoding() => drop(ports.decoding.send(job)),
+                Output::Job(job) => drop(ports.disk.send(job)),
+                Output::Report(report) => {
+                    shared.node.post([NodeMail::Done(Box::new(report.into()))]);
+                }
+            }
+        }
+        ports.peers.send(datagrams);
+        shared.set_history_stats(history.stats());
+        for update in updates {
+            if let Some(gateway) =
+                update.gateway().and_then(|it| shared.gateways.get(usize::from(it)))
+            {
+                gateway.mailbox.post([GatewayMail::Update(update)]);
+            }
+        }
+    }
+}
