@@ -155,7 +155,10 @@ impl Reader {
     pub fn poll(&mut self) -> Option<ReaderOutput> {
         while self.context.outbox.outputs.is_empty() && self.step() {}
         Some(match self.context.outbox.outputs.pop_front() {
-            Some(Output::Send { to, datagram }) => ReaderOutput::Send(to, datagram),
+            Some(Output::Send { to, datagram }) => {
+                self.count_sent(to, datagram.len() as u64);
+                ReaderOutput::Send(to, datagram)
+            }
             Some(Output::Job(job)) => ReaderOutput::Job(job),
             Some(Output::Read { ticket, result }) => {
                 let prepared = self.prepared.remove(&ticket).expect("each read is answered once");
@@ -171,6 +174,13 @@ impl Reader {
         let (cache_bytes, pending_reads) =
             (self.reads.cache_bytes() as u64, self.reads.pending_count());
         Stats { cache_bytes, pending_reads, ..self.context.stats }
+    }
+
+    fn count_sent(&mut self, to: NodeId, bytes: u64) {
+        let Context { stats, node_list, me, .. } = &mut self.context;
+        let [here, there] = [*me, to].map(|id| node_list.get(id).map(|node| node.region));
+        stats.reader_sent_bytes += bytes;
+        stats.reader_wide_area_bytes += if here == there { 0 } else { bytes };
     }
 
     /// Passes one event from one part to another, if any waits.

@@ -67,8 +67,12 @@ impl Egress {
         self.next_bulk
     }
 
+    pub(crate) fn is_paced(&self, now: Instant) -> bool {
+        self.crowded_at.is_some_and(|at| now < at + BULK_HOLD)
+    }
+
     pub(crate) fn sent_bulk(&mut self, bytes: usize, now: Instant) {
-        let paced = self.crowded_at.is_some_and(|at| now < at + BULK_HOLD);
+        let paced = self.is_paced(now);
         let time = Duration::from_secs(bytes as u64) / BULK_BYTES_PER_S;
         self.next_bulk = paced.then(|| self.next_bulk.map_or(now, |next| next.max(now)) + time);
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::ids::NodeId;
 use crate::node_list::Node;
 
-/// Frames on both lanes since the node started. Each is one write, and so at least one packet.
+/// Frames on the log and bulk lanes since the node started. Each is one write, and so at least one packet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sent {
     /// How many there were.

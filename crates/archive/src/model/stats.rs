@@ -92,6 +92,10 @@ pub struct Stats {
     pub fetches_decoded: u64,
     /// Counter: segment bytes that this node fetched in order to keep them.
     pub refilled_bytes: u64,
+    /// Counter: bytes that the reader sent to other nodes.
+    pub reader_sent_bytes: u64,
+    /// Counter: those of them that left the region.
+    pub reader_wide_area_bytes: u64,
     /// Counter: fragments that this node synced.
     pub fragments_written: u64,
     /// Counter: fragments that were found damaged.
@@ -114,6 +118,8 @@ impl Stats {
         self.reads_ready += reader.reads_ready;
         self.reads_waited += reader.reads_waited;
         self.reads_failed += reader.reads_failed;
+        self.reader_sent_bytes += reader.reader_sent_bytes;
+        self.reader_wide_area_bytes += reader.reader_wide_area_bytes;
         self.fetches_kept += reader.fetches_kept;
         self.fetches_direct += reader.fetches_direct;
         self.fetches_decoded += reader.fetches_decoded;

@@ -221,6 +221,10 @@ impl Cluster {
         self.egress.delay()
     }
 
+    pub(crate) fn is_egress_paced(&self, now: Instant) -> bool {
+        self.egress.is_paced(now)
+    }
+
     /// What this node has sent to its peers since it started.
     pub fn peer_traffic(&self) -> PeerTraffic {
         self.traffic.totals

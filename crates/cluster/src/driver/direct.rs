@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,9 @@ const CLOSE_AFTER: u32 = 40;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// About the most that is encrypted for one write.
 const WRITE_BYTES: usize = 256 << 10;
+/// The pace of all the links together while the node's way out is [crowded](crate::CROWDED). The
+/// peak's steady catching up takes 50 MiB a second, and with less than that its backlog would grow.
+const PACED_BYTES_PER_S: u32 = 64 << 20;
 
 enum Command {
     Open(NodeId, Box<Link>),
@@ -43,15 +47,25 @@ pub struct DirectLinks {
     sender: DirectSender,
     commands: mpsc::Receiver<Command>,
     links: BTreeMap<NodeId, Box<Link>>,
+    pacer: Pacer,
+    /// The peer whose link was written to last. The next in order has the next turn.
+    last_written: NodeId,
     next_tend: Instant,
     buffer: Box<[u8]>,
 }
 
 /// The network's hold on the links that it has handed over.
 pub(super) struct Handover {
+    is_paced: Arc<AtomicBool>,
     sender: DirectSender,
     /// Each is shared with a link, which lasts only while both sides keep theirs.
     claims: BTreeMap<NodeId, Arc<()>>,
+}
+
+#[derive(Default)]
+struct Pacer {
+    is_on: Arc<AtomicBool>,
+    next_write: Option<Instant>,
 }
 
 struct Link {
@@ -84,7 +98,15 @@ impl DirectSender {
 
 impl Handover {
     pub(super) fn new(links: &DirectLinks) -> Self {
-        Self { sender: links.sender(), claims: BTreeMap::new() }
+        Self {
+            is_paced: links.pacer.is_on.clone(),
+            sender: links.sender(),
+            claims: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn set_paced(&self, is_paced: bool) {
+        self.is_paced.store(is_paced, Relaxed);
     }
 
     pub(super) fn is_open(&self, peer: NodeId) -> bool {
@@ -123,6 +145,8 @@ impl DirectLinks {
             sender: DirectSender { commands: sender, waker },
             commands,
             links: BTreeMap::new(),
+            pacer: Pacer::default(),
+            last_written: NodeId(0),
             next_tend: Instant::now(),
             buffer: vec![0; 128 << 10].into(),
         })
@@ -136,7 +160,11 @@ impl DirectLinks {
     /// Waits a moment for work, writes what the sockets take, and returns the datagrams that came.
     pub fn turn(&mut self) -> io::Result<Vec<(NodeId, Bytes)>> {
         let has_unread = self.links.values().any(|link| link.is_unread);
-        let wait = if has_unread { Duration::ZERO } else { TEND_INTERVAL };
+        let wait = if has_unread {
+            Duration::ZERO
+        } else {
+            self.pacer.wait(Instant::now()).unwrap_or(TEND_INTERVAL)
+        };
         match self.poll.poll(&mut self.events, Some(wait)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}
@@ -155,10 +183,24 @@ impl DirectLinks {
         let mut received = Vec::new();
         self.links.retain(|peer, link| {
             let read = link.read(&mut self.buffer, |frame| received.push((*peer, frame)));
-            let outcome = read.and_then(|()| link.write());
+            let outcome = read.and_then(|()| link.connection.flush());
             outcome.inspect_err(|why| tracing::debug!(peer = peer.0, %why, "disconnected")).is_ok()
         });
+        self.write();
         Ok(received)
+    }
+
+    fn write(&mut self) {
+        while self.pacer.allows(Instant::now()) {
+            let ready = self.links.iter_mut().filter(|(_, link)| link.can_write());
+            let next = ready.min_by_key(|(peer, _)| (**peer <= self.last_written, **peer));
+            let Some((&peer, link)) = next else { return };
+            self.last_written = peer;
+            match link.write() {
+                Ok(bytes) => self.pacer.spend(bytes, Instant::now()),
+                Err(_) => drop(self.links.remove(&peer)),
+            }
+        }
     }
 
     fn take_commands(&mut self) {
@@ -180,6 +222,26 @@ impl DirectLinks {
                 }
             }
         }
+    }
+}
+
+impl Pacer {
+    /// Timers are coarser than a small write's share of the pace, so writes may be this far ahead.
+    const SLACK: Duration = Duration::from_millis(2);
+
+    fn allows(&mut self, now: Instant) -> bool {
+        self.next_write.take_if(|at| *at <= now);
+        self.next_write.is_none_or(|at| at <= now + Self::SLACK)
+    }
+
+    fn wait(&self, now: Instant) -> Option<Duration> {
+        let left = self.next_write?.saturating_duration_since(now + Self::SLACK);
+        Some(left.max(Duration::from_millis(1)))
+    }
+
+    fn spend(&mut self, bytes: usize, now: Instant) {
+        let time = Duration::from_secs(bytes as u64) / PACED_BYTES_PER_S;
+        self.next_write = self.is_on.load(Relaxed).then(|| self.next_write.unwrap_or(now) + time);
     }
 }
 
@@ -214,17 +276,38 @@ impl Link {
         Ok(())
     }
 
-    fn write(&mut self) -> io::Result<()> {
-        self.connection.flush()?;
-        while !self.queue.is_empty() && !self.connection.is_busy() {
-            let (mut frames, mut bytes) = (Vec::new(), 0);
-            while let Some(frame) = self.queue.pop_front_if(|_| bytes < WRITE_BYTES) {
-                bytes += frame.len();
-                frames.push(frame);
-            }
-            (self.queued_bytes, self.idle) = (self.queued_bytes - bytes, 0);
-            self.connection.send_all(&frames)?;
+    fn can_write(&self) -> bool {
+        !self.queue.is_empty() && !self.connection.is_busy()
+    }
+
+    /// Sends some of what is queued, and returns how much.
+    fn write(&mut self) -> io::Result<usize> {
+        let (mut frames, mut bytes) = (Vec::new(), 0);
+        while let Some(frame) = self.queue.pop_front_if(|_| bytes < WRITE_BYTES) {
+            bytes += frame.len();
+            frames.push(frame);
         }
-        Ok(())
+        (self.queued_bytes, self.idle) = (self.queued_bytes - bytes, 0);
+        self.connection.send_all(&frames).map(|()| bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowded_node_sends_at_the_pace_however_small_its_writes() {
+        for bytes in [1000, WRITE_BYTES] {
+            let (mut pacer, began, mut sent) = (Pacer::default(), Instant::now(), 0);
+            pacer.is_on.store(true, Relaxed);
+            for now in (0..1000).map(|ms| began + Duration::from_millis(ms)) {
+                while pacer.allows(now) {
+                    pacer.spend(bytes, now);
+                    sent += bytes;
+                }
+            }
+            assert_eq!(sent >> 20, 64);
+        }
     }
 }

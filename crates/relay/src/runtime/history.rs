@@ -3,9 +3,9 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::{Receiver, Sender, select};
 use hawser_archive::{FileDisk, Job};
 use hawser_cluster::{DirectLinks, DirectSender};
 
@@ -18,8 +18,6 @@ const DISK_THREADS: usize = 16;
 const DECODING_THREADS: usize = 2;
 /// The most inputs that are taken before their outputs are passed on.
 const ROUND_INPUTS: usize = 256;
-/// How often an idle thread looks whether the relay has stopped.
-const STOP_POLL: Duration = Duration::from_millis(250);
 
 struct Ports {
     peers: DirectSender,
@@ -55,7 +53,10 @@ pub(super) fn start(
         decoding: pool("history-decode", DECODING_THREADS)?,
     };
     let arrivals = sender.clone();
+    // The core's thread cannot rely on a timer to notice a stop, as the clock may have gone back.
+    let (running, stopped) = crossbeam_channel::bounded(0);
     threads.spawn("history-links", move |shared| {
+        let _running = running;
         while !shared.is_stopped() {
             for (from, bytes) in links.turn()? {
                 drop(arrivals.send(Input::Datagram(from, bytes)));
@@ -64,16 +65,26 @@ pub(super) fn start(
         Ok(())
     })?;
     threads.spawn("history", move |shared| {
-        run(history, &inputs, &ports, shared);
+        run(history, &inputs, &stopped, &ports, shared);
         Ok(())
     })?;
     Ok(sender)
 }
 
-fn run(mut history: History, inputs: &Receiver<Input>, ports: &Ports, shared: &Shared) {
+fn run(
+    mut history: History,
+    inputs: &Receiver<Input>,
+    stopped: &Receiver<()>,
+    ports: &Ports,
+    shared: &Shared,
+) {
     while !shared.is_stopped() {
-        let wait = history.deadline().map(|due| due.saturating_duration_since(Instant::now()));
-        let first = inputs.recv_timeout(wait.unwrap_or(STOP_POLL).min(STOP_POLL));
+        let timer = history.deadline().map_or_else(crossbeam_channel::never, crossbeam_channel::at);
+        let first = select! {
+            recv(inputs) -> input => input.ok(),
+            recv(timer) -> _ => None,
+            recv(stopped) -> _ => return,
+        };
         history.handle_time(Instant::now());
         for input in first.into_iter().chain(inputs.try_iter()).take(ROUND_INPUTS) {
             history.handle_input(input);

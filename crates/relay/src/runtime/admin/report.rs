@@ -79,6 +79,8 @@ impl Report {
     ) -> Option<Self> {
         let mut inside = shared.visit(|node| Inside::of(node))?;
         inside.archive.add_reader(&shared.history_stats());
+        inside.peer_traffic.all.bytes += inside.archive.reader_sent_bytes;
+        inside.peer_traffic.wide_area.bytes += inside.archive.reader_wide_area_bytes;
         let gateways: Vec<_> = shared.gateways.iter().map(|gateway| gateway.figures()).collect();
         // Connections that are open outlast the certificate, but no new one can be made.
         let expired = UnixTime::now().as_secs() > certificate.expires_s();
