@@ -89,6 +89,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A stream's runs are indexed by a tree stored in the archive itself](decisions/streams-are-trees-in-the-archive.md)
 - [A keeper holds whole segments as plain files, not runs in fjall](decisions/keepers-are-plain-files.md)
 - [Each region keeps the last 16 hours, across restarts](decisions/a-region-keeps-the-night.md)
+- [Sealed history has its own threads and connections](decisions/history-has-its-own-threads.md)
 - [Small codes evaluate the erasure locator directly](decisions/small-decodes-skip-the-whole-field.md)
 - [After a long stop, what was in flight is kept for thirty days more](decisions/thirty-days-from-the-acknowledgement.md)
 - [A device proves a rollback with the authenticated time of its last record](decisions/devices-prove-rollbacks.md)
