@@ -15,7 +15,7 @@ Eight hours of a real shard are 870 segments of 15 MB, which with fragments and 
 and cut the groups from 1,500 to 170, so that segments are 2.2 MB. There are about 715 of them, with 30 records a run, under two levels of index. What the scaling changes:
 
 - A region has 3 nodes and not 13. A third of the runs are on the reader's own disk, and a dead keeper takes a third of the history with it, not a thirteenth.
-- A segment needs 4 fragments and not 16, so decoding is cheaper.
+- A segment needs 3 fragments and not 16, so decoding is cheaper.
 - There are 170 readers, and they never wait to decrypt. A real morning has thousands of slow ones.
 - The nine relays share one virtual disk, whose host may cache it. The link is loopback, and a million records a second is 3 Gbit/s to devices and as much between peers.
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
+use hawser_sequencer::{LoggedMessage, MessageRun};
 
 /// The most that a [`Page`] holds, unless its only record is larger.
 pub const PAGE_BYTES: usize = 128 << 10;
@@ -93,6 +94,9 @@ pub enum Command {
 pub enum Update {
     /// The next record of a group.
     Publish(Publication),
+    /// The next records of many groups, all of them messages. Gateways share one copy, since at
+    /// scale each has followers for few of them.
+    Messages(Arc<Vec<MessageRun>>),
     /// A notice for one session, if it is still open.
     Notify(Caller, Box<Notice>),
     /// An answer to [`Command::Locate`].
@@ -147,6 +151,7 @@ impl Update {
             }
             Self::Page(gateway, _) | Self::Refer { gateway, .. } => Some(*gateway),
             Self::Publish(_)
+            | Self::Messages(_)
             | Self::PresenceQuery { .. }
             | Self::Push(..)
             | Self::Revoked(..)
@@ -176,6 +181,15 @@ pub struct Publication {
     pub seating: Option<Arc<Seating>>,
 }
 
+impl Publication {
+    /// The record is copied, as one that a device leaves unread must not keep its whole run in memory.
+    pub fn of_message(run: &MessageRun, message: &LoggedMessage) -> Self {
+        let LoggedMessage { group, number, sender, sequence, .. } = *message;
+        let record = Bytes::copy_from_slice(&run.records[message.range()]);
+        Self { group, number, record, sender: Some((sender, sequence)), seating: None }
+    }
+}
+
 /// The seats that a record begins and ends.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Seating {
@@ -198,6 +212,8 @@ pub struct Position {
     pub head: u64,
     /// The group's epoch at the head.
     pub epoch: u64,
+    /// The number of the device's next message there, if it is a member.
+    pub sequence: Option<u64>,
     /// What the device may read from there.
     pub access: Access,
 }
