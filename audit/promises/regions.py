@@ -1,0 +1,178 @@
+#!/usr/bin/env python3
+"""P1-P12, P14, D2, D119: fifteen relays, which pass the log on inside regions, under a stream of large messages.
+
+SEED=N repeats a plan. It needs `nft`. With RELEASED=FOLDER, the last release's binaries do the first half minute's work.
+"""
+
+import ctypes
+import os
+import random
+import re
+import subprocess
+import time
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import kit
+from kit import FIVE, HAWSER, THREE, expect, main, note
+from port import Port
+from search import leaks
+
+RELEASED = os.environ.get("RELEASED")
+REGIONS = THREE * 5
+# As in workloads/REPORT.md. Each fault that lasts is longer.
+STALL_S, FAULT_S = 20, 25
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
+
+
+class Stream:
+    """One device sends bursts of large messages, and another reads them all at the end."""
+
+    def __init__(self, world, name, region):
+        self.writer, self.reader = world.enrol(f"{name}-writer", f"{name}-reader", region=region)
+        self.group, self.sent, self.longest = self.writer.create(name, self.reader), [], 0
+        self.reader.must("accept", self.group)
+        self.draw = random.Random(name)
+
+    def send(self):
+        sizes = [self.draw.choice([50, 3000, 3000, 20_000]) for _ in range(self.draw.choice([1, 4, 30]))]
+        texts = [f"{len(self.sent) + n} {'x' * size}" for n, size in enumerate(sizes)]
+        began = time.monotonic()
+        self.writer.say(self.group, *texts)
+        self.sent += texts
+        self.longest = max(self.longest, time.monotonic() - began)
+
+    def take_longest(self):
+        longest, self.longest = self.longest, 0
+        return longest
+
+
+class Scene:
+    def __init__(self, make):
+        seed = int(os.environ.get("SEED") or random.randrange(10**9))
+        note("seed", seed)
+        kit.HAWSER = Path(RELEASED) / "hawser" if RELEASED else HAWSER
+        archive = dict(presume_lost_s=4, recent_mib=1, seal_kib=256)
+        self.draw, self.world = random.Random(seed), make(REGIONS, dict(archive=archive, cluster=dict(snapshot_kib=512)))
+        self.nodes = self.world.nodes
+        # Each pair of nodes has addresses of its own, so that its link can be cut alone.
+        for i, node in enumerate(self.nodes):
+            dials = "".join(f'"{peer.name}" = "127.77.{i + 1}.{j + 1}:{7500 + j}"\n' for j, peer in enumerate(self.nodes) if i != j)
+            node.configure(lambda text: re.sub(r"(?m)^peers = .*", f'peers = "0.0.0.0:{7500 + i}"', text).replace("[dial]\n", "[dial]\n" + dials))
+        self.world.start()
+        self.port = Port(kit.HAWSER, self.world.folder / "port", self.world.federation, seed)
+        self.admin, *self.crew, sleeper = self.port.enrol(7, FIVE)
+        for _ in range(2):
+            self.port.create(self.admin, [sleeper, *self.crew])
+        self.streams = [Stream(self.world, f"stream{n}", region) for n, region in enumerate(THREE * 2)]
+        if RELEASED:
+            self.upgrade()
+
+    def upgrade(self):
+        with self.working():
+            time.sleep(30)
+        kit.HAWSER = self.world.relays.hawser = HAWSER
+        for node in self.nodes:
+            node.kill()
+            node.hawser = HAWSER
+        for device in [*self.world.phones, *self.port.people]:
+            device.command[0] = HAWSER
+        self.world.start()
+
+    @contextmanager
+    def working(self):
+        port = self.port
+        with port.working([self.admin, *self.crew], port.routine(self.admin, self.crew)), port.working(self.streams, Stream.send):
+            yield
+
+    def mend(self, fault):
+        self.world.start()
+        time.sleep(2)
+        longest = max(stream.take_longest() for stream in self.streams)
+        expect("D2", f"writes go on while {fault}", longest < STALL_S, f"the longest burst took {longest:.1f} s")
+
+    def judge(self):
+        for node in self.draw.sample(self.nodes, len(self.nodes) // 2):
+            node.kill()
+        self.port.settle(self.port.people)
+        summary, problems, _ = self.port.judge()
+        expect("P1-P14", "the audit's checker passes the record", not problems, f"{summary}; {problems[:4]}")
+        is_whole = all(it.reader.texts(it.group, timeout=120) == it.sent for it in self.streams)
+        count = sum(len(it.sent) for it in self.streams)
+        expect("P2, P9, P10", "a bare majority yields each stream whole and in order", is_whole, f"{count} messages")
+        expect("P8", "no disk holds plaintext", not leaks(self.world.federation))
+
+
+def drop(pairs):
+    links = [*pairs, *((j, i) for i, j in pairs)]
+    rules = "".join(f"ip {end} 127.77.{i + 1}.{j + 1} drop\n" for i, j in links for end in ("saddr", "daddr"))
+    table = "table ip cuts\nflush table ip cuts\ntable ip cuts { chain in { type filter hook input priority 0;\n" + rules + "}\n}\n"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+
+
+@contextmanager
+def stuck(node, thread):
+    """Stops one thread of a relay, as a debugger would."""
+    tasks = Path(f"/proc/{node.process.pid}/task").iterdir()
+    (task,) = (int(it.name) for it in tasks if (it / "comm").read_text().strip() == thread)
+    libc = ctypes.CDLL(None, use_errno=True)
+    for request in PTRACE_SEIZE, PTRACE_INTERRUPT:
+        if libc.ptrace(request, task, None, None):
+            raise OSError(ctypes.get_errno(), "ptrace")
+    os.waitpid(task, WAIT_FOR_THREADS)
+    try:
+        yield
+    finally:
+        libc.ptrace(PTRACE_DETACH, task, None, None)
+
+
+def cut_links(make):
+    """Only links of a minority are cut. A forwarder that hears its leader and not its region is the worst."""
+    scene = Scene(make)
+    draw, everyone = scene.draw, range(len(REGIONS))
+    kinds = {
+        "six relays are cut off from their own regions": lambda i, j: REGIONS[i] == REGIONS[j],
+        "six relays are cut off from the other regions": lambda i, j: REGIONS[i] != REGIONS[j],
+        "six relays lose a third of their links": lambda i, j: draw.random() < 1 / 3,
+    }
+    with scene.working():
+        for fault, is_cut in kinds.items():
+            drop([(i, j) for i in draw.sample(everyone, 6) for j in everyone if i != j and is_cut(i, j)])
+            time.sleep(FAULT_S)
+            drop([])
+            scene.mend(fault)
+    scene.judge()
+
+
+def stuck_threads(make):
+    scene = Scene(make)
+    with scene.working():
+        for thread in "node", "consensus":
+            with ExitStack() as stack:
+                for node in scene.draw.sample(scene.nodes, 7):
+                    stack.enter_context(stuck(node, thread))
+                time.sleep(FAULT_S)
+            scene.mend(f"seven relays' {thread} threads are stuck")
+        for _ in range(20):
+            with ExitStack() as stack:
+                for node in scene.draw.sample(scene.nodes, 4):
+                    stack.enter_context(stuck(node, scene.draw.choice(["node", "consensus", "history"])))
+                time.sleep(scene.draw.uniform(0.1, 2.5))
+            time.sleep(0.5)
+        scene.mend("threads stop and start")
+    scene.judge()
+
+
+def old_disks(make):
+    scene = Scene(make)
+    with scene.working():
+        for faults in [["kill"] * 7, ["kill"] * 4 + ["pause"] * 3, *[["roll back", "wipe", "roll back", "pause", "kill"]] * 3]:
+            struck = sorted(scene.draw.sample(scene.nodes, len(faults)), key=lambda it: not it.old_disks)
+            for node, fault in zip(struck, faults):
+                node.strike("kill" if fault == "roll back" and not node.old_disks else fault, scene.draw)
+            time.sleep(scene.draw.uniform(1, 8))
+            scene.mend(f"relays are struck: {', '.join(sorted(set(faults)))}")
+    scene.judge()
+
+
+main(cut_links, stuck_threads, old_disks)
