@@ -39,54 +39,10 @@ impl Node {
         &self.shards[usize::from(shard)].stored_at
     }
 
-    /// Whether an entry can wait to be applied [with others](Self::apply_together).
-    pub(super) fn can_apply_together(&self, shard: u16, entry: &[u8]) -> bool {
-        entry.first() == Some(&SEQUENCER) && self.shards[usize::from(shard)].restore.is_none()
-    }
-
-    /// Applies batches, forking and joining over their shards if they are worth it.
-    pub(super) fn apply_together(
-        &mut self,
-        batches: Vec<(u16, u64, Bytes)>,
-    ) -> Result<(), NodeError> {
-        use rayon::prelude::*;
-        if batches.iter().map(|it| it.2.len()).sum::<usize>() < 128 << 10 {
-            return batches
-                .into_iter()
-                .try_for_each(|(shard, index, it)| self.apply(shard, index, it));
-        }
-        let split = |shard| {
-            let own = batches.iter().filter(|it| it.0 == shard);
-            Vec::from_iter(own.map_while(|it| Batch::split(&it.2[1..])))
-        };
-        let shards: Vec<_> =
-            (0..self.settings.layout.shards()).into_par_iter().map(split).collect();
-        let mut applied = Vec::new();
-        for (shard, runs) in (0..).zip(self.sequencer.apply_messages_of_all(self.now, &shards)) {
-            applied.push(Vec::from_iter(runs.iter().map(|it| it.messages.len())).into_iter());
-            runs.into_iter().for_each(|run| self.keep_and_publish(shard, run));
-        }
-        self.drain_sequencer();
-        batches.into_iter().try_for_each(|(shard, index, entry)| {
-            let applied = applied[usize::from(shard)].next().unwrap_or(0);
-            self.apply_rest(shard, index, entry, applied)
-        })
-    }
-
     pub(super) fn apply(&mut self, shard: u16, index: u64, entry: Bytes) -> Result<(), NodeError> {
-        self.apply_rest(shard, index, entry, 0)
-    }
-
-    fn apply_rest(
-        &mut self,
-        shard: u16,
-        index: u64,
-        entry: Bytes,
-        applied: usize,
-    ) -> Result<(), NodeError> {
         self.stats.log_bytes += entry.len() as u64;
         match entry.first() {
-            Some(&SEQUENCER) => self.apply_batch(shard, index, &entry[1..], applied)?,
+            Some(&SEQUENCER) => self.apply_batch(shard, index, &entry[1..])?,
             Some(&ARCHIVE) => {
                 self.stats.entries += 1;
                 let stored = Archive::needed_by(&entry[1..]).map(|needed| (needed, index));
@@ -101,13 +57,7 @@ impl Node {
         Ok(())
     }
 
-    fn apply_batch(
-        &mut self,
-        shard: u16,
-        index: u64,
-        batch: &[u8],
-        applied: usize,
-    ) -> Result<(), NodeError> {
+    fn apply_batch(&mut self, shard: u16, index: u64, batch: &[u8]) -> Result<(), NodeError> {
         let state = &mut self.shards[usize::from(shard)];
         if state.leading {
             state.traffic.replication_window.note_committed(self.now.instant, batch.len());
@@ -119,7 +69,7 @@ impl Node {
         let entries =
             entries.ok_or_else(|| NodeError::unreadable(shard, "a batch is cut short"))?;
         self.stats.entries += entries.len() as u64;
-        let mut rest = &entries[applied..];
+        let mut rest = &entries[..];
         loop {
             let run = self.sequencer.apply_messages(self.now, shard, rest);
             rest = &rest[run.messages.len()..];

@@ -381,22 +381,11 @@ impl Node {
     }
 
     fn drain_events(&mut self) -> Result<(), NodeError> {
-        let mut batches = Vec::new();
         loop {
             self.drain_archive()?;
-            match self.cluster.poll_event() {
-                Some(Event::Applied { shard, index, data })
-                    if self.can_apply_together(shard.0, &data) =>
-                {
-                    batches.push((shard.0, index, data));
-                }
-                None if batches.is_empty() => return Ok(()),
-                event => {
-                    self.apply_together(std::mem::take(&mut batches))?;
-                    event.map_or(Ok(()), |event| self.handle_event(event))?;
-                    self.drain_sequencer();
-                }
-            }
+            let Some(event) = self.cluster.poll_event() else { return Ok(()) };
+            self.handle_event(event)?;
+            self.drain_sequencer();
         }
     }
 

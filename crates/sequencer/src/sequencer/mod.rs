@@ -56,7 +56,6 @@ use crate::entry::{Action, LogEntry};
 use crate::format::{self, Unreadable};
 use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Payer, Work};
 use crate::layout::{Layout, Route, ShardId};
-use crate::message_entry::MessageEntry;
 use crate::message_run::MessageRun;
 use crate::origin::{Now, Origin};
 use crate::output::{Fence, Output, Purpose, Ticket};
@@ -309,45 +308,6 @@ impl Sequencer {
     pub fn apply_messages(&mut self, now: Now, shard: ShardId, entries: &[&[u8]]) -> MessageRun {
         self.now = now;
         let applied = self.state.machine(shard).apply_messages(entries);
-        self.note_messages(shard, &applied, entries);
-        MessageRun::new(&applied)
-    }
-
-    /// The same for each shard's next batches, on several threads. A shard stops after its first
-    /// batch that holds anything else. The result does not depend on the threads.
-    pub fn apply_messages_of_all(
-        &mut self,
-        now: Now,
-        shards: &[Vec<Vec<&[u8]>>],
-    ) -> Vec<Vec<MessageRun>> {
-        use rayon::prelude::*;
-        self.now = now;
-        let work = self.state.machines().par_iter_mut().zip(shards).map(|(machine, batches)| {
-            let mut done = Vec::new();
-            for entries in batches {
-                let applied = machine.apply_messages(entries);
-                let is_whole = applied.len() == entries.len();
-                done.push((MessageRun::new(&applied), applied));
-                if !is_whole {
-                    break;
-                }
-            }
-            done
-        });
-        let done: Vec<Vec<_>> = work.collect();
-        let finish = |(shard, (done, batches)): (ShardId, (Vec<_>, &Vec<Vec<&[u8]>>))| {
-            let mut runs = Vec::new();
-            for ((run, applied), entries) in done.into_iter().zip(batches) {
-                self.note_messages(shard, Vec::as_slice(&applied), entries);
-                runs.push(run);
-            }
-            runs
-        };
-        (0..).zip(done.into_iter().zip(shards)).map(finish).collect()
-    }
-
-    fn note_messages(&mut self, shard: ShardId, applied: &[MessageEntry<'_>], entries: &[&[u8]]) {
-        let now = self.now;
         for (message, entry) in applied.iter().zip(entries) {
             self.note_applied(shard, message.time_ms, None);
             if let Some(alert) = &message.alert {
@@ -356,6 +316,7 @@ impl Sequencer {
             let bytes = quota::message_bytes(entry.len(), message.header.sequence);
             self.charge(message.time_ms, message.header.sender, bytes);
         }
+        MessageRun::new(&applied)
     }
 
     /// A leader counts each entry that is applied, and answers the request that waited for it.

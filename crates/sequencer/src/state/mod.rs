@@ -149,10 +149,6 @@ impl State {
         &mut self.machines[usize::from(shard)]
     }
 
-    pub(crate) fn machines(&mut self) -> &mut [StateMachine] {
-        &mut self.machines
-    }
-
     fn shards(&self) -> impl Iterator<Item = &Shard> {
         self.machines.iter().map(|machine| &machine.shard)
     }
