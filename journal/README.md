@@ -89,6 +89,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A stream's runs are indexed by a tree stored in the archive itself](decisions/streams-are-trees-in-the-archive.md)
 - [A keeper holds whole segments as plain files, not runs in fjall](decisions/keepers-are-plain-files.md)
 - [Each region keeps the last 16 hours, across restarts](decisions/a-region-keeps-the-night.md)
+- [Sealed history has its own threads and connections](decisions/history-has-its-own-threads.md)
 - [Small codes evaluate the erasure locator directly](decisions/small-decodes-skip-the-whole-field.md)
 - [After a long stop, what was in flight is kept for thirty days more](decisions/thirty-days-from-the-acknowledgement.md)
 - [A device proves a rollback with the authenticated time of its last record](decisions/devices-prove-rollbacks.md)
@@ -103,6 +104,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 
 ### Speed
 
+- [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
 - [A gateway works in rounds: all live traffic, then a share for whatever can wait](decisions/gateway-rounds.md)
 - [One frame a peer a tick, on two connections](decisions/one-frame-a-tick.md)
@@ -126,6 +128,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Processes pass the device between them, and all read one timeline](decisions/processes-pass-the-device.md)
 - [Each group is caught up by itself, and the store says when](decisions/catching-up-is-per-group.md)
 - [A device that is far behind saves commits before it reads messages](decisions/commits-are-fetched-first.md)
+- [An unsaved copy of the keys reads and sends ahead of a backlog](decisions/the-lead-is-a-copy.md)
 - [A device holds a relay to the retention that it presents](decisions/retention-is-what-a-relay-presents.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](decisions/conversations-are-folds.md)
 - [A native device's messages have a sealed index, and are erased when saved](decisions/messages-have-a-sealed-index.md)

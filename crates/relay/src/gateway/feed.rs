@@ -13,7 +13,7 @@ use hawser_protocol::limits::LEAST_RECORD_BYTES;
 use hawser_protocol::wire::{Follow, Gap, Head, Reason, Subject};
 use hawser_protocol::{About, GroupId};
 
-use super::pages::{Pages, Place};
+use super::pages::{Demand, Pages, Place};
 use super::session::{Progress, Session, Subscription};
 use super::stats::Stats;
 use crate::link::{Access, Position, Publication};
@@ -98,7 +98,7 @@ impl Feed {
 
     /// Takes the node's word on where a cursor stands, and tells the device.
     pub(super) fn locate(&mut self, session: &mut Session, position: Position) {
-        let Position { cursor, head, epoch, access } = position;
+        let Position { cursor, head, epoch, sequence, access } = position;
         let (group, next) = (cursor.group, cursor.next);
         let asked = |it: &&mut Subscription| it.progress == Progress::Locating && it.next == next;
         let Some(subscription) = session.subscription(group).filter(asked) else { return };
@@ -130,7 +130,8 @@ impl Feed {
         let missed = head.min(end).saturating_sub(next);
         let suspended = session.would_exceed(backlog_limit, missed * LEAST_RECORD_BYTES);
         let epoch = (access == Access::Open && missed > 0).then_some(epoch);
-        session.push_notice(Head { group, next: next + missed, suspended, epoch });
+        let sequence = epoch.and(sequence);
+        session.push_notice(Head { group, next: next + missed, suspended, epoch, sequence });
         if suspended {
             let index = session.find(group).expect("it has just been located");
             session.subscriptions.remove(index);
@@ -159,8 +160,11 @@ impl Feed {
             let place = (group, subscription.next);
             if self.pages.get(place).is_empty() {
                 subscription.progress = Progress::Reading;
+                let records =
+                    self.channels[&group].head.min(subscription.end).saturating_sub(place.1);
                 session.reading += 1;
-                self.pages.want(place, session.id);
+                let demand = Demand { records, credit_bytes: session.credit_bytes() };
+                self.pages.want(place, session.id, demand);
             } else {
                 let head = self.channels[&group].head;
                 let fits = queue(session, place, self.pages.get(place), head, stats);

@@ -3,17 +3,19 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use crossbeam_channel::Sender;
 use hawser_cluster::Driver;
 use hawser_sequencer::Push;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::check::NO_SPARE_NODE;
 use super::error::RelayError;
-use super::kernel::{Starvation, tcp_counters};
+use super::kernel::tcp_counters;
 use super::shared::{GatewayMail, Shared, now};
 use super::workers::Workers;
 use crate::flow::TcpCounters;
 use crate::founding::Permit;
+use crate::history::Input;
 use crate::latency::Stage;
 use crate::link::Update;
 use crate::node::{Node, PARTING};
@@ -29,16 +31,11 @@ const BRISK: Duration = Duration::from_millis(5);
 const STARTING_POLL: Duration = Duration::from_millis(2);
 
 /// The real clock and kernel.
-#[derive(Default)]
-struct Host(Starvation);
+struct Host;
 
 impl Machine for Host {
     fn instant(&mut self) -> Instant {
         Instant::now()
-    }
-
-    fn run_queue_wait(&mut self, now: Instant) -> Duration {
-        self.0.usual_wait(now)
     }
 
     fn tcp_counters(&mut self) -> TcpCounters {
@@ -54,7 +51,7 @@ impl Machine for Host {
 pub(super) fn run(
     mut node: Node,
     mut driver: Driver,
-    (workers, pushes): (Workers, UnboundedSender<Push>),
+    (workers, pushes, history): (Workers, UnboundedSender<Push>, Sender<Input>),
     rest: Duration,
     balanced: Option<usize>,
     permit: Permit,
@@ -62,7 +59,7 @@ pub(super) fn run(
 ) -> Result<(), RelayError> {
     let (mut mail, mut round) = (Vec::new(), Round::new(balanced));
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
-    let (mut began, mut host, mut leaving_since) = (Instant::now(), Host::default(), None);
+    let (mut began, mut host, mut leaving_since) = (Instant::now(), Host, None);
     let (mut starting, mut permit) = (true, Some(permit));
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
     {
@@ -105,6 +102,9 @@ pub(super) fn run(
             if !batch.is_empty() {
                 gateway.mailbox.post(batch.drain(..));
             }
+        }
+        while let Some(order) = node.poll_order() {
+            drop(history.send(Input::Order(order)));
         }
         while let Some(job) = node.poll_job() {
             workers.submit(job, shared);
