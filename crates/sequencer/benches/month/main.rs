@@ -15,6 +15,7 @@
 //! | `snapshots_mb` | The size of those files |
 //! | `encode_s` | Encoding them, one at a time |
 //! | `message_ns` | Applying one message |
+//! | `post_ns` | Gating and encoding one, as its leader |
 //! | `seats_us` | Listing what one device may read |
 //!
 //! It panics if a sample of devices is ever told wrongly what they may read. It needs about 10 GB of
@@ -49,6 +50,8 @@ const GROUPS: u32 = 60_000;
 /// The share of all memberships that end in a day.
 const DAILY_CHURN: f64 = 0.2;
 const TIMED_MESSAGES: u32 = 1_000_000;
+/// About what one of the peak's leaders is sent in 2 ms.
+const ROUND_POSTS: u32 = 20;
 /// Set in the new process, to the folder that it restores from.
 const RESTORE_FROM: &str = "MONTH_RESTORE_FROM";
 
@@ -137,6 +140,8 @@ impl Month {
         // A report takes an hour with no churn, after which every shard's sweep is due.
         self.node.set_time(self.node.log().time_ms + HOUR_MS);
         self.node.lead_until_swept();
+        let post_ns = self.time_posts();
+        self.node.resign();
         let message_ns = self.time_messages();
         if day > 0 {
             (0..LAYOUT.shards()).for_each(|shard| self.install_from_peer(shard));
@@ -155,7 +160,7 @@ impl Month {
             "{{\"day\":{day},\"longest_pause_ms\":{pause_ms:.1},\"resident_mb\":{resident_mb},\
              \"restore_s\":{restore_s:.1},\"longest_in\":\"{longest_in}\",\"peak_mb\":{peak_mb},\
              \"snapshots_mb\":{snapshots_mb},\"encode_s\":{encode_s:.2},\
-             \"message_ns\":{message_ns},\"seats_us\":{seats_us}}}"
+             \"message_ns\":{message_ns},\"post_ns\":{post_ns},\"seats_us\":{seats_us}}}"
         );
     }
 
@@ -168,6 +173,16 @@ impl Month {
         assert!(self.population.sample().all(|device| self.node.sequencer.owner(device).is_ok()));
         self.population.check(&answers, self.node.log().time_ms);
         (answers, each_us)
+    }
+
+    fn time_posts(&mut self) -> u128 {
+        let Self { node, population, .. } = self;
+        let rounds = (0..TIMED_MESSAGES / ROUND_POSTS).map(|_| {
+            node.set_time(node.log().time_ms + 1);
+            let groups = Vec::from_iter((0..ROUND_POSTS).map(|_| population.any_group()));
+            node.post(groups.into_iter().map(|it| population.post(it)).collect()).as_nanos()
+        });
+        rounds.sum::<u128>() / u128::from(TIMED_MESSAGES)
     }
 
     fn time_messages(&mut self) -> u128 {

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_mls::SigningKey;
-use hawser_protocol::Authority;
+use hawser_protocol::wire::Post;
+use hawser_protocol::{Authority, DeviceId};
 use hawser_sequencer::sim::{Entries, Entry};
-use hawser_sequencer::{Layout, Now, Output, Sequencer, ShardId, Snapshot};
+use hawser_sequencer::{Layout, Now, Origin, Output, Sequencer, ShardId, Snapshot};
 
 /// A round applies this many entries, which is about 7 ms of the peak load.
 const ROUND_ENTRIES: usize = 1024;
@@ -111,7 +112,7 @@ impl Node {
         }
     }
 
-    /// Becomes the leader of every shard at once, and resigns when it has swept them all.
+    /// Becomes the leader of every shard at once, and returns when it has swept them all.
     pub(crate) fn lead_until_swept(&mut self) {
         let shards = self.layout.shards();
         let finished = self.finished_sweeps + usize::from(shards);
@@ -124,6 +125,28 @@ impl Node {
             self.batch = std::mem::take(&mut self.proposed);
             self.flush("leading");
         }
+    }
+
+    /// Gates these posts in one round, and returns how long that took. The next applies them.
+    pub(crate) fn post(&mut self, posts: Vec<(DeviceId, Post)>) -> Duration {
+        let (before, count) = (self.busy, posts.len());
+        self.round("posts", |node| {
+            let ahead = Vec::from_iter(posts.iter().map(|(device, post)| (*device, post.group)));
+            node.sequencer.prefetch_posts(&ahead);
+            for (device, post) in posts {
+                let origin = Origin { node: 0, session: 0, device, near: true };
+                node.sequencer.handle_request(node.now, origin, post.into());
+            }
+        });
+        assert!(self.proposed.len() >= count, "a post was refused");
+        let took = self.busy - before;
+        self.batch = std::mem::take(&mut self.proposed);
+        self.flush("leading");
+        took
+    }
+
+    pub(crate) fn resign(&mut self) {
+        let shards = self.layout.shards();
         self.round("resignation", |node| (0..shards).for_each(|it| node.sequencer.resign(it)));
     }
 

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use hawser_mls::{ContentType, Epoch, PrivateMessage};
 use hawser_protocol::limits::DEFAULT_RETENTION_MS;
-use hawser_protocol::wire::{Certificate, CommitBody, Grant, Message, MessageBody};
-use hawser_protocol::{AccountId, DeviceId, GroupId};
+use hawser_protocol::wire::{Certificate, CommitBody, Grant, Message, MessageBody, Post};
+use hawser_protocol::{AccountId, DeviceId, GroupId, sequence_data};
 use hawser_sequencer::Span;
 use hawser_sequencer::sim::{Entries, Entry};
 
@@ -152,6 +153,25 @@ impl Population {
 
     /// A message of the usual size, from any member of this group.
     pub(crate) fn message(&mut self, index: u32, log: Entries) -> Entry {
+        let (group, number, body) = self.next_message(index);
+        log.message(group, number, body)
+    }
+
+    /// The same, as its sender would post it.
+    pub(crate) fn post(&mut self, index: u32) -> (DeviceId, Post) {
+        let (group, _, body) = self.next_message(index);
+        let message = PrivateMessage {
+            group_id: &group.to_bytes(),
+            epoch: Epoch(body.epoch),
+            content_type: ContentType::Application,
+            authenticated_data: &sequence_data(body.sequence),
+            encrypted_sender_data: &[7; 28],
+            ciphertext: &[7; 230],
+        };
+        (body.sender, Post { group, ciphertext: message.to_bytes().into(), ..Post::default() })
+    }
+
+    fn next_message(&mut self, index: u32) -> (GroupId, u64, MessageBody) {
         let group = &mut self.groups[index as usize];
         let place = self.rng.usize(..group.members.len());
         let member = &mut group.members[place];
@@ -160,7 +180,7 @@ impl Population {
         let (sender, sequence) = (self.devices[member.device as usize], member.sent.into());
         let ciphertext = Bytes::from_static(&[7; 304]);
         let body = MessageBody { sender, sequence, epoch: group.epoch, ciphertext };
-        log.message(group.id, group.next_record - 1, body)
+        (group.id, group.next_record - 1, body)
     }
 
     pub(crate) fn any_group(&mut self) -> u32 {

@@ -40,6 +40,10 @@ impl<K> Default for Buckets<K> {
 }
 
 impl<K: Eq + Hash> Buckets<K> {
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub(crate) fn charge(&mut self, owner: K, cost: Duration, most_debt: Duration, now: Instant) {
         // Full buckets are dropped instead of growing the table, which takes amortised constant time.
         if self.0.len() == self.0.capacity() {

@@ -28,6 +28,11 @@ pub(crate) struct FanOut {
 }
 
 impl FanOut {
+    /// Brings it into the processor's cache, but not its buckets.
+    pub(crate) fn prefetch(&self) {
+        std::hint::black_box((self.heavy.len(), self.people.len()));
+    }
+
     /// How long a person must wait before posting, if at all.
     pub(crate) fn wait(&self, owner: Owner, now: Instant) -> Option<Duration> {
         self.people.wait(owner, BURST, now)

@@ -63,6 +63,10 @@ impl StarvedSenders {
             || self.senders.get(&sender).is_some_and(|it| sequence <= it.through)
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.senders.is_empty() && self.stretched_until.is_none()
+    }
+
     pub(super) fn retain(&mut self, stays: impl Fn(DeviceId) -> bool) {
         self.senders.retain(|sender, _| stays(*sender));
     }

@@ -22,6 +22,8 @@ pub(super) struct LeaderState {
     pub(super) number: u64,
     /// The time of the latest entry, proposed or applied.
     pub(super) time_ms: u64,
+    /// The time of the latest record, and its MAC, which the others of that millisecond share.
+    pub(super) time_tag: Option<(u64, u64)>,
     pub(super) schedulers: HashMap<GroupId, Box<CommitScheduler>>,
     /// The groups that wait for a member to commit a departure.
     pub(super) halted: BTreeSet<GroupId>,

@@ -515,8 +515,14 @@ impl Sequencer {
     }
 
     /// The MAC for a record with this time. It means nothing unless this node leads the shard.
-    fn time_tag(&self, shard: ShardId, time_ms: u64) -> u64 {
-        self.stamp_key(shard).tag(time_ms)
+    fn time_tag(&mut self, shard: ShardId, time_ms: u64) -> u64 {
+        let latest = self.leadership(shard).ok().and_then(|leadership| leadership.time_tag);
+        let known = latest.filter(|(of_ms, _)| *of_ms == time_ms);
+        let tag = known.map_or_else(|| self.stamp_key(shard).tag(time_ms), |(_, tag)| tag);
+        if let Ok(leadership) = self.leadership(shard) {
+            leadership.time_tag = Some((time_ms, tag));
+        }
+        tag
     }
 
     /// Until the shard has a key, this node's is the one that its first entry will give it.

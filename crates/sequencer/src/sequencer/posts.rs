@@ -1,5 +1,6 @@
 //! A message's way into the log.
 
+use std::hint::black_box;
 use std::time::Duration;
 
 use hawser_protocol::limits::{MESSAGE_BYTES, RECORD_BYTES};
@@ -14,9 +15,48 @@ use crate::entry::{Action, Alert, Transition};
 use crate::origin::Origin;
 use crate::output::Fence;
 use crate::owner::{Candidate, Owner};
+use crate::scheduler::CommitScheduler;
 use crate::state::stranger;
 
+/// How many posts are prefetched together.
+const PREFETCHED: usize = 32;
+
 impl Sequencer {
+    /// Says that these devices' posts to these groups are about to be handled. It changes nothing,
+    /// but takes their cache misses side by side, where handling them would take a dozen in turn for each.
+    pub fn prefetch_posts(&self, posts: &[(DeviceId, GroupId)]) {
+        let layout = self.state.layout;
+        let directory = |device| &self.state.shard(layout.device_shard(device)).directory;
+        for posts in posts.chunks(PREFETCHED) {
+            posts.iter().for_each(|(device, _)| directory(*device).prefetch_device(*device));
+            let mut found = [(None, None); PREFETCHED];
+            let found = &mut found[..posts.len()];
+            for (found, (device, group)) in found.iter_mut().zip(posts) {
+                let leadership = self.leaderships[usize::from(layout.group_shard(*group))].as_ref();
+                *found = (
+                    self.state.device(*device),
+                    leadership.and_then(|it| it.schedulers.get(group)),
+                );
+            }
+            for (device, scheduler) in &*found {
+                black_box(device.map(|it| it.account));
+                if let Some(CommitScheduler { tip, fan_out, starved_senders, .. }) =
+                    scheduler.map(Box::as_ref)
+                {
+                    black_box((tip.next_record, tip.epoch(), tip.is_halted(), tip.policy.post));
+                    black_box(starved_senders.is_empty());
+                    fan_out.prefetch();
+                }
+            }
+            for ((device, scheduler), (id, _)) in found.iter().zip(posts) {
+                if let (Some(device), Some(scheduler)) = (device, scheduler) {
+                    black_box(scheduler.tip.find_seat(*id));
+                    black_box(scheduler.fan_out.wait(device.account.into(), self.now.instant));
+                }
+            }
+        }
+    }
+
     /// Whose device this is, if it may post in the group, as far as this node has applied.
     pub fn poster(&self, device: DeviceId, group: GroupId) -> Result<AccountId, Denial> {
         let group = self.state.group(group).ok_or_else(stranger)?;

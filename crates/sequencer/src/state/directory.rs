@@ -76,6 +76,10 @@ impl Directory {
         self.devices.get(&id).map(Arc::as_ref)
     }
 
+    pub(crate) fn prefetch_device(&self, id: DeviceId) {
+        self.devices.prefetch(&id, Arc::as_ptr);
+    }
+
     pub(crate) fn has_ended(&self, id: DeviceId) -> bool {
         self.ended.get(&id).is_some()
     }
