@@ -11,6 +11,10 @@ use signal_hook::iterator::Signals;
 
 use crate::output::say;
 
+/// How long the allocator keeps freed memory. With its default of a second, segments were built in pages
+/// that the kernel had just taken back and had to zero: see journal/decisions/messages-are-applied-in-runs.md.
+const PURGE_DELAY_MS: std::ffi::c_long = 15_000;
+
 /// Run one relay
 ///
 /// SIGTERM or Ctrl-C makes it hand over its devices and its shards, and exit. SIGHUP makes it read
@@ -43,6 +47,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
 }
 
 fn serve(config: &Config) -> Result<()> {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let Some(relay) = start_when_there_is_room(config, &mut signals)? else { return Ok(()) };
     // A node that limps on without one of its threads is worse than one that is down. This comes
