@@ -8,6 +8,9 @@ use super::Node;
 use crate::overload::Overload;
 use crate::queue_quota::{Payer, Pool};
 
+/// What more posts than this touch would not stay in the processor's cache.
+const PREFETCHED_POSTS: usize = 512;
+
 /// A request that another node has forwarded, or a Lookup whose wait for the logs is over.
 #[derive(Debug)]
 pub struct Deferred {
@@ -27,6 +30,15 @@ impl Deferred {
 impl Node {
     pub(super) fn defer(&mut self, deferred: Deferred) {
         self.deferred.push(deferred);
+    }
+
+    /// In a large cluster, nearly all of a leader's posts come this way.
+    pub(super) fn prefetch_deferred(&self) {
+        let posts = self.deferred.iter().filter_map(|deferred| match &deferred.request.kind {
+            Some(Kind::Post(post)) => Some((deferred.origin.device, post.group)),
+            _ => None,
+        });
+        self.sequencer.prefetch_posts(&Vec::from_iter(posts.take(PREFETCHED_POSTS)));
     }
 
     /// Takes back one of those that [`take_deferred`](Self::take_deferred) gave.

@@ -301,6 +301,7 @@ impl Node {
     pub fn take_deferred(&mut self) -> Result<Vec<Deferred>, NodeError> {
         self.check_clock()?;
         self.drain_events()?;
+        self.prefetch_deferred();
         Ok(std::mem::take(&mut self.deferred))
     }
 
