@@ -167,3 +167,20 @@ impl Tail {
 fn hash(hasher: &RandomState, stream: &Stream) -> u64 {
     hasher.hash_one(stream.sort_key())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tail_drops_a_repeat_and_closes_in_the_middle_of_a_buffer() {
+        let stream = Stream { kind: 0, id: [1; 16] };
+        let records = [(0, 1, 5), (1, 1, 5), (2, 2, 5 + MAX_SPAN_MS), (3, 3, 6 + MAX_SPAN_MS)]
+            .map(|(at, number, time_ms)| NewRecord { stream, number, time_ms, range: at..at + 1 });
+        let mut tail = Tail::default();
+        assert_eq!(tail.extend(&"abcd".into(), &records), &records[3..]);
+        let kept = Vec::from_iter(tail.find(&stream, 0, u64::MAX).map(|it| tail.record(it).data));
+        assert_eq!(kept, ["a", "c"]);
+        assert_eq!(tail.bytes(), 2 * (1 + RECORD_OVERHEAD));
+    }
+}

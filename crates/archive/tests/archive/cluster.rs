@@ -11,8 +11,9 @@ use std::{
 
 use bytes::Bytes;
 use hawser_archive::{
-    Archive, BlobName, Config, Disk, Done, Fault, Job, Node, NodeId, Output, Page, Read, ReadHint,
-    Reader, ReaderOutput, Record, Role, ShardId, Snapshot, Stats, Stream, Ticket, Unavailable,
+    Archive, BlobName, Config, Disk, Done, Fault, Job, NewRecord, Node, NodeId, Output, Page, Read,
+    ReadHint, Reader, ReaderOutput, Record, Role, ShardId, Snapshot, Stats, Stream, Ticket,
+    Unavailable,
 };
 
 #[derive(Clone)]
@@ -288,6 +289,21 @@ impl<D: Disk> Cluster<D> {
         }
         for entry in log.entries.range((applied[index] - log.trimmed) as usize..) {
             match entry {
+                // Half of the nodes append in bulk, and all must build the same segments.
+                Entry::Records(records) if node.0 % 2 == 1 => {
+                    let mut buffer = Vec::new();
+                    let records = Vec::from_iter(records.iter().map(|(stream, record)| {
+                        let range = buffer.len()..buffer.len() + record.data.len();
+                        buffer.extend_from_slice(&record.data);
+                        NewRecord {
+                            stream: *stream,
+                            number: record.number,
+                            time_ms: record.time_ms,
+                            range,
+                        }
+                    }));
+                    archive.append_all(shard, &buffer.into(), &records);
+                }
                 Entry::Records(records) => {
                     for (stream, Record { number, time_ms, data }) in records {
                         archive.append(shard, *stream, *number, *time_ms, data.clone());
