@@ -1,7 +1,7 @@
 // The newest messages, read ahead of a long backlog. They have no place in the timeline yet, so
 // nothing can be done to them, and looking at them marks nothing as read.
 
-import { Fragment, useLayoutEffect, useRef } from "react";
+import { Fragment, startTransition, useEffect, useLayoutEffect, useRef, useState } from "react";
 import { useNames } from "../app/names";
 import { day, sameDay } from "../app/words";
 import type { Group, Preview } from "../model";
@@ -9,11 +9,20 @@ import { Bubble, continues, Unsent } from "./Rows";
 
 /** How near the end counts as at it. */
 const AT_PX = 40;
+/** About a phone's screenful is drawn at once, and the rest after this long. */
+const FIRST_ROWS = 15;
+const REST_MS = 2000;
 
 export function Newest({ group, preview }: { group: Group; preview: Preview }) {
   const view = useRef<HTMLDivElement>(null);
   const following = useRef(true);
-  const names = useNames(preview.rows.flatMap((it) => (it.mine ? [] : it.from)).reverse());
+  const [isWhole, setIsWhole] = useState(false);
+  useEffect(() => {
+    const timer = setTimeout(() => startTransition(() => setIsWhole(true)), REST_MS);
+    return () => clearTimeout(timer);
+  }, []);
+  const rows = isWhole ? preview.rows : preview.rows.slice(-FIRST_ROWS);
+  const names = useNames(rows.flatMap((it) => (it.mine ? [] : it.from)).reverse());
   useLayoutEffect(() => {
     const box = view.current!;
     const resizing = new ResizeObserver(() => {
@@ -39,8 +48,8 @@ export function Newest({ group, preview }: { group: Group; preview: Preview }) {
         aria-label="Newest messages"
       >
         <div className="rows">
-          {preview.rows.map((row, index) => {
-            const before = preview.rows[index - 1];
+          {rows.map((row, index) => {
+            const before = rows[index - 1];
             const dawn = index === 0 || !sameDay(before.timeMs, row.timeMs);
             return (
               <Fragment key={row.record}>
