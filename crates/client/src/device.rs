@@ -432,7 +432,7 @@ impl Device {
     fn advance_group(&mut self, id: GroupId) {
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
-        self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.output);
+        self.cx.uploads.retain(id, |message| group.needs_file(message), &mut self.cx.output);
         let list =
             |set: &mut BTreeSet<_>, listed| if listed { set.insert(id) } else { set.remove(&id) };
         list(&mut self.unsettled, !group.is_settled());

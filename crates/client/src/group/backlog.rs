@@ -3,7 +3,7 @@
 use super::lead::Reader;
 use super::{Group, Membership};
 use crate::context::Scope;
-use crate::event::RelayMisbehaviour;
+use crate::event::{MessageId, RelayMisbehaviour};
 use crate::preview::PREVIEW_RECORDS;
 use crate::shelf::Shelf;
 
@@ -25,6 +25,11 @@ impl Group {
     /// When the lead next has something to do, other than to repeat a request.
     pub(crate) fn lead_deadline(&self) -> Option<u64> {
         self.lead.deadline()
+    }
+
+    /// Whether a queued message's file has yet to be stored, or may have to be again.
+    pub(crate) fn needs_file(&self, id: MessageId) -> bool {
+        self.means_to_send(id) && self.lead.ledger.acknowledgement(id).is_none()
     }
 
     /// Takes a page of saved commits from the store, or the news that it is not there.

@@ -119,7 +119,7 @@ impl Group {
             _ => return,
         };
         if self.feed.has_head() && !self.is_unconfirmed() {
-            self.intents.send_early(roster, self.outbox.first_in_order(), cx);
+            self.intents.send_early(roster, self.lead.ledger.first_unlogged(&self.outbox), cx);
         }
     }
 

@@ -339,7 +339,7 @@ fn a_queued_display_name_yields_to_a_later_one_and_follows_an_earlier() {
 }
 
 /// p1 has a second phone in the group, and revokes it. The relay confirms that to p1 alone.
-fn hidden_revocation() -> (World, GroupId, usize) {
+pub(crate) fn hidden_revocation() -> (World, GroupId, usize) {
     let mut world = World::new(1);
     let group = world.form_group(4, strict());
     let stolen = world.enrol_sibling(1);

@@ -5,6 +5,7 @@ use hawser_mls::dealer::Poison;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Notice, Policy, Range, Subject, notice, record::Body, request};
 
+use crate::accounts::hidden_revocation;
 use crate::epoch_recovery::{come_back, say};
 use crate::rejoining::assert_whole;
 use crate::world::{Crash, World};
@@ -313,6 +314,41 @@ fn a_relay_that_hides_a_departure_from_the_lead_is_exposed_by_the_reader() {
     let misbehaviour = RelayMisbehaviour::IgnoredRemoval { device: world.id(2) };
     let alarm = GroupEvent::Alarm { record: last + 1, misbehaviour };
     assert!(world.phones[READER].events(group).any(|it| *it == alarm));
+}
+
+#[test]
+fn evidence_of_a_hidden_revocation_holds_the_lead_if_it_is_read_and_raises_an_alarm_if_skipped() {
+    for is_skipped in [false, true] {
+        let (mut world, group, stolen) = hidden_revocation();
+        world.go_offline(2);
+        let config = &mut world.phones[2].config;
+        (config.lead_after_records, config.prefetch_after_bytes) = (16, 1024);
+        world.crash(2);
+        world.run(if is_skipped { 15_000 } else { 0 });
+        (0..40).for_each(|_| _ = world.send(stolen, group, "chatter"));
+        world.run(15_000);
+        world.send(2, group, "secret");
+        world.go_online(2);
+        world.run(5000);
+        let misbehaviour = RelayMisbehaviour::IgnoredRemoval { device: world.id(stolen) };
+        let is_alarm = |it: &_| matches!(it, GroupEvent::Alarm { misbehaviour: it, .. } if *it == misbehaviour);
+        assert_eq!(world.phones[stolen].heard(group).len(), usize::from(is_skipped));
+        assert_eq!(world.phones[2].events(group).any(is_alarm), is_skipped);
+    }
+}
+
+#[test]
+fn a_leave_after_a_message_that_was_sent_ahead_waits_for_no_backlog() {
+    let (mut world, group) = behind(2);
+    stall_backlog(&mut world, |_| ());
+    world.send(READER, group, "goodbye");
+    world.request_change(READER, group, Intent::Leave);
+    open(&mut world, group);
+    assert_eq!(world.phones[0].heard(group), ["goodbye"]);
+    assert_eq!(world.view(0, group).member_count(), 1);
+    release_backlog(&mut world);
+    world.verify(group);
+    assert_eq!(acknowledged(&world, group), 1);
 }
 
 #[test]

@@ -142,6 +142,13 @@ impl Ledger {
         outbox.pending_messages.back().map(|it| it.id) > self.last_logged()
     }
 
+    /// The first pending message that a leave still has to follow.
+    pub(in crate::group) fn first_unlogged(&self, outbox: &Outbox) -> Option<MessageId> {
+        let Some(last) = self.last_logged() else { return outbox.first_in_order() };
+        let pending = &outbox.pending_messages;
+        pending.get(pending.partition_point(|it| it.id <= last)).map(|it| it.id)
+    }
+
     /// Forgets the messages that have left the outbox.
     pub(in crate::group) fn forget_ended(&mut self, outbox: &Outbox, cx: &mut Scope) {
         while let Some(ended) =
