@@ -56,6 +56,8 @@ pub(crate) struct Context {
     pub(crate) sync_times: SyncTimes,
     /// The application's own work on the disk is overdue.
     pub(crate) storage_is_slow: bool,
+    /// How far behind the application is with the events that it has polled.
+    pub(crate) application_lag: Duration,
     /// The write in flight is waiting for room.
     pub(crate) disk_is_full: bool,
     pub(crate) failure: Option<DiskError>,
@@ -92,6 +94,7 @@ impl Context {
             disk_is_slow: false,
             sync_times: SyncTimes::default(),
             storage_is_slow: false,
+            application_lag: Duration::ZERO,
             disk_is_full: false,
             failure: None,
             events: VecDeque::new(),
@@ -188,19 +191,23 @@ impl Context {
     pub(crate) fn is_reluctant(&self) -> bool {
         let is_slow =
             self.disk_is_slow || self.sync_times.own() > self.config.timing.election_timeout;
-        self.cannot_lead() || (is_slow && !self.is_starved())
+        self.cannot_lead() || ((is_slow || self.is_application_slow()) && !self.is_starved())
     }
 
     /// Whether this node should hand over the shards that it leads.
     pub(crate) fn should_hand_over(&self) -> bool {
         let is_slow = self.disk_is_slow && !self.is_quorum_slow();
-        self.cannot_lead() || (is_slow && !self.is_starved())
+        self.cannot_lead() || ((is_slow || self.is_application_slow()) && !self.is_starved())
     }
 
     /// Whether every majority needs a slow disk. An election then takes several of its syncs, and
     /// no other leader would commit any sooner.
     pub(crate) fn is_quorum_slow(&self) -> bool {
         self.sync_times.quorum() > self.config.timing.election_timeout
+    }
+
+    pub(crate) fn is_application_slow(&self) -> bool {
+        self.application_lag > self.config.timing.touch_timeout()
     }
 
     fn cannot_lead(&self) -> bool {

@@ -70,6 +70,29 @@ pub enum SendError {
     TooLarge,
 }
 
+/// What is waiting to be sent on one connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendQueue {
+    /// The connection's state.
+    pub state: LinkState,
+    /// How much is waiting.
+    pub queued_bytes: usize,
+    /// How much has ever been queued, of which that is the last.
+    pub offered_bytes: u64,
+}
+
+impl SendQueue {
+    /// Whether it would take a datagram of this size.
+    pub fn check(&self, bytes: usize) -> Result<(), SendError> {
+        match self.state {
+            _ if bytes > MAX_DATAGRAM_BYTES => Err(SendError::TooLarge),
+            LinkState::Down => Err(SendError::Unreachable),
+            _ if self.queued_bytes >= MAX_QUEUED_BYTES => Err(SendError::Full),
+            _ => Ok(()),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     state: LinkState,
@@ -101,6 +124,11 @@ impl Outbox {
 
     pub(crate) fn state(&self) -> LinkState {
         self.state
+    }
+
+    pub(crate) fn send_queue(&self) -> SendQueue {
+        let Self { state, queued_bytes, offered_bytes, .. } = *self;
+        SendQueue { state, queued_bytes, offered_bytes }
     }
 
     pub(crate) fn set_state(&mut self, state: LinkState) {

@@ -79,7 +79,7 @@ pub use driver::{Driver, DriverError, Site, Tls, Waker};
 pub use egress::CROWDED;
 pub use event::Event;
 pub use ids::{NodeId, ShardId};
-pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError};
+pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 pub use node_list::{Change, ChangeError, Node, NodeState};
 pub use replica::{MAX_ENTRY_BYTES, ProposeError};
 pub use status::{ColdStart, NodeStatus, ShardStatus, Status};

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use crate::clock::Reading;
 use crate::config::Timing;
 use crate::egress::Path;
-use crate::lane::{Inbox, Lane, Outbox};
+use crate::lane::{Inbox, Lane, Outbox, SendQueue};
 use crate::wire::NodeHeartbeat;
 
 #[derive(Default)]
@@ -59,6 +59,10 @@ impl Peer {
 
     pub(crate) fn inbox(&mut self, lane: Lane) -> &mut Inbox {
         &mut self.inboxes[lane as usize]
+    }
+
+    pub(crate) fn send_queues(&self) -> [SendQueue; 2] {
+        self.outboxes.each_ref().map(Outbox::send_queue)
     }
 
     pub(crate) fn queued_bytes(&self, lane: Lane) -> usize {

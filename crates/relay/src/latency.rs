@@ -1,6 +1,6 @@
 //! Histograms of the time that messages spend in each stage of their way through the cluster.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The upper bound of each bucket but the last, in microseconds.
 pub const BOUNDS_US: [u64; 15] = [
@@ -69,5 +69,25 @@ impl Latencies {
     /// The samples of one stage.
     pub fn of(&self, stage: Stage) -> &Histogram {
         &self.0[stage as usize]
+    }
+}
+
+/// The longest of the times noted in the last one or two [`SPAN`](Self::SPAN)s.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct RecentWorst([Option<(Instant, Duration)>; 2]);
+
+impl RecentWorst {
+    const SPAN: Duration = Duration::from_secs(5);
+
+    pub(crate) fn note(&mut self, now: Instant, time: Duration) {
+        match &mut self.0[0] {
+            Some((since, worst)) if now < *since + Self::SPAN => *worst = time.max(*worst),
+            latest => self.0 = [Some((now, time)), *latest],
+        }
+    }
+
+    pub(crate) fn get(&self, now: Instant) -> Duration {
+        let recent = self.0.iter().flatten().filter(|(since, _)| now < *since + 2 * Self::SPAN);
+        recent.map(|(_, worst)| *worst).max().unwrap_or_default()
     }
 }

@@ -1,13 +1,14 @@
-//! A Hawser relay node, in three layers.
+//! A Hawser relay node, in four parts.
 //!
-//! | Layer | What it does | I/O |
+//! | Part | What it does | I/O |
 //! |---|---|---|
-//! | [`node`] | Wires the cluster, the sequencer and the archive together | none |
+//! | [`consensus`] | Holds the cluster, and appends what the node proposes | none |
+//! | [`node`] | Wires the cluster's logs, the sequencer and the archive together | none |
 //! | [`gateway`] | Holds devices' sessions, and feeds them records | none |
-//! | [`Relay`] | Runs a node and its gateways on threads, sockets and a disk | all |
+//! | [`Relay`] | Runs them all on threads, sockets and a disk | all |
 //!
-//! The first two speak only through [`link`], and run unchanged in a simulator, as does the
-//! [`round`] in which requests take turns at a node. [`flow`] is the
+//! A node and its gateways speak only through [`link`]. The first three run unchanged in a simulator,
+//! as does the [`round`] in which requests take turns at a node. [`flow`] is the
 //! congestion control for the node's network link. [`federation`]
 //! makes the keys and files that nodes start from, and [`Config`] reads them. [`admin`] is how
 //! an operator speaks to a running node.
@@ -16,7 +17,9 @@
 compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
 
 pub mod admin;
+mod clock;
 pub mod config;
+pub mod consensus;
 mod credentials;
 pub mod federation;
 mod file;

@@ -12,6 +12,9 @@ use bytes::Bytes;
 use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
 
+/// What devices are told by a node that is not keeping up. As they leave it may, and keep the rest.
+pub(crate) const BEHIND: Stalled = Stalled { dial_every_ms: 4000 };
+
 /// One connection to one of a node's gateways. A running node does not use an id twice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId(pub u64);
@@ -125,6 +128,9 @@ pub enum Update {
     /// The node is out of touch. It takes no more devices, and gives those that it has only new
     /// records and this notice. It may follow itself.
     Stalled(Option<Stalled>),
+    /// The node's thread is stuck. This alone comes from the consensus thread, and stalls a gateway
+    /// that is taking devices.
+    Stuck,
     /// The stall is over.
     Resumed,
     /// Whether the node takes devices. `false` also sheds those that it has.
@@ -151,6 +157,7 @@ impl Update {
             | Self::Stalled(_)
             | Self::Resumed
             | Self::SyncTime(_)
+            | Self::Stuck
             | Self::Serving(_) => None,
         }
     }

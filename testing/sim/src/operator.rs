@@ -137,7 +137,7 @@ impl Operator {
             .then_some(())?;
             self.called_off = true;
             for server in self.survivors() {
-                world.with_node(server, |node| {
+                world.with_consensus(server, |node| {
                     let since = node.cluster().status().list_version;
                     node.cluster_mut().call_off(since);
                 });
@@ -188,9 +188,8 @@ impl Operator {
                 .into_iter()
                 .filter(|it| is_serving(world, *it) && !world.is_frozen(*it)),
         );
-        let views = Vec::from_iter(
-            ready.iter().map(|it| world.servers[*it].node().unwrap().cluster().status()),
-        );
+        let views =
+            Vec::from_iter(ready.iter().map(|it| world.servers[*it].cluster().unwrap().status()));
         let shards = usize::from(world.shape.layout.shards());
         let shows = |view: &hawser_cluster::Status, server: usize, stays: bool| match (
             view.nodes.iter().find(|it| usize::from(it.node.id.0) == server),
@@ -203,27 +202,23 @@ impl Operator {
             (None, _) => false,
         };
         let applied = |it: &usize| {
-            world.servers[*it].node().map(|it| {
-                (
-                    it.is_serving(),
-                    it.cluster().status().shards.iter().map(|it| it.applied).sum::<u64>(),
-                )
-            })
+            let shards = world.servers[*it].cluster()?.status().shards;
+            Some((is_serving(world, *it), shards.iter().map(|it| it.applied).sum::<u64>()))
         };
         let Some(asked) =
             self.survivors().into_iter().filter(|it| !world.is_frozen(*it)).max_by_key(applied)
         else {
             return;
         };
-        let Some(node) = world.servers[asked].node() else { return };
+        let server = &world.servers[asked];
+        let Some((node, cluster)) = server.node().zip(server.cluster()) else { return };
         if !views.is_empty()
             && views
                 .iter()
                 .all(|view| self.goals.iter().all(|(it, stays)| shows(view, *it, *stays)))
         {
-            let listed = node.cluster().members().map(|it| {
-                let (id, live) =
-                    (hawser_archive::NodeId(it.id.0.into()), node.cluster().is_live(it.id));
+            let listed = cluster.members().map(|it| {
+                let (id, live) = (hawser_archive::NodeId(it.id.0.into()), cluster.is_live(it.id));
                 (
                     hawser_archive::Node {
                         id,
@@ -250,7 +245,7 @@ impl Operator {
             }
             return;
         }
-        let standing = |it: usize| node.cluster().standing(NodeId(it as u16));
+        let standing = |it: usize| cluster.standing(NodeId(it as u16));
         let is_in =
             |it: usize| matches!(standing(it), Some(NodeState::Active | NodeState::Joining));
         let unlisted = self
@@ -264,7 +259,7 @@ impl Operator {
             orders.extend(going.map(|(it, _)| Change::Remove(NodeId(*it as u16))));
         }
         for order in orders {
-            world.with_node(asked, |node| _ = node.cluster_mut().change_nodes(order));
+            world.with_consensus(asked, |node| _ = node.cluster_mut().change_nodes(order));
         }
     }
 
@@ -273,7 +268,7 @@ impl Operator {
         self.pursue(world);
         let survivors = self.survivors();
         let Some(&asked) = world.dice.pick(&survivors) else { return };
-        let waiting = world.servers[asked].node().and_then(|it| it.cluster().status().cold_start);
+        let waiting = world.servers[asked].cluster().and_then(|it| it.status().cold_start);
         if let Some(ColdStart::Missing(missing)) = waiting
             && missing.iter().any(|node| self.lost.contains(&node.0.into()))
             && self.bury().is_some()
@@ -291,7 +286,7 @@ impl Operator {
         let stands = |it: &Change| !self.burying.contains(&subject(it)) || unlisted(subject(it));
         let change = self.change.clone().filter(stands);
         for change in deaths.chain(change) {
-            world.with_node(asked, |node| _ = node.cluster_mut().change_nodes(change));
+            world.with_consensus(asked, |node| _ = node.cluster_mut().change_nodes(change));
         }
 
         if !self.staying().all(|server| self.is_safe(world, server)) {
@@ -311,7 +306,7 @@ impl Operator {
             let views = self
                 .survivors()
                 .into_iter()
-                .filter_map(|it| Some((it, world.servers[it].node()?.cluster().status())));
+                .filter_map(|it| Some((it, world.servers[it].cluster()?.status())));
             let views = Vec::from_iter(views.map(|(at, it)| {
                 (
                     at,
@@ -329,7 +324,7 @@ impl Operator {
         let mut staying =
             survivors.iter().filter(|it| self.change.as_ref().map(subject) != Some(**it));
         if let Some(idle) = staying.find(|server| !is_serving(world, **server)) {
-            let status = world.servers[*idle].node().map(|node| node.cluster().status());
+            let status = world.servers[*idle].cluster().map(|it| it.status());
             let why = status.map(|it| (it.cold_start, it.shards));
             return Some(format!(
                 "node {idle} does not serve, with {:?} pending: {why:?}",
@@ -425,8 +420,8 @@ impl Operator {
             .into_iter()
             .filter(|other| *other != server && self.goals.get(other) != Some(&false))
             .all(|other| {
-                let node = world.servers[other].node();
-                node.is_some_and(|node| node.cluster().status().nodes.iter().any(shows))
+                let cluster = world.servers[other].cluster();
+                cluster.is_some_and(|it| it.status().nodes.iter().any(shows))
             })
     }
 

@@ -8,13 +8,14 @@ use hawser_mls::SigningKey;
 use hawser_protocol::Authority;
 use hawser_protocol::wire::Retention;
 use hawser_relay::link::Update;
-use hawser_relay::node::{Node, Settings};
+use hawser_relay::node::Settings;
+use hawser_relay::round::Lockstep;
 use hawser_relay::{Layout, Now};
 
 const START_MS: u64 = 1 << 40;
 
 /// One of three nodes that share a single shard, which node 0 leads.
-fn boot(hardware: &mut Hardware, id: u16) -> Node {
+fn boot(hardware: &mut Hardware, id: u16) -> Lockstep {
     let region = String::from("here");
     let node = |id| hawser_cluster::Node {
         id: NodeId(id),
@@ -49,7 +50,7 @@ fn boot(hardware: &mut Hardware, id: u16) -> Node {
         files: Default::default(),
     };
     let now = Now { instant: hardware.now(), wall_ms: START_MS };
-    Node::new(now, settings, hardware.boot(config).unwrap(), 1 + (u64::from(id) << 32))
+    Lockstep::new(now, settings, hardware.boot(config).unwrap(), 1 + (u64::from(id) << 32))
 }
 
 /// For ten minutes, node 0's monotonic clock leaps by `leap_ms` each second. Returns
@@ -98,7 +99,7 @@ fn one_nodes_leaps_do_not_add_up_once_the_wall_clocks_have_been_set_back() {
     assert!(lead < Duration::from_secs(3), "the log is {lead:?} ahead");
 }
 
-/// Node 0's wall clock is ahead too. The two sound ones differ by less than the second allowed.
+/// Lockstep 0's wall clock is ahead too. The two sound ones differ by less than the second allowed.
 #[test]
 fn one_nodes_leaps_do_not_add_up_where_sound_clocks_differ_a_little() {
     let error_ms = |id: NodeId, _| [86_400_000, 0, -800][usize::from(id.0)];

@@ -9,11 +9,12 @@ use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::wire::{Ask, Lookup, Post};
 use hawser_protocol::{Authority, DeviceId};
 use hawser_relay::link::{Caller, Command, SessionId, Update};
-use hawser_relay::node::{Node, Settings};
+use hawser_relay::node::Settings;
+use hawser_relay::round::Lockstep;
 use hawser_relay::{Layout, Now};
 
 /// One of `count` nodes that share a single shard.
-fn boot(hardware: &mut Hardware, id: u16, count: u16, now: Now) -> Node {
+fn boot(hardware: &mut Hardware, id: u16, count: u16, now: Now) -> Lockstep {
     let region = String::from("here");
     let node = |id| hawser_cluster::Node {
         id: NodeId(id),
@@ -48,7 +49,7 @@ fn boot(hardware: &mut Hardware, id: u16, count: u16, now: Now) -> Node {
         archive: Default::default(),
         files: Default::default(),
     };
-    Node::new(now, settings, hardware.boot(config).unwrap(), 1 + (u64::from(id) << 32))
+    Lockstep::new(now, settings, hardware.boot(config).unwrap(), 1 + (u64::from(id) << 32))
 }
 
 /// The node's disk takes its log, but finishes a snapshot only when it is told to.
@@ -58,7 +59,7 @@ fn snapshots_do_not_pile_up_behind_a_slow_disk_and_the_next_needs_no_new_entry()
     let mut now = Now { instant: hardware.now(), wall_ms: 1 << 40 };
     let mut node = boot(&mut hardware, 0, 1, now);
     let files = hawser_archive::SimDisk::default();
-    let mut run = |node: &mut Node, steps, step_ms| {
+    let mut run = |node: &mut Lockstep, steps, step_ms| {
         let mut snapshots = Vec::new();
         for _ in 0..steps {
             now.instant += Duration::from_millis(100);
@@ -111,7 +112,10 @@ fn a_leader_elected_before_the_time_is_known_begins_its_leadership_under_constan
                 node.handle_time(Now { instant, wall_ms: (1 << 40) + since.as_millis() as u64 });
                 node.handle_command(Command::Request(caller, Lookup::default().into()));
             }
-            None => assert!(!node.cluster().knows_time()),
+            None => {
+                node.handle_time(Now { instant, wall_ms: 0 });
+                assert!(!node.cluster().knows_time());
+            }
         }
         node.take_deferred().unwrap().into_iter().for_each(|it| node.handle_deferred(it));
         node.advance().unwrap();
@@ -134,9 +138,7 @@ fn a_new_log_is_not_dated_by_a_slow_clock_that_nothing_outvotes() {
             input.give_to(node.cluster_mut(), instant);
             let true_ms = (1 << 40) + (instant - start.instant).as_millis() as u64;
             let wall_ms = [true_ms, true_ms - slow_ms, 0][usize::from(id.0)];
-            if wall_ms > 0 {
-                node.handle_time(Now { instant, wall_ms });
-            }
+            node.handle_time(Now { instant, wall_ms });
             node.advance().unwrap();
             hardware.collect(node.cluster_mut());
         }
@@ -152,7 +154,7 @@ fn a_node_keeps_replicating_while_a_worker_decodes_its_snapshot_and_serves_only_
     let mut nodes = [0, 1, 2].map(|id| boot(&mut hardware, id, 3, start));
     let disks = [(); 3].map(|()| hawser_archive::SimDisk::default());
     // Each hour brings a sweep and a snapshot. The last node's workers may be kept from running.
-    let run = |hardware: &mut Hardware, nodes: &mut [Node], hour: u64, last_works: bool| {
+    let run = |hardware: &mut Hardware, nodes: &mut [Lockstep], hour: u64, last_works: bool| {
         let end = hardware.now() + Duration::from_secs(6);
         while let Some((id, input)) = hardware.next(end) {
             let (index, instant) = (usize::from(id.0), hardware.now());
@@ -167,7 +169,7 @@ fn a_node_keeps_replicating_while_a_worker_decodes_its_snapshot_and_serves_only_
             hardware.collect(node.cluster_mut());
         }
     };
-    let applied = |node: &Node| node.cluster().status().shards[0].applied;
+    let applied = |node: &Lockstep| node.cluster().status().shards[0].applied;
     run(&mut hardware, &mut nodes, 0, true);
     assert!(nodes.iter().all(|node| node.is_serving() && node.stats().snapshots > 0));
 
@@ -193,7 +195,7 @@ fn forwarded_requests_and_waiting_lookups_are_answered_only_when_they_are_given_
     let mut nodes = [0, 1, 2].map(|id| boot(&mut hardware, id, 3, start));
     let (mut deferred, mut until) = (Vec::new(), start.instant);
     // Runs for ten seconds, and counts the answers.
-    let mut run = |nodes: &mut [Node; 3], deferred: &mut Vec<_>| {
+    let mut run = |nodes: &mut [Lockstep; 3], deferred: &mut Vec<_>| {
         let mut answers = 0;
         until += Duration::from_secs(10);
         while let Some((id, input)) = hardware.next(until) {

@@ -192,7 +192,13 @@ impl Cluster {
         }
     }
 
+    /// Whether the application's [lag](Self::set_application_lag) alone keeps this node from serving.
+    pub fn is_application_stuck(&self) -> bool {
+        self.context.application_lag > GRACE_TIMEOUTS * self.context.config.timing.election_timeout
+    }
+
     pub(super) fn judge_self(&mut self) {
+        let is_stuck = self.is_application_stuck();
         if !self.others_serve() {
             self.others_stalled_at = self.context.now;
         }
@@ -204,6 +210,7 @@ impl Cluster {
         };
         let since = context.now.checked_sub(grace);
         let current = context.is_complete()
+            && !is_stuck
             && self.shards[0].has_quorum_on(|node| context.is_live(node))
             && self
                 .shards
@@ -239,7 +246,10 @@ impl Cluster {
             held_ms: 0,
             clock: self.clock.tell(context.now),
             current: self.current && !context.leaving,
-            fit: context.serving && is_active && !context.disk_is_slow,
+            fit: context.serving
+                && is_active
+                && !context.disk_is_slow
+                && !context.is_application_slow(),
             sync_time,
             slow_disk: context.has_slow_disk(context.config.id),
             node_list_version: context.node_list.version,

@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::egress::Egress;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
-use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError};
+use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::replica::{ProposeError, Replica};
 use crate::status::{NodeStatus, Status};
@@ -215,6 +215,11 @@ impl Cluster {
         self.context.peers.get(&to).map_or(0, |peer| peer.offered_bytes(lane))
     }
 
+    /// Both of those for every peer, in order of id, and by lane.
+    pub fn send_queues(&self) -> impl Iterator<Item = (NodeId, [SendQueue; 2])> {
+        self.context.peers.iter().map(|(node, peer)| (*node, peer.send_queues()))
+    }
+
     /// How long what this node sends waits on its way out, as its peers measure it. From
     /// [`CROWDED`](crate::CROWDED) up the bulk lanes are paced, and the application should send less.
     pub fn egress_delay(&self) -> Duration {
@@ -273,6 +278,13 @@ impl Cluster {
         self.context.storage_is_slow = slow;
     }
 
+    /// For an application on another thread: says how long the oldest event that it has not acted on
+    /// has waited. After two election timeouts the node hands over what it leads, unless most others
+    /// are no better off.
+    pub fn set_application_lag(&mut self, lag: Duration) {
+        self.context.application_lag = lag;
+    }
+
     /// Whether this node is complete and caught up, votes in every shard, and is in touch with a
     /// majority. It must also be active, unless it hears of no active node that is caught up.
     ///
@@ -301,6 +313,11 @@ impl Cluster {
     /// This node's id.
     pub fn id(&self) -> NodeId {
         self.context.config.id
+    }
+
+    /// Every shard, in order.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u16).map(ShardId)
     }
 
     /// The node that leads a shard, if one is known.

@@ -18,7 +18,7 @@ use super::service::Service;
 use super::session::{Phase, Progress};
 use super::session_memory::Holder;
 use crate::link::{
-    Caller, Command, Content, Page, Publication, Seating, SessionId, Update, has_entered,
+    BEHIND, Caller, Command, Content, Page, Publication, Seating, SessionId, Update, has_entered,
 };
 use crate::overload::Overload;
 use crate::queue_quota::Pool;
@@ -68,6 +68,8 @@ impl Gateway {
                 self.retention = Some(*retention);
             }
             Update::Refer { relay, count, .. } => self.refer(now, relay, count),
+            Update::Stuck if self.service == Service::Closed => {}
+            Update::Stuck => self.stall(now, Some(BEHIND)),
             Update::Parting => self.service = Service::Closed,
             Update::Stalled(notice) => self.stall(now, notice),
             Update::SyncTime(time) => self.admission.set_sync_time(time),

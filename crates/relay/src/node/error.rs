@@ -1,7 +1,8 @@
 //! The few faults that a node cannot carry on through.
 
 use std::fmt::Display;
-use std::time::Duration;
+
+use crate::clock::ClockWentBack;
 
 /// Why a node must stop. The others carry on without it.
 #[derive(Debug, thiserror::Error)]
@@ -18,8 +19,8 @@ pub enum NodeError {
     #[error("{0}: empty this node's data directory, and start it again")]
     Diverged(hawser_archive::Fault),
     /// No timer of this process would fire until the clock had caught up again.
-    #[error("this machine's monotonic clock went back by {0:.1?}: start the relay again")]
-    ClockWentBack(Duration),
+    #[error(transparent)]
+    ClockWentBack(#[from] ClockWentBack),
 }
 
 impl NodeError {

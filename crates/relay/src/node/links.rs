@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use hawser_cluster::{Cluster, Lane, NodeId, SendError};
+use hawser_cluster::{Lane, NodeId, SendError};
 
+use crate::consensus::Handle;
 use crate::queue_quota::{Charge, Payer, QueueQuota};
 
 /// While a queue is shorter than this, nobody is charged for it.
@@ -26,7 +27,7 @@ struct Link {
 }
 
 impl Link {
-    fn forget_sent(&mut self, cluster: &Cluster, to: NodeId, lane: Lane) {
+    fn forget_sent(&mut self, cluster: &Handle, to: NodeId, lane: Lane) {
         let queued = cluster.queued_bytes(to, lane) as u64;
         let sent = cluster.offered_bytes(to, lane) - queued;
         while self.charges.pop_front_if(|(end, _)| *end <= sent || queued == 0).is_some() {}
@@ -37,7 +38,7 @@ impl Links {
     /// Sends a device's request. To a person who has had their share, the link is full.
     pub(super) fn forward(
         &mut self,
-        cluster: &mut Cluster,
+        cluster: &mut Handle,
         to: NodeId,
         (lane, bytes): (Lane, Bytes),
         payer: Payer,
@@ -57,7 +58,7 @@ impl Links {
         Ok(())
     }
 
-    pub(super) fn forget_idle(&mut self, cluster: &Cluster) {
+    pub(super) fn forget_idle(&mut self, cluster: &Handle) {
         self.0.retain(|&(to, lane), link| {
             link.forget_sent(cluster, to, Lane::ALL[lane]);
             link.queue_quota.forget_idle();

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use hawser_archive::{Archive, Fault};
-use hawser_cluster::{NodeId, ProposeError, ShardId};
+use hawser_cluster::{NodeId, ShardId};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Reason, notice::Kind};
 use hawser_sequencer::{ApplyError, Fence, Output, Published};
@@ -181,7 +181,7 @@ impl Node {
                 state.batched_at = Some(self.now.instant);
             }
             state.batch.push(SEQUENCER, entry);
-            state.fenced.note(fence);
+            state.fences.note(fence);
         }
     }
 
@@ -190,30 +190,22 @@ impl Node {
         self.shards.iter().any(|shard| !shard.batch.is_empty()).then(|| self.batch_timer.due())
     }
 
-    /// Ends a shard's batch, and appends it unless it must wait for a lease.
+    /// Ends a shard's batch, and proposes it. The sequencer has gated later entries on it, so if it
+    /// is refused, the leadership is interrupted.
     pub(super) fn append(&mut self, shard: u16) {
         let state = &mut self.shards[usize::from(shard)];
         if let Some(at) = state.batched_at.take().filter(|_| !state.batch.is_empty()) {
             self.stats.latencies.record(Stage::Batch, self.now.instant - at);
         }
-        if !state.batch.is_empty() {
-            state.fenced.push(state.batch.take(), self.now.instant);
+        if state.batch.is_empty() {
+            return;
         }
-        self.release(shard);
-    }
-
-    /// Appends the batches that need wait no longer. The sequencer has gated later entries on each,
-    /// so if the log refuses one, the leadership is over and they are dropped too.
-    pub(super) fn release(&mut self, shard: u16) {
-        let state = &mut self.shards[usize::from(shard)];
-        while let Some(batch) = state.fenced.pop(&self.cluster, ShardId(shard)) {
-            state.appended_at.push_back(self.now.instant);
-            if let Err(error) = self.cluster.propose(ShardId(shard), batch) {
-                tracing::info!(shard, %error, "a proposal was not taken");
-                (state.leading, state.batch, state.fenced) = Default::default();
-                state.interrupted = !matches!(error, ProposeError::NotLeading);
-                self.sequencer.resign(shard);
-            }
+        state.appended_at.push_back(self.now.instant);
+        let (batch, fences) = (state.batch.take(), std::mem::take(&mut state.fences));
+        if let Err(error) = self.cluster.propose_fenced(ShardId(shard), batch, fences) {
+            tracing::info!(shard, %error, "a proposal was not taken");
+            (state.leading, state.interrupted) = (false, true);
+            self.sequencer.resign(shard);
         }
     }
 

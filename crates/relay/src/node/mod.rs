@@ -2,11 +2,9 @@
 
 mod balance;
 mod batch_timer;
-mod clock;
 pub(crate) mod datagram;
 mod deferred;
 mod error;
-mod fenced;
 mod files;
 mod job;
 mod links;
@@ -34,14 +32,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_archive::Archive;
-use hawser_cluster::{Cluster, Event, NodeId, ShardId};
+use hawser_cluster::{Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
 use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, Stream};
 
 use self::balance::Balance;
 pub use self::balance::Load;
 use self::batch_timer::{Batch, BatchTimer};
-use self::clock::LocalClock;
 use self::datagram::Datagram;
 pub use self::deferred::Deferred;
 pub use self::error::NodeError;
@@ -58,7 +55,9 @@ pub use self::service::PARTING;
 use self::service::Service;
 pub use self::settings::Settings;
 pub use self::stats::{PushStats, Stats};
-use crate::latency::Stage;
+use crate::clock::LocalClock;
+use crate::consensus::{Fences, Handle};
+use crate::latency::{RecentWorst, Stage};
 use crate::link::{Command, Publication, Update};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -73,7 +72,7 @@ struct Shard {
     interrupted: bool,
     /// Empty unless `leading`.
     batch: Batch,
-    fenced: fenced::Fenced,
+    fences: Fences,
     /// When the batch's first entry came, and when each batch that is yet to be applied was appended.
     batched_at: Option<Instant>,
     appended_at: VecDeque<Instant>,
@@ -89,18 +88,18 @@ struct Shard {
 ///
 /// On every wake-up, and by the [`deadline`](Self::deadline) at the latest:
 ///
-/// 1. give the [cluster](Self::cluster_mut) its input, but leave its events alone;
+/// 1. give the [cluster](Self::cluster_mut) any [report](Handle::handle_report);
 /// 2. call [`handle_time`](Self::handle_time);
 /// 3. pass on gateways' [commands](Self::handle_command) and jobs' [results](Self::handle_done);
 /// 4. [take](Self::take_deferred) the requests that must wait their turn, hand back those whose
 ///    turn it is, and call [`advance`](Self::advance);
 /// 5. drain [`poll_update`](Self::poll_update), [`poll_job`](Self::poll_job),
-///    [`poll_push`](Self::poll_push) and the cluster's frames and jobs.
+///    [`poll_push`](Self::poll_push) and the cluster's [commands](Handle::take_commands).
 ///
 /// A [`Round`](crate::round::Round) does steps 2 to 4.
 pub struct Node {
     settings: Settings,
-    cluster: Cluster,
+    cluster: Handle,
     sequencer: Sequencer,
     archive: Archive,
     shards: Vec<Shard>,
@@ -117,6 +116,8 @@ pub struct Node {
     lookups: Lookups,
     offers: OfferQueue,
     service: Service,
+    /// How many times the consensus thread is known to have stalled the gateways.
+    alarms: u64,
     change_timeout: members::ChangeTimeout,
     space: space::Space,
     started: Instant,
@@ -135,12 +136,14 @@ pub struct Node {
     deferred: Vec<Deferred>,
     jobs: VecDeque<Job>,
     archive_jobs: ArchiveJobs,
+    /// Of the node's thread, and of the gateways'.
+    lags: [RecentWorst; 2],
     stats: Stats,
 }
 
 impl Node {
     /// A node around a cluster whose events have not been polled.
-    pub fn new(now: Now, settings: Settings, cluster: Cluster, seed: u64) -> Self {
+    pub fn new(now: Now, settings: Settings, cluster: Handle, seed: u64) -> Self {
         let (me, shards) = (archive_id(cluster.id()), settings.layout.shards());
         let mut node = Self {
             sequencer: Sequencer::new(
@@ -160,6 +163,7 @@ impl Node {
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
             service: Service::Closed,
+            alarms: 0,
             change_timeout: members::ChangeTimeout::default(),
             space: space::Space::default(),
             started: now.instant,
@@ -175,6 +179,7 @@ impl Node {
             deferred: Vec::new(),
             jobs: VecDeque::new(),
             archive_jobs: ArchiveJobs::default(),
+            lags: Default::default(),
             stats: Stats::default(),
             settings,
             cluster,
@@ -188,13 +193,13 @@ impl Node {
         node
     }
 
-    /// The node's part in the cluster.
-    pub fn cluster(&self) -> &Cluster {
+    /// The node's view of the cluster.
+    pub fn cluster(&self) -> &Handle {
         &self.cluster
     }
 
-    /// The same, for its driver.
-    pub fn cluster_mut(&mut self) -> &mut Cluster {
+    /// The same, to exchange reports and commands.
+    pub fn cluster_mut(&mut self) -> &mut Handle {
         &mut self.cluster
     }
 
@@ -221,22 +226,21 @@ impl Node {
 
     /// The node's figures.
     pub fn stats(&self) -> Stats {
-        Stats { pulse_ms: self.batch_interval().as_millis() as u64, ..self.stats }
+        let pulse_ms = self.batch_interval().as_millis() as u64;
+        let [lag, gateway_lag] = self.lags.map(|it| it.get(self.now.instant));
+        let consensus = self.cluster.figures();
+        let unsent_datagrams = self.stats.unsent_datagrams + consensus.unsent_datagrams;
+        Stats { pulse_ms, lag, gateway_lag, consensus, unsent_datagrams, ..self.stats }
     }
 
     /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees.
     pub fn handle_time(&mut self, now: Now) {
-        let logged_ms = self.sequencer.logged_ms();
-        if self.clock.has_slipped(now) {
-            self.cluster.void_leases(now.instant);
-        }
-        let (instant, vote) = self.clock.read(now, logged_ms);
-        let now = Now { instant, ..now };
-        self.cluster.handle_wall_clock(instant, vote);
+        let now = Now { instant: self.clock.read(now), ..now };
+        self.cluster.handle_time(now, self.clock.awake());
         // Among a bare majority the slowest clock wins, but the logs may already show a later time.
         let agreed_ms = self.cluster.wall_time().as_millis() as u64;
-        self.now = Now { wall_ms: agreed_ms.max(logged_ms), ..now };
-        self.sequencer.doubt_time(self.now, self.cluster.time_may_leap(now.instant));
+        self.now = Now { wall_ms: agreed_ms.max(self.sequencer.logged_ms()), ..now };
+        self.sequencer.doubt_time(self.now, self.cluster.time_may_leap());
         self.batch_timer.handle_time(now);
         self.archive.tick(now.instant - self.started);
     }
@@ -255,6 +259,12 @@ impl Node {
     /// Gives the time that gateways have lately taken to write a record out, for the pulse to follow.
     pub fn handle_gateway_lag(&mut self, lag: Duration) {
         self.gateway_lag = lag;
+    }
+
+    /// Takes the time at which a round ended, and the gateways' worst lag since the one before.
+    pub fn record_lags(&mut self, ended: Instant, gateways: Duration) {
+        self.lags[0].note(ended, ended - self.cluster.reported_at().unwrap_or(ended));
+        self.lags[1].note(ended, gateways);
     }
 
     /// Adds a sample to the node's histograms.
@@ -303,18 +313,14 @@ impl Node {
     /// Acts on the cluster's events, and returns the requests that they brought, for the caller to
     /// [hand back](Self::handle_deferred) in each device's order.
     pub fn take_deferred(&mut self) -> Result<Vec<Deferred>, NodeError> {
-        self.check_clock()?;
+        self.clock.check()?;
         self.drain_events()?;
         Ok(std::mem::take(&mut self.deferred))
     }
 
-    fn check_clock(&self) -> Result<(), NodeError> {
-        self.clock.went_back().map_or(Ok(()), |setback| Err(NodeError::ClockWentBack(setback)))
-    }
-
     /// Acts on the cluster's events, and on whatever has fallen due.
     pub fn advance(&mut self) -> Result<(), NodeError> {
-        self.check_clock()?;
+        self.clock.check()?;
         self.advance_restores()?;
         self.drain_events()?;
         if self.sequencer.deadline() <= self.now.instant {
@@ -330,9 +336,9 @@ impl Node {
             self.batch_timer.spend();
             (0..self.settings.layout.shards()).for_each(|shard| self.append(shard));
         }
-        (0..self.settings.layout.shards()).for_each(|shard| self.release(shard));
         self.drain_events()?;
         self.limit_delivery();
+        self.cluster.set_logged_ms(self.sequencer.logged_ms());
         self.encode_next_snapshot();
         self.announce_retention();
         self.review_service();
@@ -341,7 +347,7 @@ impl Node {
 
     /// When the node must next be woken, the cluster's own timers apart.
     pub fn deadline(&self) -> Instant {
-        if self.has_restore_work() || !self.deferred.is_empty() {
+        if self.cluster.has_events() || self.has_restore_work() || !self.deferred.is_empty() {
             return self.now.instant;
         }
         let timers = [self.sequencer.deadline(), self.started + self.archive.deadline()];
@@ -405,7 +411,7 @@ impl Node {
             Event::NotLeading(ShardId(shard)) => {
                 tracing::info!(shard, "no longer leading");
                 let state = &mut self.shards[usize::from(shard)];
-                (state.leading, state.interrupted, state.batch, state.fenced) = Default::default();
+                (state.leading, state.interrupted, state.batch, state.fences) = Default::default();
                 self.sequencer.resign(shard);
                 self.name_coordinator(shard);
             }

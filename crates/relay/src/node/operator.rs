@@ -1,4 +1,4 @@
-//! What an operator can ask of a node, besides changes to the [cluster](Node::cluster_mut).
+//! What an operator can ask of a node, besides changes to the cluster.
 
 use hawser_cluster::ShardId;
 use hawser_protocol::wire::Request;
@@ -8,6 +8,7 @@ use hawser_sequencer::{
 };
 
 use super::Node;
+use crate::consensus::Leadership;
 use crate::link::{Caller, SessionId};
 
 /// No gateway has this session's index, so whatever is said to it goes nowhere.
@@ -32,18 +33,19 @@ impl Node {
         self.sequencer.list_halts()
     }
 
-    /// Bars a member's owner from committing in a group, and returns whether that is saved yet.
+    /// Bars a member's owner from committing in a group. Once that is saved, it returns the
+    /// leadership that says so. Believe it only if that then [holds its
+    /// lease](crate::consensus::Consensus::holds_lease), or a successor may have saved the opposite.
     pub fn suspend(
         &mut self,
         group: GroupId,
         device: DeviceId,
         until_ms: u64,
-    ) -> Result<bool, Denial> {
+    ) -> Result<Option<Leadership>, Denial> {
         let saved = self.sequencer.suspend(self.now, group, device, until_ms);
         self.drain_sequencer();
-        // Without a lease this node may have been deposed, and its successor have saved the opposite.
         let shard = ShardId(self.settings.layout.group_shard(group));
-        Ok(saved? && self.cluster.was_leased_at(shard, self.now.instant))
+        saved.map(|is_saved| self.cluster.leadership(shard).filter(|_| is_saved))
     }
 
     /// Describes accounts.

@@ -159,7 +159,7 @@ impl Node {
 
     fn uncommitted(&self, shard: u16) -> usize {
         let state = &self.shards[usize::from(shard)];
-        self.cluster.uncommitted_bytes(ShardId(shard)) + state.batch.len() + state.fenced.bytes()
+        self.cluster.uncommitted_bytes(ShardId(shard)) + state.batch.len()
     }
 
     fn is_backed_up(&mut self, shard: u16, slack: usize) -> bool {

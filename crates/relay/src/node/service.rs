@@ -15,7 +15,7 @@ use hawser_cluster::{Completeness, Stall};
 use hawser_protocol::wire::Stalled;
 
 use super::Node;
-use crate::link::Update;
+use crate::link::{BEHIND, Update};
 
 /// How long devices have to move.
 pub const PARTING: Duration = Duration::from_secs(3);
@@ -40,6 +40,7 @@ impl Node {
             Share::Lacking => Completeness::Lacking,
             Share::Held => Completeness::Complete,
         });
+        self.follow_alarms();
         let next = self.due_service();
         let previous = std::mem::replace(&mut self.service, next);
         if previous == next {
@@ -69,6 +70,19 @@ impl Node {
         self.list_nodes();
     }
 
+    /// Takes over a stall that began with [`Update::Stuck`]. It is announced again, as updates of
+    /// this node's may have reached the gateways since.
+    fn follow_alarms(&mut self) {
+        let alarms = self.cluster.figures().alarms;
+        if std::mem::replace(&mut self.alarms, alarms) != alarms
+            && matches!(self.service, Service::Open | Service::Stalled(..))
+        {
+            self.stats.stalls += u64::from(self.service == Service::Open);
+            self.service = Service::Stalled(self.now.instant, Some(BEHIND));
+            self.updates.push_back(Update::Stalled(Some(BEHIND)));
+        }
+    }
+
     fn due_service(&self) -> Service {
         let now = self.now.instant;
         match self.service {
@@ -92,8 +106,7 @@ impl Node {
         let dial_every_ms = match self.cluster.stall() {
             None => return Service::Closed,
             Some(Stall::CutOff) => 500,
-            // As its devices leave it may catch up, and keep the rest.
-            Some(Stall::Behind) => 4000,
+            Some(Stall::Behind) => BEHIND.dial_every_ms,
             Some(Stall::General) if told.is_none() && self.now.instant < since + HUSH => {
                 return Service::Stalled(since, None);
             }

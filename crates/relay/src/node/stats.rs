@@ -1,5 +1,7 @@
 //! What a node counts.
 
+use std::time::Duration;
+
 use hawser_sequencer::PushOutcome;
 
 /// A node's own figures. Counters run from its start.
@@ -11,6 +13,12 @@ pub struct Stats {
     pub pulse_ms: u64,
     /// Gauge: how long the last devices to be sent a record have lately waited here.
     pub delivery_lag_ms: u64,
+    /// Gauge: the longest that the cluster's events have lately waited to be acted on.
+    pub lag: Duration,
+    /// Gauge: the longest that a record has lately waited in a gateway.
+    pub gateway_lag: Duration,
+    /// The consensus thread's figures.
+    pub consensus: crate::consensus::Figures,
     /// Counter: log entries applied.
     pub entries: u64,
     /// Counter: their size.

@@ -6,6 +6,7 @@
 mod backlog;
 mod backpressure;
 mod fair_queue;
+mod lockstep;
 
 use std::time::{Duration, Instant};
 
@@ -13,10 +14,13 @@ use hawser_sequencer::{Now, Push, PushOutcome};
 
 use self::backlog::Backlog;
 pub use self::backpressure::Backpressure;
+pub use self::lockstep::Lockstep;
 use crate::flow::{Controller, Signals, TcpCounters};
 use crate::link::Command;
 use crate::node::{Done, Load, Node, NodeError};
 use crate::queue_quota::Charge;
+
+type Visit = Box<dyn FnOnce(&mut Node) + Send>;
 
 /// What reaches a node from the relay's other threads.
 pub enum NodeMail {
@@ -29,7 +33,7 @@ pub enum NodeMail {
     /// The room on this node's disk.
     DiskSpace(hawser_archive::DiskSpace),
     /// Something that an operator or another thread wants of the node.
-    Visit(Box<dyn FnOnce(&mut Node) + Send>),
+    Visit(Visit),
 }
 
 /// What a round may ask of the machine that runs it.
@@ -37,6 +41,11 @@ pub trait Machine {
     /// The monotonic clock. It is read before the first request of a round and after each, and the
     /// difference is what that request cost.
     fn instant(&mut self) -> Instant;
+
+    /// The same clock, when a round has done its work.
+    fn end_of_round(&mut self) -> Instant {
+        self.instant()
+    }
 
     /// The mean time for which the thread has lately waited for a processor.
     fn run_queue_wait(&mut self, _now: Instant) -> Duration {
@@ -75,10 +84,8 @@ impl Round {
         Self { backlog: Backlog::default(), controller: Controller::default(), balanced }
     }
 
-    /// Runs a round. Afterwards, drain the node's updates, jobs and pushes.
-    ///
-    /// `now` must have been read after the mail was collected. A lease is judged by it, so a pause
-    /// must not let in requests that are later.
+    /// Runs a round. First collect the mail, then give the node the cluster's report, and then read
+    /// the clock. Afterwards, drain the node's commands, updates, jobs and pushes.
     pub fn run(
         &mut self,
         node: &mut Node,
@@ -90,12 +97,15 @@ impl Round {
     ) -> Result<(), NodeError> {
         node.handle_time(now);
         node.handle_gateway_lag(load.usual_lag);
-        mail.into_iter().for_each(|mail| self.open(mail, node, backpressure));
+        let visits =
+            Vec::from_iter(mail.into_iter().filter_map(|it| self.open(it, node, backpressure)));
         for deferred in node.take_deferred()? {
             self.backlog.defer(now.instant, deferred, node);
         }
+        visits.into_iter().for_each(|visit| visit(node));
         self.backlog.serve(now.instant, node, backpressure, || machine.instant());
         node.advance()?;
+        node.record_lags(machine.end_of_round(), load.worst_lag);
         self.backlog.judge(now.instant, backpressure);
         self.review_load(now.instant, node, load, backpressure, machine);
         Ok(())
@@ -107,7 +117,13 @@ impl Round {
         !self.backlog.is_empty()
     }
 
-    fn open(&mut self, mail: NodeMail, node: &mut Node, backpressure: &Backpressure) {
+    /// A visit is returned, to wait until the node has acted on all that the cluster has reported.
+    fn open(
+        &mut self,
+        mail: NodeMail,
+        node: &mut Node,
+        backpressure: &Backpressure,
+    ) -> Option<Visit> {
         match mail {
             NodeMail::Command(command, Some(charge), at) => self.backlog.push(at, command, charge),
             NodeMail::Command(command, None, _) => {
@@ -117,8 +133,9 @@ impl Round {
             NodeMail::Done(done) => node.handle_done(*done),
             NodeMail::Pushed(push, outcome) => node.handle_push_outcome(&push, outcome),
             NodeMail::DiskSpace(space) => node.handle_disk_space(space),
-            NodeMail::Visit(visit) => visit(node),
+            NodeMail::Visit(visit) => return Some(visit),
         }
+        None
     }
 
     fn review_load(

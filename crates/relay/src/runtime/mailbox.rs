@@ -1,6 +1,12 @@
 //! Batches between threads, with one wake-up however many batches are waiting.
 
+use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags};
+
+use crate::consensus::Merge;
 
 /// Many threads post, and one collects. Each poster's order is kept.
 pub(super) struct Mailbox<T> {
@@ -12,37 +18,85 @@ struct State<T> {
     items: Vec<T>,
     /// The collector has been woken, or has said that it will look without.
     alerted: bool,
+    /// There is something to collect, here or in a [`Slot`].
+    has_news: bool,
 }
 
 impl<T> Mailbox<T> {
     pub(super) fn new(wake: impl Fn() + Send + Sync + 'static) -> Self {
-        Self { state: Mutex::new(State { items: Vec::new(), alerted: true }), wake: Box::new(wake) }
+        let state = State { items: Vec::new(), alerted: true, has_news: false };
+        Self { state: Mutex::new(state), wake: Box::new(wake) }
     }
 
     pub(super) fn post(&self, batch: impl IntoIterator<Item = T>) {
         let mut state = self.lock();
         state.items.extend(batch);
+        state.has_news = true;
         if !std::mem::replace(&mut state.alerted, true) {
             drop(state);
             (self.wake)();
         }
     }
 
+    /// Has the collector look at its [`Slot`].
+    pub(super) fn wake(&self) {
+        self.post([]);
+    }
+
     /// Asks to be woken by the next post. Returns `false` if there is no need to wait for one.
     pub(super) fn may_sleep(&self) -> bool {
         let mut state = self.lock();
-        state.alerted = !state.items.is_empty();
+        state.alerted = state.has_news;
         !state.alerted
     }
 
     /// Moves all that waits into an empty `batch`. No wake-up follows until [`Self::may_sleep`].
     pub(super) fn collect(&self, batch: &mut Vec<T>) {
         let mut state = self.lock();
-        state.alerted = true;
+        (state.alerted, state.has_news) = (true, false);
         std::mem::swap(&mut state.items, batch);
     }
 
     fn lock(&self) -> MutexGuard<'_, State<T>> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Where one thread leaves batches for another, which takes them after collecting its mail.
+pub(super) struct Slot<T>(Mutex<Option<T>>);
+
+impl<T: Merge> Slot<T> {
+    pub(super) fn new() -> Self {
+        Self(Mutex::new(None))
+    }
+
+    /// Returns whether the other thread should be [woken](Mailbox::wake).
+    #[must_use]
+    pub(super) fn put(&self, batch: T) -> bool {
+        batch.leave_in(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    pub(super) fn take(&self) -> Option<T> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+}
+
+/// How a collector that has no sockets waits for its mail.
+pub(super) struct Sleeper(mio::Poll, mio::Events);
+
+impl Sleeper {
+    pub(super) fn new<T>() -> io::Result<(Self, Mailbox<T>)> {
+        let poll = mio::Poll::new()?;
+        let waker = mio::Waker::new(poll.registry(), mio::Token(0))?;
+        Ok((Self(poll, mio::Events::with_capacity(1)), Mailbox::new(move || drop(waker.wake()))))
+    }
+
+    /// `Poll` would round the wait up to whole milliseconds. An interruption just ends it early.
+    pub(super) fn sleep(&mut self, most: Duration) -> io::Result<()> {
+        let woken = PollFd::new(self.0.registry(), PollFlags::IN);
+        match rustix::event::poll(&mut [woken], most.try_into().ok().as_ref()) {
+            Ok(1..) => self.0.poll(&mut self.1, Some(Duration::ZERO)),
+            _ => Ok(()),
+        }
     }
 }

@@ -13,9 +13,9 @@ pub(super) fn watch(file: &LearnedNodes, shared: &Shared) {
     let mut last = Vec::new();
     while !shared.is_stopped() {
         // Until the node has caught up, its list may be a backup's, or another cluster's.
-        let members = shared.visit(|node| {
-            let members = node.cluster().members().map(|it| Member::from_cluster(it, true));
-            node.cluster().is_available().then(|| Vec::from_iter(members))
+        let members = shared.visit_consensus(|consensus| {
+            let members = consensus.cluster().members().map(|it| Member::from_cluster(it, true));
+            consensus.cluster().is_available().then(|| Vec::from_iter(members))
         });
         if let Some(members) = members.flatten().filter(|members| *members != last) {
             if let Err(error) = file.save(&members) {

@@ -4,11 +4,13 @@
 //! acceptor ──sockets──▶ gateways ──commands──▶ node ──jobs──▶ workers
 //!                       gateways ◀──updates─── node ◀─results─ workers
 //!  push services ◀───── push ◀──────pushes────▶ node
-//!                       admin ◀─────visits────▶ node ◀────────▶ peers, log
+//!                       admin ◀─────visits────▶ node ◀─reports─ consensus ◀──▶ peers
+//!                                              node ─commands▶ consensus ◀──▶ log
 //! ```
 
 pub(crate) mod admin;
 mod check;
+mod consensus;
 pub(crate) mod devices;
 mod error;
 mod handshake_limiter;
@@ -35,12 +37,13 @@ use hawser_cluster::{DiskError, Driver, DriverError, Site};
 pub use self::check::check;
 pub use self::error::RelayError;
 use self::listener::Listener;
-use self::mailbox::Mailbox;
-use self::shared::{Shared, now};
+use self::mailbox::{Mailbox, Sleeper};
+use self::shared::{ConsensusMail, Shared, now};
 use self::threads::Threads;
 use self::tls::Certificate;
 use self::workers::Workers;
 use crate::config::Config;
+use crate::consensus::Consensus;
 use crate::file::FileError;
 use crate::formats;
 use crate::gateway::Gateway;
@@ -116,18 +119,22 @@ impl Relay {
         let polls = (0..config.gateways()).map(|_| devices::poll());
         let (polls, mailboxes): (Vec<_>, _) = polls.collect::<Result<_, _>>()?;
         let (waker, restart_marker) = (driver.waker(), driver.restart_marker().map(PathBuf::from));
-        let mut threads = Threads::new(Shared::new(Mailbox::new(move || waker.wake()), mailboxes));
+        let (sleeper, node_mailbox) = Sleeper::new()?;
+        let consensus_mailbox = Mailbox::new(move || waker.wake());
+        let mut threads = Threads::new(Shared::new(node_mailbox, consensus_mailbox, mailboxes));
 
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
         threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let vapid = vapid_key.map(|key| Vapid::new(key, config.push_contact()));
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
-        let node = Node::new(now(), config.node(directory_key), cluster, rand::random());
+        let (consensus, handle) = Consensus::new(now(), cluster);
+        let node = Node::new(now(), config.node(directory_key), handle, rand::random());
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
         let permit = config.permit.clone();
+        threads.spawn("consensus", |shared| consensus::run(consensus, driver, permit, shared))?;
         threads.spawn("node", move |shared| {
-            ordering::run(node, driver, (workers, pushes), rest, balanced, permit, shared)
+            ordering::run(node, sleeper, (workers, pushes), rest, balanced, shared)
         })?;
         for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
             let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
@@ -175,13 +182,13 @@ impl Relay {
 impl Remote {
     /// Has the relay send its devices elsewhere, hand over the shards that it leads, and stop.
     pub fn stop(&self) {
-        self.shared.leave();
+        self.shared.consensus.post([ConsensusMail::Leave]);
     }
 
     /// Has it read its certificate and key again. If they are not sound, it keeps the old ones.
     pub fn renew(&self) -> Result<(), FileError> {
         self.certificate.reload()?;
-        self.shared.renew(self.certificate.for_peers());
+        self.shared.consensus.post([ConsensusMail::Renew(Box::new(self.certificate.for_peers()))]);
         tracing::info!(expires_s = self.certificate.expires_s(), "using a renewed certificate");
         Ok(())
     }

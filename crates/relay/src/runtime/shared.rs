@@ -8,7 +8,8 @@ use std::time::{Duration, Instant, SystemTime};
 use hawser_sequencer::Now;
 
 use super::handshake_limiter::{Occupant, Place};
-use super::mailbox::Mailbox;
+use super::mailbox::{Mailbox, Slot};
+use crate::consensus::{Commands, Consensus, Report};
 use crate::flow::Class;
 use crate::latency::Latencies;
 use crate::link::{Command, Publication, Update};
@@ -17,7 +18,7 @@ pub(super) use crate::round::NodeMail;
 use crate::round::{Backpressure, GatewayLoad};
 use crate::{gateway, node};
 
-/// A node that takes longer than this to get to a visit is stuck.
+/// A thread that takes longer than this to get to a visit is stuck.
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Shared {
@@ -26,12 +27,23 @@ pub(super) struct Shared {
     /// How many connections were closed at once, for want of a place.
     pub(super) shut_out: AtomicU64,
     pub(super) backpressure: Backpressure,
-    /// A renewed certificate that the peers' links have yet to take up.
-    renewed: Mutex<Option<hawser_cluster::Tls>>,
-    /// Set when the node should hand over, and then return.
-    leaving: AtomicBool,
+    pub(super) consensus: Mailbox<ConsensusMail>,
+    /// From the consensus thread to the node's, and back.
+    pub(super) reports: Slot<Report>,
+    pub(super) commands: Slot<Commands>,
+    /// Set until the node has decoded the snapshots that it started from.
+    pub(super) is_starting: AtomicBool,
+    /// The least time between two of those threads' rounds.
+    rest_us: AtomicU64,
     /// Set when every thread should return.
     stopped: AtomicBool,
+}
+
+pub(super) enum ConsensusMail {
+    Visit(Box<dyn FnOnce(&mut Consensus) + Send>),
+    Renew(Box<hawser_cluster::Tls>),
+    /// Hand over, and then return.
+    Leave,
 }
 
 pub(super) enum GatewayMail {
@@ -74,7 +86,11 @@ pub(super) struct Figures {
 }
 
 impl Shared {
-    pub(super) fn new(node: Mailbox<NodeMail>, gateways: Vec<Mailbox<GatewayMail>>) -> Self {
+    pub(super) fn new(
+        node: Mailbox<NodeMail>,
+        consensus: Mailbox<ConsensusMail>,
+        gateways: Vec<Mailbox<GatewayMail>>,
+    ) -> Self {
         let post = |mailbox| GatewayPost {
             mailbox,
             connections: 0.into(),
@@ -89,8 +105,11 @@ impl Shared {
             gateways: gateways.into_iter().map(post).collect(),
             shut_out: 0.into(),
             backpressure: Backpressure::default(),
-            renewed: Mutex::default(),
-            leaving: false.into(),
+            consensus,
+            reports: Slot::new(),
+            commands: Slot::new(),
+            is_starting: true.into(),
+            rest_us: 0.into(),
             stopped: false.into(),
         }
     }
@@ -131,22 +150,12 @@ impl Shared {
         self.backpressure.write_limit()
     }
 
-    pub(super) fn renew(&self, tls: hawser_cluster::Tls) {
-        *self.renewed.lock().unwrap_or_else(PoisonError::into_inner) = Some(tls);
-        self.node.post([]);
+    pub(super) fn rest(&self) -> Duration {
+        Duration::from_micros(self.rest_us.load(Ordering::Relaxed))
     }
 
-    pub(super) fn take_renewed(&self) -> Option<hawser_cluster::Tls> {
-        self.renewed.lock().unwrap_or_else(PoisonError::into_inner).take()
-    }
-
-    pub(super) fn leave(&self) {
-        self.leaving.store(true, Ordering::Relaxed);
-        self.node.post([]);
-    }
-
-    pub(super) fn is_leaving(&self) -> bool {
-        self.leaving.load(Ordering::Relaxed)
+    pub(super) fn set_rest(&self, rest: Duration) {
+        self.rest_us.store(rest.as_micros() as u64, Ordering::Relaxed);
     }
 
     /// Runs something on the node's thread. `None` if that is stuck or the relay has stopped, though
@@ -160,10 +169,24 @@ impl Shared {
         (!self.is_stopped()).then(|| outcome.recv_timeout(TIMEOUT).ok())?
     }
 
+    /// The same on the consensus thread. A later visit to the node finds it at least as far on.
+    pub(super) fn visit_consensus<T: Send + 'static>(
+        &self,
+        visit: impl FnOnce(&mut Consensus) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, outcome) = mpsc::channel();
+        self.consensus
+            .post([ConsensusMail::Visit(Box::new(move |it| drop(sender.send(visit(it)))))]);
+        (!self.is_stopped()).then(|| outcome.recv_timeout(TIMEOUT).ok())?
+    }
+
     /// Also releases the visitors that wait, whose time never runs out if the clock has gone back.
     pub(super) fn stop(&self) {
         self.stopped.store(true, Ordering::Relaxed);
+        self.node.wake();
+        self.consensus.wake();
         self.node.collect(&mut Vec::new());
+        self.consensus.collect(&mut Vec::new());
     }
 
     pub(super) fn is_stopped(&self) -> bool {
@@ -200,7 +223,7 @@ mod tests {
     /// A visitor waits for as long as its sender exists.
     #[test]
     fn stopping_releases_a_visitor_that_the_node_will_never_answer() {
-        let shared = Shared::new(Mailbox::new(|| {}), Vec::new());
+        let shared = Shared::new(Mailbox::new(|| {}), Mailbox::new(|| {}), Vec::new());
         let (sender, outcome) = mpsc::channel::<()>();
         shared.node.post([NodeMail::Visit(Box::new(move |_| drop(sender)))]);
         shared.stop();

@@ -67,7 +67,8 @@ mod tests {
 
     #[test]
     fn a_failure_is_returned_though_another_thread_hangs() {
-        let mut threads = Threads::new(Shared::new(Mailbox::new(|| {}), Vec::new()));
+        let mut threads =
+            Threads::new(Shared::new(Mailbox::new(|| {}), Mailbox::new(|| {}), Vec::new()));
         let (release, hang) = std::sync::mpsc::channel();
         let storing = move |_: &Shared| {
             _ = hang.recv_timeout(24 * GRACE);

@@ -7,6 +7,8 @@ pub(super) enum Fault {
     Blackout,
     Handover,
     Pause,
+    /// The node's thread or the consensus thread stops, and the rest go on.
+    Hang,
     Wipe,
     Rollback,
     /// A node helps one side of a cut to commit, and comes back on the other side without that.
@@ -45,9 +47,9 @@ pub(super) enum Fault {
 }
 
 #[rustfmt::skip]
-pub(super) const FAULTS: [Fault; 28] = {
+pub(super) const FAULTS: [Fault; 29] = {
     use Fault::*;
-    [Kill, PowerCut, Blackout, Handover, Pause, Wipe, Rollback, Defection, LoseMinority, BitRot,
+    [Kill, PowerCut, Blackout, Handover, Pause, Hang, Wipe, Rollback, Defection, LoseMinority, BitRot,
      Partition, OneWayCut, Flapping, BadWeather, SlowDisk, BrokenDisk, FullDisk, SlowJobs, WrongClock,
      MonotonicLeap, DaysPass, AddNode, RetireNode, DeclareDead, PhoneCrash, PhoneLinkReset, PhoneLinkSilent,
      PhoneLinkSlow]

@@ -19,7 +19,7 @@ use crate::agenda::Agenda;
 use crate::dice::{DAY_MS, ms};
 use crate::harsh::on;
 use crate::operator::Operator;
-use crate::world::{End, Image, MOMENTS, Moment, World};
+use crate::world::{End, Image, MOMENTS, Moment, Thread, World};
 
 /// The longest that a fault lasts.
 const SPELL: Duration = ms(10_000);
@@ -195,6 +195,7 @@ impl Faults {
             Kill | PowerCut
                 | Blackout
                 | Pause
+                | Hang
                 | Wipe
                 | Rollback
                 | LoseMinority
@@ -238,9 +239,13 @@ impl Faults {
                 }
             }
             Fault::Handover => {
-                world.with_node(server, |node| node.cluster_mut().hand_over());
+                world.with_consensus(server, |node| node.cluster_mut().hand_over());
                 self.agenda.add(now + spell / 4, Sequel::Kill(server));
                 self.agenda.add(end, Sequel::Restart(server));
+            }
+            Fault::Hang => {
+                let thread = world.dice.of([Thread::Node, Thread::Node, Thread::Consensus]);
+                world.hang(server, thread, spell);
             }
             Fault::Pause => world.freeze(server, spell),
             Fault::Wipe | Fault::Rollback => {

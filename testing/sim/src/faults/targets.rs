@@ -11,7 +11,7 @@ pub(super) fn victim(world: &mut World, operator: &Operator) -> usize {
     let survivors = operator.survivors();
     let any = survivors[world.dice.between(0, survivors.len() - 1)];
     let shard = ShardId(world.dice.between(1, world.shape.layout.shards().into()) as u16 - 1);
-    let leader = world.servers[any].node().and_then(|node| node.cluster().leader(shard));
+    let leader = world.servers[any].cluster().and_then(|it| it.leader(shard));
     let leader = leader.map(|node| usize::from(node.0)).filter(|it| survivors.contains(it));
     leader.filter(|_| world.dice.one_in(2)).unwrap_or(any)
 }

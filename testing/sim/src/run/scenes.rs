@@ -1,6 +1,7 @@
 //! Scenes that the random faults do not bring about, or that the checks excuse.
 
 mod brief_connections;
+mod hung_threads;
 mod slow_disks;
 mod thin_links;
 
@@ -194,7 +195,7 @@ fn phones_move_to_drained_or_leaving_nodes_while_the_last_active_one_is_down() {
         // The new node does not start, so no removal is completed.
         let add = Change::Add(peer(&world.shape, 3));
         for change in [add, change(NodeId(0)), change(NodeId(1))] {
-            world.with_node(2, |node| node.cluster_mut().change_nodes(change).unwrap());
+            world.with_consensus(2, |node| node.cluster_mut().change_nodes(change).unwrap());
             run_for(world, 5000);
         }
         let last = peer(&world.shape, 2).name;
@@ -221,7 +222,7 @@ fn phones_move_to_drained_or_leaving_nodes_while_the_last_active_one_is_down() {
 
 /// Cuts the power of node 2, which leads, and returns how long it takes to elect another.
 fn elect_without_node_2(world: &mut World) -> Duration {
-    let leader = |world: &World| world.servers[1].node().unwrap().cluster().leader(ShardId(0));
+    let leader = |world: &World| world.servers[1].cluster().unwrap().leader(ShardId(0));
     assert_eq!(leader(world), Some(NodeId(2)));
     let began = world.now();
     world.stop(2, End::PowerCut);
@@ -237,7 +238,7 @@ fn drained_nodes_elect_a_leader_at_the_first_try() {
     let times = [0, 1, 2, 3].map(|seed| {
         let world = &mut started(shape(3, 1), seed);
         for change in [0, 1].map(|id| Change::Drain(NodeId(id))) {
-            world.with_node(2, |node| node.cluster_mut().change_nodes(change).unwrap());
+            world.with_consensus(2, |node| node.cluster_mut().change_nodes(change).unwrap());
             run_for(world, 5000);
         }
         elect_without_node_2(world)
@@ -252,10 +253,10 @@ fn a_node_that_is_lost_while_the_others_are_being_replaced_can_be_declared_dead(
     // `replace node0 node3 node1 node4`. The new nodes are slow to start, so it is under way.
     let adds = [3, 4].map(|server| Change::Add(peer(&world.shape, server)));
     for change in adds.into_iter().chain([0, 1].map(|id| Change::Remove(NodeId(id)))) {
-        world.with_node(2, |node| node.cluster_mut().change_nodes(change).unwrap());
+        world.with_consensus(2, |node| node.cluster_mut().change_nodes(change).unwrap());
         run_for(world, 1000);
     }
-    let standing = world.servers[0].node().unwrap().cluster().standing(NodeId(1));
+    let standing = world.servers[0].cluster().unwrap().standing(NodeId(1));
     assert_eq!(standing, Some(NodeState::Leaving));
 
     // The power fails, and node 2 never returns.
@@ -268,8 +269,9 @@ fn a_node_that_is_lost_while_the_others_are_being_replaced_can_be_declared_dead(
         // The operator tries `call-off` too.
         let call_off = [0, 1].map(|server| Change::Add(peer(&world.shape, server)));
         for change in call_off.into_iter().chain([Change::DeclareDead(NodeId(2))]) {
-            world
-                .with_node(0, |node| answers.extend(node.cluster_mut().change_nodes(change).err()));
+            world.with_consensus(0, |node| {
+                answers.extend(node.cluster_mut().change_nodes(change).err())
+            });
         }
         run_for(world, 1000);
     }
@@ -343,7 +345,7 @@ fn assert_nothing_is_written_after_a_removal(monotonic_stops: bool, wall_stops: 
     let written_after_removal = |seed: u64, pause_ms: u64| {
         let world = &mut started(shape(3, 6), seed);
         let group = found(world, Who::Admins, &[]);
-        let leader = world.servers[0].node().unwrap().cluster().leader(ShardId(0)).unwrap();
+        let leader = world.servers[0].cluster().unwrap().leader(ShardId(0)).unwrap();
         let server = usize::from(leader.0);
         for other in (0..3).map(NodeId).filter(|it| *it != leader) {
             world.hardware.cut(other, leader);
@@ -396,11 +398,14 @@ fn a_deposed_leader_does_not_say_that_a_suspension_is_lifted() {
         let world = &mut started(shape(3, 4), seed);
         let (group, device) = (found(world, Who::Admins, &[]), world.phones[2].device.id());
         let is_saved = |world: &mut World, server: usize, until_ms| {
-            let mut answer = Ok(false);
+            let (mut answer, mut is_leased) = (Ok(None), false);
             world.with_node(server, |node| answer = node.suspend(group, device, until_ms));
-            answer.unwrap()
+            if let Some(leadership) = answer.unwrap() {
+                world.with_consensus(server, |it| is_leased = it.holds_lease(leadership));
+            }
+            is_leased
         };
-        let leader = world.servers[0].node().unwrap().cluster().leader(ShardId(0)).unwrap();
+        let leader = world.servers[0].cluster().unwrap().leader(ShardId(0)).unwrap();
         let old = usize::from(leader.0);
         for other in (0..3).map(NodeId).filter(|it| *it != leader) {
             world.hardware.cut(other, leader);
@@ -428,11 +433,11 @@ fn a_new_leader_takes_messages_at_once_but_no_removal_until_the_old_lease_has_en
     let world = &mut started(shape(3, 4), 1);
     let group = found(world, Who::Admins, &[]);
     let leader = |world: &World| {
-        let mut nodes = world.servers.iter().filter_map(|it| it.node().map(|it| it.cluster()));
+        let mut nodes = world.servers.iter().filter_map(|it| it.cluster());
         nodes.find(|it| it.leader(ShardId(0)) == Some(it.id())).map(|it| it.id())
     };
     let old = leader(world).unwrap();
-    world.with_node(old.0.into(), |node| node.cluster_mut().hand_over());
+    world.with_consensus(old.0.into(), |node| node.cluster_mut().hand_over());
     while leader(world).is_none_or(|new| new == old) {
         run_for(world, 1);
     }

@@ -30,6 +30,11 @@ impl World {
         Porter { gateway, sockets, mail, mailed_at, worst_lag, writes, alarm }
     }
 
+    #[cfg(test)]
+    pub(crate) fn connections(&mut self, server: usize) -> usize {
+        self.process(server).porters.iter().map(|porter| porter.sockets.len()).sum()
+    }
+
     pub(super) fn mail_porters(&mut self, server: usize, update: Update) {
         for index in 0..self.shape.gateways {
             if update.gateway().is_none_or(|gateway| usize::from(gateway) == index) {

@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::Xxh3;
 use self::attackers::Hostile;
 use self::links::Link;
 pub(crate) use self::phones::Phone;
-pub(crate) use self::servers::{End, Image, Server, peer};
+pub(crate) use self::servers::{End, Image, Server, Thread, peer};
 use self::tripwire::Tripwire;
 pub(crate) use self::tripwire::{MOMENTS, Moment};
 use crate::agenda::Agenda;
@@ -48,6 +48,7 @@ enum Step {
 }
 
 enum ServerStep {
+    ConsensusWakes,
     NodeWakes,
     GatewayWakes(usize),
     JobRuns(Box<Job>),

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use hawser_archive::SimDisk;
 use hawser_cluster::sim::{Backup, Input};
-use hawser_cluster::{Completeness, Config, NodeId};
+use hawser_cluster::{Cluster, Completeness, Config, NodeId};
 use hawser_protocol::GroupId;
+use hawser_relay::consensus::{Commands, Consensus, Merge, Report};
 use hawser_relay::gateway::Gateway;
 use hawser_relay::link::{Command, SessionId, Update};
 use hawser_relay::node::{Class, Node, NodeError, Settings};
@@ -43,10 +44,15 @@ pub(crate) struct Server {
     pub(super) stores: u64,
     pub(super) process: Option<Process>,
     /// Kept only for [`Plant::VoteUnderOldId`].
-    former: Option<Node>,
+    former: Option<Consensus>,
 }
 
 pub(super) struct Process {
+    consensus: Consensus,
+    consensus_alarm: Alarm,
+    /// What each of the two threads has left for the other.
+    commands: Option<Commands>,
+    report: Option<Report>,
     pub(super) node: Node,
     pub(super) porters: Vec<Porter>,
     pub(super) backpressure: Backpressure,
@@ -54,7 +60,16 @@ pub(super) struct Process {
     mail: Vec<NodeMail>,
     /// When the last round's requests will have had their time.
     busy_until: Instant,
+    /// By [`Thread`].
+    hung_until: [Instant; 2],
     alarm: Alarm,
+}
+
+impl Process {
+    fn free_at(&self, thread: Thread) -> Instant {
+        let until = self.hung_until[thread as usize];
+        if thread == Thread::Node { until.max(self.busy_until) } else { until }
+    }
 }
 
 /// A clock that each request of a round moves on.
@@ -67,6 +82,10 @@ struct RequestClock {
 impl Machine for RequestClock {
     fn instant(&mut self) -> Instant {
         *self.last.insert(self.last.map_or(self.began, |last| last + self.request_time))
+    }
+
+    fn end_of_round(&mut self) -> Instant {
+        self.last.unwrap_or(self.began)
     }
 }
 
@@ -86,6 +105,12 @@ pub(super) struct Socket {
     pub(super) link: u64,
     /// The fragments of a frame that is not whole yet.
     pub(super) partial: Vec<u8>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum Thread {
+    Consensus,
+    Node,
 }
 
 /// How a process ends: whether its connections close, or only fall silent.
@@ -126,6 +151,10 @@ impl Server {
             process: None,
             former: None,
         }
+    }
+
+    pub(crate) fn cluster(&self) -> Option<&Cluster> {
+        self.process.as_ref().map(|process| process.consensus.cluster())
     }
 
     pub(crate) fn node(&self) -> Option<&Node> {
@@ -197,15 +226,29 @@ impl World {
         if let Some(former) = self.servers[server].former.take() {
             cluster.plant_old_ids(former.cluster());
         }
-        let mut node = Node::new(self.clock(server), settings, cluster, self.dice.number());
+        let (consensus, handle) = Consensus::new(self.clock(server), cluster);
+        let mut node = Node::new(self.clock(server), settings, handle, self.dice.number());
         node.take_unpublished();
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
         let round = Round::new(Some(hawser_relay::gateway::Limits::default().connections));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
+        let (consensus_alarm, commands, report) = Default::default();
         let machine = &mut self.servers[server];
         machine.files.restart();
-        machine.process =
-            Some(Process { node, porters, backpressure, round, mail, busy_until, alarm });
+        machine.process = Some(Process {
+            consensus,
+            consensus_alarm,
+            commands,
+            report,
+            node,
+            porters,
+            backpressure,
+            round,
+            mail,
+            busy_until,
+            hung_until: [busy_until; 2],
+            alarm,
+        });
         (machine.run, machine.powered) = (machine.run + 1, true);
         self.wake_node(server);
     }
@@ -215,7 +258,7 @@ impl World {
         let machine = &mut self.servers[server];
         let process = machine.process.take();
         (machine.run, machine.thaws, machine.powered) = (machine.run + 1, now, end == End::Killed);
-        let failed = process.as_ref().is_some_and(|it| it.node.cluster().failure().is_some());
+        let failed = process.as_ref().is_some_and(|it| it.consensus.cluster().failure().is_some());
         let keeps_restart_marker = crate::harsh::on("witness") && !failed;
         match end {
             End::Killed if keeps_restart_marker => self.hardware.kill(NodeId(server as u16)),
@@ -231,7 +274,7 @@ impl World {
         self.count(&process);
         self.orphan_links(server, end);
         if self.shape.plant == Some(Plant::VoteUnderOldId) {
-            self.servers[server].former = Some(process.node);
+            self.servers[server].former = Some(process.consensus);
         }
     }
 
@@ -241,26 +284,50 @@ impl World {
         self.servers[server].thaws = self.servers[server].thaws.max(self.now() + time);
     }
 
-    pub(crate) fn is_any_frozen(&self) -> bool {
-        self.servers.iter().any(|server| self.now() < server.thaws)
+    /// Stops one of them for a while.
+    pub(crate) fn hang(&mut self, server: usize, thread: Thread, time: Duration) {
+        if thread == Thread::Consensus {
+            self.hardware.freeze(NodeId(server as u16), time);
+        }
+        let until = self.now() + time;
+        if let Some(process) = &mut self.servers[server].process {
+            process.hung_until[thread as usize] = process.hung_until[thread as usize].max(until);
+        }
     }
 
+    pub(crate) fn is_any_frozen(&self) -> bool {
+        (0..self.servers.len()).any(|server| self.is_frozen(server))
+    }
+
+    /// Whether any of a server's threads has been stopped.
     pub(crate) fn is_frozen(&self, server: usize) -> bool {
-        self.now() < self.servers[server].thaws
+        let Server { thaws, process, .. } = &self.servers[server];
+        self.now() < process.iter().flat_map(|it| it.hung_until).fold(*thaws, Ord::max)
     }
 
     /// Whether a disk has failed, and that has yet to stop its node.
     pub(crate) fn is_any_about_to_fail(&self) -> bool {
-        let mut nodes = self.servers.iter().filter_map(Server::node);
-        self.hardware.has_unreported_failure() || nodes.any(|it| it.cluster().failure().is_some())
+        let mut clusters = self.servers.iter().filter_map(Server::cluster);
+        self.hardware.has_unreported_failure() || clusters.any(|it| it.failure().is_some())
     }
 
     /// Does something to a node, as its admin port would, unless it is down or frozen.
     pub(crate) fn with_node(&mut self, server: usize, act: impl FnOnce(&mut Node)) {
-        let awake = self.servers[server].thaws <= self.now();
+        let awake = !self.is_frozen(server);
         if let Some(process) = self.servers[server].process.as_mut().filter(|_| awake) {
             act(&mut process.node);
             self.wake_node(server);
+        }
+    }
+
+    /// The same on the consensus thread, which takes visitors just after a turn.
+    pub(crate) fn with_consensus(&mut self, server: usize, act: impl FnOnce(&mut Consensus)) {
+        if self.servers[server].process.is_some() && !self.is_frozen(server) {
+            self.run_consensus(server);
+            if let Some(process) = &mut self.servers[server].process {
+                act(&mut process.consensus);
+                self.wake_consensus(server);
+            }
         }
     }
 
@@ -281,8 +348,8 @@ impl World {
 
     pub(super) fn give(&mut self, server: usize, input: Input) {
         let (_span, now) = (self.span(server), self.clock(server).instant);
-        input.give_to(self.process(server).node.cluster_mut(), now);
-        self.wake_node(server);
+        input.give_to(self.process(server).consensus.cluster_mut(), now);
+        self.wake_consensus(server);
     }
 
     pub(super) fn step_server(&mut self, server: usize, step: ServerStep) -> Verdict {
@@ -292,8 +359,11 @@ impl World {
         }
         let (_span, now) = (self.span(server), self.now());
         match step {
+            ServerStep::ConsensusWakes if self.process(server).consensus_alarm.rings(now) => {
+                self.run_consensus(server)
+            }
             ServerStep::NodeWakes if self.process(server).alarm.rings(now) => self.turn(server)?,
-            ServerStep::NodeWakes => {}
+            ServerStep::ConsensusWakes | ServerStep::NodeWakes => {}
             ServerStep::JobRuns(job) => {
                 self.servers[server].stores += u64::from(job.class() == Class::Storing);
                 self.share_volume(server);
@@ -332,23 +402,73 @@ impl World {
     }
 
     fn wake_node_at(&mut self, server: usize, at: Instant) {
-        let at = at.max(self.process(server).busy_until);
+        let at = at.max(self.process(server).free_at(Thread::Node));
         if self.process(server).alarm.set(at) {
             self.on_server(at, server, ServerStep::NodeWakes);
         }
     }
 
+    fn wake_consensus(&mut self, server: usize) {
+        let at = self.soon(self.shape.lag);
+        self.wake_consensus_at(server, at);
+    }
+
+    fn wake_consensus_at(&mut self, server: usize, at: Instant) {
+        let at = at.max(self.process(server).free_at(Thread::Consensus));
+        if self.process(server).consensus_alarm.set(at) {
+            self.on_server(at, server, ServerStep::ConsensusWakes);
+        }
+    }
+
+    /// One turn of the consensus thread.
+    fn run_consensus(&mut self, server: usize) {
+        if self.now() < self.process(server).free_at(Thread::Consensus) {
+            return self.wake_consensus(server);
+        }
+        let now = self.clock(server);
+        let Process { consensus, commands, report, .. } =
+            self.servers[server].process.as_mut().expect("it is running");
+        consensus.cluster_mut().handle_timeout(now.instant);
+        if consensus.cluster().failure().is_some() {
+            self.coverage.hit("recovery: a node with a broken disk takes itself out");
+            return self.stop(server, End::Killed);
+        }
+        let Ok(news) = consensus.run(now, commands.take()) else {
+            return self.exit_for_clock(server);
+        };
+        let (is_urgent, is_stuck) = (news.leave_in(report), consensus.take_alarm());
+        if self.shape.plant == Some(Plant::ReadyBeforeRepair) {
+            consensus.cluster_mut().set_completeness(Completeness::Complete);
+        }
+        self.hardware.collect(consensus.cluster_mut());
+        let deadline = consensus.deadline();
+        self.wake_consensus_at(server, self.time_of(server, deadline));
+        if is_stuck {
+            self.coverage.hit("recovery: a node whose thread is stuck gives up its devices");
+            self.mail_porters(server, Update::Stuck);
+        }
+        if is_urgent {
+            self.wake_node(server);
+        }
+    }
+
+    fn exit_for_clock(&mut self, server: usize) {
+        self.coverage.hit("recovery: a node whose monotonic clock went back exits");
+        self.stop(server, End::Killed);
+    }
+
     /// One round of the node's thread.
     fn turn(&mut self, server: usize) -> Verdict {
-        let (now, latest_ms, plant) = (self.clock(server), self.latest_ms(), self.shape.plant);
-        let (true_now, request_time) = (self.now(), self.servers[server].request_time);
-        let Process { node, porters, backpressure, round, mail, busy_until, .. } =
-            self.process(server);
-        node.cluster_mut().handle_timeout(now.instant);
-        if node.cluster().failure().is_some() {
-            self.coverage.hit("recovery: a node with a broken disk takes itself out");
-            self.stop(server, End::Killed);
+        if self.now() < self.process(server).free_at(Thread::Node) {
+            self.wake_node(server);
             return Ok(());
+        }
+        let (now, latest_ms) = (self.clock(server), self.latest_ms());
+        let (true_now, request_time) = (self.now(), self.servers[server].request_time);
+        let Process { report, node, porters, backpressure, round, mail, busy_until, .. } =
+            self.process(server);
+        if let Some(report) = report.take() {
+            node.cluster_mut().handle_report(report);
         }
         let mut load = GatewayLoad::default();
         for porter in porters {
@@ -358,19 +478,15 @@ impl World {
         }
         let mut clock = RequestClock { last: None, began: now.instant, request_time };
         match round.run(node, now, mail.drain(..), load, backpressure, &mut clock) {
-            Ok(()) => *busy_until = true_now + (clock.last.unwrap_or(clock.began) - clock.began),
+            Ok(()) => *busy_until = true_now + (clock.end_of_round() - clock.began),
             Err(NodeError::ClockWentBack(_)) => {
-                self.coverage.hit("recovery: a node whose monotonic clock went back exits");
-                self.stop(server, End::Killed);
+                self.exit_for_clock(server);
                 return Ok(());
             }
             Err(error) => broken!(OneLog, "node {server} stops: {error}"),
         }
         let ahead_ms = node.time_ms().saturating_sub(latest_ms);
         ensure!(ahead_ms == 0, Retained, "node {server}'s time is {ahead_ms} ms in the future");
-        if plant == Some(Plant::ReadyBeforeRepair) {
-            node.cluster_mut().set_completeness(Completeness::Complete);
-        }
         let lost = node.stats().lost_cursors;
         ensure!(lost == 0, OneLog, "node {server} says that a record which was read is lost");
         let skipped = node.stats().skipped_entries;
@@ -396,10 +512,13 @@ impl World {
             }
             self.on_server(at, server, ServerStep::JobRuns(Box::new(job)));
         }
-        let node = &mut self.servers[server].process.as_mut().expect("it is running").node;
-        self.hardware.collect(node.cluster_mut());
-        let deadline = node.deadline().max(now.instant + ms(1) / 10);
-        self.wake_node_at(server, self.time_of(server, deadline));
+        let Process { node, round, commands, .. } = self.process(server);
+        let is_urgent = node.cluster_mut().take_commands(now.instant).leave_in(commands);
+        let deadline = if round.has_backlog() { now.instant } else { node.deadline() };
+        self.wake_node_at(server, self.time_of(server, deadline.max(now.instant + ms(1) / 10)));
+        if is_urgent {
+            self.wake_consensus(server);
+        }
         Ok(())
     }
 

@@ -48,6 +48,8 @@ const NODE: &[Metric<Report>] = &[
     ("full_refusals_total", "Requests told to wait for room on the disks.", |it| it.node.full_refusals),
     ("egress_delay_milliseconds", "How long what the node sends waits on its way out.",
         |it| it.egress_delay.as_millis() as u64),
+    ("dropped_datagrams_total", "Peers' datagrams that were dropped as the node's thread was far behind.",
+        |it| it.node.consensus.dropped_datagrams),
     ("write_limit", "Writes to devices a second, while the way out is crowded; otherwise 0.",
         |it| it.write_limit.unwrap_or(0.0) as u64),
     ("tcp_received_segments_total", "TCP segments that the machine has received.", |it| it.machine.tcp.received),
@@ -207,6 +209,12 @@ pub(super) fn render(report: &Report) -> String {
     let labelled =
         refusals.iter().map(|(reason, count)| (format!("{{reason=\"{reason}\"}}"), *count));
     put("refusals_total", "Requests told to come back later.", &Vec::from_iter(labelled));
+    let node = &report.node;
+    let lags =
+        [("consensus", node.consensus.lag), ("node", node.lag), ("gateway", node.gateway_lag)]
+            .map(|(thread, lag)| (format!("{{thread=\"{thread}\"}}"), lag.as_millis() as u64));
+    let help = "The longest that work has waited for each thread in the last five to ten seconds.";
+    put("thread_lag_milliseconds", help, &lags);
     for (name, help, value) in SHARDS {
         let sample = |it: &ShardStatus| (format!("{{shard=\"{}\"}}", it.shard), value(it));
         put(name, help, &report.status.shards.iter().map(sample).collect::<Vec<_>>());

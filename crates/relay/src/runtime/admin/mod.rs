@@ -6,7 +6,8 @@
 //! | This machine, or anyone if `listen.open_metrics` | also read `/status` and `/metrics` |
 //! | The holder of the operator's certificate | also give [orders](crate::admin) |
 //!
-//! Every answer needs a visit to the node's thread, so a node that is stuck is not healthy.
+//! Every answer needs a visit to the consensus thread and to the node's, so a relay is not healthy
+//! if either is stuck.
 
 mod callers;
 pub(crate) mod http;
@@ -128,7 +129,10 @@ impl Port {
     fn answer(&self, request: &Request, rank: Rank, shared: &Shared) -> Option<Response> {
         let report = || Report::gather(&self.config, &self.certificate, shared);
         Some(match request.path.as_str() {
-            "/healthz" => shared.visit(|_| Response::text(200, "healthy"))?,
+            "/healthz" => {
+                shared.visit_consensus(|_| ())?;
+                shared.visit(|_| Response::text(200, "healthy"))?
+            }
             "/readyz" => match report()?.status.waiting_for {
                 None => Response::text(200, "ready"),
                 Some(why) => Response::text(503, why),

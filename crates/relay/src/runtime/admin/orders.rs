@@ -39,18 +39,20 @@ pub(super) fn obey(
         | Order::DeclareDead(_)
         | Order::Since(..) => {
             let regions = config.federation.regions.clone();
-            shared.visit(move |node| match change_nodes(node.cluster_mut(), order, &regions) {
-                Ok(is_recorded) => Response::json(&is_recorded),
-                Err(error) => Response::text(409, error),
+            shared.visit_consensus(move |it| {
+                match change_nodes(it.cluster_mut(), order, &regions) {
+                    Ok(is_recorded) => Response::json(&is_recorded),
+                    Err(error) => Response::text(409, error),
+                }
             })
         }
         Order::Resume => {
             tracing::info!("an operator let the cluster resume");
-            Some(Response::json(&shared.visit(|node| node.cluster_mut().resume())?))
+            Some(Response::json(&shared.visit_consensus(|it| it.cluster_mut().resume())?))
         }
         Order::CallOff(since) => {
             tracing::info!(since, "an operator called off the changes of nodes");
-            let changes = shared.visit(move |node| node.cluster_mut().call_off(since))?;
+            let changes = shared.visit_consensus(move |it| it.cluster_mut().call_off(since))?;
             Some(Response::json(&Vec::from_iter(changes.iter().map(withdrawn))))
         }
         Order::AcknowledgeRollbacks(until_ms) => {
@@ -64,6 +66,9 @@ pub(super) fn obey(
         Order::Suspend { group, device, until_ms } => {
             tracing::info!(%group, %device, until_ms, "an operator asked for a suspension");
             let saved = shared.visit(move |node| node.suspend(group, device, until_ms))?;
+            let saved = shared.visit_consensus(|consensus| {
+                saved.map(|by| by.is_some_and(|leadership| consensus.holds_lease(leadership)))
+            })?;
             Some(Response::json(&saved.map_err(|denial| denial.detail)))
         }
         Order::Accounts(query) => {

@@ -77,7 +77,10 @@ impl Report {
         certificate: &Certificate,
         shared: &Shared,
     ) -> Option<Self> {
-        let inside = shared.visit(|node| Inside::of(node))?;
+        // The node has then applied at least as much as the cluster's status says.
+        let (cluster, traffic) =
+            shared.visit_consensus(|it| (it.cluster().status(), it.cluster().peer_traffic()))?;
+        let inside = shared.visit(move |node| Inside::of(node, cluster, traffic))?;
         let gateways: Vec<_> = shared.gateways.iter().map(|gateway| gateway.figures()).collect();
         // Connections that are open outlast the certificate, but no new one can be made.
         let expired = UnixTime::now().as_secs() > certificate.expires_s();
@@ -143,15 +146,15 @@ impl Report {
 }
 
 impl Inside {
-    fn of(node: &Node) -> Self {
-        let (cluster, archive) = (node.cluster().status(), node.archive());
+    fn of(node: &Node, cluster: hawser_cluster::Status, peer_traffic: PeerTraffic) -> Self {
+        let archive = node.archive();
         let shards = cluster.shards.iter().map(|it| hawser_archive::ShardId(it.shard.0));
         let spreads = shards.clone().map(|shard| archive.spreads(shard)).collect();
         let unheard_holders = shards.clone().map(|shard| archive.unheard_holders(shard)).collect();
         let lacking_needs = shards.clone().map(|shard| archive.lacking_needs(shard)).collect();
         let history = shards.map(|shard| archive.health(shard).zip(archive.health_age(shard)));
         Self {
-            ready: node.is_serving(),
+            ready: node.is_serving() && cluster.serving,
             share: archive.share(),
             space: node.space_level(),
             retention: node.retention().clone(),
@@ -171,7 +174,7 @@ impl Inside {
             log_blocked: node.cluster().is_disk_full(),
             time_ms: node.time_ms(),
             egress_delay: node.cluster().egress_delay(),
-            peer_traffic: node.cluster().peer_traffic(),
+            peer_traffic,
             history: history.collect(),
             rollbacks: cluster.shards.iter().map(|it| node.rollback(it.shard.0)).collect(),
             disks: cluster.nodes.iter().map(|it| node.disk_space(it.node.id)).collect(),

@@ -27,7 +27,7 @@ fn log_past_a_follower(job_time: Duration) -> (usize, World, usize) {
     let group = world
         .with_device(0, |it, now_ms| it.device.create_group("", Policy::open(), now_ms))
         .unwrap();
-    let leader = world.servers[0].node().unwrap().cluster().leader(hawser_cluster::ShardId(0));
+    let leader = world.servers[0].cluster().unwrap().leader(hawser_cluster::ShardId(0));
     let follower = usize::from(leader.unwrap().0 + 1) % 3;
     world.servers[follower].job_time = job_time;
     let mut most = 0;

@@ -102,7 +102,7 @@ fn history_outlasts_a_minority_once_the_replacement_of_nodes_that_were_cut_off_i
         let world = &mut world;
         let order = |world: &mut World, changes: [Change; 2]| {
             for change in changes.into_iter().filter(|_| replaces) {
-                world.with_node(0, |node| node.cluster_mut().change_nodes(change).unwrap());
+                world.with_consensus(0, |node| node.cluster_mut().change_nodes(change).unwrap());
                 run_for(world, 1000);
             }
         };
@@ -120,7 +120,7 @@ fn history_outlasts_a_minority_once_the_replacement_of_nodes_that_were_cut_off_i
         // `hawser admin call-off`, which says that the new nodes may be switched off.
         order(world, add(world, [3, 4]));
         order(world, remove([5, 6]));
-        let members = world.servers[0].node().unwrap().cluster().members().map(|it| it.id.0);
+        let members = world.servers[0].cluster().unwrap().members().map(|it| it.id.0);
         assert!(members.eq(0..5), "it was too late to call it off");
         (5..7).for_each(|server| world.stop(server, End::Killed));
         heal_and_lose_two_others(world, group)
@@ -136,11 +136,13 @@ fn a_change_is_called_off_before_the_loss_of_most_of_the_next_list_stops_writes(
     let world = &mut world;
     let remove = |world: &mut World| {
         let (changes, mut answer) = ([0, 1].map(|id| Change::Remove(NodeId(id))), None);
-        world.with_node(2, |it| answer = Some(it.cluster_mut().request_changes(1, changes.into())));
+        world.with_consensus(2, |it| {
+            answer = Some(it.cluster_mut().request_changes(1, changes.into()))
+        });
         answer.unwrap()
     };
     let first = |world: &World| {
-        let node = world.servers[2].node().unwrap().cluster().status().nodes.remove(0);
+        let node = world.servers[2].cluster().unwrap().status().nodes.remove(0);
         (node.standing, node.change_aborted)
     };
     assert_eq!(remove(world), Ok(false));
@@ -153,7 +155,9 @@ fn a_change_is_called_off_before_the_loss_of_most_of_the_next_list_stops_writes(
     assert_eq!(unsent(world, group), 0, "writes have stopped");
     assert_eq!(first(world), (NodeState::Active, true));
     assert_eq!(remove(world), Err(ChangeError::Aborted(NodeId(0))));
-    world.with_node(2, |it| it.cluster_mut().change_nodes(Change::Acknowledge(NodeId(0))).unwrap());
+    world.with_consensus(2, |it| {
+        it.cluster_mut().change_nodes(Change::Acknowledge(NodeId(0))).unwrap()
+    });
     run_for(world, 2000);
     assert_eq!(first(world), (NodeState::Active, false));
     assert_eq!(read_back(world, 2, group), Ok(()));

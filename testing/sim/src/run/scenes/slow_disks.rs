@@ -8,7 +8,7 @@ fn a_leader_whose_archive_has_hung_gives_way() {
         let archive = hawser_archive::Config { seal_bytes: 4096, ..Default::default() };
         let world = &mut started(Shape { archive, backlog_bytes: 4 * 4096, ..shape(3, 2) }, 0);
         let group = found(world, Who::Anyone, &[]);
-        let leader = world.servers[0].node().unwrap().cluster().leader(ShardId(0)).unwrap();
+        let leader = world.servers[0].cluster().unwrap().leader(ShardId(0)).unwrap();
         let server = (usize::from(leader.0) + usize::from(!leader_hangs)) % 3;
         world.servers[server].archive_time = ms(3_600_000);
         (0..40).for_each(|_| _ = say(world, 0, group, &"x".repeat(4096), 500));

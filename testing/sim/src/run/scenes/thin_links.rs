@@ -21,8 +21,7 @@ fn surge(seed: u64) -> (u32, usize) {
             world.with_device(phone, |it, now_ms| it.device.send(group, payload, now_ms)).unwrap();
         }
         run_for(&mut world, 50);
-        let is_in_touch =
-            world.servers[..9].iter().all(|it| it.node().unwrap().cluster().serving());
+        let is_in_touch = world.servers[..9].iter().all(|it| it.cluster().unwrap().serving());
         // The first of the surge is let in before anything can show that it is too much.
         steps_out_of_touch += u32::from(step >= 200 && !is_in_touch);
     }

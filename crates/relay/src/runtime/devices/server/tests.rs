@@ -50,7 +50,7 @@ impl Bench {
         let site = Site::load(&Web { plain: true, ..Web::default() }).unwrap();
         let (poll, mailbox) = poll().unwrap();
         let server = Server::new(0, gateway, poll, tls.into(), site.into());
-        let shared = Shared::new(Mailbox::new(|| ()), vec![mailbox]);
+        let shared = Shared::new(Mailbox::new(|| ()), Mailbox::new(|| ()), vec![mailbox]);
         let timeout = now.instant + Duration::from_secs(600);
         Self { server, shared, now, authority, commits: 0, timeout }
     }

@@ -18,10 +18,17 @@ const SKEW_MAX: Duration = Duration::from_secs(1);
 /// If the wall clock gains this much in one step, the machine may have been suspended.
 const GAIN_MAX: Duration = Duration::from_millis(50);
 
-pub(super) struct LocalClock {
+/// No timer of this process would fire until the clock had caught up again.
+#[derive(Debug, Clone, Copy, thiserror::Error)]
+#[error("this machine's monotonic clock went back by {0:.1?}: start the relay again")]
+pub struct ClockWentBack(Duration);
+
+pub(crate) struct LocalClock {
     /// The latest reading of the monotonic clock.
     instant: Instant,
-    went_back: Option<Duration>,
+    went_back: Option<ClockWentBack>,
+    /// The sum of its steps, but for pauses and leaps.
+    awake: Duration,
     /// The latest reading of the wall clock.
     wall_ms: u64,
     /// The latest time in the logs, and that time advanced by the steps since.
@@ -30,49 +37,62 @@ pub(super) struct LocalClock {
 }
 
 impl LocalClock {
-    pub(super) fn new(instant: Instant) -> Self {
-        let (logged, estimate) = Default::default();
-        Self { instant, went_back: None, wall_ms: 0, logged, estimate }
+    pub(crate) fn new(instant: Instant) -> Self {
+        let (awake, logged, estimate) = Default::default();
+        Self { instant, went_back: None, awake, wall_ms: 0, logged, estimate }
     }
 
     /// Whether the monotonic clock may have lost time between the last reading and this one.
-    pub(super) fn has_slipped(&self, now: Now) -> bool {
+    pub(crate) fn has_slipped(&self, now: Now) -> bool {
         let wall_step = Duration::from_millis(now.wall_ms.saturating_sub(self.wall_ms));
         now.instant.checked_duration_since(self.instant).is_none_or(|it| wall_step > it + GAIN_MAX)
     }
 
-    /// Takes the machine's clocks and the logs' latest time. Returns an instant that never
-    /// decreases, and this node's vote on the time.
-    pub(super) fn read(&mut self, now: Now, logged_ms: u64) -> (Instant, Duration) {
+    /// Takes the machine's clocks, and returns an instant that never decreases.
+    pub(crate) fn read(&mut self, now: Now) -> Instant {
         let setback = self.instant.saturating_duration_since(now.instant);
         if setback > SETBACK_MAX {
-            self.went_back = Some(setback);
+            self.went_back = Some(ClockWentBack(setback));
         }
         let step = now.instant.saturating_duration_since(self.instant);
         self.instant += step;
         if step <= STEP_MAX {
+            self.awake += step;
             self.estimate += step;
         }
-
         self.wall_ms = now.wall_ms;
-        let [wall, logged] = [now.wall_ms, logged_ms].map(Duration::from_millis);
+        self.instant
+    }
+
+    pub(crate) fn instant(&self) -> Instant {
+        self.instant
+    }
+
+    /// For how long the thread that reads this clock has been running.
+    pub(crate) fn awake(&self) -> Duration {
+        self.awake
+    }
+
+    /// This node's vote on the time as of the last reading, given the logs' latest time.
+    pub(crate) fn vote(&mut self, logged_ms: u64) -> Duration {
+        let [wall, logged] = [self.wall_ms, logged_ms].map(Duration::from_millis);
         let is_wrong = wall + SKEW_MAX < logged;
         if std::mem::replace(&mut self.logged, logged) != logged {
             // An entry is dated before it commits, so an estimate that restarted from each would stall.
             self.estimate = if is_wrong { self.estimate.max(logged) } else { logged };
         }
-        (self.instant, if is_wrong { self.estimate } else { wall })
+        if is_wrong { self.estimate } else { wall }
     }
 
     /// The low bits of this machine's wall clock, in milliseconds. It is only for measuring latency
     /// between nodes, for which the agreed time is too coarse.
-    pub(super) fn latency_stamp(&self) -> u16 {
+    pub(crate) fn latency_stamp(&self) -> u16 {
         self.wall_ms as u16
     }
 
-    /// How far the monotonic clock has gone back, if that is more than a node can tolerate.
-    pub(super) fn went_back(&self) -> Option<Duration> {
-        self.went_back
+    /// Fails if the monotonic clock has gone back by more than a node can tolerate.
+    pub(crate) fn check(&self) -> Result<(), ClockWentBack> {
+        self.went_back.map_or(Ok(()), Err)
     }
 }
 
@@ -85,7 +105,8 @@ mod tests {
         let (start, ms) = (Instant::now(), Duration::from_millis);
         let mut clock = LocalClock::new(start);
         let mut vote = |elapsed_ms, wall_ms, logged_ms| {
-            clock.read(Now { instant: start + ms(elapsed_ms), wall_ms }, logged_ms).1.as_millis()
+            clock.read(Now { instant: start + ms(elapsed_ms), wall_ms });
+            clock.vote(logged_ms).as_millis()
         };
         assert_eq!(vote(0, 50_000, 50_000), 50_000);
         assert_eq!(vote(400, 50_100, 50_000), 50_100);

@@ -1,0 +1,361 @@
+//! The node's end of the boundary.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_cluster::{
+    Completeness, Event, Lane, MAX_ENTRY_BYTES, Node, NodeId, NodeState, ProposeError, SendError,
+    SendQueue, ShardId, Stall,
+};
+use hawser_sequencer::Now;
+
+use super::exchange::{
+    Command, Commands, Figures, Health, Leadership, Progress, Report, View, weight,
+};
+use super::fenced::Fences;
+
+/// A view that is older than this, by either of the machine's clocks, may predate a leap of time.
+const TIME_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that has run this long without a report has sent its peers no heartbeat either.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// As of the events that have been polled.
+#[derive(Clone, Default)]
+struct Shard {
+    leaderships: u64,
+    /// `None` unless the last of those is still going on.
+    uncommitted_bytes: Option<usize>,
+    applied_bytes: u64,
+    snapshots: u64,
+}
+
+/// A cluster, as the node that runs on another thread sees it.
+///
+/// Each method stands for the [`Cluster`](hawser_cluster::Cluster)'s of that name. Questions are
+/// answered from the view that followed the last event in the queue, and the rest become [`Commands`].
+pub struct Handle {
+    id: NodeId,
+    events: VecDeque<Event>,
+    view: View,
+    /// When the oldest report that is not finished with was made.
+    reported_at: Option<Instant>,
+    /// The last view's serial, and when it was first seen on the node's waking clock.
+    heard: (u64, Duration),
+    shards: Vec<Shard>,
+    node_lists: u64,
+    handed_bytes: BTreeMap<NodeId, [u64; 2]>,
+    commands: Vec<Command>,
+    progress: Progress,
+    /// Whether the cluster is waiting for something in `progress`.
+    has_news: bool,
+}
+
+impl Handle {
+    pub(super) fn new(id: NodeId, Report { events, view, .. }: Report) -> Self {
+        Self {
+            id,
+            events: events.into(),
+            reported_at: None,
+            heard: Default::default(),
+            shards: vec![Shard::default(); view.shards.len()],
+            node_lists: 0,
+            handed_bytes: BTreeMap::new(),
+            commands: Vec::new(),
+            progress: Progress::new(view.shards.len()),
+            has_news: true,
+            view,
+        }
+    }
+
+    /// Takes the next report. None may be left out.
+    pub fn handle_report(&mut self, Report { events, view, urgent_since }: Report) {
+        self.events.extend(events);
+        (self.view, self.reported_at) = (view, self.reported_at.or(urgent_since));
+    }
+
+    /// When the oldest of the events since the last [`take_commands`](Self::take_commands) happened.
+    pub fn reported_at(&self) -> Option<Instant> {
+        self.reported_at
+    }
+
+    /// What to give the other half at the end of every round.
+    pub fn take_commands(&mut self, now: Instant) -> Commands {
+        if self.events.is_empty() {
+            (self.progress.serial, self.reported_at) = (self.view.serial, None);
+        }
+        let commands = std::mem::take(&mut self.commands);
+        let is_urgent = std::mem::take(&mut self.has_news) || !commands.is_empty();
+        Commands {
+            commands,
+            progress: self.progress.clone(),
+            urgent_since: is_urgent.then_some(now),
+        }
+    }
+
+    /// Stops believing what the view is too old to show. `awake` leaves out the process's pauses.
+    pub(crate) fn handle_time(&mut self, now: Now, awake: Duration) {
+        let View { serial, at, health, .. } = &mut self.view;
+        let wall_step = Duration::from_millis(now.wall_ms.abs_diff(at.wall_ms));
+        health.time_may_leap |= wall_step.max(now.instant - at.instant) > TIME_TIMEOUT;
+        if self.heard.0 != *serial {
+            self.heard = (*serial, awake);
+        } else if awake > self.heard.1 + REPORT_TIMEOUT {
+            *health =
+                Health { stall: Some(Stall::CutOff), time_may_leap: true, ..Health::default() };
+        }
+    }
+
+    /// Gives the latest time in any log, which shows whether this machine's clock is wrong.
+    pub(crate) fn set_logged_ms(&mut self, logged_ms: u64) {
+        self.progress.logged_ms = logged_ms;
+    }
+
+    /// Whether [`poll_event`](Self::poll_event) has any.
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// The next thing that the node must act on.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        let event = self.events.pop_front()?;
+        match &event {
+            Event::Applied { shard, data, .. } => {
+                let state = &mut self.shards[usize::from(shard.0)];
+                state.applied_bytes += data.len() as u64;
+                state.uncommitted_bytes = state.uncommitted_bytes.map(|it| it - data.len());
+                self.make_room(*shard, data);
+            }
+            Event::Restore { shard, snapshot, .. } => self.make_room(*shard, snapshot),
+            Event::Received { from, bytes } if *from != self.id => {
+                self.progress.datagram_bytes += weight(bytes);
+            }
+            Event::Leading(shard) => {
+                let state = &mut self.shards[usize::from(shard.0)];
+                (state.leaderships, state.uncommitted_bytes) = (state.leaderships + 1, Some(0));
+            }
+            Event::NotLeading(shard) => self.shards[usize::from(shard.0)].uncommitted_bytes = None,
+            Event::NodesChanged => self.node_lists += 1,
+            _ => {}
+        }
+        Some(event)
+    }
+
+    fn make_room(&mut self, shard: ShardId, contents: &Bytes) {
+        self.progress.log_bytes += weight(contents);
+        self.has_news |= self.view.shards[usize::from(shard.0)].lacks_credit;
+    }
+
+    /// Has an entry appended, unless the leadership has ended by then. It may pass batches that
+    /// [wait for a lease](Self::propose_fenced).
+    pub fn propose(&mut self, shard: ShardId, entry: Bytes) -> Result<(), ProposeError> {
+        self.queue_proposal(shard, entry, None)
+    }
+
+    /// Has a batch appended once its fences allow. Of those that one leadership proposes in this
+    /// way, the log gets a prefix.
+    pub fn propose_fenced(
+        &mut self,
+        shard: ShardId,
+        batch: Bytes,
+        fences: Fences,
+    ) -> Result<(), ProposeError> {
+        self.queue_proposal(shard, batch, Some(fences))
+    }
+
+    fn queue_proposal(
+        &mut self,
+        shard: ShardId,
+        entry: Bytes,
+        fences: Option<Fences>,
+    ) -> Result<(), ProposeError> {
+        let leadership = self.leadership(shard).ok_or(ProposeError::NotLeading)?;
+        let uncommitted_bytes = match entry.len() {
+            0 => return Err(ProposeError::Empty),
+            bytes @ 1..=MAX_ENTRY_BYTES => self.uncommitted_bytes(shard) + bytes,
+            _ => return Err(ProposeError::TooLarge),
+        };
+        self.shards[usize::from(shard.0)].uncommitted_bytes = Some(uncommitted_bytes);
+        self.commands.push(Command::Propose(leadership, entry, fences));
+        Ok(())
+    }
+
+    /// The leadership whose `Leading` has been polled, and whose `NotLeading` has not.
+    pub fn leadership(&self, shard: ShardId) -> Option<Leadership> {
+        let state = &self.shards[usize::from(shard.0)];
+        state.uncommitted_bytes.map(|_| Leadership { shard, number: state.leaderships })
+    }
+
+    /// The size of that leadership's proposals that have not been polled as applied, wherever they are.
+    pub fn uncommitted_bytes(&self, shard: ShardId) -> usize {
+        self.shards[usize::from(shard.0)].uncommitted_bytes.unwrap_or(0)
+    }
+
+    /// Whether a removal that is proposed now is known not to have to wait.
+    pub fn has_outlasted_predecessors(&self, ShardId(shard): ShardId) -> bool {
+        let number = self.shards[usize::from(shard)].leaderships;
+        self.view.shards[usize::from(shard)].outlasted == Some(number)
+    }
+
+    /// Says how many bytes of a shard's entries the node can take beyond those that it has polled.
+    pub fn set_delivery_credit(&mut self, shard: ShardId, bytes: usize) {
+        let shard = usize::from(shard.0);
+        let limit = self.shards[shard].applied_bytes.saturating_add(bytes as u64);
+        let earlier = std::mem::replace(&mut self.progress.delivery_limits[shard], limit);
+        self.has_news |= self.view.shards[shard].lacks_credit && limit > earlier;
+    }
+
+    /// Saves the node's state as of `index`, which it has applied.
+    pub fn save_snapshot(&mut self, shard: ShardId, index: u64, snapshot: Bytes) {
+        self.shards[usize::from(shard.0)].snapshots += 1;
+        self.commands.push(Command::SaveSnapshot(shard, index, snapshot));
+    }
+
+    /// Whether a snapshot is on its way to the disk.
+    pub fn is_saving_snapshot(&self, ShardId(shard): ShardId) -> bool {
+        let snapshots = self.shards[usize::from(shard)].snapshots;
+        self.view.shards[usize::from(shard)].saved_snapshots != Some(snapshots)
+    }
+
+    /// Sends a datagram to a node, which may be this one.
+    pub fn send(&mut self, to: NodeId, lane: Lane, bytes: Bytes) -> Result<(), SendError> {
+        if to == self.id {
+            self.events.push_back(Event::Received { from: to, bytes });
+            return Ok(());
+        }
+        self.send_queue(to, lane).check(bytes.len())?;
+        self.handed_bytes.entry(to).or_default()[lane as usize] += bytes.len() as u64;
+        self.commands.push(Command::Send(to, lane, bytes));
+        Ok(())
+    }
+
+    /// A link's queue, with the datagrams that are on their way to it.
+    fn send_queue(&self, to: NodeId, lane: Lane) -> SendQueue {
+        let Ok(at) = self.view.links.binary_search_by_key(&to, |(node, _)| *node) else {
+            return SendQueue::default();
+        };
+        let mut link = self.view.links[at].1[lane as usize];
+        let coming =
+            self.handed_bytes.get(&to).map_or(0, |it| it[lane as usize]) - link.handed_bytes;
+        link.queue.queued_bytes += coming as usize;
+        link.queue.offered_bytes += coming;
+        link.queue
+    }
+
+    /// How much is waiting to be sent to a peer on a lane.
+    pub fn queued_bytes(&self, to: NodeId, lane: Lane) -> usize {
+        self.send_queue(to, lane).queued_bytes
+    }
+
+    /// How much has ever been queued there.
+    pub fn offered_bytes(&self, to: NodeId, lane: Lane) -> u64 {
+        self.send_queue(to, lane).offered_bytes
+    }
+
+    /// Says whether the node has its share of history.
+    pub fn set_completeness(&mut self, completeness: Completeness) {
+        self.has_news |= self.progress.completeness != completeness;
+        self.progress.completeness = completeness;
+    }
+
+    /// Says whether the node's own work on the disk is overdue.
+    pub fn set_storage_slow(&mut self, is_slow: bool) {
+        self.progress.is_storage_slow = is_slow;
+    }
+
+    /// Changes the votes, unless the list of nodes has changed since the events that were polled.
+    pub fn complete_changes(&mut self) {
+        self.commands.push(Command::CompleteChanges(self.node_lists));
+    }
+
+    /// Calls off the joining and leaving, on the same condition.
+    pub fn abort_changes(&mut self) {
+        self.commands.push(Command::AbortChanges(self.node_lists));
+    }
+
+    /// What the other half has counted.
+    pub fn figures(&self) -> Figures {
+        self.view.figures
+    }
+}
+
+#[expect(missing_docs, reason = "`Cluster` explains each")]
+impl Handle {
+    pub fn id(&self) -> NodeId {
+        self.id
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Node> {
+        self.view.peers.members.values().map(|member| &member.node)
+    }
+
+    /// `None` for a node that is not a member, even if it once was.
+    pub fn standing(&self, node: NodeId) -> Option<NodeState> {
+        self.view.peers.members.get(&node)?.standing
+    }
+
+    /// Only members count.
+    pub fn is_live(&self, node: NodeId) -> bool {
+        self.view.peers.members.get(&node).is_some_and(|member| member.is_live)
+    }
+
+    pub fn round_trip_to(&self, node: NodeId) -> Option<Duration> {
+        self.view.peers.members.get(&node)?.round_trip
+    }
+
+    pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.view.peers.leaders[usize::from(shard.0)]
+    }
+
+    pub fn last_cold_start(&self, shard: ShardId) -> Duration {
+        self.view.peers.cold_starts[usize::from(shard.0)]
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.view.peers.round_trip
+    }
+
+    pub fn commit_delay(&self) -> Duration {
+        self.view.peers.commit_delay
+    }
+
+    pub fn egress_delay(&self) -> Duration {
+        self.view.peers.egress_delay
+    }
+
+    pub fn wall_time(&self) -> Duration {
+        self.view.wall_time
+    }
+
+    pub fn knows_time(&self) -> bool {
+        self.view.health.knows_time
+    }
+
+    pub fn clocks_agree(&self) -> bool {
+        self.view.health.clocks_agree
+    }
+
+    pub fn time_may_leap(&self) -> bool {
+        self.view.health.time_may_leap
+    }
+
+    pub fn serving(&self) -> bool {
+        self.view.health.serving
+    }
+
+    pub fn is_available(&self) -> bool {
+        self.view.health.is_available
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.view.health.is_current
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.view.health.is_disk_full
+    }
+
+    pub fn stall(&self) -> Option<Stall> {
+        self.view.health.stall
+    }
+}
