@@ -13,7 +13,7 @@ removal committed. Five of those had no pause. Such messages are never committed
 **Cause.** The leader [runs the gate at its own tip](../decisions/gate-before-append.md), and appends before any follower has answered. Until it finds that
 it has lost its majority, it does not know of its successor's removal.
 
-**Fix.** A leader lease, for which only removals wait ([`lease.rs`](../../crates/cluster/src/replica/lease.rs), [`fenced.rs`](../../crates/relay/src/node/fenced.rs)).
+**Fix.** A leader lease, for which only removals wait ([`lease.rs`](../../crates/cluster/src/replica/lease.rs), [`fenced.rs`](../../crates/relay/src/consensus/fenced.rs)).
 
 - Each heartbeat says when it was sent, and its answer repeats that. The lease runs for 500 ms from the last heartbeat that a quorum has answered.
 - A batch with a message is appended only if the lease covers the time at which the batch ended. Otherwise it waits in memory for a later heartbeat's answers, and is dropped if the leader steps down.

@@ -45,7 +45,7 @@ route every reading of the clock through a corrector, but libraries read it too.
 
 We first let time stand still also when the slowest of a bare majority is behind the logs. An existing test forbids that, rightly: quotas would not refill, and key
 packages would be dated early. So a node whose wall clock is provably wrong, being behind its own logs, now *votes* for the logs' time plus the steps of up to 500 ms that
-its monotonic clock has made since ([`node/clock.rs`](../../crates/relay/src/node/clock.rs)). Such a node already counts among the wrong minority, so its vote may be anything.
+its monotonic clock has made since ([`relay/src/clock.rs`](../../crates/relay/src/clock.rs)). Such a node already counts among the wrong minority, so its vote may be anything.
 
 The first version also tolerated a step back of under a second, but passed it on to the archive, which subtracted durations and panicked (1 seed of 200).
 The node's own instant now never decreases. After that, 1,500 fresh seeds passed, with 913 leaps forward and 412 back.

@@ -27,6 +27,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_cluster::{Cluster, Event, Lane, NodeId, ShardId, Stall};
+pub use hawser_sequencer::Fence;
 use hawser_sequencer::Now;
 
 use self::exchange::{Command, Health, LinkView, Peers, ShardView, View};

@@ -312,6 +312,7 @@ impl World {
     }
 
     /// Does something to a node, as its admin port would, unless it is down or frozen.
+    #[cfg(test)]
     pub(crate) fn with_node(&mut self, server: usize, act: impl FnOnce(&mut Node)) {
         let awake = !self.is_frozen(server);
         if let Some(process) = self.servers[server].process.as_mut().filter(|_| awake) {

@@ -18,7 +18,7 @@ fn entries_commit_and_nobody_is_deposed_while_most_nodes_apply_nothing() {
     let (follower, applied) = ((leader + 1) % 3, entries(world, leader));
     (0..3).filter(|it| *it != leader).for_each(|it| world.hang(it, Thread::Node, ms(2500)));
     let retention = hawser_protocol::wire::Retention { serial: 1, days: 30, ..Default::default() };
-    world.with_node(leader, |node| _ = node.change_retention(retention));
+    world.with_node(leader, |node| node.change_retention(retention));
     run_for(world, 2400);
     assert!(entries(world, leader) > applied && entries(world, follower) == applied);
 
