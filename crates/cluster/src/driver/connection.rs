@@ -26,6 +26,10 @@ impl Connection {
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        // BBR, which some hosts default to, keeps longer queues in front of heartbeats. A kernel that
+        // lacks CUBIC or forbids the change keeps its own.
+        #[cfg(target_os = "linux")]
+        drop(socket2::SockRef::from(&socket).set_tcp_congestion(b"cubic"));
         // No frame is sent until the last has left, which bounds the buffer.
         tls.set_buffer_limit(None);
         Ok(Self { socket, tls, received: BytesMut::new(), has_news: false })
