@@ -88,6 +88,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A node that lacks fragments shares them out among all the others](decisions/every-node-rebuilds.md)
 - [A stream's runs are indexed by a tree stored in the archive itself](decisions/streams-are-trees-in-the-archive.md)
 - [A keeper holds whole segments as plain files, not runs in fjall](decisions/keepers-are-plain-files.md)
+- [Each region keeps the last 16 hours, across restarts](decisions/a-region-keeps-the-night.md)
 - [Small codes evaluate the erasure locator directly](decisions/small-decodes-skip-the-whole-field.md)
 - [After a long stop, what was in flight is kept for thirty days more](decisions/thirty-days-from-the-acknowledgement.md)
 - [A device proves a rollback with the authenticated time of its last record](decisions/devices-prove-rollbacks.md)
@@ -108,6 +109,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A message waits once, for a pulse that all nodes share](decisions/one-wait-on-a-pulse.md)
 - [Few leaders and idle followers pay for a pulse half as long](decisions/few-leaders-and-a-short-pulse.md)
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
+- [Consensus has a thread of its own, and the node sees it through a handle](decisions/consensus-has-its-own-thread.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 

@@ -234,7 +234,6 @@ impl World {
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let (consensus_alarm, commands, report) = Default::default();
         let machine = &mut self.servers[server];
-        machine.files.restart();
         machine.process = Some(Process {
             consensus,
             consensus_alarm,
@@ -268,7 +267,7 @@ impl World {
         let Some(process) = process else { return };
         self.narrate(format_args!("node {server} ends: {end:?}"));
         if end == End::PowerCut {
-            let files = self.servers[server].files.undo_removals();
+            let files = self.servers[server].files.cut_power();
             self.coverage.add("fault: a power cut brings back a removed file", files as u64);
         }
         self.count(&process);
