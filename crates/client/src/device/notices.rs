@@ -12,6 +12,7 @@ use hawser_protocol::{GroupId, relays_digest};
 
 use super::Device;
 use super::requests::Cursors;
+use super::window::ReceiveWindow;
 use crate::connection::LinkId;
 use crate::context::Scope;
 use crate::event::{Event, Trouble};
@@ -44,7 +45,8 @@ impl Device {
             }
         }
         if self.connection.is_current(link) {
-            self.debt_bytes += bytes as u64;
+            self.window.charge(bytes, self.cx.now_ms);
+            self.size_pages();
             self.connection.heard(self.cx.now_ms);
             self.expectant &= !self.cx.connected;
             self.mid_frame = false;
@@ -95,7 +97,8 @@ impl Device {
             }
             Kind::Range(range) => self.tell(range.group, |group, cx| group.handle_range(range, cx)),
             Kind::Head(head) => {
-                self.has_suspended_feed |= head.suspended;
+                self.awaits_commits |= head.suspended
+                    || self.groups.get(&head.group).is_some_and(|it| it.is_looking_ahead());
                 self.tell(head.group, |group, cx| group.handle_head(&head, cx));
             }
             Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
@@ -202,13 +205,15 @@ impl Device {
         self.account.reconnect();
         self.restart_files();
         let Cursors { followed, accepted, unfollowed } = self.greet_groups();
-        (self.debt_bytes, self.has_suspended_feed) = (0, false);
+        self.awaits_commits = false;
+        let has_removal = self.groups.values().any(|it| it.has_unconfirmed_removal());
+        self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
         let hello = Hello {
             cursors: followed,
             accepted,
             unfollowed,
             relays: relays_digest(&self.federation.relays),
-            credit: self.cx.config.credit_bytes,
+            credit: self.window.size_bytes(),
             list_length: self.account.list().head().length,
             ..self.cx.identity.hello(challenge)
         };
