@@ -10,9 +10,8 @@
 //! must depend on nothing but its input, as every replica must reach the same state.
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Serialize, Serializer};
 
 /// The version that is written. It rises once in each release that changes a stored type, even
 /// by adding a variant, so that peers and disks of different releases are told apart.
@@ -46,18 +45,18 @@ pub(crate) fn encode_derived(value: &impl Serialize) -> Bytes {
 fn encode_as(version: u8, value: &impl Serialize) -> Bytes {
     let size = postcard::experimental::serialized_size(value).unwrap_or(0);
     let mut bytes = Vec::with_capacity(1 + size);
-    bytes.push(version);
-    postcard::to_io(value, bytes).expect("our types always serialise into memory").into()
+    put(version, value, &mut bytes);
+    bytes.into()
 }
 
-/// Writes a map in order of key, so that equal states have equal bytes on every node.
-pub(crate) fn sorted<K: Ord + Serialize, V: Serialize, S: Serializer>(
-    map: &HashMap<K, V>,
-    to: S,
-) -> Result<S::Ok, S::Error> {
-    let mut pairs = Vec::from_iter(map);
-    pairs.sort_unstable_by_key(|(key, _)| *key);
-    to.collect_map(pairs)
+/// Like [`encode`], but without first going through the value to find its size.
+pub(crate) fn encode_into(value: &impl Serialize, out: &mut Vec<u8>) {
+    put(VERSION, value, out);
+}
+
+fn put(version: u8, value: &impl Serialize, out: &mut Vec<u8>) {
+    out.push(version);
+    postcard::to_io(value, out).expect("our types always serialise into memory");
 }
 
 /// Reads a type whose layout is the same in every version.
@@ -71,11 +70,20 @@ where
     Old: DeserializeOwned + Into<T>,
     T: DeserializeOwned,
 {
-    let value = match bytes {
-        [VERSION, body @ ..] => postcard::from_bytes(body).ok(),
-        [V9, body @ ..] => postcard::from_bytes(body).ok().map(Old::into),
-        [other, ..] => return Err(Unreadable::Version(*other)),
-        [] => None,
+    let body = body(bytes)?;
+    let value = match bytes[0] {
+        V9 => postcard::from_bytes(body).map(Old::into),
+        _ => postcard::from_bytes(body),
     };
-    value.ok_or(Unreadable::Malformed)
+    value.map_err(|_| Unreadable::Malformed)
+}
+
+/// What follows the version byte, if this build reads that version.
+#[inline]
+pub(crate) fn body(bytes: &[u8]) -> Result<&[u8], Unreadable> {
+    match bytes {
+        [VERSION | V9, body @ ..] => Ok(body),
+        [other, ..] => Err(Unreadable::Version(*other)),
+        [] => Err(Unreadable::Malformed),
+    }
 }

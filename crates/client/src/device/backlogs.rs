@@ -2,6 +2,7 @@
 //!
 //! Every answer waits behind the records that are on their way. So once the relay has suspended any
 //! group, every group's missing commits are fetched before the suspended ones are followed again.
+//! Long ones also wait while a group's newest messages are read ahead, or a reply is sent.
 
 use super::Device;
 
@@ -36,6 +37,8 @@ impl Device {
         }
         // A stranger's group waits for the accepted ones, and never they for it.
         let mut fetching = 0;
+        let mut groups = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        let is_lead_urgent = groups.any(|it| it.is_lead_urgent());
         for is_accepted in [true, false] {
             let is_due = |id: &_| {
                 self.groups.get(id).is_some_and(|it| it.consent.request().is_none() == is_accepted)
@@ -55,12 +58,12 @@ impl Device {
                 else {
                     continue;
                 };
-                if fetching == 0 {
+                if fetching == 0 && !(is_lead_urgent && group.yields_to_leads()) {
                     group.resume_feed();
                     self.advance_group(id);
                 }
             }
         }
-        self.awaits_commits = fetching > 0;
+        self.awaits_commits = fetching > 0 || is_lead_urgent;
     }
 }

@@ -21,12 +21,16 @@ use crate::shelf::Shelf;
 use crate::store::Part;
 
 impl Group {
-    /// Sends what it takes to be reading the log, and to have the commits of a long backlog.
-    pub(super) fn follow(&mut self, cx: &mut Scope) {
+    /// Asks for the next page of a long backlog's commits, if one is needed.
+    pub(super) fn fetch_commits(&mut self, cx: &mut Scope) {
         if let Some(epoch) = self.roster().map(Roster::epoch) {
             let has_quota = matches!(self.consent, Consent::Pending(_));
             self.prefetch.advance(epoch, has_quota, &self.feed, cx);
         }
+    }
+
+    /// Sends what it takes to be reading the log.
+    pub(super) fn follow(&mut self, cx: &mut Scope) {
         self.feed.fetch_again(self.delayed.first_due(), cx);
         self.feed.advance(cx);
     }
@@ -80,7 +84,9 @@ impl Group {
     }
 
     pub(crate) fn handle_range(&mut self, range: Range, cx: &mut Scope) {
-        if let Some(epoch) = self.roster().map(Roster::epoch) {
+        if !range.commits {
+            self.lead.handle_range(range);
+        } else if let Some(epoch) = self.roster().map(Roster::epoch) {
             if let Some(lookahead) = &mut self.prefetch.lookahead {
                 lookahead.follow(&range.records, &self.pending_commits, cx);
             }
@@ -169,9 +175,12 @@ impl Group {
         self.prefetch.replays_until.is_some() && self.is_blind()
     }
 
-    /// The page of saved commits that [`Self::replay`] is waiting for.
+    /// The page of saved commits that [`Self::replay`] or the lead is waiting for.
     pub(crate) fn wanted_page(&self) -> Option<u64> {
-        self.prefetch.replays_until.and_then(|_| self.prefetch.saved.missing_page())
+        match self.prefetch.replays_until {
+            Some(_) => self.prefetch.saved.missing_page(),
+            None => self.lead.wanted_page(&self.prefetch.saved),
+        }
     }
 
     fn report_gap(&mut self, cx: &mut Scope) {

@@ -1,9 +1,10 @@
-//! `hawser-load follower`: what a record costs a relay that leads nothing and has no devices.
+//! `hawser-load follower`: what a record costs a relay that leads nothing and writes to no device.
 //!
 //! It needs only the devices' protocol, two metrics and `/proc`, so it can compare any two builds.
 
 mod generator;
 mod poster;
+mod subscriber;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -15,6 +16,7 @@ use hawser_workload::{Plan, Workload};
 use serde_json::{Value, json};
 
 use self::generator::{GROUPS_PER_POSTER, Generator, THREADS};
+use self::subscriber::FOLLOWED_EVERY;
 use crate::cores::Cores;
 use crate::progress::Phase;
 use crate::stage::{Probe, Stage, StageOptions};
@@ -35,12 +37,18 @@ pub(crate) struct Options {
     /// How many groups the records are spread over, rounded up to a multiple of 250
     #[arg(long, default_value_t = 60_000, value_parser = clap::value_parser!(u64).range(1..))]
     groups: u64,
+    /// How many shards each of the three regions has
+    #[arg(long, default_value_t = 14, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    shards_per_region: u16,
     /// Records a second, while the follower's CPU time is measured
     #[arg(long, default_value_t = 150_000, value_parser = clap::value_parser!(u64).range(1..))]
     rate: u64,
     /// For how long
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
+    /// Before that, and reported apart: seconds at the same rate, in which memory grows to its working size
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
+    warm_up: u64,
     /// How many records are then logged while the follower is paused, for it to apply at full speed
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     backlog: u64,
@@ -56,10 +64,13 @@ pub(crate) fn run(mut options: Options) -> anyhow::Result<()> {
     options
         .stage
         .add_default_table("[limits]", "requests_per_s = 1000000\nrequest_kib_per_s = 1000000");
-    options.stage.add_default_table("[archive]", "person_mib_per_day = 1000000");
+    // One of four relays already stores far more of each segment than one of forty, keeper or not.
+    options.stage.add_default_table("[archive]", "person_mib_per_day = 1000000\nkeeper_mib = 0");
     options.stage.add_default_table("[threads]", "");
-    // Otherwise the backlog would be trimmed, and the follower sent a snapshot in its place.
-    options.stage.add_default_table("[cluster]", "trim_delay_s = 3600");
+    // The backlog must not be trimmed, or the follower would be sent a snapshot in its place.
+    // The pulse is the shortest that forty relays have.
+    options.stage.add_default_table("[cluster]", "trim_delay_s = 3600\npulse_ms = 10");
+    options.stage.shards_per_region = Some(options.shards_per_region);
     fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;
     let out = options.out.canonicalize()?;
     _ = fs::remove_file(out.join("follower.json"));
@@ -98,24 +109,35 @@ fn measure(
     let phase = Phase::begin("Creating groups");
     await_count(groups, || generator.logged())?;
     await_count(groups, || follower.records())?;
+    let subscriptions = groups / FOLLOWED_EVERY as u64;
+    await_count(subscriptions, || Ok(generator.subscriptions()))?;
     drop(phase);
-    let steady = steady(options, generator, follower)?;
+    let warm_up = steady("Warming up", options.rate, options.warm_up, generator, follower)?;
+    let steady =
+        steady("Posting at a steady rate", options.rate, options.seconds, generator, follower)?;
+    ensure!(generator.subscriptions() == subscriptions, "the follower has lost subscriptions");
     let backlog = backlog(options.backlog, generator, follower)?;
     let load = fs::read_to_string("/proc/loadavg")?.split(' ').next().map(str::parse::<f64>);
     Ok(
-        json!({"groups": groups, "steady": steady, "backlog": backlog, "machine_load": load.transpose()?}),
+        json!({"groups": groups, "warm_up": warm_up, "steady": steady, "backlog": backlog, "machine_load": load.transpose()?}),
     )
 }
 
-fn steady(options: &Options, generator: &Generator, follower: &Probe<'_>) -> anyhow::Result<Value> {
-    let _phase = Phase::begin("Posting at a steady rate");
-    let records = options.rate * options.seconds;
+fn steady(
+    phase: &'static str,
+    rate: u64,
+    seconds: u64,
+    generator: &Generator,
+    follower: &Probe<'_>,
+) -> anyhow::Result<Value> {
+    let _phase = Phase::begin(phase);
+    let records = rate * seconds;
     let (goal, mut allowed) = (generator.logged()? + records, 0);
     let (began, cpu_before, threads_before) =
         (Instant::now(), follower.cpu(), follower.cpu_by_thread());
     while allowed < records {
         thread::sleep(TICK);
-        let due = records.min((began.elapsed().as_secs_f64() * options.rate as f64) as u64);
+        let due = records.min((began.elapsed().as_secs_f64() * rate as f64) as u64);
         generator.allow(due - std::mem::replace(&mut allowed, due));
     }
     await_count(goal, || generator.logged())?;
