@@ -1,13 +1,14 @@
-//! A Hawser relay node, in four parts.
+//! A Hawser relay node, in five parts.
 //!
 //! | Part | What it does | I/O |
 //! |---|---|---|
 //! | [`consensus`] | Holds the cluster, and appends what the node proposes | none |
 //! | [`node`] | Wires the cluster's logs, the sequencer and the archive together | none |
 //! | [`gateway`] | Holds devices' sessions, and feeds them records | none |
+//! | [`history`] | Reads sealed history for the gateways | none |
 //! | [`Relay`] | Runs them all on threads, sockets and a disk | all |
 //!
-//! A node and its gateways speak only through [`link`]. The first three run unchanged in a simulator,
+//! A node and its gateways speak only through [`link`]. The first four run unchanged in a simulator,
 //! as does the [`round`] in which requests take turns at a node. [`flow`] is the
 //! congestion control for the node's network link. [`federation`]
 //! makes the keys and files that nodes start from, and [`Config`] reads them. [`admin`] is how
@@ -29,6 +30,7 @@ mod founding;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 pub mod gateway;
+pub mod history;
 pub mod latency;
 mod learned_nodes;
 pub mod link;

@@ -3,6 +3,7 @@
 //! ```text
 //! acceptor ──sockets──▶ gateways ──commands──▶ node ──jobs──▶ workers
 //!                       gateways ◀──updates─── node ◀─results─ workers
+//!                       gateways ◀── history ◀─ node      history ◀──▶ peers, disk
 //!  push services ◀───── push ◀──────pushes────▶ node
 //!                       admin ◀─────visits────▶ node ◀─reports─ consensus ◀──▶ peers
 //!                                              node ─commands▶ consensus ◀──▶ log
@@ -14,6 +15,7 @@ mod consensus;
 pub(crate) mod devices;
 mod error;
 mod handshake_limiter;
+mod history;
 mod kernel;
 mod listener;
 mod mailbox;
@@ -105,7 +107,7 @@ impl Relay {
             formats: formats::for_peers(),
         };
         formats::check(data_dir).map_err(|error| RelayError::Data(data_dir.clone(), error))?;
-        let (driver, cluster) = Driver::open(config.cluster(), site)?;
+        let (mut driver, cluster) = Driver::open(config.cluster(), site)?;
         let mut disk = formats::record(data_dir)
             .and_then(|()| FileDisk::open(data_dir.join("archive")))
             .and_then(|disk| crate::file::sync_above(data_dir).map(|()| disk))
@@ -124,17 +126,19 @@ impl Relay {
         let mut threads = Threads::new(Shared::new(node_mailbox, consensus_mailbox, mailboxes));
 
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
-        threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let vapid = vapid_key.map(|key| Vapid::new(key, config.push_contact()));
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
         let (consensus, handle) = Consensus::new(now(), cluster);
         let node = Node::new(now(), config.node(directory_key), handle, rand::random());
+        let (history, links) = (node.history(rand::random()), driver.open_direct_lane()?);
+        let orders = history::start(history, links, &disk, &mut threads)?;
+        threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
         let permit = config.permit.clone();
         threads.spawn("consensus", |shared| consensus::run(consensus, driver, permit, shared))?;
         threads.spawn("node", move |shared| {
-            ordering::run(node, sleeper, (workers, pushes), rest, balanced, shared)
+            ordering::run(node, sleeper, (workers, pushes, orders), rest, balanced, shared)
         })?;
         for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
             let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use crossbeam_channel::Sender;
 use hawser_sequencer::Push;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -12,6 +13,7 @@ use super::mailbox::Sleeper;
 use super::shared::{GatewayMail, Shared, now};
 use super::workers::Workers;
 use crate::flow::TcpCounters;
+use crate::history::Input;
 use crate::latency::Stage;
 use crate::link::Update;
 use crate::node::Node;
@@ -41,7 +43,7 @@ impl Machine for Host {
 pub(super) fn run(
     mut node: Node,
     mut sleeper: Sleeper,
-    (workers, pushes): (Workers, UnboundedSender<Push>),
+    (workers, pushes, history): (Workers, UnboundedSender<Push>, Sender<Input>),
     rest: Duration,
     balanced: Option<usize>,
     shared: &Shared,
@@ -79,6 +81,9 @@ pub(super) fn run(
             if !batch.is_empty() {
                 gateway.mailbox.post(batch.drain(..));
             }
+        }
+        while let Some(order) = node.poll_order() {
+            drop(history.send(Input::Order(order)));
         }
         while let Some(job) = node.poll_job() {
             workers.submit(job, shared);

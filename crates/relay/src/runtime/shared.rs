@@ -35,6 +35,7 @@ pub(super) struct Shared {
     pub(super) is_starting: AtomicBool,
     /// The least time between two of those threads' rounds.
     rest_us: AtomicU64,
+    history_stats: Mutex<hawser_archive::Stats>,
     /// Set when every thread should return.
     stopped: AtomicBool,
 }
@@ -110,6 +111,7 @@ impl Shared {
             commands: Slot::new(),
             is_starting: true.into(),
             rest_us: 0.into(),
+            history_stats: Mutex::default(),
             stopped: false.into(),
         }
     }
@@ -156,6 +158,14 @@ impl Shared {
 
     pub(super) fn set_rest(&self, rest: Duration) {
         self.rest_us.store(rest.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    pub(super) fn history_stats(&self) -> hawser_archive::Stats {
+        self.history_stats.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(super) fn set_history_stats(&self, stats: hawser_archive::Stats) {
+        *self.history_stats.lock().unwrap_or_else(PoisonError::into_inner) = stats;
     }
 
     /// Runs something on the node's thread. `None` if that is stuck or the relay has stopped, though

@@ -9,11 +9,13 @@ use hawser_cluster::{Cluster, Completeness, Config, NodeId};
 use hawser_protocol::GroupId;
 use hawser_relay::consensus::{Commands, Consensus, Merge, Report};
 use hawser_relay::gateway::Gateway;
+use hawser_relay::history;
 use hawser_relay::link::{Command, Publication, SessionId, Update};
 use hawser_relay::node::{Class, Node, NodeError, Settings};
 use hawser_relay::round::{Backpressure, GatewayLoad, Machine, NodeMail, Round};
 use hawser_relay::{Charge, Now};
 
+use super::history::HistoryThread;
 use super::volumes::Volume;
 use super::{Alarm, ServerStep, World};
 use crate::dice::{Dice, ms};
@@ -54,6 +56,7 @@ pub(super) struct Process {
     commands: Option<Commands>,
     report: Option<Report>,
     pub(super) node: Node,
+    pub(super) history: HistoryThread,
     pub(super) porters: Vec<Porter>,
     pub(super) backpressure: Backpressure,
     round: Round,
@@ -229,6 +232,7 @@ impl World {
         let (consensus, handle) = Consensus::new(self.clock(server), cluster);
         let mut node = Node::new(self.clock(server), settings, handle, self.dice.number());
         node.take_unpublished();
+        let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
         let round = Round::new(Some(hawser_relay::gateway::Limits::default().connections));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
@@ -240,6 +244,7 @@ impl World {
             commands,
             report,
             node,
+            history,
             porters,
             backpressure,
             round,
@@ -333,7 +338,10 @@ impl World {
 
     /// Asks a node for a page, which comes to [`World::pages`].
     pub(crate) fn read_history(&mut self, server: usize, group: GroupId, from: u64) {
-        self.command(server, (Command::Read { gateway: AUDITOR, group, from }, None));
+        self.command(
+            server,
+            (Command::Read { gateway: AUDITOR, group, from, ahead_bytes: 0 }, None),
+        );
     }
 
     pub(super) fn clock(&self, server: usize) -> Now {
@@ -347,6 +355,9 @@ impl World {
     }
 
     pub(super) fn give(&mut self, server: usize, input: Input) {
+        if let Some((from, bytes)) = input.direct() {
+            return self.mail_history(server, history::Input::Datagram(from, bytes));
+        }
         let (_span, now) = (self.span(server), self.clock(server).instant);
         input.give_to(self.process(server).consensus.cluster_mut(), now);
         self.wake_consensus(server);
@@ -373,6 +384,7 @@ impl World {
             }
             ServerStep::JobReturns(done) => self.mail_node(server, NodeMail::Done(done)),
             ServerStep::GatewayWakes(index) => self.wake_porter(server, index),
+            ServerStep::History(step) => self.step_history(server, step),
             ServerStep::Connects(link) => self.accept(server, link),
             ServerStep::Frame(link, frame) => self.receive(server, link, &frame),
             ServerStep::Writable(link) => self.release(server, link),
@@ -507,10 +519,10 @@ impl World {
                     }
                 }
             }
-            match update {
-                Update::Page(AUDITOR, page) => self.pages.push(page),
-                update => self.mail_porters(server, update),
-            }
+            self.pass_update(server, update);
+        }
+        while let Some(order) = self.process(server).node.poll_order() {
+            self.mail_history(server, history::Input::Order(order));
         }
         while let Some(job) = self.process(server).node.poll_job() {
             let mut at = self.soon(self.servers[server].job_time);
@@ -527,6 +539,13 @@ impl World {
             self.wake_consensus(server);
         }
         Ok(())
+    }
+
+    pub(super) fn pass_update(&mut self, server: usize, update: Update) {
+        match update {
+            Update::Page(AUDITOR, page) => self.pages.push(page),
+            update => self.mail_porters(server, update),
+        }
     }
 
     fn span(&self, server: usize) -> tracing::span::EnteredSpan {

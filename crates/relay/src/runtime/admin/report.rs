@@ -80,7 +80,10 @@ impl Report {
         // The node has then applied at least as much as the cluster's status says.
         let (cluster, traffic) =
             shared.visit_consensus(|it| (it.cluster().status(), it.cluster().peer_traffic()))?;
-        let inside = shared.visit(move |node| Inside::of(node, cluster, traffic))?;
+        let mut inside = shared.visit(move |node| Inside::of(node, cluster, traffic))?;
+        inside.archive.add_reader(&shared.history_stats());
+        inside.peer_traffic.all.bytes += inside.archive.reader_sent_bytes;
+        inside.peer_traffic.wide_area.bytes += inside.archive.reader_wide_area_bytes;
         let gateways: Vec<_> = shared.gateways.iter().map(|gateway| gateway.figures()).collect();
         // Connections that are open outlast the certificate, but no new one can be made.
         let expired = UnixTime::now().as_secs() > certificate.expires_s();
