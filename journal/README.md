@@ -251,6 +251,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md)
 - [N240: A removal that was asked for just before a sleep undid a later addition](bugs/n240-a-removal-outlived-a-sleep.md)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
+- [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)
 - [N244: Messages outran the first page of commits](bugs/n244-messages-outran-the-first-page-of-commits.md)
 - [N250: A short visit left a group silent](bugs/n250-a-short-visit-left-a-group-silent.md)
 - [N251: A new member was woken for a message that it could not read](bugs/n251-a-new-member-was-woken-in-vain.md)

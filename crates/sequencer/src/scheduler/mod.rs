@@ -468,7 +468,12 @@ impl CommitScheduler {
     }
 
     /// Checks what only the leader knows: that a valid commit is also the one that is due.
-    pub(crate) fn check(&self, change: &Change, turn_terms: &TurnTerms) -> Result<(), Denial> {
+    pub(crate) fn check(
+        &self,
+        change: &Change,
+        turn_terms: &TurnTerms,
+        state: &State,
+    ) -> Result<(), Denial> {
         if self.tip.is_departing(change.committer) {
             return Err(Reason::NotAMember.because("this device is leaving the group"));
         }
@@ -492,11 +497,8 @@ impl CommitScheduler {
         if !change.rejoin && !reseats && !self.tip.departure.devices.iter().all(removes) {
             // Departures can come faster than turns, or be too many for one. A commit may leave
             // some for the next if it makes progress, and their warrants will still be good.
-            let orphaned = |it: &Removal| {
-                removes(&it.asker) && !self.tip.targets(it).all(|device| removes(&device))
-            };
-            let orphans = self.tip.departure.warrants.removals.iter().any(orphaned);
-            if turn_terms.remove.is_empty() || !only_removes || orphans {
+            let voids = removals::voids_departure(change, &self.tip, state);
+            if turn_terms.remove.is_empty() || !only_removes || voids {
                 return Err(Reason::Halted.because("the commit leaves out a departure"));
             }
         }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use hawser_protocol::limits::{SPARE_TARGETS, WARRANT_BYTES};
+use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{Message, Reason, Removal, Sibling, Warrants};
 use hawser_protocol::{Denial, DeviceId};
 
@@ -168,6 +169,26 @@ impl Removals {
         let removals = self.waiting.drain(..).map(|(removal, _)| removal).collect();
         Warrants { removals, revocations: Vec::new() }
     }
+}
+
+/// Whether a commit would leave part of the logged departure without a good warrant, by removing
+/// its asker, or by making its target an admin in succession.
+pub(super) fn voids_departure(change: &Change, group: &Group, state: &State) -> bool {
+    let removes = |device: DeviceId| change.removed.binary_search(&device).is_ok();
+    let is_spared = |asker, target| {
+        let people = state.person(asker).zip(state.person(target));
+        let next = change.policy.as_ref().zip(people);
+        next.is_some_and(|(policy, (asker, owner))| !policy.may_remove(asker, owner))
+    };
+    let left = || {
+        let removals = group.departure.warrants.removals.iter();
+        let asked = removals.flat_map(|it| group.targets(it).map(|target| (it.asker, target)));
+        asked.filter(|(_, target)| !removes(*target))
+    };
+    // If the warrants need several turns, the next would be this one again, for ever.
+    left().any(|(asker, _)| removes(asker))
+        || (left().any(|(asker, target)| is_spared(asker, target))
+            && split(group.departure.warrants.clone()).len() == 1)
 }
 
 /// Divides warrants into batches of at most [`WARRANT_BYTES`], to be committed in order.

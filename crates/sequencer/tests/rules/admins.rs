@@ -177,3 +177,28 @@ fn only_an_admin_renames_and_a_successor_keeps_the_name() {
         assert_eq!(judged.is_ok(), is_valid);
     }
 }
+
+/// Only an admin could then remove the successor, so no member could end the halt.
+#[test]
+fn a_member_whose_removal_is_logged_does_not_succeed_the_last_admin() {
+    let mut dock = Dock::open(5);
+    let sparing = |dock: &Dock, admin| Policy {
+        remove: Who::AnyoneSparingAdmins.into(),
+        ..policy(dock, &[admin])
+    };
+    dock.commit(0, vec![setting(&sparing(&dock, 0))]);
+    let mut others = [1, 2, 3, 4];
+    others.sort_by_key(|phone| dock.phones[*phone].identity.account());
+    let [heir, committer, asker, revoked] = others;
+    dock.node.wait(std::time::Duration::from_secs(10));
+    dock.node.online = vec![dock.id(committer)];
+    dock.ask_to_remove(0, 0);
+    let (_, turn) = dock.only_turn();
+
+    dock.ask_to_remove(asker, heir);
+    // A revocation has the waiting removals logged with it.
+    assert_eq!(dock.refusal(asker, dock.revocation(revoked)), None);
+    let own = vec![setting(&sparing(&dock, heir))];
+    let commit = dock.phones[committer].commit(own, &turn, dock.node.host.now.wall_ms);
+    assert_eq!(dock.refusal(committer, commit), Some(Reason::Halted));
+}
