@@ -44,4 +44,21 @@ The simulator runs both halves with seeded delays, and has a fault in which eith
 - A leader whose node thread is stuck keeps its shards for 1.2 s, where its silence used to lose them in 0.6.
 - A node that is stuck for good still votes and logs, but trims nothing. `/healthz` fails, as before, so that a supervisor restarts it.
 - Entries that have left the cache are still read back on the consensus thread, for a follower or a node that is far behind.
-- More wake-ups. On `harbor-day.toml`, cut to 12 s on a shared machine, the one thread took 1.54 cores over nine relays, and the two take 1.93.
+- More wake-ups, which the next section measures.
+
+## Measured
+
+All of this is from a shared machine at a load average of 100 or more, so the waits say nothing, and CPU times are high. `harbor-day.toml` was cut to 12 s. Figures are sums over nine relays.
+
+| Build | Node and consensus, cores | Their wake-ups a second | All threads, cores |
+|---|---|---|---|
+| One thread (`949ed16`), one run | 1.54 | 14,600 | 5.53 |
+| Two threads, one run | 1.93 | 27,400 | 5.75 |
+| The same, two more runs, the last under the profiler | 2.07 and 2.22 | 27,600 and 26,900 | 5.50 and 5.71 |
+
+So at this light load the second thread costs 0.4 to 0.5 cores, or 7 to 10% of the relays' time. About a third of each thread's samples are in going to sleep and waking others.
+
+On `hawser-load follower`, at 150,000 records a second, the consensus thread took 0.89 and 1.04 µs a record in two runs, and the log's thread 0.82 and 1.14. Our aim for both together was 0.7.
+We had guessed at copies. They were 7% of the one thread and 5% of the other. Fresh pages were 20% of the consensus thread, and decrypting 4%. The log's thread spent 42% in `fdatasync` and 24% in `pwrite`.
+
+One cure for the wake-ups is not built: letting the node's thread take consensus's turns while it is idle, and waking the other only for input that comes during a round. On paper it saves two thirds of the new ones.
