@@ -189,15 +189,17 @@ fn a_member_whose_removal_is_logged_does_not_succeed_the_last_admin() {
     dock.commit(0, vec![setting(&sparing(&dock, 0))]);
     let mut others = [1, 2, 3, 4];
     others.sort_by_key(|phone| dock.phones[*phone].identity.account());
-    let [heir, committer, asker, revoked] = others;
+    let [heir, committer, asker, _] = others;
     dock.node.wait(std::time::Duration::from_secs(10));
     dock.node.online = vec![dock.id(committer)];
     dock.ask_to_remove(0, 0);
     let (_, turn) = dock.only_turn();
 
+    // The turn lapses, and both removals are logged, before its commit comes.
     dock.ask_to_remove(asker, heir);
-    // A revocation has the waiting removals logged with it.
-    assert_eq!(dock.refusal(asker, dock.revocation(revoked)), None);
+    dock.node.online.clear();
+    dock.node.wait(std::time::Duration::from_secs(3));
+    assert_eq!(dock.post(asker, 1), Some(Reason::Halted));
     let own = vec![setting(&sparing(&dock, heir))];
     let commit = dock.phones[committer].commit(own, &turn, dock.node.host.now.wall_ms);
     assert_eq!(dock.refusal(committer, commit), Some(Reason::Halted));
