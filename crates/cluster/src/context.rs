@@ -8,6 +8,7 @@ use crate::completeness::Completeness;
 use crate::config::Config;
 use crate::event::Event;
 use crate::expiry::ListExpiry;
+use crate::forwarders::Region;
 use crate::ids::NodeId;
 use crate::lane::{Lane, Outbox};
 use crate::membership::majority;
@@ -34,6 +35,7 @@ pub(crate) struct Context {
     pub(crate) node_list: NodeList,
     pub(crate) expiry: ListExpiry,
     pub(crate) placement: Placement,
+    pub(crate) regions: Vec<Region>,
     /// What the operator asked this node for, until `node_list` records it or makes it void.
     pub(crate) requests: Vec<Request>,
     /// The changes that were called off under this version of the list. A leader may have logged one.
@@ -76,6 +78,7 @@ impl Context {
             now,
             awake: Duration::ZERO,
             placement: Placement::new(&node_list, &config.homes, config.nodes_per_leader),
+            regions: Region::all(&node_list, config.id),
             expiry: ListExpiry::new(config.timing.list_lifetime),
             node_list,
             config,
@@ -286,6 +289,7 @@ impl Context {
             self.requests = self.requests.iter().filter(stands).cloned().collect();
             self.withdrawn.clear();
             self.node_list = node_list.clone();
+            self.regions = Region::all(node_list, self.config.id);
             self.placement =
                 Placement::new(node_list, &self.config.homes, self.placement.nodes_per_leader());
             self.events.push_back(Event::NodesChanged);

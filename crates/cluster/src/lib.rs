@@ -51,6 +51,7 @@ mod driver;
 mod egress;
 mod event;
 mod expiry;
+mod forwarders;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod ids;
@@ -58,6 +59,7 @@ mod lane;
 mod log;
 mod membership;
 mod node_list;
+mod payload;
 mod peer;
 mod placement;
 mod replica;
@@ -69,6 +71,7 @@ mod status;
 mod storage;
 mod sync_times;
 mod traffic;
+mod trial;
 mod wire;
 
 pub use cluster::{Cluster, Frame, Stall, StartError};

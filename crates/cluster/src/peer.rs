@@ -28,6 +28,8 @@ pub(crate) struct Peer {
     echo_time: Duration,
     /// The latest round trips, less the time for which it held our stamps.
     round_trips: VecDeque<Duration>,
+    /// Their peak EWMA: it rises to any longer one at once, and falls slowly.
+    peak_round_trip: Duration,
     path: Path,
     /// When it came, on the context's waking clock.
     echo_came: Duration,
@@ -48,6 +50,8 @@ impl Peer {
     const MAX_LATENESS: u32 = 4;
     /// The least of this many round trips is taken to be distance alone.
     const ROUND_TRIPS: usize = 16;
+    /// Each round trip takes the peak one part in this many of the way down to itself.
+    const PEAK_DECAY: u32 = 32;
 
     pub(crate) fn new(session: u64) -> Self {
         Self { outboxes: Lane::ALL.map(|_| Outbox::new(session)), ..Self::default() }
@@ -86,7 +90,10 @@ impl Peer {
         if let Some(sent) = echoed.filter(|_| echoed > self.echoed) {
             self.round_trips.truncate(Self::ROUND_TRIPS - 1);
             let held = Duration::from_millis(node_heartbeat.held_ms);
-            self.round_trips.push_front((now - sent).saturating_sub(held));
+            let round_trip = (now - sent).saturating_sub(held);
+            self.round_trips.push_front(round_trip);
+            let above = self.peak_round_trip.saturating_sub(round_trip);
+            self.peak_round_trip = round_trip + above - above / Self::PEAK_DECAY;
             self.path.time(
                 node_heartbeat.echo,
                 node_heartbeat.stamp.saturating_sub(node_heartbeat.held_ms),
@@ -108,6 +115,12 @@ impl Peer {
     /// The latest round trip to it, with queues.
     pub(crate) fn round_trip(&self) -> Option<Duration> {
         self.round_trips.front().copied()
+    }
+
+    /// How long it may well take to answer: its recent peak round trip, and however long its next
+    /// node heartbeat is overdue.
+    pub(crate) fn lateness(&self, now: Instant, timing: &Timing) -> Duration {
+        self.peak_round_trip + self.held(now).saturating_sub(timing.heartbeat)
     }
 
     /// How long ago its latest node heartbeat came.

@@ -14,6 +14,7 @@ use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
 use crate::node_list::NodeList;
+use crate::payload::{Payload, PayloadId, Reference};
 use crate::request::Request;
 use crate::storage::SnapshotMeta;
 
@@ -35,6 +36,11 @@ pub(crate) enum Item {
 pub(crate) enum ShardItem {
     /// Heartbeats and their answers have fields of our own: see `replica::adapter`.
     Raft(Message),
+    /// An append in which some entries have no data, but a reference to it.
+    AbridgedAppend(Message, Vec<Reference>),
+    Payload(Payload),
+    /// Asks for a payload that is overdue.
+    PayloadRequest(PayloadId),
     /// The entry at this position is committed. Needs no answer.
     Commit(Position),
     Report(Report),
@@ -134,7 +140,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 /// Tags from here on are Raft messages, in the order above.
-const FIRST_RAFT_TAG: u8 = 9;
+const FIRST_RAFT_TAG: u8 = 12;
 
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -215,6 +221,9 @@ impl ShardItem {
             Self::Report(_) => 5,
             Self::RecoveryVoteRequest { .. } => 6,
             Self::Snapshot(..) => 7,
+            Self::AbridgedAppend(..) => 9,
+            Self::Payload(_) => 10,
+            Self::PayloadRequest(_) => 11,
             Self::Raft(message) => {
                 let position = RAFT_TYPES.iter().position(|kind| *kind == message.msg_type);
                 FIRST_RAFT_TAG + position.expect("we provoke no other kind of message") as u8
@@ -236,6 +245,13 @@ impl ShardItem {
                 out.bytes(data);
             }
             Self::Raft(message) => encode_raft(message, out),
+            Self::AbridgedAppend(append, references) => {
+                encode_raft(append, out);
+                out.varint(references.len() as u64);
+                references.iter().for_each(|reference| reference.encode(out));
+            }
+            Self::Payload(payload) => payload.encode(out),
+            Self::PayloadRequest(id) => id.encode(out),
         }
     }
 
@@ -251,6 +267,13 @@ impl ShardItem {
                 let envelope = Envelope::decode(input, route)?;
                 Self::Snapshot(envelope, SnapshotMeta::decode(input)?, input.bytes()?)
             }
+            9 => {
+                let append = decode_raft(MessageType::MsgAppend, input, route)?;
+                let references = input.list(|it| Reference::decode(it, append.entries.len()))?;
+                Self::AbridgedAppend(append, references)
+            }
+            10 => Self::Payload(Payload::decode(input)?),
+            11 => Self::PayloadRequest(PayloadId::decode(input)?),
             _ => {
                 let kind = RAFT_TYPES.get(usize::from(tag - FIRST_RAFT_TAG));
                 Self::Raft(decode_raft(*kind.ok_or(Malformed("tag"))?, input, route)?)

@@ -124,7 +124,10 @@ impl Cluster {
         if let Some(error) = self.context.failure.clone() {
             return self.halt(error);
         }
-        self.shards.iter_mut().for_each(Replica::resume);
+        for shard in &mut self.shards {
+            shard.request_overdue_payloads(&mut self.context);
+            shard.resume();
+        }
         if self.is_beat_due(now) {
             self.adapt_timeout(now - self.next_beat);
             self.next_beat = now + self.context.config.timing.heartbeat;
@@ -143,7 +146,8 @@ impl Cluster {
         }
         let peers = self.context.peers.values();
         let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| self.frame_due(peer, lane, now)));
-        frames.chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
+        let payloads = self.shards.iter().map(Replica::payload_due);
+        frames.chain(payloads).chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
     }
 
     /// Whether [`handle_timeout`](Self::handle_timeout) would send node heartbeats.

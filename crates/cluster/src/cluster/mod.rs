@@ -143,7 +143,7 @@ impl Cluster {
     /// Leadership can end before its [`Event::NotLeading`] has been polled. This then fails, and
     /// goes on failing until the next [`Event::Leading`] has been polled.
     pub fn propose(&mut self, shard: ShardId, data: Bytes) -> Result<u64, ProposeError> {
-        self.shards[usize::from(shard.0)].propose(data)
+        self.shards[usize::from(shard.0)].propose(data, &mut self.context)
     }
 
     /// Whether this node leads a shard, and its lease has reached `at`. If so, no successor had

@@ -10,11 +10,13 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use super::Replica;
+use super::dissemination::Dissemination;
 use super::lease::Lease;
 use super::replication::Follower;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId};
+use crate::payload::PayloadId;
 use crate::storage::DiskError;
 
 /// The largest entry that can be proposed: 16 MiB, and room for the application's envelope.
@@ -40,6 +42,7 @@ pub(super) struct Leadership {
     pub(super) lease: Lease,
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
+    pub(super) dissemination: Dissemination,
 }
 
 #[derive(Clone, Copy)]
@@ -66,7 +69,11 @@ impl Leadership {
 }
 
 impl Replica {
-    pub(crate) fn propose(&mut self, data: Bytes) -> Result<u64, ProposeError> {
+    pub(crate) fn propose(
+        &mut self,
+        data: Bytes,
+        context: &mut Context,
+    ) -> Result<u64, ProposeError> {
         let phase = self.leadership.as_mut().map(|leadership| &mut leadership.phase);
         let (Some(Phase::Open { uncommitted_bytes }), 0) = (phase, self.unpolled_leadings) else {
             return Err(ProposeError::NotLeading);
@@ -76,7 +83,14 @@ impl Replica {
             1..=MAX_ENTRY_BYTES => *uncommitted_bytes += data.len(),
             _ => return Err(ProposeError::TooLarge),
         }
-        Ok(self.append(Entry { data, ..Entry::default() }))
+        let index = self.append(Entry { data: data.clone(), ..Entry::default() });
+        if let Some(Leadership { term, followers, dissemination, .. }) = &mut self.leadership {
+            let id = PayloadId { leader: self.node.id(), term: *term, index };
+            let keeps_up =
+                |node| followers.get(&node).is_some_and(|it| it.awaits_new_entries(&self.node));
+            dissemination.send(self.shard, id, &data, keeps_up, context);
+        }
+        Ok(index)
     }
 
     /// Appends without sending: each follower's next frame gathers whatever it lacks.
@@ -129,7 +143,8 @@ impl Replica {
         let (term, phase) = (self.node.term(), Phase::Opening(self.end().index));
         tracing::info!(shard = self.shard.0, term, "elected");
         let lease = Lease::new(context);
-        self.leadership = Some(Leadership { term, phase, lease, followers: BTreeMap::new() });
+        let (followers, dissemination) = Default::default();
+        self.leadership = Some(Leadership { term, phase, lease, followers, dissemination });
         self.enlist_voters(context);
     }
 

@@ -9,6 +9,7 @@
 //! - `cold_start`: resuming when no election can be won;
 //! - `leader`, `replication`, `reconfiguration`: leading, feeding followers, and changing who votes
 //!   and who leads;
+//! - `dissemination`, `reassembly`: how large entries reach a region through one of its nodes;
 //! - `lease`: for how long a leader can rule out a successor;
 //! - `snapshot`: saving, sending and installing snapshots, and trimming;
 //! - `health`: how up to date this replica is;
@@ -17,35 +18,42 @@
 mod adapter;
 mod cold_start;
 mod delayed_ack;
+mod dissemination;
 mod election;
 mod health;
 mod leader;
 mod lease;
 mod ready;
+mod reassembly;
 mod reconfiguration;
 mod replication;
 mod snapshot;
+mod stripes;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use raft::eraftpb::{Message, MessageType};
 
 use self::adapter::{HeartbeatFields, HeartbeatResponseFields, RaftNode};
 use self::cold_start::Ballot;
 use self::delayed_ack::DelayedAck;
+use self::dissemination::send_payload;
 use self::election::Election;
 use self::health::Freshness;
 use self::leader::Leadership;
 pub use self::leader::{MAX_ENTRY_BYTES, ProposeError};
 use self::ready::Writes;
+use self::reassembly::Reassembly;
 use self::snapshot::Snapshots;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::log::Log;
 use crate::membership::Membership;
+use crate::payload::{Payload, PayloadId, Reference};
 use crate::storage::{DiskError, LogReader, ShardState, StoredShard};
 use crate::wire::{Position, ShardItem};
 
@@ -69,6 +77,7 @@ pub(crate) struct Replica {
     dirty: bool,
     writes: Writes,
     delayed_ack: DelayedAck,
+    reassembly: Reassembly,
     snapshots: Snapshots,
     election: Election,
     ballot: Option<Ballot>,
@@ -126,6 +135,7 @@ impl Replica {
             dirty: true,
             writes: Writes::new(state),
             delayed_ack: DelayedAck::default(),
+            reassembly: Reassembly::new(shard),
             snapshots: Snapshots::new(snapshot, context),
             election: Election::default(),
             ballot: None,
@@ -149,10 +159,19 @@ impl Replica {
 
     pub(crate) fn handle(&mut self, from: NodeId, item: ShardItem, context: &mut Context) {
         match item {
+            ShardItem::Raft(append) if append.msg_type == MessageType::MsgAppend => {
+                self.receive_append(append, Vec::new(), context);
+            }
             ShardItem::Raft(message) => self.step(message, context),
+            ShardItem::AbridgedAppend(append, references) => {
+                self.receive_append(append, references, context);
+            }
+            ShardItem::Payload(payload) => self.receive_payload(from, payload, context),
+            ShardItem::PayloadRequest(id) => self.receive_payload_request(from, id, context),
             ShardItem::Commit(position) => {
                 if self.leader == Some(from) {
                     self.dirty |= self.node.commit(position);
+                    self.reassembly.note_commit(position);
                 }
             }
             ShardItem::Report(report) => {
@@ -172,6 +191,7 @@ impl Replica {
     pub(crate) fn beat(&mut self, context: &mut Context) {
         self.advance(context);
         self.trim(context);
+        self.reassembly.expire(context.now);
         if context.disk_is_full {
             // No election has been tried meanwhile, so none has failed.
             return self.election.lack_quorum(context);
@@ -185,6 +205,99 @@ impl Replica {
             self.stand_in_turn(context);
             self.start_cold(context);
             self.broadcast_report(context);
+        }
+    }
+
+    /// When next to call [`request_overdue_payloads`](Self::request_overdue_payloads).
+    pub(crate) fn payload_due(&self) -> Option<Instant> {
+        self.reassembly.poll_timeout()
+    }
+
+    pub(crate) fn request_overdue_payloads(&mut self, context: &mut Context) {
+        if self.reassembly.handle_timeout(context) {
+            self.step_appends(context);
+        }
+    }
+
+    fn receive_append(
+        &mut self,
+        append: Message,
+        references: Vec<Reference>,
+        context: &mut Context,
+    ) {
+        if references.is_empty() && !self.reassembly.is_waiting() {
+            return self.step(append, context);
+        }
+        if append.to == self.id().0 {
+            let leader = ReplicaId(append.from);
+            let commit = Position { term: append.term, index: append.commit };
+            let slack = self.forward_due(leader.node(), context) - context.now;
+            self.reassembly.push_append(append, references, slack, context);
+            if self.node.leader() == Some(leader) {
+                self.reassembly.note_commit(commit);
+            }
+            self.step_appends(context);
+        }
+    }
+
+    fn forward_due(&self, leader: NodeId, context: &Context) -> Instant {
+        let gather =
+            context.now + std::time::Duration::from_micros(crate::trial::trial("gather", 0));
+        if crate::trial::trial("lazy", 1) == 1 {
+            self.append_due(leader, context).max(gather)
+        } else {
+            gather
+        }
+    }
+
+    fn receive_payload(&mut self, from: NodeId, payload: Payload, context: &mut Context) {
+        let Payload { id, forward_to, mut data, stripe } = payload;
+        let due = self.forward_due(id.leader.node(), context);
+        send_payload(
+            self.shard,
+            Payload { stripe: stripe.clone(), ..Payload::new(id, data.clone()) },
+            forward_to,
+            due,
+            context,
+        );
+        if !stripe.is_empty() {
+            let all = &mut self.reassembly.stripes.entry(id).or_insert((context.now, Vec::new())).1;
+            all.push(Payload { stripe, ..Payload::new(id, data) });
+            let Some(whole) = stripes::decode(all) else { return };
+            all.iter_mut().for_each(|it| it.data = Default::default());
+            data = whole;
+        }
+        let is_logged =
+            self.is_from_leader(id) && self.end() >= Position { term: id.term, index: id.index };
+        if !is_logged {
+            self.reassembly.push_payload(from, id, data, context);
+            self.step_appends(context);
+        }
+    }
+
+    fn receive_payload_request(&mut self, from: NodeId, id: PayloadId, context: &mut Context) {
+        self.advance(context);
+        let entry =
+            self.log().cached(id.index).filter(|it| it.term == id.term && self.is_from_leader(id));
+        self.reassembly.answer(from, id, entry.map(|it| it.data.clone()), context);
+        let region = context.regions.iter_mut().find(|it| it.nodes.contains(&from));
+        if let Some(region) = region.filter(|_| id.leader == self.id()) {
+            region.note_request(context.now);
+        }
+    }
+
+    fn is_from_leader(&self, id: PayloadId) -> bool {
+        (self.node.leader(), self.node.term()) == (Some(id.leader), id.term)
+    }
+
+    /// Gives Raft the appends that need wait no longer, and what has been committed meanwhile.
+    fn step_appends(&mut self, context: &mut Context) {
+        while let Some(append) = self.reassembly.pop_append(self.node.last_index()) {
+            self.step(append, context);
+        }
+        if let Some(Position { term, index }) = self.reassembly.take_commit() {
+            let index = index.min(self.node.last_index());
+            self.dirty |= self.node.commit(Position { term, index });
         }
     }
 
@@ -245,6 +358,7 @@ impl Replica {
                 self.election.lose_leader(context);
             }
             self.leader = node;
+            self.reassembly.follow(self.node.leader());
             context.events.push_back(Event::LeaderChanged { shard: self.shard, node });
         }
     }

@@ -270,9 +270,9 @@ impl Replica {
         }
     }
 
-    fn transmit(&self, mut message: Message, context: &mut Context) {
+    fn transmit(&mut self, mut message: Message, context: &mut Context) {
         let (kind, accepted) = (message.msg_type, !message.reject);
-        let due = self.ack_deadline(context);
+        let (now, due) = (context.now, self.ack_deadline(context));
         let complete = context.is_complete() && self.writes.durable.whole;
         let stamp = self.leadership.as_ref().filter(|it| it.term() == message.term);
         let stamp = stamp.map_or(0, |it| it.lease.stamp(context));
@@ -286,7 +286,11 @@ impl Replica {
             let lease_stamp = if self.echo.0 == message.term { self.echo.1 } else { 0 };
             HeartbeatResponseFields { complete, lease_stamp }.write(&mut message);
         }
-        let item = Item::Replica(self.shard, ShardItem::Raft(message));
+        let item = match self.leadership.as_mut().filter(|it| it.term() == message.term) {
+            Some(it) if kind == MessageType::MsgAppend => it.dissemination.abridge(message, now),
+            _ => ShardItem::Raft(message),
+        };
+        let item = Item::Replica(self.shard, item);
         match kind {
             MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse => {
                 outbox.push_express(&item);

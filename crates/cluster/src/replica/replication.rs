@@ -8,6 +8,7 @@ use std::time::Duration;
 use raft::ProgressState;
 
 use super::Replica;
+use super::adapter::RaftNode;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -64,6 +65,14 @@ impl Follower {
     pub(super) fn is_present(&self, context: &Context) -> bool {
         let timing = &context.config.timing;
         context.awake < self.heard + timing.election_timeout + 2 * timing.heartbeat
+    }
+
+    /// Whether it will soon be sent an entry that is proposed now.
+    pub(super) fn awaits_new_entries(&self, raft: &RaftNode) -> bool {
+        raft.progress(self.id).is_some_and(|it| {
+            let is_level = self.keeping_up || it.next_idx > raft.committed();
+            is_level && it.state == ProgressState::Replicate && !it.is_paused()
+        })
     }
 
     /// Whether it has only lately ceased to be present.

@@ -32,6 +32,7 @@
 //! - A machine's monotonic clock may leap either way, and then runs on from there.
 
 mod disk;
+mod interface;
 mod pipe;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -40,6 +41,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 pub use self::disk::{Backup, Disk, Memory, Tally};
+pub use self::interface::Interface;
 use self::pipe::{BUFFERED, Pipe};
 use crate::cluster::{Cluster, Frame, StartError};
 use crate::config::Config;
@@ -75,6 +77,8 @@ pub struct Input(Kind);
 enum Kind {
     Timeout,
     Frame(NodeId, Lane, Bytes),
+    /// A frame that has yet to pass its receiver's interface.
+    Arriving(NodeId, Lane, Bytes),
     Link(NodeId, LinkState),
     /// A connection that was held up by a pipe can take another frame.
     Drained(NodeId, Lane),
@@ -89,7 +93,7 @@ impl Input {
     /// Hands the input over, and runs the cluster's timers as a driver's turn would.
     pub fn give_to(self, cluster: &mut Cluster, now: Instant) {
         match self.0 {
-            Kind::Timeout | Kind::Job(_) | Kind::RetrySaves => {}
+            Kind::Timeout | Kind::Arriving(..) | Kind::Job(_) | Kind::RetrySaves => {}
             Kind::Frame(from, lane, bytes) => {
                 cluster.handle_frame(now, from, lane, bytes).expect("no frame is ever corrupted");
             }
@@ -107,6 +111,7 @@ impl Input {
 #[derive(Default)]
 struct Machine {
     disk: Disk,
+    interface: Option<Interface>,
     /// Counts boots and crashes, so that what was meant for one run does not reach the next.
     run: u64,
     /// Whether its peers' connections to it are open, as they stay after a power cut.
@@ -208,6 +213,11 @@ impl Hardware {
         &mut self.machine(node).disk
     }
 
+    /// A node's network interface. It boots with none, and frames then pass at no cost.
+    pub fn interface(&mut self, node: NodeId) -> &mut Option<Interface> {
+        &mut self.machine(node).interface
+    }
+
     /// Starts a node from its disk, with a sound monotonic clock. Until some disk has been written,
     /// a node does not wait for a newer list of nodes, so that a run begins with the founding.
     pub fn boot(&mut self, config: Config) -> Result<Cluster, StartError> {
@@ -291,6 +301,11 @@ impl Hardware {
             }
             match (kind, machine.frozen_until.filter(|thaw| *thaw > now)) {
                 (Kind::Job(job), _) => self.attempt(node, job),
+                (Kind::Arriving(from, lane, bytes), _) => {
+                    let at =
+                        machine.interface.as_mut().map_or(now, |it| it.carry(bytes.len(), now));
+                    self.schedule(at, node, Kind::Frame(from, lane, bytes));
+                }
                 (Kind::RetrySaves, _) => {
                     let unsaved = std::mem::take(&mut machine.unsaved);
                     unsaved.into_iter().for_each(|job| self.attempt(node, job));
@@ -341,6 +356,8 @@ impl Hardware {
             let (to, lane) = (frame.to, frame.lane);
             let pipe = self.pipes.iter_mut().find(|pipe| pipe.routes.contains(&(node, to)));
             let leaves = pipe.map_or(now, |pipe| pipe.carry(frame.bytes.len(), now));
+            let interface = self.machine(node).interface.as_mut();
+            let leaves = interface.map_or(now, |it| it.carry(frame.bytes.len(), now)).max(leaves);
             if leaves > now + BUFFERED {
                 cluster.handle_link(clock, to, lane, LinkState::Busy);
                 self.machine(node).held.insert((to, lane));
@@ -392,7 +409,7 @@ impl Hardware {
             let gone = self.machine(node).links.iter().filter(|peer| !links.contains(peer));
             let routes = Vec::from_iter(gone.flat_map(|peer| [(node, *peer), (*peer, node)]));
             self.agenda.retain(|_, (to, _, kind)| {
-                !matches!(kind, Kind::Frame(from, ..) if routes.contains(&(*from, *to)))
+                !matches!(kind, Kind::Frame(from, ..) | Kind::Arriving(from, ..) if routes.contains(&(*from, *to)))
             });
             self.machine(node).links = links;
         }
@@ -435,14 +452,15 @@ impl Hardware {
         let last = self.last_arrival.entry((from, to, lane)).or_insert(earliest);
         *last = earliest.max(*last);
         let mut at = *last;
+        let kind = if self.machine(to).interface.is_some() { Kind::Arriving } else { Kind::Frame };
         if self.chance(duplication) {
             let late = at + self.up_to(Duration::from_secs(2));
-            self.schedule(late, to, Kind::Frame(from, lane, bytes.clone()));
+            self.schedule(late, to, kind(from, lane, bytes.clone()));
         }
         if self.chance(reordering) {
             at += self.up_to(Duration::from_secs(2));
         }
-        self.schedule(at, to, Kind::Frame(from, lane, bytes));
+        self.schedule(at, to, kind(from, lane, bytes));
     }
 
     fn schedule(&mut self, at: Instant, node: NodeId, kind: Kind) {

@@ -1,0 +1,99 @@
+//! The wire format of *payloads*: the data of large entries, which travels apart from their appends.
+
+use bytes::Bytes;
+
+use crate::codec::{Malformed, Reader, Writer};
+use crate::ids::{NodeId, ReplicaId};
+
+/// Names one entry of a shard for good, since a leader never replaces an entry of its own term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PayloadId {
+    pub(crate) leader: ReplicaId,
+    pub(crate) term: u64,
+    pub(crate) index: u64,
+}
+
+/// The nodes from which a region is to have a payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Sources {
+    /// Sends it unasked.
+    pub(crate) forwarder: NodeId,
+    /// Sends it to those who ask.
+    pub(crate) standby: NodeId,
+}
+
+/// Stands in an append for one entry's data. That entry is of the append's own term.
+#[derive(Clone, Copy)]
+pub(crate) struct Reference {
+    /// Which of the append's entries, from zero.
+    pub(crate) offset: usize,
+    pub(crate) len: u32,
+    pub(crate) sources: Sources,
+}
+
+pub(crate) struct Payload {
+    pub(crate) id: PayloadId,
+    /// The nodes to pass it on to.
+    pub(crate) forward_to: Vec<NodeId>,
+    pub(crate) data: Bytes,
+    /// For a stripe: its row, the rows needed, all rows, and the payload's length.
+    pub(crate) stripe: Vec<u64>,
+}
+
+impl PayloadId {
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        out.node(self.leader.node());
+        out.nonce(self.leader);
+        out.varint(self.term);
+        out.varint(self.index);
+    }
+
+    pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let leader = input.node().and_then(|node| input.nonce(node))?;
+        Ok(Self { leader, term: input.varint()?, index: input.varint()? })
+    }
+}
+
+impl Reference {
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        out.varint(self.offset as u64);
+        out.varint(self.len.into());
+        out.node(self.sources.forwarder);
+        out.node(self.sources.standby);
+    }
+
+    /// `entries` is how many the append has.
+    pub(crate) fn decode(input: &mut Reader, entries: usize) -> Result<Self, Malformed> {
+        let offset = usize::try_from(input.varint()?).ok().filter(|offset| *offset < entries);
+        let len = u32::try_from(input.varint()?).ok();
+        let (offset, len) = offset.zip(len).ok_or(Malformed("reference"))?;
+        let sources = Sources { forwarder: input.node()?, standby: input.node()? };
+        Ok(Self { offset, len, sources })
+    }
+}
+
+impl Payload {
+    /// For its receiver alone.
+    pub(crate) fn new(id: PayloadId, data: Bytes) -> Self {
+        Self { id, forward_to: Vec::new(), data, stripe: Vec::new() }
+    }
+
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        self.id.encode(out);
+        out.varint(self.forward_to.len() as u64);
+        self.forward_to.iter().for_each(|node| out.node(*node));
+        out.bytes(&self.data);
+        out.varint(self.stripe.len() as u64);
+        self.stripe.iter().for_each(|it| out.varint(*it));
+    }
+
+    pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let id = PayloadId::decode(input)?;
+        Ok(Self {
+            id,
+            forward_to: input.list(Reader::node)?,
+            data: input.bytes()?,
+            stripe: input.list(Reader::varint)?,
+        })
+    }
+}

@@ -1,0 +1,258 @@
+//! How a follower puts payloads back into the appends that refer to them.
+//!
+//! Raft sees only whole appends, in the order in which they came. To it, one that waits here is
+//! delayed, and one that is given up is lost. Heartbeats and commits do not wait.
+//!
+//! When a payload is overdue, the follower asks the region's standby, then the leader, and in the
+//! end gives the append up. A standby that lacks the payload too fetches it once for all who ask.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use raft::eraftpb::Message;
+
+use super::dissemination::{REFERENCE_LIFETIME, send_payload};
+use crate::context::Context;
+use crate::ids::{NodeId, ReplicaId, ShardId};
+use crate::lane::Lane;
+use crate::payload::{Payload, PayloadId, Reference};
+use crate::peer::Peer;
+use crate::trial::trial;
+use crate::wire::{Item, Position, ShardItem};
+
+/// A payload is overdue after twice the usual wait, plus this, plus its own time at the rate below.
+const OVERDUE_MARGIN: Duration = Duration::from_millis(5);
+const SLOW_BYTES_PER_S: u32 = 10 << 20;
+/// How long a payload waits for its append, and a request for its payload.
+const RETENTION: Duration = REFERENCE_LIFETIME.saturating_mul(2);
+/// Beyond this much, a payload is kept only if the first append is waiting for it.
+const MAX_PAYLOAD_BYTES: usize = 32 << 20;
+/// Twice what Raft has in flight.
+const MAX_APPENDS: usize = 1024;
+
+pub(super) struct Reassembly {
+    shard: ShardId,
+    /// All from one leader in one term.
+    appends: VecDeque<(Message, Vec<Reference>)>,
+    /// What those still lack.
+    missing: BTreeMap<PayloadId, Missing>,
+    /// Payloads that are not yet in the log, and when each came.
+    payloads: BTreeMap<PayloadId, (Instant, Bytes)>,
+    payload_bytes: usize,
+    /// Who has asked for what this node lacks too, and since when.
+    requests: BTreeMap<PayloadId, (Instant, Vec<NodeId>)>,
+    /// How long the latest payloads came after their appends, the latest first.
+    waits: [Duration; 15],
+    /// The highest commit that the leader has announced while appends were waiting.
+    commit: Option<Position>,
+    pub(super) stripes: BTreeMap<PayloadId, (Instant, Vec<Payload>)>,
+}
+
+struct Missing {
+    since: Instant,
+    /// How long it may take, apart from any round trip.
+    timeout: Duration,
+    due: Instant,
+    /// Whom to ask then. Nobody, once the leader has been asked.
+    ask: Option<NodeId>,
+}
+
+impl Reassembly {
+    pub(super) fn new(shard: ShardId) -> Self {
+        let (appends, missing, payloads, requests, waits, stripes) = Default::default();
+        Self {
+            shard,
+            appends,
+            missing,
+            payloads,
+            payload_bytes: 0,
+            requests,
+            waits,
+            commit: None,
+            stripes,
+        }
+    }
+
+    pub(super) fn is_waiting(&self) -> bool {
+        !self.appends.is_empty()
+    }
+
+    /// Queues an append. Its forwarder may take `slack` to pass a payload on.
+    pub(super) fn push_append(
+        &mut self,
+        append: Message,
+        references: Vec<Reference>,
+        slack: Duration,
+        context: &Context,
+    ) {
+        if let Some((first, _)) = self.appends.front() {
+            if append.term < first.term {
+                return;
+            } else if (append.term, append.from) != (first.term, first.from) {
+                self.drop_appends();
+            }
+        }
+        if self.appends.len() >= MAX_APPENDS {
+            return;
+        }
+        for reference in &references {
+            let id = payload_id(&append, reference);
+            if self.payloads.contains_key(&id) {
+                self.note_wait(Duration::ZERO);
+                continue;
+            }
+            let transfer = Duration::from_secs(reference.len.into()) / SLOW_BYTES_PER_S;
+            let timeout = slack.max(2 * self.usual_wait())
+                + OVERDUE_MARGIN * trial("overdue", 1) as u32
+                + transfer;
+            let (since, ask) = (context.now, Some(reference.sources.standby));
+            self.missing.insert(id, Missing { since, timeout, due: since + timeout, ask });
+        }
+        self.appends.push_back((append, references));
+    }
+
+    /// The next append for a log that ends at `last_index`, if it need wait no longer.
+    pub(super) fn pop_append(&mut self, last_index: u64) -> Option<Message> {
+        let (mut append, references) = self.appends.pop_front_if(|(append, references)| {
+            let is_awaited = |it| self.missing.contains_key(&payload_id(append, it));
+            // Raft rejects one that leaves a gap, whatever is in it.
+            append.index > last_index || !references.iter().any(is_awaited)
+        })?;
+        let mut whole = append.entries.len();
+        for reference in &references {
+            let id = payload_id(&append, reference);
+            self.missing.remove(&id);
+            match self.payloads.remove(&id) {
+                Some((_, data)) => {
+                    self.payload_bytes -= data.len();
+                    append.entries[reference.offset].data = data;
+                }
+                None => whole = whole.min(reference.offset),
+            }
+        }
+        // The leader could have sent just these, and lost the rest.
+        append.entries.truncate(whole);
+        Some(append)
+    }
+
+    /// Keeps a payload until its append is ready.
+    pub(super) fn push_payload(
+        &mut self,
+        from: NodeId,
+        id: PayloadId,
+        data: Bytes,
+        context: &mut Context,
+    ) {
+        // A forwarder has sent it to those who asked, too.
+        if let Some((_, askers)) = self.requests.remove(&id).filter(|_| from == id.leader.node()) {
+            send_payload(self.shard, Payload::new(id, data.clone()), askers, context.now, context);
+        }
+        let is_next = self.missing.first_key_value().is_some_and(|(first, _)| *first == id);
+        if self.payloads.contains_key(&id) || self.payload_bytes >= MAX_PAYLOAD_BYTES && !is_next {
+            return;
+        }
+        if let Some(missing) = self.missing.remove(&id) {
+            self.note_wait(context.now - missing.since);
+        }
+        self.payload_bytes += data.len();
+        self.payloads.insert(id, (context.now, data));
+    }
+
+    /// Answers a request from here or from the `logged` entry, or else when the payload comes.
+    pub(super) fn answer(
+        &mut self,
+        from: NodeId,
+        id: PayloadId,
+        logged: Option<Bytes>,
+        context: &mut Context,
+    ) {
+        match logged.or_else(|| self.payloads.get(&id).map(|(_, data)| data.clone())) {
+            Some(data) => {
+                send_payload(self.shard, Payload::new(id, data), [from], context.now, context)
+            }
+            None => self.requests.entry(id).or_insert((context.now, Vec::new())).1.push(from),
+        }
+    }
+
+    /// Notes a commit that may cover entries which are waiting here.
+    pub(super) fn note_commit(&mut self, commit: Position) {
+        if !self.appends.is_empty() {
+            self.commit = self.commit.max(Some(commit));
+        }
+    }
+
+    /// That commit, until it has been taken with no append left waiting.
+    pub(super) fn take_commit(&mut self) -> Option<Position> {
+        if self.appends.is_empty() { self.commit.take() } else { self.commit }
+    }
+
+    /// Drops any other leader's appends, which would later pass for a sign of its life.
+    pub(super) fn follow(&mut self, leader: Option<ReplicaId>) {
+        if self.appends.front().map(|(append, _)| ReplicaId(append.from)) != leader {
+            self.drop_appends();
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.missing.values().map(|missing| missing.due).min()
+    }
+
+    /// Asks for what is overdue, and says whether it has given anything up.
+    pub(super) fn handle_timeout(&mut self, context: &mut Context) -> bool {
+        let before = self.missing.len();
+        self.missing.retain(|id, missing| {
+            context.now < missing.due || missing.ask(self.shard, *id, context)
+        });
+        self.missing.len() < before
+    }
+
+    pub(super) fn expire(&mut self, now: Instant) {
+        let first = self.missing.first_key_value().map(|(id, _)| (id.leader, id.term));
+        let start = self.appends.front().map_or(0, |(append, _)| append.index);
+        let may_be_needed =
+            |id: &PayloadId| first == Some((id.leader, id.term)) && id.index > start;
+        self.payloads.retain(|id, (at, _)| now < *at + RETENTION || may_be_needed(id));
+        self.payload_bytes = self.payloads.values().map(|(_, data)| data.len()).sum();
+        self.requests.retain(|_, (at, _)| now < *at + RETENTION);
+        self.stripes.retain(|_, (at, _)| now < *at + RETENTION / 4);
+    }
+
+    fn drop_appends(&mut self) {
+        (self.appends, self.missing, self.commit) = Default::default();
+    }
+
+    fn note_wait(&mut self, wait: Duration) {
+        self.waits.rotate_right(1);
+        self.waits[0] = wait;
+    }
+
+    /// The median, which a few slow forwarders do not move. When all are slow it grows, so that an
+    /// overloaded region does not ask for everything twice.
+    fn usual_wait(&self) -> Duration {
+        *self.waits.clone().select_nth_unstable(self.waits.len() / 2).1
+    }
+}
+
+impl Missing {
+    /// Asks the next node, unless none is left.
+    fn ask(&mut self, shard: ShardId, id: PayloadId, context: &mut Context) -> bool {
+        let (Some(next), leader) = (self.ask, id.leader.node()) else { return false };
+        let node = if next != context.config.id && context.is_live(next) { next } else { leader };
+        if let Some(outbox) = context.outbox(node, Lane::Log) {
+            outbox.push(&Item::Replica(shard, ShardItem::PayloadRequest(id)));
+        }
+        // A standby may have to ask the leader itself.
+        let round_trip = context.peers.get(&leader).and_then(Peer::round_trip).unwrap_or_default();
+        let timing = &context.config.timing;
+        let margin = if node == leader { timing.election_timeout } else { timing.heartbeat / 2 };
+        self.due = context.now + round_trip + self.timeout + margin;
+        self.ask = (node != leader).then_some(leader);
+        true
+    }
+}
+
+fn payload_id(append: &Message, reference: &Reference) -> PayloadId {
+    let index = append.entries[reference.offset].index;
+    PayloadId { leader: ReplicaId(append.from), term: append.term, index }
+}

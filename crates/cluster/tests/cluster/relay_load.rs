@@ -1,0 +1,255 @@
+//! A relay's kind of load on simulated nodes, and what it costs in bytes, packets and waiting.
+//!
+//! Messages arrive at random nodes, which send them to their shards' leaders. Those propose what they
+//! have on a shared pulse. The `replication` example uses this too.
+
+use std::num::NonZeroU8;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, BufMut, Bytes};
+use hawser_cluster::sim::{Hardware, Interface};
+use hawser_cluster::*;
+
+/// One way between regions, in microseconds.
+const DELAYS: [[u64; 3]; 3] = [[250, 35_000, 40_000], [35_000, 250, 75_000], [40_000, 75_000, 250]];
+
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    pub(crate) regions: [u16; 3],
+    pub(crate) nodes_per_leader: u8,
+    pub(crate) pulse: Duration,
+    pub(crate) messages_per_s: u32,
+    pub(crate) message_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Fault {
+    None,
+    /// These nodes are frozen for the first half of the run.
+    Paused(&'static [u16]),
+    /// These nodes lose a third of their time, in stalls of up to 80 ms.
+    Slow(&'static [u16]),
+}
+
+#[derive(Debug)]
+pub(crate) struct Figures {
+    /// Bytes sent between regions, for each byte of the log.
+    pub(crate) crossings: f64,
+    /// The most bytes that a node sent, over the mean.
+    pub(crate) busiest_over_mean: f64,
+    /// Packets a second in and out of a node: the mean, and the most.
+    pub(crate) packets_per_s: [f64; 2],
+    /// The share of its time for which a node's interface was busy: the mean, and the most.
+    pub(crate) interface_busy: [f64; 2],
+    /// From proposing to applying, less the distance, where neither node has the fault: the median,
+    /// p99 and the most.
+    pub(crate) excess: [Duration; 3],
+}
+
+pub(crate) struct Relays {
+    load: Load,
+    pub(crate) hardware: Hardware,
+    rng: fastrand::Rng,
+    regions: Vec<usize>,
+    clusters: Vec<Cluster>,
+    /// For each node and shard, the bytes that are waiting for the pulse.
+    batches: Vec<Vec<usize>>,
+    started: Instant,
+    log_bytes: usize,
+    faulty: &'static [u16],
+    excess: Vec<Duration>,
+}
+
+impl Relays {
+    /// A cluster that is serving. Its interfaces are those of the VMs in docs/performance.md, with
+    /// half of their time left for the peers.
+    pub(crate) fn new(seed: u64, load: Load) -> Self {
+        let regions = Vec::from_iter((0..3).flat_map(|at| vec![at; load.regions[at].into()]));
+        let of = regions.clone();
+        let delay = move |a: NodeId, b: NodeId| delay(of[usize::from(a.0)], of[usize::from(b.0)]);
+        let (mut hardware, mut rng) = (Hardware::new(seed, delay), fastrand::Rng::with_seed(seed));
+        hardware.weather.jitter = Duration::from_micros(500);
+        let nodes = Vec::from_iter(regions.iter().zip(0..).map(|(region, id)| node(id, *region)));
+        let shards = 3 * usize::from(load.regions.into_iter().max().unwrap());
+        let gap = Duration::from_micros(500);
+        let trim_delay = Duration::from_millis(200);
+        let boot = |node: &Node| {
+            let cluster = hardware.boot(Config {
+                id: node.id,
+                nodes: nodes.clone(),
+                homes: (0..shards).map(|shard| (shard % 3).to_string()).collect(),
+                nodes_per_leader: NonZeroU8::new(load.nodes_per_leader).unwrap(),
+                may_found: true,
+                timing: Timing { tick: gap, sync_gap: gap, trim_delay, ..Timing::default() },
+            });
+            let [per_packet, per_megabyte] = [15, 2400].map(Duration::from_micros);
+            *hardware.interface(node.id) = Some(Interface::new(per_packet, per_megabyte, 60_000));
+            hardware.freeze(node.id, Duration::from_millis(rng.u64(..100)));
+            cluster.unwrap()
+        };
+        let clusters = nodes.iter().map(boot).collect();
+        let (batches, started) = (vec![vec![0; shards]; nodes.len()], hardware.now());
+        let (log_bytes, faulty, excess) = Default::default();
+        let mut relays = Self {
+            load,
+            hardware,
+            rng,
+            regions,
+            clusters,
+            batches,
+            started,
+            log_bytes,
+            faulty,
+            excess,
+        };
+        relays.run_to(started + Duration::from_secs(3));
+        assert!(relays.clusters.iter().all(Cluster::serving));
+        relays
+    }
+
+    pub(crate) fn run(&mut self, time: Duration, fault: Fault) -> Figures {
+        let (start, before) = (self.hardware.now(), self.counters());
+        (self.log_bytes, self.excess) = Default::default();
+        if let Fault::Paused(nodes) | Fault::Slow(nodes) = fault {
+            self.faulty = nodes;
+        }
+        if let Fault::Paused(nodes) = fault {
+            nodes.iter().for_each(|id| self.hardware.freeze(NodeId(*id), time / 2));
+        }
+        let (mut message, mut pulse) = (start, start);
+        while pulse < start + time {
+            pulse += self.load.pulse;
+            while message < pulse {
+                self.run_to(message);
+                self.post();
+                let gap = -(1.0 - self.rng.f64()).ln() / f64::from(self.load.messages_per_s);
+                message += Duration::from_secs_f64(gap);
+                if let Fault::Slow(nodes) = fault {
+                    nodes.iter().for_each(|id| self.stall(NodeId(*id), gap));
+                }
+            }
+            self.run_to(pulse);
+            (0..self.clusters.len()).for_each(|node| self.propose(node));
+        }
+
+        let after = self.counters();
+        let [bytes, wide_area, packets, busy] = [0, 1, 2, 3].map(|at| {
+            let rates =
+                after.iter().zip(&before).map(|(a, b)| (a[at] - b[at]) / time.as_secs_f64());
+            [rates.clone().sum::<f64>() / after.len() as f64, rates.fold(0.0, f64::max)]
+        });
+        self.excess.sort_unstable();
+        Figures {
+            crossings: wide_area[0] * after.len() as f64 * time.as_secs_f64()
+                / self.log_bytes as f64,
+            busiest_over_mean: bytes[1] / bytes[0],
+            packets_per_s: packets,
+            interface_busy: busy,
+            excess: [50, 99, 100].map(|it| self.excess[(self.excess.len() - 1) * it / 100]),
+        }
+    }
+
+    fn counters(&mut self) -> Vec<[f64; 4]> {
+        let read = |cluster: &Cluster| {
+            let (sent, it) =
+                (cluster.peer_traffic(), self.hardware.interface(cluster.id()).unwrap());
+            [
+                sent.all.bytes as f64,
+                sent.wide_area.bytes as f64,
+                it.packets as f64,
+                it.busy.as_secs_f64(),
+            ]
+        };
+        self.clusters.iter().map(read).collect()
+    }
+
+    /// A node runs for 80 ms between stalls, on average.
+    fn stall(&mut self, node: NodeId, passed_s: f64) {
+        if !self.hardware.is_frozen(node) && self.rng.f64() < passed_s / 0.08 {
+            self.hardware.freeze(node, Duration::from_micros(self.rng.u64(..80_000)));
+        }
+    }
+
+    /// Nine messages in ten are for a shard of their own region.
+    fn post(&mut self) {
+        let from = self.rng.usize(..self.clusters.len());
+        let home = if self.rng.u8(..10) > 0 { self.regions[from] } else { self.rng.usize(..3) };
+        let shard = (3 * self.rng.usize(..self.batches[0].len() / 3) + home) as u16;
+        let (cluster, mean) = (&mut self.clusters[from], self.load.message_bytes);
+        if let Some(leader) = cluster.leader(ShardId(shard))
+            && !self.hardware.is_frozen(cluster.id())
+        {
+            let mut message = shard.to_be_bytes().to_vec();
+            message.resize(self.rng.usize(mean / 2..mean * 3 / 2), 0);
+            cluster.handle_timeout(self.hardware.now());
+            let _ = cluster.send(leader, Lane::Log, message.into());
+            self.react(from);
+        }
+    }
+
+    /// An entry says who proposed it and when, and how long it is.
+    fn propose(&mut self, node: usize) {
+        if self.hardware.is_frozen(NodeId(node as u16)) {
+            return;
+        }
+        self.clusters[node].handle_timeout(self.hardware.now());
+        for (len, shard) in self.batches[node].iter_mut().zip(0..).filter(|(len, _)| **len > 0) {
+            let mut entry = Vec::with_capacity(*len);
+            entry.put_u16(node as u16);
+            entry.put_u64((self.hardware.now() - self.started).as_micros() as u64);
+            entry.put_u32(*len as u32);
+            entry.resize(*len, 0);
+            self.log_bytes += std::mem::take(len);
+            let _ = self.clusters[node].propose(ShardId(shard), entry.into());
+        }
+        self.react(node);
+    }
+
+    fn run_to(&mut self, end: Instant) {
+        while let Some((node, input)) = self.hardware.next(end) {
+            input.give_to(&mut self.clusters[usize::from(node.0)], self.hardware.now());
+            self.react(node.0.into());
+        }
+    }
+
+    fn react(&mut self, node: usize) {
+        while let Some(event) = self.clusters[node].poll_event() {
+            match event {
+                Event::Received { bytes, .. } => {
+                    self.batches[node][usize::from(bytes.clone().get_u16())] += bytes.len();
+                }
+                Event::Applied { shard, index, data } => {
+                    self.time(node, data);
+                    // This keeps the simulated disks small.
+                    if index % 32 == 0 {
+                        self.clusters[node].save_snapshot(shard, index, Bytes::new());
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.hardware.collect(&mut self.clusters[node]);
+    }
+
+    fn time(&mut self, node: usize, entry: Bytes) {
+        let mut header = &entry[..];
+        let (leader, proposed) = (header.get_u16(), Duration::from_micros(header.get_u64()));
+        assert_eq!(header.get_u32() as usize, entry.len());
+        if !self.faulty.contains(&leader) && !self.faulty.contains(&(node as u16)) {
+            let home = self.regions[usize::from(leader)];
+            let mut delays = Vec::from_iter(self.regions.iter().map(|other| delay(home, *other)));
+            let floor = delays[node] + 2 * *delays.select_nth_unstable(self.regions.len() / 2).1;
+            self.excess.push((self.hardware.now() - self.started - proposed).saturating_sub(floor));
+        }
+    }
+}
+
+fn delay(from: usize, to: usize) -> Duration {
+    Duration::from_micros(DELAYS[from][to])
+}
+
+fn node(id: u16, region: usize) -> Node {
+    let (name, region) = (format!("relay-{id}"), region.to_string());
+    let [address, client_address, admin_address] = Default::default();
+    Node { id: NodeId(id), uid: id.into(), name, region, address, client_address, admin_address }
+}
