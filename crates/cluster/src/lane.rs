@@ -89,6 +89,8 @@ pub(crate) struct Outbox {
     sent: Option<Instant>,
     /// Until when all that is queued can wait for a frame that goes for some other reason.
     timeout: Option<Instant>,
+    /// When the latest datagrams were, or are, to leave.
+    datagrams_due: Option<Instant>,
     /// Tells this run of frame numbers from earlier ones.
     session: u64,
     number: u64,
@@ -147,9 +149,29 @@ impl Outbox {
 
     /// The same, for one that need not leave until `due`.
     pub(crate) fn push_by(&mut self, item: &Item, due: Instant) {
+        let _ = self.offer_by(item, due);
+    }
+
+    /// Queues a datagram, which causes no frame within `gap` of the last one that datagrams did.
+    pub(crate) fn offer_datagram(
+        &mut self,
+        bytes: Bytes,
+        now: Instant,
+        gap: Duration,
+    ) -> Result<(), SendError> {
+        let due = match self.datagrams_due {
+            Some(due) if due > now || self.sent < Some(due) && self.queued_bytes > 0 => due,
+            last => last.map_or(now, |last| now.max(last + gap)),
+        };
+        self.datagrams_due = Some(due);
+        self.offer_by(&Item::Datagram(bytes), due)
+    }
+
+    fn offer_by(&mut self, item: &Item, due: Instant) -> Result<(), SendError> {
         let timeout = if self.queued_bytes == 0 { Some(due) } else { self.timeout.min(Some(due)) };
-        self.push(item);
+        self.offer(item)?;
         self.timeout = timeout;
+        Ok(())
     }
 
     pub(crate) fn push_express(&mut self, item: &Item) {

@@ -29,7 +29,6 @@ use crate::replica::{ProposeError, Replica};
 use crate::status::{NodeStatus, Status};
 use crate::storage::{DiskError, Recovered};
 use crate::traffic::{PeerTraffic, TrafficMeter};
-use crate::wire::Item;
 
 /// One node's replicas of every shard, and its links to its peers.
 ///
@@ -202,7 +201,12 @@ impl Cluster {
             return Ok(());
         }
         let peer = self.context.peers.get_mut(&to).ok_or(SendError::Unreachable)?;
-        peer.outbox(lane).offer(&Item::Datagram(bytes))
+        let gap = if lane == Lane::Log {
+            self.context.config.timing.datagram_gap
+        } else {
+            Duration::ZERO
+        };
+        peer.outbox(lane).offer_datagram(bytes, self.context.now, gap)
     }
 
     /// How much is waiting to be sent to a peer on a lane, for pacing bulk transfers.

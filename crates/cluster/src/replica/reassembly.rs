@@ -201,6 +201,9 @@ impl Reassembly {
     /// Asks for what is overdue, and says whether it has given anything up.
     pub(super) fn handle_timeout(&mut self, context: &mut Context) -> bool {
         let before = self.missing.len();
+        if before == 0 {
+            return false;
+        }
         self.missing.retain(|id, missing| {
             context.now < missing.due || missing.ask(self.shard, *id, context)
         });

@@ -23,6 +23,8 @@ enum Plant {
     Nothing,
     /// No bug: processes mostly end without their machines, and disks go back under those.
     RestartMarkers,
+    /// No bug: entries and regions are large enough for payloads to be forwarded.
+    Forwarding,
     VoteUnderOldId,
     AckBeforeSync,
 }
@@ -79,6 +81,7 @@ impl Chaos {
     fn new(seed: u64, plant: Plant) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
         let nodes = match rng.u8(..100) {
+            _ if plant == Plant::Forwarding => rng.u16(6..=15),
             0 => rng.u16(10..=40),
             1..50 => rng.u16(1..=9),
             _ => [3, 3, 5][rng.usize(..3)],
@@ -88,13 +91,15 @@ impl Chaos {
         world.snapshots = [0.0, 0.01, 0.2][rng.usize(..3)];
         world.large = [0.0, 0.0, 0.0, 0.01][rng.usize(..4)];
         world.config.timing.trim_delay = ms([0, 500, 15_000][rng.usize(..3)]);
+        world.padding = if plant == Plant::Forwarding { 9000 } else { 0 };
         world.reuses_ids = plant == Plant::VoteUnderOldId;
         let members: Vec<_> = (0..nodes).map(NodeId).collect();
         for &id in &members {
             world.hardware.disk(id).skips_sync = plant == Plant::AckBeforeSync;
             world.start(id);
         }
-        let restart_markers = plant == Plant::RestartMarkers;
+        let restart_markers =
+            plant == Plant::RestartMarkers || plant == Plant::Forwarding && rng.bool();
         let (damaged, backups, outcome) = Default::default();
         Self {
             world,
@@ -386,6 +391,11 @@ fn every_fault_leaves_one_history_when_processes_keep_their_ids() {
 }
 
 #[test]
+fn every_fault_leaves_one_history_when_payloads_are_forwarded() {
+    assert_all_pass(0..40, Plant::Forwarding);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(Chaos::new(seed, Plant::Nothing).run(), Chaos::new(seed, Plant::Nothing).run());
@@ -414,6 +424,7 @@ fn soak() {
     let fresh = fastrand::u64(..1 << 48);
     let seeds = given.unwrap_or(fresh..fresh + 10_000);
     println!("seeds {seeds:?}");
+    assert_all_pass(seeds.clone(), Plant::Forwarding);
     assert_all_pass(seeds.clone(), Plant::Nothing);
     assert_all_pass(seeds, Plant::RestartMarkers);
 }
