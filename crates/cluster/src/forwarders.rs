@@ -76,8 +76,8 @@ impl Region {
         (forwarder != standby).then_some(Sources { forwarder, standby })
     }
 
-    /// One of its nodes has had to ask this one for a payload.
-    pub(crate) fn note_request(&mut self, now: Instant) {
+    /// One of its standbys has had to ask this node for a payload.
+    pub(crate) fn note_late_forwarder(&mut self, now: Instant) {
         if self.last_incident.is_none_or(|last| now >= last + INCIDENT)
             && self.last_incident.replace(now).is_some_and(|last| now < last + HEDGE)
         {

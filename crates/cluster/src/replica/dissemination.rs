@@ -118,6 +118,15 @@ impl Dissemination {
         }
     }
 
+    /// A standby that has to ask for a recent payload shows that its region has been kept waiting.
+    pub(super) fn note_request(&self, from: NodeId, index: u64, context: &mut Context) {
+        if self.0.iter().any(|sent| sent.index == index && sent.sources.standby == from)
+            && let Some(region) = context.regions.iter_mut().find(|it| it.nodes.contains(&from))
+        {
+            region.note_late_forwarder(context.now);
+        }
+    }
+
     fn expire(&mut self, now: Instant) {
         while self.0.pop_front_if(|sent| now >= sent.at + REFERENCE_LIFETIME).is_some() {}
     }

@@ -280,9 +280,8 @@ impl Replica {
         let entry =
             self.log().cached(id.index).filter(|it| it.term == id.term && self.is_from_leader(id));
         self.reassembly.answer(from, id, entry.map(|it| it.data.clone()), context);
-        let region = context.regions.iter_mut().find(|it| it.nodes.contains(&from));
-        if let Some(region) = region.filter(|_| id.leader == self.id()) {
-            region.note_request(context.now);
+        if let Some(leadership) = self.leadership.as_ref().filter(|_| self.is_from_leader(id)) {
+            leadership.dissemination.note_request(from, id.index, context);
         }
     }
 

@@ -107,7 +107,11 @@ impl Reassembly {
                 + OVERDUE_MARGIN * trial("overdue", 1) as u32
                 + transfer;
             let (since, ask) = (context.now, Some(reference.sources.standby));
-            self.missing.insert(id, Missing { since, timeout, due: since + timeout, ask });
+            // A standby can only ask the leader, and a short stall is over before that could help.
+            let is_standby = reference.sources.standby == context.config.id;
+            let extra =
+                if is_standby { round_trip(id.leader.node(), context) / 4 } else { Duration::ZERO };
+            self.missing.insert(id, Missing { since, timeout, due: since + timeout + extra, ask });
         }
         self.appends.push_back((append, references));
     }
@@ -246,13 +250,16 @@ impl Missing {
             outbox.push(&Item::Replica(shard, ShardItem::PayloadRequest(id)));
         }
         // A standby may have to ask the leader itself.
-        let round_trip = context.peers.get(&leader).and_then(Peer::round_trip).unwrap_or_default();
         let timing = &context.config.timing;
         let margin = if node == leader { timing.election_timeout } else { timing.heartbeat / 2 };
-        self.due = context.now + round_trip + self.timeout + margin;
+        self.due = context.now + round_trip(leader, context) + self.timeout + margin;
         self.ask = (node != leader).then_some(leader);
         true
     }
+}
+
+fn round_trip(node: NodeId, context: &Context) -> Duration {
+    context.peers.get(&node).and_then(Peer::round_trip).unwrap_or_default()
 }
 
 fn payload_id(append: &Message, reference: &Reference) -> PayloadId {
