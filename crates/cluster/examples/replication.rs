@@ -1,6 +1,6 @@
 //! What replication costs on forty simulated nodes, in virtual time.
 //!
-//! `cargo run --release -p hawser-cluster --example replication -- MESSAGES_PER_S BYTES PULSE_MS NODES_PER_LEADER SEED DATAGRAM_GAP_MS`
+//! `cargo run --release -p hawser-cluster --example replication -- MESSAGES_PER_S BYTES PULSE_MS NODES_PER_LEADER SEED`
 
 #[path = "../tests/cluster/relay_load.rs"]
 mod relay_load;
@@ -11,13 +11,12 @@ use relay_load::{Fault, Figures, Load, Relays};
 
 fn main() {
     let mut args = std::env::args().skip(1).map(|arg| arg.parse().expect("a whole number"));
-    let [rate, bytes, pulse_ms, nodes_per_leader, seed, gap_ms] =
-        [150_000, 387, 10, 3, 1, 0].map(|default: u64| args.next().unwrap_or(default));
+    let [rate, bytes, pulse_ms, nodes_per_leader, seed] =
+        [150_000, 387, 10, 3, 1].map(|default: u64| args.next().unwrap_or(default));
     let load = Load {
         regions: [14, 13, 13],
         nodes_per_leader: nodes_per_leader as u8,
         pulse: Duration::from_millis(pulse_ms),
-        datagram_gap: Duration::from_millis(gap_ms),
         messages_per_s: rate as u32,
         message_bytes: bytes as usize,
     };

@@ -37,12 +37,6 @@ pub struct Config {
 pub struct Timing {
     /// The least time between frames to one peer. An idle link sends at once.
     pub tick: Duration,
-    /// The least time between frames to one peer that only the log lane's datagrams call for. They
-    /// ride on any other frame meanwhile, and one that follows a quiet spell leaves at once.
-    // On forty nodes at the peak, 10 ms saves over a third of all packets between them. It is off
-    // here as it adds up to that much to a datagram's wait, and a relay turns it on beyond twelve
-    // nodes. See journal/decisions/regions-forward-the-log.md.
-    pub datagram_gap: Duration,
     /// The least time between the starts of two synced writes.
     pub sync_gap: Duration,
     /// How often peers and followers are told that this node is alive.
@@ -67,7 +61,6 @@ impl Default for Timing {
     fn default() -> Self {
         Self {
             tick: Duration::from_millis(4),
-            datagram_gap: Duration::ZERO,
             sync_gap: Duration::from_millis(2),
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_millis(600),

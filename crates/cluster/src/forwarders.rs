@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use crate::ids::NodeId;
 use crate::node_list::NodeList;
 use crate::payload::Sources;
-use crate::trial::trial;
 
 /// Whatever is proposed within this time has one forwarder, and so shares frames.
 const TURN: Duration = Duration::from_millis(2);
@@ -56,17 +55,12 @@ impl Region {
         recipients: &[(NodeId, Duration)],
         now: Instant,
     ) -> Option<Sources> {
-        if self.own.is_some() && trial("home", 1) == 0 {
-            return None;
-        }
         let mut prompt = prompt_nodes(recipients);
         prompt.extend(self.own);
         prompt.sort_unstable();
         let (at, until) = match self.turn {
             Some((last, until)) if now < until => (prompt.partition_point(|it| *it < last), until),
-            Some((last, _)) => {
-                (prompt.partition_point(|it| *it <= last), now + TURN * trial("turn", 1) as u32)
-            }
+            Some((last, _)) => (prompt.partition_point(|it| *it <= last), now + TURN),
             None => (self.first_turn, now + TURN),
         };
         let forwarder = prompt[at % prompt.len()];
@@ -88,11 +82,7 @@ impl Region {
     /// Whether its standbys are to be sent each payload unasked. That doubles the bytes that enter
     /// the region, and saves a wide-area round trip whenever a forwarder is late.
     pub(crate) fn is_hedged(&self, now: Instant) -> bool {
-        self.own.is_none()
-            && match trial("copies", 0) {
-                0 => self.hedged_until > Some(now),
-                n => n == 2,
-            }
+        self.hedged_until > Some(now)
     }
 }
 
@@ -101,6 +91,6 @@ fn prompt_nodes(nodes: &[(NodeId, Duration)]) -> Vec<NodeId> {
     let mut sorted = Vec::from_iter(nodes.iter().map(|(_, lateness)| *lateness));
     sorted.sort_unstable();
     let (least, median) = (sorted[0], sorted[(sorted.len() - 1) / 2]);
-    let limit = median + (median - least) + LATENESS_MARGIN * trial("margin", 1) as u32;
+    let limit = median + (median - least) + LATENESS_MARGIN;
     nodes.iter().filter(|(_, lateness)| *lateness <= limit).map(|(node, _)| *node).collect()
 }

@@ -71,7 +71,6 @@ mod status;
 mod storage;
 mod sync_times;
 mod traffic;
-mod trial;
 mod wire;
 
 pub use cluster::{Cluster, Frame, Stall, StartError};

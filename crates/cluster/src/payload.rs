@@ -36,8 +36,6 @@ pub(crate) struct Payload {
     /// The nodes to pass it on to.
     pub(crate) forward_to: Vec<NodeId>,
     pub(crate) data: Bytes,
-    /// For a stripe: its row, the rows needed, all rows, and the payload's length.
-    pub(crate) stripe: Vec<u64>,
 }
 
 impl PayloadId {
@@ -75,7 +73,7 @@ impl Reference {
 impl Payload {
     /// For its receiver alone.
     pub(crate) fn new(id: PayloadId, data: Bytes) -> Self {
-        Self { id, forward_to: Vec::new(), data, stripe: Vec::new() }
+        Self { id, forward_to: Vec::new(), data }
     }
 
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -83,17 +81,10 @@ impl Payload {
         out.varint(self.forward_to.len() as u64);
         self.forward_to.iter().for_each(|node| out.node(*node));
         out.bytes(&self.data);
-        out.varint(self.stripe.len() as u64);
-        self.stripe.iter().for_each(|it| out.varint(*it));
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let id = PayloadId::decode(input)?;
-        Ok(Self {
-            id,
-            forward_to: input.list(Reader::node)?,
-            data: input.bytes()?,
-            stripe: input.list(Reader::varint)?,
-        })
+        Ok(Self { id, forward_to: input.list(Reader::node)?, data: input.bytes()? })
     }
 }

@@ -30,6 +30,11 @@ use crate::status::{NodeStatus, Status};
 use crate::storage::{DiskError, Recovered};
 use crate::traffic::{PeerTraffic, TrafficMeter};
 
+/// With this many peers, packets are scarcer than milliseconds. A busy log lane's datagrams then wait
+/// up to the gap for another frame to ride on. See journal/decisions/regions-forward-the-log.md.
+const MANY_PEERS: usize = 12;
+const DATAGRAM_GAP: Duration = Duration::from_millis(10);
+
 /// One node's replicas of every shard, and its links to its peers.
 ///
 /// Input goes in through `handle_*`, [`propose`](Self::propose), [`send`](Self::send) and
@@ -200,12 +205,9 @@ impl Cluster {
             self.context.events.push_back(Event::Received { from: to, bytes });
             return Ok(());
         }
+        let is_gathered = lane == Lane::Log && self.context.peers.len() >= MANY_PEERS;
+        let gap = if is_gathered { DATAGRAM_GAP } else { Duration::ZERO };
         let peer = self.context.peers.get_mut(&to).ok_or(SendError::Unreachable)?;
-        let gap = if lane == Lane::Log {
-            self.context.config.timing.datagram_gap
-        } else {
-            Duration::ZERO
-        };
         peer.outbox(lane).offer_datagram(bytes, self.context.now, gap)
     }
 

@@ -19,7 +19,6 @@ use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::lane::Lane;
 use crate::payload::{Payload, PayloadId, Reference, Sources};
 use crate::peer::Peer;
-use crate::trial::trial;
 use crate::wire::{Item, ShardItem};
 
 /// Forwarding costs packets, so it must save the leader at least this much.
@@ -52,9 +51,7 @@ impl Dissemination {
         keeps_up: impl Fn(NodeId) -> bool,
         context: &mut Context,
     ) {
-        let pays = |nodes: usize| {
-            nodes.saturating_sub(1) * data.len() >= trial("saved", MIN_SAVED_BYTES as u64) as usize
-        };
+        let pays = |nodes: usize| nodes.saturating_sub(1) * data.len() >= MIN_SAVED_BYTES;
         let now = context.now;
         self.expire(now);
         for at in 0..context.regions.len() {
@@ -67,16 +64,6 @@ impl Dissemination {
                 Some((node, peer.lateness(now, &context.config.timing)))
             }));
             if !pays(recipients.len()) {
-                continue;
-            }
-            if trial("stripes", 0) > 0 {
-                let recipients = Vec::from_iter(recipients.into_iter().map(|(node, _)| node));
-                if recipients.len() >= 4 {
-                    super::stripes::send(shard, id, data, &recipients, context);
-                    let sources =
-                        Sources { forwarder: id.leader.node(), standby: id.leader.node() };
-                    self.0.push_back(Sent { index: id.index, at: now, sources, recipients });
-                }
                 continue;
             }
             let Some(sources) = region.choose(&recipients, now) else { continue };

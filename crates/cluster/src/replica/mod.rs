@@ -28,7 +28,6 @@ mod reassembly;
 mod reconfiguration;
 mod replication;
 mod snapshot;
-mod stripes;
 #[cfg(test)]
 mod tests;
 
@@ -214,9 +213,7 @@ impl Replica {
     }
 
     pub(crate) fn request_overdue_payloads(&mut self, context: &mut Context) {
-        if self.reassembly.handle_timeout(context) {
-            self.step_appends(context);
-        }
+        self.reassembly.handle_timeout(context);
     }
 
     fn receive_append(
@@ -231,7 +228,7 @@ impl Replica {
         if append.to == self.id().0 {
             let leader = ReplicaId(append.from);
             let commit = Position { term: append.term, index: append.commit };
-            let slack = self.forward_due(leader.node(), context) - context.now;
+            let slack = self.append_due(leader.node(), context) - context.now;
             self.reassembly.push_append(append, references, slack, context);
             if self.node.leader() == Some(leader) {
                 self.reassembly.note_commit(commit);
@@ -240,36 +237,14 @@ impl Replica {
         }
     }
 
-    fn forward_due(&self, leader: NodeId, context: &Context) -> Instant {
-        let gather =
-            context.now + std::time::Duration::from_micros(crate::trial::trial("gather", 0));
-        if crate::trial::trial("lazy", 1) == 1 {
-            self.append_due(leader, context).max(gather)
-        } else {
-            gather
-        }
-    }
-
     fn receive_payload(&mut self, from: NodeId, payload: Payload, context: &mut Context) {
-        let Payload { id, forward_to, mut data, stripe } = payload;
-        let due = self.forward_due(id.leader.node(), context);
-        send_payload(
-            self.shard,
-            Payload { stripe: stripe.clone(), ..Payload::new(id, data.clone()) },
-            forward_to,
-            due,
-            context,
-        );
-        if !stripe.is_empty() {
-            let all = &mut self.reassembly.stripes.entry(id).or_insert((context.now, Vec::new())).1;
-            all.push(Payload { stripe, ..Payload::new(id, data) });
-            let Some(whole) = stripes::decode(all) else { return };
-            all.iter_mut().for_each(|it| it.data = Default::default());
-            data = whole;
-        }
-        let is_logged =
-            self.is_from_leader(id) && self.end() >= Position { term: id.term, index: id.index };
-        if !is_logged {
+        let Payload { id, forward_to, data } = payload;
+        let due = self.append_due(id.leader.node(), context);
+        send_payload(self.shard, Payload::new(id, data.clone()), forward_to, due, context);
+        let position = Position { term: id.term, index: id.index };
+        let is_logged = self.is_from_leader(id) && self.end() >= position;
+        self.reassembly.note_arrival(from, id, context.now);
+        if !is_logged || self.reassembly.is_waiting() {
             self.reassembly.push_payload(from, id, data, context);
             self.step_appends(context);
         }

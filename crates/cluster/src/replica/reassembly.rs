@@ -18,7 +18,6 @@ use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::lane::Lane;
 use crate::payload::{Payload, PayloadId, Reference};
 use crate::peer::Peer;
-use crate::trial::trial;
 use crate::wire::{Item, Position, ShardItem};
 
 /// A payload is overdue after twice the usual wait, plus this, plus its own time at the rate below.
@@ -42,11 +41,12 @@ pub(super) struct Reassembly {
     payload_bytes: usize,
     /// Who has asked for what this node lacks too, and since when.
     requests: BTreeMap<PayloadId, (Instant, Vec<NodeId>)>,
-    /// How long the latest payloads came after their appends, the latest first.
+    /// Since when each payload has been awaited from its forwarder, even if another has sent it.
+    awaited: BTreeMap<(PayloadId, NodeId), Instant>,
+    /// How long the forwarders' latest payloads came after their appends, the latest first.
     waits: [Duration; 15],
     /// The highest commit that the leader has announced while appends were waiting.
     commit: Option<Position>,
-    pub(super) stripes: BTreeMap<PayloadId, (Instant, Vec<Payload>)>,
 }
 
 struct Missing {
@@ -60,7 +60,7 @@ struct Missing {
 
 impl Reassembly {
     pub(super) fn new(shard: ShardId) -> Self {
-        let (appends, missing, payloads, requests, waits, stripes) = Default::default();
+        let (appends, missing, payloads, requests, awaited, waits) = Default::default();
         Self {
             shard,
             appends,
@@ -68,9 +68,9 @@ impl Reassembly {
             payloads,
             payload_bytes: 0,
             requests,
+            awaited,
             waits,
             commit: None,
-            stripes,
         }
     }
 
@@ -93,6 +93,8 @@ impl Reassembly {
                 self.drop_appends();
             }
         }
+        // The leader's answer would have come ahead of this append, however slow the link.
+        self.missing.retain(|_, missing| missing.ask.is_some() || context.now < missing.due);
         if self.appends.len() >= MAX_APPENDS {
             return;
         }
@@ -102,10 +104,9 @@ impl Reassembly {
                 self.note_wait(Duration::ZERO);
                 continue;
             }
+            self.awaited.insert((id, reference.sources.forwarder), context.now);
             let transfer = Duration::from_secs(reference.len.into()) / SLOW_BYTES_PER_S;
-            let timeout = slack.max(2 * self.usual_wait())
-                + OVERDUE_MARGIN * trial("overdue", 1) as u32
-                + transfer;
+            let timeout = slack.max(2 * self.usual_wait()) + OVERDUE_MARGIN + transfer;
             let (since, ask) = (context.now, Some(reference.sources.standby));
             // A standby can only ask the leader, and a short stall is over before that could help.
             let is_standby = reference.sources.standby == context.config.id;
@@ -140,6 +141,13 @@ impl Reassembly {
         Some(append)
     }
 
+    /// Only a forwarder's copy is timed. One that was asked for would measure the timeout itself.
+    pub(super) fn note_arrival(&mut self, from: NodeId, id: PayloadId, now: Instant) {
+        if let Some(since) = self.awaited.remove(&(id, from)) {
+            self.note_wait(RETENTION.min(now - since));
+        }
+    }
+
     /// Keeps a payload until its append is ready.
     pub(super) fn push_payload(
         &mut self,
@@ -156,9 +164,7 @@ impl Reassembly {
         if self.payloads.contains_key(&id) || self.payload_bytes >= MAX_PAYLOAD_BYTES && !is_next {
             return;
         }
-        if let Some(missing) = self.missing.remove(&id) {
-            self.note_wait(context.now - missing.since);
-        }
+        self.missing.remove(&id);
         self.payload_bytes += data.len();
         self.payloads.insert(id, (context.now, data));
     }
@@ -199,19 +205,16 @@ impl Reassembly {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        self.missing.values().map(|missing| missing.due).min()
+        self.missing.values().filter(|it| it.ask.is_some()).map(|it| it.due).min()
     }
 
-    /// Asks for what is overdue, and says whether it has given anything up.
-    pub(super) fn handle_timeout(&mut self, context: &mut Context) -> bool {
-        let before = self.missing.len();
-        if before == 0 {
-            return false;
+    /// Asks for what is overdue.
+    pub(super) fn handle_timeout(&mut self, context: &mut Context) {
+        for (id, missing) in &mut self.missing {
+            if let Some(node) = missing.ask.filter(|_| context.now >= missing.due) {
+                missing.ask(node, self.shard, *id, context);
+            }
         }
-        self.missing.retain(|id, missing| {
-            context.now < missing.due || missing.ask(self.shard, *id, context)
-        });
-        self.missing.len() < before
     }
 
     pub(super) fn expire(&mut self, now: Instant) {
@@ -221,8 +224,8 @@ impl Reassembly {
             |id: &PayloadId| first == Some((id.leader, id.term)) && id.index > start;
         self.payloads.retain(|id, (at, _)| now < *at + RETENTION || may_be_needed(id));
         self.payload_bytes = self.payloads.values().map(|(_, data)| data.len()).sum();
+        self.awaited.retain(|_, since| now < *since + RETENTION);
         self.requests.retain(|_, (at, _)| now < *at + RETENTION);
-        self.stripes.retain(|_, (at, _)| now < *at + RETENTION / 4);
     }
 
     fn drop_appends(&mut self) {
@@ -242,9 +245,8 @@ impl Reassembly {
 }
 
 impl Missing {
-    /// Asks the next node, unless none is left.
-    fn ask(&mut self, shard: ShardId, id: PayloadId, context: &mut Context) -> bool {
-        let (Some(next), leader) = (self.ask, id.leader.node()) else { return false };
+    fn ask(&mut self, next: NodeId, shard: ShardId, id: PayloadId, context: &mut Context) {
+        let leader = id.leader.node();
         let node = if next != context.config.id && context.is_live(next) { next } else { leader };
         if let Some(outbox) = context.outbox(node, Lane::Log) {
             outbox.push(&Item::Replica(shard, ShardItem::PayloadRequest(id)));
@@ -254,7 +256,6 @@ impl Missing {
         let margin = if node == leader { timing.election_timeout } else { timing.heartbeat / 2 };
         self.due = context.now + round_trip(leader, context) + self.timeout + margin;
         self.ask = (node != leader).then_some(leader);
-        true
     }
 }
 

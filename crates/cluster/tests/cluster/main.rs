@@ -5,6 +5,7 @@ mod driver;
 mod history;
 mod model;
 mod rack;
+mod relay_load;
 mod restart_markers;
 mod scenarios;
 mod world;

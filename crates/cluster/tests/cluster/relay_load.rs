@@ -18,7 +18,6 @@ pub(crate) struct Load {
     pub(crate) regions: [u16; 3],
     pub(crate) nodes_per_leader: u8,
     pub(crate) pulse: Duration,
-    pub(crate) datagram_gap: Duration,
     pub(crate) messages_per_s: u32,
     pub(crate) message_bytes: usize,
 }
@@ -81,13 +80,7 @@ impl Relays {
                 homes: (0..shards).map(|shard| (shard % 3).to_string()).collect(),
                 nodes_per_leader: NonZeroU8::new(load.nodes_per_leader).unwrap(),
                 may_found: true,
-                timing: Timing {
-                    tick: gap,
-                    sync_gap: gap,
-                    trim_delay,
-                    datagram_gap: load.datagram_gap,
-                    ..Timing::default()
-                },
+                timing: Timing { tick: gap, sync_gap: gap, trim_delay, ..Timing::default() },
             });
             let [per_packet, per_megabyte] = [15, 2400].map(Duration::from_micros);
             *hardware.interface(node.id) = Some(Interface::new(per_packet, per_megabyte, 60_000));
