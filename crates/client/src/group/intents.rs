@@ -307,7 +307,8 @@ impl Intents {
         for intent in self.pending.iter_mut().filter(|intent| intent.begun.is_some()) {
             let Aim::Add(entrants) = &mut intent.aim else { continue };
             if entrants.people.remove(person) {
-                for Peer { device, .. } in found.iter().flatten() {
+                for Peer { device, person: handle, .. } in found.iter().flatten() {
+                    let person = entrants.respell(person, handle);
                     if !roster.contains(*device) {
                         entrants.devices.insert(*device);
                         entrants.learn_owner(*device, person);
@@ -398,7 +399,7 @@ impl Intents {
             Outcome::Unknown => Some(Reason::Expired),
             Outcome::Done { .. } | Outcome::Moot => None,
         };
-        if let (Aim::Remove(_), Some(reason)) = (aim, reason) {
+        if let (Aim::Remove(_), Some(reason)) = (&aim, reason) {
             let first = self.failed_removal.take().map_or(id, |(first, _)| first.min(id));
             let denial = reason.because("the removal that it was waiting for has failed");
             self.refuse_renames(|later, _| later > id, &denial, cx);
@@ -407,7 +408,7 @@ impl Intents {
             cx.touch(Part::Header);
         }
         cx.touch(Part::Intent(id));
-        cx.event(GroupEvent::Ended { intent: id, outcome });
+        aim.is_users().then(|| cx.event(GroupEvent::Ended { intent: id, outcome }));
     }
 }
 
