@@ -24,15 +24,16 @@ fn main() {
         ("none", Fault::None),
         ("paused", Fault::Paused(&[22])),
         ("slow", Fault::Slow(&[2, 9, 12, 22, 36])),
+        ("jitter", Fault::Jittery),
     ];
     for (name, fault) in faults {
         let mut relays = Relays::new(seed, load);
-        let lasting = if matches!(fault, Fault::Slow(_)) { fault } else { Fault::None };
+        let lasting = if matches!(fault, Fault::Paused(_)) { Fault::None } else { fault };
         relays.run(Duration::from_secs(1), lasting);
-        let Figures { crossings, busiest_over_mean, packets_per_s, interface_busy, excess } =
+        let Figures { crossings, copies, busiest_over_mean, packets_per_s, interface_busy, excess } =
             relays.run(Duration::from_secs(3), fault);
         println!(
-            "{name:6} crossings {crossings:.2}, busiest {busiest_over_mean:.2}, \
+            "{name:6} crossings {crossings:.2}, copies {copies:.2}, busiest {busiest_over_mean:.2}, \
              packets/s {packets_per_s:.0?}, interface {interface_busy:.2?}, excess {excess:.1?}"
         );
     }

@@ -237,10 +237,10 @@ impl Reassembly {
         self.waits[0] = wait;
     }
 
-    /// The median, which a few slow forwarders do not move. When all are slow it grows, so that an
+    /// The third longest, which one slow forwarder does not move. When many are slow it grows, so that an
     /// overloaded region does not ask for everything twice.
     fn usual_wait(&self) -> Duration {
-        *self.waits.clone().select_nth_unstable(self.waits.len() / 2).1
+        *self.waits.clone().select_nth_unstable(self.waits.len() * 4 / 5).1
     }
 }
 

@@ -29,12 +29,16 @@ pub(crate) enum Fault {
     Paused(&'static [u16]),
     /// These nodes lose a third of their time, in stalls of up to 80 ms.
     Slow(&'static [u16]),
+    /// Every node stalls often, so that a frame waits some 15 ms at p90 and 50 ms at p99.
+    Jittery,
 }
 
 #[derive(Debug)]
 pub(crate) struct Figures {
     /// Bytes sent between regions, for each byte of the log.
     pub(crate) crossings: f64,
+    /// Bytes that the mean node sent, for each byte of the log.
+    pub(crate) copies: f64,
     /// The most bytes that a node sent, over the mean.
     pub(crate) busiest_over_mean: f64,
     /// Packets a second in and out of a node: the mean, and the most.
@@ -48,7 +52,7 @@ pub(crate) struct Figures {
 
 pub(crate) struct Relays {
     load: Load,
-    pub(crate) hardware: Hardware,
+    hardware: Hardware,
     rng: fastrand::Rng,
     regions: Vec<usize>,
     clusters: Vec<Cluster>,
@@ -102,8 +106,10 @@ impl Relays {
             faulty,
             excess,
         };
-        relays.run_to(started + Duration::from_secs(3));
-        assert!(relays.clusters.iter().all(Cluster::serving));
+        while !relays.clusters.iter().all(Cluster::serving) {
+            assert!(relays.hardware.now() < started + Duration::from_secs(3));
+            relays.run_to(relays.hardware.now() + Duration::from_millis(100));
+        }
         relays
     }
 
@@ -124,9 +130,7 @@ impl Relays {
                 self.post();
                 let gap = -(1.0 - self.rng.f64()).ln() / f64::from(self.load.messages_per_s);
                 message += Duration::from_secs_f64(gap);
-                if let Fault::Slow(nodes) = fault {
-                    nodes.iter().for_each(|id| self.stall(NodeId(*id), gap));
-                }
+                self.stall(fault, gap);
             }
             self.run_to(pulse);
             (0..self.clusters.len()).for_each(|node| self.propose(node));
@@ -142,6 +146,7 @@ impl Relays {
         Figures {
             crossings: wide_area[0] * after.len() as f64 * time.as_secs_f64()
                 / self.log_bytes as f64,
+            copies: bytes[0] * time.as_secs_f64() / self.log_bytes as f64,
             busiest_over_mean: bytes[1] / bytes[0],
             packets_per_s: packets,
             interface_busy: busy,
@@ -163,10 +168,17 @@ impl Relays {
         self.clusters.iter().map(read).collect()
     }
 
-    /// A node runs for 80 ms between stalls, on average.
-    fn stall(&mut self, node: NodeId, passed_s: f64) {
-        if !self.hardware.is_frozen(node) && self.rng.f64() < passed_s / 0.08 {
-            self.hardware.freeze(node, Duration::from_micros(self.rng.u64(..80_000)));
+    /// Begins the stalls that fall due in this much time.
+    fn stall(&mut self, fault: Fault, passed_s: f64) {
+        for node in (0..self.clusters.len() as u16).map(NodeId) {
+            let (mean_run_s, longest_us) = match fault {
+                Fault::Slow(nodes) if nodes.contains(&node.0) => (0.08, 80_000),
+                Fault::Jittery => (0.005, if self.rng.u8(..40) == 0 { 70_000 } else { 16_000 }),
+                _ => continue,
+            };
+            if !self.hardware.is_frozen(node) && self.rng.f64() < passed_s / mean_run_s {
+                self.hardware.freeze(node, Duration::from_micros(self.rng.u64(..longest_us)));
+            }
         }
     }
 

@@ -37,6 +37,15 @@ fn five_slow_nodes_of_forty_hardly_delay_the_others() {
 }
 
 #[test]
+fn jitter_on_every_node_does_not_make_them_ask_for_payloads_twice() {
+    let load = Load { regions: [6; 3], message_bytes: 4000, messages_per_s: 5000, ..FORTY };
+    let mut relays = Relays::new(1, load);
+    relays.run(secs(1), Fault::Jittery);
+    let figures = relays.run(secs(1), Fault::Jittery);
+    assert!(figures.crossings < 4.5 && figures.copies < 1.2, "{figures:?}");
+}
+
+#[test]
 fn a_region_of_any_size_takes_a_large_entry_once() {
     let load = Load { regions: [7, 2, 1], message_bytes: 20_000, messages_per_s: 500, ..FORTY };
     let figures = warmed_up(load).run(secs(1), Fault::None);
