@@ -1,5 +1,7 @@
 # The leader sends to every node itself, and every node votes
 
+Large entries are now [forwarded inside each region](regions-forward-the-log.md). Every node still votes.
+
 ## The problem
 
 Sent straight to each follower, a byte crosses the wide area once for every distant node. And every node syncs

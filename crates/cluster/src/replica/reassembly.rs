@@ -50,7 +50,6 @@ pub(super) struct Reassembly {
 }
 
 struct Missing {
-    since: Instant,
     /// How long it may take, apart from any round trip.
     timeout: Duration,
     due: Instant,
@@ -107,12 +106,12 @@ impl Reassembly {
             self.awaited.insert((id, reference.sources.forwarder), context.now);
             let transfer = Duration::from_secs(reference.len.into()) / SLOW_BYTES_PER_S;
             let timeout = slack.max(2 * self.usual_wait()) + OVERDUE_MARGIN + transfer;
-            let (since, ask) = (context.now, Some(reference.sources.standby));
+            let ask = Some(reference.sources.standby);
             // A standby can only ask the leader, and a short stall is over before that could help.
             let is_standby = reference.sources.standby == context.config.id;
             let extra =
                 if is_standby { round_trip(id.leader.node(), context) / 4 } else { Duration::ZERO };
-            self.missing.insert(id, Missing { since, timeout, due: since + timeout + extra, ask });
+            self.missing.insert(id, Missing { timeout, due: context.now + timeout + extra, ask });
         }
         self.appends.push_back((append, references));
     }
