@@ -203,7 +203,6 @@ impl World {
         let round = Round::new(Some(hawser_relay::gateway::Limits::default().connections));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let machine = &mut self.servers[server];
-        machine.files.restart();
         machine.process =
             Some(Process { node, porters, backpressure, round, mail, busy_until, alarm });
         (machine.run, machine.powered) = (machine.run + 1, true);
@@ -225,7 +224,7 @@ impl World {
         let Some(process) = process else { return };
         self.narrate(format_args!("node {server} ends: {end:?}"));
         if end == End::PowerCut {
-            let files = self.servers[server].files.undo_removals();
+            let files = self.servers[server].files.cut_power();
             self.coverage.add("fault: a power cut brings back a removed file", files as u64);
         }
         self.count(&process);
