@@ -147,6 +147,11 @@ impl Peer {
         self.echoed.is_some_and(|at| now < at + timing.touch_timeout())
     }
 
+    /// Whether it has had a node heartbeat that left after `time`, and so all that left before.
+    pub(crate) fn has_echoed_after(&self, time: Instant) -> bool {
+        self.echoed > Some(time)
+    }
+
     /// Whether a new echo has come lately, if not promptly.
     fn is_echoing(&self, now: Instant, awake: Duration, timing: &Timing) -> bool {
         awake < self.echo_came + timing.election_timeout

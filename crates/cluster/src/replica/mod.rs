@@ -188,9 +188,10 @@ impl Replica {
 
     /// Does whatever goes by the clock.
     pub(crate) fn beat(&mut self, context: &mut Context) {
+        self.reassembly.expire(context.now);
+        self.step_appends(context);
         self.advance(context);
         self.trim(context);
-        self.reassembly.expire(context.now);
         if context.disk_is_full {
             // No election has been tried meanwhile, so none has failed.
             return self.election.lack_quorum(context);

@@ -49,12 +49,13 @@ pub(super) struct Reassembly {
     commit: Option<Position>,
 }
 
-struct Missing {
-    /// How long it may take, apart from any round trip.
-    timeout: Duration,
-    due: Instant,
-    /// Whom to ask then. Nobody, once the leader has been asked.
-    ask: Option<NodeId>,
+enum Missing {
+    /// `node` is to be asked at `due`. The timeout leaves out any round trip.
+    Ask { node: NodeId, due: Instant, timeout: Duration },
+    /// The leader was asked at this time.
+    Asked(Instant),
+    /// An append has come that its answer would have been ahead of, however slow the link.
+    Unanswered,
 }
 
 impl Reassembly {
@@ -92,8 +93,14 @@ impl Reassembly {
                 self.drop_appends();
             }
         }
-        // The leader's answer would have come ahead of this append, however slow the link.
-        self.missing.retain(|_, missing| missing.ask.is_some() || context.now < missing.due);
+        let leader = context.peers.get(&ReplicaId(append.from).node());
+        for missing in self.missing.values_mut() {
+            if let Missing::Asked(at) = missing
+                && leader.is_some_and(|it| it.has_echoed_after(*at))
+            {
+                *missing = Missing::Unanswered;
+            }
+        }
         if self.appends.len() >= MAX_APPENDS {
             return;
         }
@@ -106,12 +113,12 @@ impl Reassembly {
             self.awaited.insert((id, reference.sources.forwarder), context.now);
             let transfer = Duration::from_secs(reference.len.into()) / SLOW_BYTES_PER_S;
             let timeout = slack.max(2 * self.usual_wait()) + OVERDUE_MARGIN + transfer;
-            let ask = Some(reference.sources.standby);
             // A standby can only ask the leader, and a short stall is over before that could help.
             let is_standby = reference.sources.standby == context.config.id;
             let extra =
                 if is_standby { round_trip(id.leader.node(), context) / 4 } else { Duration::ZERO };
-            self.missing.insert(id, Missing { timeout, due: context.now + timeout + extra, ask });
+            let (node, due) = (reference.sources.standby, context.now + timeout + extra);
+            self.missing.insert(id, Missing::Ask { node, due, timeout });
         }
         self.appends.push_back((append, references));
     }
@@ -204,18 +211,17 @@ impl Reassembly {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        self.missing.values().filter(|it| it.ask.is_some()).map(|it| it.due).min()
+        self.missing.values().filter_map(Missing::due).min()
     }
 
     /// Asks for what is overdue.
     pub(super) fn handle_timeout(&mut self, context: &mut Context) {
         for (id, missing) in &mut self.missing {
-            if let Some(node) = missing.ask.filter(|_| context.now >= missing.due) {
-                missing.ask(node, self.shard, *id, context);
-            }
+            missing.ask_if_due(self.shard, *id, context);
         }
     }
 
+    /// Gives up what will not come, and drops what will not be needed.
     pub(super) fn expire(&mut self, now: Instant) {
         let first = self.missing.first_key_value().map(|(id, _)| (id.leader, id.term));
         let start = self.appends.front().map_or(0, |(append, _)| append.index);
@@ -223,6 +229,7 @@ impl Reassembly {
             |id: &PayloadId| first == Some((id.leader, id.term)) && id.index > start;
         self.payloads.retain(|id, (at, _)| now < *at + RETENTION || may_be_needed(id));
         self.payload_bytes = self.payloads.values().map(|(_, data)| data.len()).sum();
+        self.missing.retain(|_, missing| !matches!(missing, Missing::Unanswered));
         self.awaited.retain(|_, since| now < *since + RETENTION);
         self.requests.retain(|_, (at, _)| now < *at + RETENTION);
     }
@@ -244,17 +251,30 @@ impl Reassembly {
 }
 
 impl Missing {
-    fn ask(&mut self, next: NodeId, shard: ShardId, id: PayloadId, context: &mut Context) {
+    fn due(&self) -> Option<Instant> {
+        if let Self::Ask { due, .. } = self { Some(*due) } else { None }
+    }
+
+    fn ask_if_due(&mut self, shard: ShardId, id: PayloadId, context: &mut Context) {
+        let Self::Ask { node: next, due, timeout } = *self else { return };
+        if context.now < due {
+            return;
+        }
         let leader = id.leader.node();
         let node = if next != context.config.id && context.is_live(next) { next } else { leader };
         if let Some(outbox) = context.outbox(node, Lane::Log) {
             outbox.push(&Item::Replica(shard, ShardItem::PayloadRequest(id)));
         }
         // A standby may have to ask the leader itself.
-        let timing = &context.config.timing;
-        let margin = if node == leader { timing.election_timeout } else { timing.heartbeat / 2 };
-        self.due = context.now + round_trip(leader, context) + self.timeout + margin;
-        self.ask = (node != leader).then_some(leader);
+        let due = context.now
+            + timeout
+            + round_trip(leader, context)
+            + context.config.timing.heartbeat / 2;
+        *self = if node == leader {
+            Self::Asked(context.now)
+        } else {
+            Self::Ask { node: leader, due, timeout }
+        };
     }
 }
 
