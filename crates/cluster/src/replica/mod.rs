@@ -223,7 +223,8 @@ impl Replica {
         references: Vec<Reference>,
         context: &mut Context,
     ) {
-        if references.is_empty() && !self.reassembly.is_waiting() {
+        let is_next = !self.reassembly.is_waiting() || self.leader.is_none();
+        if references.is_empty() && is_next {
             return self.step(append, context);
         }
         if append.to == self.id().0 {
@@ -267,6 +268,10 @@ impl Replica {
 
     /// Gives Raft the appends that need wait no longer, and what has been committed meanwhile.
     fn step_appends(&mut self, context: &mut Context) {
+        // An old append must not pass for a sign of life from a leader that has been given up.
+        if self.leader.is_none() {
+            return;
+        }
         while let Some(append) = self.reassembly.pop_append(self.node.last_index()) {
             self.step(append, context);
         }
@@ -333,7 +338,9 @@ impl Replica {
                 self.election.lose_leader(context);
             }
             self.leader = node;
-            self.reassembly.follow(self.node.leader());
+            if let Some(leader) = self.node.leader() {
+                self.reassembly.follow(leader);
+            }
             context.events.push_back(Event::LeaderChanged { shard: self.shard, node });
         }
     }

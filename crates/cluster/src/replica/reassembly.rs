@@ -203,9 +203,9 @@ impl Reassembly {
         if self.appends.is_empty() { self.commit.take() } else { self.commit }
     }
 
-    /// Drops any other leader's appends, which would later pass for a sign of its life.
-    pub(super) fn follow(&mut self, leader: Option<ReplicaId>) {
-        if self.appends.front().map(|(append, _)| ReplicaId(append.from)) != leader {
+    /// Drops any other leader's appends.
+    pub(super) fn follow(&mut self, leader: ReplicaId) {
+        if self.appends.front().is_some_and(|(append, _)| append.from != leader.0) {
             self.drop_appends();
         }
     }
