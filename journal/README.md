@@ -109,7 +109,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A message waits once, for a pulse that all nodes share](decisions/one-wait-on-a-pulse.md)
 - [Few leaders and idle followers pay for a pulse half as long](decisions/few-leaders-and-a-short-pulse.md)
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
-- [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md)
+- [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
+- [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 
 ### Devices
