@@ -103,6 +103,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 
 ### Speed
 
+- [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
 - [A gateway works in rounds: all live traffic, then a share for whatever can wait](decisions/gateway-rounds.md)
 - [One frame a peer a tick, on two connections](decisions/one-frame-a-tick.md)
@@ -112,6 +113,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
 - [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
+- [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
 
 ### Devices
 
@@ -126,6 +128,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Processes pass the device between them, and all read one timeline](decisions/processes-pass-the-device.md)
 - [Each group is caught up by itself, and the store says when](decisions/catching-up-is-per-group.md)
 - [A device that is far behind saves commits before it reads messages](decisions/commits-are-fetched-first.md)
+- [An unsaved copy of the keys reads and sends ahead of a backlog](decisions/the-lead-is-a-copy.md)
 - [A device holds a relay to the retention that it presents](decisions/retention-is-what-a-relay-presents.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](decisions/conversations-are-folds.md)
 - [A native device's messages have a sealed index, and are erased when saved](decisions/messages-have-a-sealed-index.md)

@@ -9,11 +9,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_protocol::push::GROUPS;
-use hawser_protocol::wire::{PushCursor, PushSubscription, Record};
+use hawser_protocol::wire::{PushCursor, PushSubscription};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use self::alerts::{AlertRecord, GroupAlerts};
+pub(super) use self::alerts::AlertRecord;
+use self::alerts::GroupAlerts;
 use crate::entry::{Alert, PushAction, Wakefulness};
 use crate::paged_map::PagedMap;
 
@@ -84,9 +85,23 @@ impl PushState {
         self.mentions.get(&(group, device)).copied().unwrap_or_default()
     }
 
-    pub(super) fn note_alert(&mut self, record: &Record, epoch: u64, alert: &Alert) {
-        let Record { group, number: record, time_ms, .. } = *record;
-        let latest = AlertRecord { record, time_ms };
+    #[inline]
+    pub(super) fn prefetch_alerts(&self, group: GroupId) {
+        self.alerts.prefetch(&group, GroupAlerts::len);
+    }
+
+    #[inline]
+    pub(super) fn alerts(&self, group: GroupId) -> Option<&GroupAlerts> {
+        self.alerts.get(&group)
+    }
+
+    pub(super) fn note_alert(
+        &mut self,
+        group: GroupId,
+        latest: AlertRecord,
+        epoch: u64,
+        alert: &Alert,
+    ) {
         match self.alerts.get_mut(&group) {
             Some(alerts) => alerts.note(latest, alert.sender, epoch),
             None => {
@@ -96,7 +111,7 @@ impl PushState {
             }
         }
         for device in &alert.mentions {
-            self.mentions.insert((group, *device), record);
+            self.mentions.insert((group, *device), latest.record);
         }
     }
 
