@@ -41,6 +41,10 @@ pub(crate) enum ShardItem {
     Payload(Payload),
     /// Asks for a payload that is overdue.
     PayloadRequest(PayloadId),
+    /// Asks an overdue payload's forwarder whether it is running.
+    PayloadProbe(PayloadId),
+    /// Answers either: the sender has passed the payload on, or will when it comes.
+    PayloadPending(PayloadId),
     /// The entry at this position is committed. Needs no answer.
     Commit(Position),
     Report(Report),
@@ -140,7 +144,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 /// Tags from here on are Raft messages, in the order above.
-const FIRST_RAFT_TAG: u8 = 12;
+const FIRST_RAFT_TAG: u8 = 14;
 
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -224,6 +228,8 @@ impl ShardItem {
             Self::AbridgedAppend(..) => 9,
             Self::Payload(_) => 10,
             Self::PayloadRequest(_) => 11,
+            Self::PayloadProbe(_) => 12,
+            Self::PayloadPending(_) => 13,
             Self::Raft(message) => {
                 let position = RAFT_TYPES.iter().position(|kind| *kind == message.msg_type);
                 FIRST_RAFT_TAG + position.expect("we provoke no other kind of message") as u8
@@ -251,7 +257,9 @@ impl ShardItem {
                 references.iter().for_each(|reference| reference.encode(out));
             }
             Self::Payload(payload) => payload.encode(out),
-            Self::PayloadRequest(id) => id.encode(out),
+            Self::PayloadRequest(id) | Self::PayloadProbe(id) | Self::PayloadPending(id) => {
+                id.encode(out)
+            }
         }
     }
 
@@ -274,6 +282,8 @@ impl ShardItem {
             }
             10 => Self::Payload(Payload::decode(input)?),
             11 => Self::PayloadRequest(PayloadId::decode(input)?),
+            12 => Self::PayloadProbe(PayloadId::decode(input)?),
+            13 => Self::PayloadPending(PayloadId::decode(input)?),
             _ => {
                 let kind = RAFT_TYPES.get(usize::from(tag - FIRST_RAFT_TAG));
                 Self::Raft(decode_raft(*kind.ok_or(Malformed("tag"))?, input, route)?)

@@ -173,6 +173,8 @@ impl Replica {
                     self.reassembly.note_commit(position);
                 }
             }
+            ShardItem::PayloadProbe(id) => self.reassembly.send_pending(from, id, context),
+            ShardItem::PayloadPending(id) => self.reassembly.note_pending(id, context.now),
             ShardItem::Report(report) => {
                 self.take_on(&report, context);
                 self.hear_report(report, context);

@@ -5,6 +5,10 @@
 //!
 //! When a payload is overdue, the follower asks the region's standby, then the leader, and in the
 //! end gives the append up. A standby that lacks the payload too fetches it once for all who ask.
+//!
+//! A payload may also be late because the leader's link is full, and asking would then fill it more.
+//! So the standby first probes the forwarder. If that answers, the payload is given the time that a
+//! node heartbeat takes to come back through the same queues.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -16,7 +20,7 @@ use super::dissemination::{REFERENCE_LIFETIME, send_payload};
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::lane::Lane;
-use crate::payload::{Payload, PayloadId, Reference};
+use crate::payload::{Payload, PayloadId, Reference, Sources};
 use crate::peer::Peer;
 use crate::wire::{Item, Position, ShardItem};
 
@@ -50,8 +54,12 @@ pub(super) struct Reassembly {
 }
 
 enum Missing {
-    /// `node` is to be asked at `due`. The timeout leaves out any round trip.
-    Ask { node: NodeId, due: Instant, timeout: Duration },
+    /// At `due` a neighbour is to be asked, and is given `timeout`.
+    AskNeighbour { due: Instant, sources: Sources, timeout: Duration },
+    /// At `due` that neighbour has had its time.
+    AskLeader { due: Instant, timeout: Duration },
+    /// At this time the neighbour said that the payload is on its way.
+    Pending { since: Instant, timeout: Duration },
     /// The leader was asked at this time.
     Asked(Instant),
     /// An append has come that its answer would have been ahead of, however slow the link.
@@ -95,11 +103,14 @@ impl Reassembly {
         }
         let leader = context.peers.get(&ReplicaId(append.from).node());
         for missing in self.missing.values_mut() {
-            if let Missing::Asked(at) = missing
-                && leader.is_some_and(|it| it.has_echoed_after(*at))
-            {
-                *missing = Missing::Unanswered;
-            }
+            let has_echoed = |time| leader.is_some_and(|it| it.has_echoed_after(time));
+            *missing = match *missing {
+                Missing::Pending { since, timeout } if has_echoed(since) => {
+                    Missing::AskLeader { due: context.now + timeout, timeout }
+                }
+                Missing::Asked(at) if has_echoed(at) => Missing::Unanswered,
+                _ => continue,
+            };
         }
         if self.appends.len() >= MAX_APPENDS {
             return;
@@ -113,12 +124,7 @@ impl Reassembly {
             self.awaited.insert((id, reference.sources.forwarder), context.now);
             let transfer = Duration::from_secs(reference.len.into()) / SLOW_BYTES_PER_S;
             let timeout = slack.max(2 * self.usual_wait()) + OVERDUE_MARGIN + transfer;
-            // A standby can only ask the leader, and a short stall is over before that could help.
-            let is_standby = reference.sources.standby == context.config.id;
-            let extra =
-                if is_standby { round_trip(id.leader.node(), context) / 4 } else { Duration::ZERO };
-            let (node, due) = (reference.sources.standby, context.now + timeout + extra);
-            self.missing.insert(id, Missing::Ask { node, due, timeout });
+            self.missing.insert(id, Missing::new(id, reference.sources, timeout, context));
         }
         self.appends.push_back((append, references));
     }
@@ -187,7 +193,22 @@ impl Reassembly {
             Some(data) => {
                 send_payload(self.shard, Payload::new(id, data), [from], context.now, context)
             }
-            None => self.requests.entry(id).or_insert((context.now, Vec::new())).1.push(from),
+            None => {
+                self.requests.entry(id).or_insert((context.now, Vec::new())).1.push(from);
+                self.send_pending(from, id, context);
+            }
+        }
+    }
+
+    pub(super) fn send_pending(&self, to: NodeId, id: PayloadId, context: &mut Context) {
+        send(self.shard, to, ShardItem::PayloadPending(id), context);
+    }
+
+    pub(super) fn note_pending(&mut self, id: PayloadId, now: Instant) {
+        if let Some(missing) = self.missing.get_mut(&id)
+            && let Missing::AskLeader { timeout, .. } = *missing
+        {
+            *missing = Missing::Pending { since: now, timeout };
         }
     }
 
@@ -217,7 +238,9 @@ impl Reassembly {
     /// Asks for what is overdue.
     pub(super) fn handle_timeout(&mut self, context: &mut Context) {
         for (id, missing) in &mut self.missing {
-            missing.ask_if_due(self.shard, *id, context);
+            if let Some((node, question)) = missing.poll_question(*id, context) {
+                send(self.shard, node, question, context);
+            }
         }
     }
 
@@ -251,35 +274,52 @@ impl Reassembly {
 }
 
 impl Missing {
-    fn due(&self) -> Option<Instant> {
-        if let Self::Ask { due, .. } = self { Some(*due) } else { None }
+    fn new(id: PayloadId, sources: Sources, wait: Duration, context: &Context) -> Self {
+        let leader = context.peers.get(&id.leader.node());
+        let round_trip = leader.and_then(Peer::round_trip).unwrap_or_default();
+        let timeout = match has_standby(id, sources, context) {
+            // It may have to ask the leader itself.
+            true => wait + round_trip + context.config.timing.heartbeat / 2,
+            // A shorter stall is over long before the leader could help.
+            false => OVERDUE_MARGIN.max(round_trip / 4),
+        };
+        Self::AskNeighbour { due: context.now + wait, sources, timeout }
     }
 
-    fn ask_if_due(&mut self, shard: ShardId, id: PayloadId, context: &mut Context) {
-        let Self::Ask { node: next, due, timeout } = *self else { return };
-        if context.now < due {
-            return;
+    fn due(&self) -> Option<Instant> {
+        match self {
+            Self::AskNeighbour { due, .. } | Self::AskLeader { due, .. } => Some(*due),
+            _ => None,
         }
-        let leader = id.leader.node();
-        let node = if next != context.config.id && context.is_live(next) { next } else { leader };
-        if let Some(outbox) = context.outbox(node, Lane::Log) {
-            outbox.push(&Item::Replica(shard, ShardItem::PayloadRequest(id)));
+    }
+
+    /// Whom to ask now, and what, if anyone.
+    fn poll_question(&mut self, id: PayloadId, context: &Context) -> Option<(NodeId, ShardItem)> {
+        self.due().filter(|due| *due <= context.now)?;
+        if let Self::AskNeighbour { sources, timeout, .. } = *self {
+            let (neighbour, question) = match has_standby(id, sources, context) {
+                true => (sources.standby, ShardItem::PayloadRequest(id)),
+                false => (sources.forwarder, ShardItem::PayloadProbe(id)),
+            };
+            if context.is_live(neighbour) {
+                *self = Self::AskLeader { due: context.now + timeout, timeout };
+                return Some((neighbour, question));
+            }
         }
-        // A standby may have to ask the leader itself.
-        let due = context.now
-            + timeout
-            + round_trip(leader, context)
-            + context.config.timing.heartbeat / 2;
-        *self = if node == leader {
-            Self::Asked(context.now)
-        } else {
-            Self::Ask { node: leader, due, timeout }
-        };
+        *self = Self::Asked(context.now);
+        Some((id.leader.node(), ShardItem::PayloadRequest(id)))
     }
 }
 
-fn round_trip(node: NodeId, context: &Context) -> Duration {
-    context.peers.get(&node).and_then(Peer::round_trip).unwrap_or_default()
+/// Whether the standby is neither this node nor the leader.
+fn has_standby(id: PayloadId, sources: Sources, context: &Context) -> bool {
+    ![context.config.id, id.leader.node()].contains(&sources.standby)
+}
+
+fn send(shard: ShardId, to: NodeId, item: ShardItem, context: &mut Context) {
+    if let Some(outbox) = context.outbox(to, Lane::Log) {
+        outbox.push(&Item::Replica(shard, item));
+    }
 }
 
 fn payload_id(append: &Message, reference: &Reference) -> PayloadId {
