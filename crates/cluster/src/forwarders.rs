@@ -12,6 +12,8 @@ use crate::payload::Sources;
 
 /// Whatever is proposed within this time has one forwarder, and so shares frames.
 const TURN: Duration = Duration::from_millis(2);
+/// A forwarder sends its bytes many times over, so a burst is shared out in turns of this size.
+const TURN_BYTES: usize = 96 << 10;
 /// A node is passed over if it is later than twice its region's median by this much.
 const LATENESS_MARGIN: Duration = Duration::from_millis(5);
 /// Requests that come within this time of each other are put down to one fault.
@@ -25,12 +27,18 @@ pub(crate) struct Region {
     pub(crate) nodes: Vec<NodeId>,
     /// This node, if it is one of them.
     own: Option<NodeId>,
-    /// Who has the turn, and until when.
-    turn: Option<(NodeId, Instant)>,
+    turn: Option<Turn>,
     /// Where the turns begin, so that leaders do not all choose alike.
     first_turn: usize,
     last_incident: Option<Instant>,
     hedged_until: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Turn {
+    node: NodeId,
+    until: Instant,
+    bytes_left: usize,
 }
 
 impl Region {
@@ -53,18 +61,21 @@ impl Region {
     pub(crate) fn choose(
         &mut self,
         recipients: &[(NodeId, Duration)],
+        bytes: usize,
         now: Instant,
     ) -> Option<Sources> {
         let mut prompt = prompt_nodes(recipients);
         prompt.extend(self.own);
         prompt.sort_unstable();
-        let (at, until) = match self.turn {
-            Some((last, until)) if now < until => (prompt.partition_point(|it| *it < last), until),
-            Some((last, _)) => (prompt.partition_point(|it| *it <= last), now + TURN),
-            None => (self.first_turn, now + TURN),
+        let (at, until, left) = match self.turn {
+            Some(Turn { node, until, bytes_left }) if now < until && bytes <= bytes_left => {
+                (prompt.partition_point(|it| *it < node), until, bytes_left)
+            }
+            Some(last) => (prompt.partition_point(|it| *it <= last.node), now + TURN, TURN_BYTES),
+            None => (self.first_turn, now + TURN, TURN_BYTES),
         };
         let forwarder = prompt[at % prompt.len()];
-        self.turn = Some((forwarder, until));
+        self.turn = Some(Turn { node: forwarder, until, bytes_left: left.saturating_sub(bytes) });
         let next = [prompt[(at + 1) % prompt.len()], recipients[0].0, recipients[1].0];
         let standby = self.own.or(next.into_iter().find(|node| *node != forwarder))?;
         (forwarder != standby).then_some(Sources { forwarder, standby })

@@ -66,7 +66,7 @@ impl Dissemination {
             if !pays(recipients.len()) {
                 continue;
             }
-            let Some(sources) = region.choose(&recipients, now) else { continue };
+            let Some(sources) = region.choose(&recipients, data.len(), now) else { continue };
             let recipients = Vec::from_iter(recipients.into_iter().map(|(node, _)| node));
             let hedge = region.is_hedged(now).then_some(sources.standby);
             let mut forward_to = recipients.clone();

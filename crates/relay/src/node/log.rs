@@ -29,8 +29,8 @@ const SEQUENCER: u8 = 1;
 const ARCHIVE: u8 = 2;
 /// It changes nothing, but shows the node that asked for it that it has caught up.
 const MARK: u8 = 3;
-/// A batch is appended early, rather than grow beyond this.
-const BATCH_BYTES: usize = 256 << 10;
+/// A batch is appended early, rather than grow beyond this. One node forwards it to a whole region.
+const BATCH_BYTES: usize = 64 << 10;
 
 impl Node {
     /// For each [number of fragments](Archive::needed_by), the last entry of a shard's log that stored
