@@ -207,8 +207,12 @@ impl Cluster {
         }
         let is_gathered = lane == Lane::Log && self.context.peers.len() >= MANY_PEERS;
         let gap = if is_gathered { DATAGRAM_GAP } else { Duration::ZERO };
-        let peer = self.context.peers.get_mut(&to).ok_or(SendError::Unreachable)?;
-        peer.outbox(lane).offer_datagram(bytes, self.context.now, gap)
+        let peer = self.context.peers.get_mut(&to).filter(|_| lane != Lane::Direct);
+        peer.ok_or(SendError::Unreachable)?.outbox(lane).offer_datagram(
+            bytes,
+            self.context.now,
+            gap,
+        )
     }
 
     /// How much is waiting to be sent to a peer on a lane, for pacing bulk transfers.
@@ -225,6 +229,10 @@ impl Cluster {
     /// [`CROWDED`](crate::CROWDED) up the bulk lanes are paced, and the application should send less.
     pub fn egress_delay(&self) -> Duration {
         self.egress.delay()
+    }
+
+    pub(crate) fn is_egress_paced(&self, now: Instant) -> bool {
+        self.egress.is_paced(now)
     }
 
     /// What this node has sent to its peers since it started.
