@@ -18,8 +18,9 @@ The design sends 1.01 times the log from the mean node, and crosses 2.2 times, o
 
 - **Appends still go straight, and name large payloads by reference.** Raft sees only whole appends, so [its safety is untouched](../../docs/consensus.md#payloads-that-travel-apart).
   The append is also Plumtree's announcement: a follower knows at once what it is waiting for.
-- **A payload goes to one forwarder in each region,** the leader's own included. The turn passes on at every pulse. A node is passed over if the peak EWMA of its heartbeats' round trips stands out from its neighbours'.
+- **A payload goes to one forwarder in each region,** the leader's own included. The turn passes on at every pulse, or after 96 KiB. A node is passed over if the peak EWMA of its heartbeats' round trips stands out from its neighbours'.
 - **An overdue payload is asked of a standby,** which fetches it from the leader once for all. Then it is asked of the leader, and in the end the append is dropped, and Raft sends it again whole.
+- **A standby first probes the forwarder.** If that answers, the payload is only queued behind the leader's link, and is given the time that a heartbeat takes through the same queue.
 - **After two such fetches within 10 s, the standby gets its own copy** for 10 s. A late forwarder then costs a local round trip.
 - **Forwarding must save the leader 8 KiB.** That takes an entry of 680 bytes for a region of thirteen, and of 4 KiB for one of three. Small clusters and sparse traffic go as before.
 - **Beyond twelve nodes, a busy link's datagrams wait up to 10 ms** for another frame. Forwarded posts were over half of all packets at the peak.
@@ -83,6 +84,7 @@ at the peak, and even the busiest node has more. It waits about 5 ms less, as it
 - A hop inside the region, and a forwarder's time to send twelve copies: about 2 ms at the median.
 - A seventh to a fifth more frames, before datagrams are gathered. On loopback, where a frame is dear and a byte is not, relays used 3 to 12% more processor time.
 - When a healthy node stops without warning, the batches that it was about to forward are late by a little over a wide-area round trip, in its region, once.
+- A single entry is never split, so one node sends a large commit to its whole region.
 - A follower that is catching up is still fed straight, so a returning region takes the log it missed thirteen times.
 
 ## Wrong guesses
@@ -91,6 +93,9 @@ at the peak, and even the busiest node has more. It waits about 5 ms less, as it
   A standby now waits a quarter of a round trip longer, as asking could not help sooner, and only its request counts.
 - **That a follower could time every payload.** Its timeout is twice the usual wait. For a node that was cut from its neighbours, each wait was the timeout plus a request, so the timeout doubled without end.
   A test found it. As in Karn's algorithm, only the forwarder's own copy is timed.
+- **That a third of the bytes could not hurt thin links.** In a simulated surge on nine links of 1 MB/s, some node fell out of touch in 7 seeds of 24, against none when sent straight.
+  We blamed requests, which were nearly as many bytes as the payloads themselves. Probing the forwarder cut those by two fifths, and left 8 of 24.
+  The cause was that one node forwarded a whole burst, in batches of 256 KiB, to eight others. With batches of 64 KiB and turns that end by bytes, it was none of 24.
 - **That the median wait would do.** Between healthy VMs, queueing was 5, 16 and 50 ms at p50, p90 and p99. With such jitter the simulated nodes sent 1.11 times the log, and by the 80th percentile 1.02 times.
   The excess was 82 to 83 ms either way, and 71 ms sent straight.
 - **That leaders should feed their own region,** and leave the forwarding to the others. We built only the first half, which left them sending 1.8 times the mean.

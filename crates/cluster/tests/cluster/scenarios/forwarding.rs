@@ -63,8 +63,8 @@ fn small_entries_go_straight_to_every_node() {
 fn a_large_clusters_datagrams_share_frames() {
     let load = Load { regions: [5; 3], message_bytes: 400, messages_per_s: 30_000, ..FORTY };
     let figures = warmed_up(load).run(ms(400), Fault::None);
-    // Each node sends 2,000 a second, and the mean node receives as many.
-    assert!(figures.packets_per_s[0] < 2000.0 && figures.interface_busy[0] < 0.1, "{figures:?}");
+    // Each node sends 2,000 a second, and the mean node receives as many. Alone they would be 4,000.
+    assert!(figures.packets_per_s[0] < 2500.0 && figures.interface_busy[0] < 0.1, "{figures:?}");
 }
 
 /// Node 0 leads, and the others of region 1 are 4, 7 and 10.
