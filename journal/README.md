@@ -113,6 +113,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
 - [Consensus has a thread of its own, and the node sees it through a handle](decisions/consensus-has-its-own-thread.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md)
+- [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
+- [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 - [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
 

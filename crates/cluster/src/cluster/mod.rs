@@ -29,7 +29,11 @@ use crate::replica::{ProposeError, Replica};
 use crate::status::{NodeStatus, Status};
 use crate::storage::{DiskError, Recovered};
 use crate::traffic::{PeerTraffic, TrafficMeter};
-use crate::wire::Item;
+
+/// With this many peers, packets are scarcer than milliseconds. A busy log lane's datagrams then wait
+/// up to the gap for another frame to ride on. See journal/decisions/regions-forward-the-log.md.
+const MANY_PEERS: usize = 12;
+const DATAGRAM_GAP: Duration = Duration::from_millis(10);
 
 /// One node's replicas of every shard, and its links to its peers.
 ///
@@ -143,7 +147,7 @@ impl Cluster {
     /// Leadership can end before its [`Event::NotLeading`] has been polled. This then fails, and
     /// goes on failing until the next [`Event::Leading`] has been polled.
     pub fn propose(&mut self, shard: ShardId, data: Bytes) -> Result<u64, ProposeError> {
-        self.shards[usize::from(shard.0)].propose(data)
+        self.shards[usize::from(shard.0)].propose(data, &mut self.context)
     }
 
     /// Whether this node leads a shard, and its lease has reached `at`. If so, no successor had
@@ -201,8 +205,14 @@ impl Cluster {
             self.context.events.push_back(Event::Received { from: to, bytes });
             return Ok(());
         }
+        let is_gathered = lane == Lane::Log && self.context.peers.len() >= MANY_PEERS;
+        let gap = if is_gathered { DATAGRAM_GAP } else { Duration::ZERO };
         let peer = self.context.peers.get_mut(&to).filter(|_| lane != Lane::Direct);
-        peer.ok_or(SendError::Unreachable)?.outbox(lane).offer(&Item::Datagram(bytes))
+        peer.ok_or(SendError::Unreachable)?.outbox(lane).offer_datagram(
+            bytes,
+            self.context.now,
+            gap,
+        )
     }
 
     /// How much is waiting to be sent to a peer on a lane, for pacing bulk transfers.
