@@ -51,6 +51,7 @@ mod driver;
 mod egress;
 mod event;
 mod expiry;
+mod forwarders;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod ids;
@@ -58,6 +59,7 @@ mod lane;
 mod log;
 mod membership;
 mod node_list;
+mod payload;
 mod peer;
 mod placement;
 mod replica;
@@ -79,7 +81,7 @@ pub use driver::{DirectLinks, DirectSender, Driver, DriverError, Site, Tls, Wake
 pub use egress::CROWDED;
 pub use event::Event;
 pub use ids::{NodeId, ShardId};
-pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError};
+pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 pub use node_list::{Change, ChangeError, Node, NodeState};
 pub use replica::{MAX_ENTRY_BYTES, ProposeError};
 pub use status::{ColdStart, NodeStatus, ShardStatus, Status};
