@@ -11,8 +11,8 @@
 //! | `pounce`, `finale` | A whole minority is emptied at any moment, and after the drain |
 //! | `wipes` | All nodes but one may be emptied, and only wrong answers count |
 //! | `tiny`, `nosqueeze` | Disks that the cluster fills by itself, and that no other program fills |
-//! | `restart_marker` | A process that is killed keeps its replica ids |
-//! | `halves` | With `restart_marker`: the log, the archive or both go back or are emptied, with no reboot |
+//! | `witness` | A process that is killed keeps its replica ids |
+//! | `halves` | With `witness`: the log, the archive or both go back or are emptied, with no reboot |
 //! | `io` | The archive's reads fail |
 //! | `lasting` | A minority has a fault that does not end, and the users' work must finish |
 //! | `days`, `edge`, `terms` | Up to 800 days pass; a record is minutes from expiry; devices expire |
