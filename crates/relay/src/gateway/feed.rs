@@ -23,8 +23,28 @@ use crate::link::{Access, Position, Publication};
 struct Channel {
     /// The first record not yet published.
     head: u64,
-    /// The slots of the sessions whose subscriptions have been located.
-    followers: Vec<u32>,
+    /// The sessions whose subscriptions have been located.
+    followers: Vec<Follower>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Follower {
+    pub(super) slot: u32,
+    /// Where its subscription was last found among the session's. That spares a search of cold memory.
+    pub(super) hint: u32,
+}
+
+impl Follower {
+    fn subscription<'a>(
+        &mut self,
+        session: &'a mut Session,
+        group: GroupId,
+    ) -> &'a mut Subscription {
+        if session.subscriptions.get(self.hint as usize).is_none_or(|it| it.group != group) {
+            self.hint = session.find(group).expect("it is a follower") as u32;
+        }
+        &mut session.subscriptions[self.hint as usize]
+    }
 }
 
 #[derive(Debug)]
@@ -48,7 +68,7 @@ impl Feed {
         Self { channels: HashMap::default(), pages: Pages::new(cache_bytes) }
     }
 
-    pub(super) fn followers(&self, group: GroupId) -> &[u32] {
+    pub(super) fn followers(&self, group: GroupId) -> &[Follower] {
         self.channels.get(&group).map_or(&[], |channel| &channel.followers)
     }
 
@@ -81,7 +101,7 @@ impl Feed {
             }
         }
         let followers = &mut self.channels.get_mut(&group).expect("it is followed").followers;
-        let place = followers.iter().position(|slot| *slot as usize == session.id.slot());
+        let place = followers.iter().position(|it| it.slot as usize == session.id.slot());
         followers.swap_remove(place.expect("a located subscription is a follower"));
         if followers.is_empty() {
             self.channels.remove(&group);
@@ -142,14 +162,15 @@ impl Feed {
             session.behind.push_back(group);
         }
         let channel = self.channels.entry(group).or_insert(Channel { head, followers: Vec::new() });
-        channel.followers.push(session.id.slot() as u32);
+        let hint = session.find(group).expect("it has just been located") as u32;
+        channel.followers.push(Follower { slot: session.id.slot() as u32, hint });
     }
 
-    /// Moves a group's head past a record, and returns the slots to [`offer`] it to.
-    pub(super) fn publish(&mut self, publication: &Publication) -> &[u32] {
-        let Some(channel) = self.channels.get_mut(&publication.group) else { return &[] };
+    /// Moves a group's head past a record, and returns the followers to [`offer`] it to.
+    pub(super) fn publish(&mut self, publication: &Publication) -> &mut [Follower] {
+        let Some(channel) = self.channels.get_mut(&publication.group) else { return &mut [] };
         channel.head = publication.number + 1;
-        &channel.followers
+        &mut channel.followers
     }
 
     /// Queues cached history for a session, and asks for what is not cached.
@@ -220,11 +241,12 @@ impl Feed {
 /// Offers a live record to a session that follows its group.
 pub(super) fn offer(
     session: &mut Session,
+    follower: &mut Follower,
     publication: &Publication,
     stats: &mut Stats,
 ) -> Outcome {
     let takes_live = session.takes_live();
-    let subscription = session.subscription(publication.group).expect("it is a follower");
+    let subscription = follower.subscription(session, publication.group);
     match subscription.progress {
         Progress::Live if takes_live && subscription.next == publication.number => {
             subscription.next += 1;

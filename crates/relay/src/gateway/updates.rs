@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 
 use super::Gateway;
 use super::admission::Letter;
-use super::feed::{Outcome, offer};
+use super::feed::{Follower, Outcome, offer};
 use super::requests::reconnecting;
 use super::service::Service;
 use super::session::{Phase, Progress};
@@ -105,19 +105,20 @@ impl Gateway {
                 }
             }
         }
-        let mut slots = Vec::with_capacity(PREFETCHED_MESSAGES * PREFETCHED_FOLLOWERS);
+        let mut ahead = Vec::<Follower>::with_capacity(PREFETCHED_MESSAGES * PREFETCHED_FOLLOWERS);
         for followed in followed.chunks(PREFETCHED_MESSAGES) {
             for (run, message) in followed {
                 let followers = self.feed.followers(message.group).iter();
-                slots.extend(followers.take(PREFETCHED_FOLLOWERS).map(|it| (*it, message.group)));
+                ahead.extend(followers.take(PREFETCHED_FOLLOWERS));
                 black_box(run.records[message.range()].iter().step_by(64).fold(0, |a, b| a ^ b));
             }
-            for (slot, _) in &slots {
-                let session = self.sessions.at(*slot as usize);
+            for follower in &ahead {
+                let session = self.sessions.at(follower.slot as usize);
                 black_box(session.map(|it| (it.takes_live(), it.id, it.subscriptions.len())));
             }
-            for (slot, group) in slots.drain(..) {
-                black_box(self.sessions.at(slot as usize).map(|it| it.find(group)));
+            for Follower { slot, hint } in ahead.drain(..) {
+                let session = self.sessions.at(slot as usize);
+                black_box(session.and_then(|it| it.subscriptions.get(hint as usize).copied()));
             }
             for (run, message) in followed {
                 self.deliver(now, &Publication::of_message(run, message));
@@ -138,9 +139,9 @@ impl Gateway {
             self.end_seats(publication, seating);
         }
         let mut changed = Vec::new();
-        for slot in self.feed.publish(publication) {
-            let session = self.sessions.at(*slot as usize).expect("followers are open");
-            match offer(session, publication, &mut self.stats) {
+        for follower in self.feed.publish(publication) {
+            let session = self.sessions.at(follower.slot as usize).expect("followers are open");
+            match offer(session, follower, publication, &mut self.stats) {
                 Outcome::Continues => {}
                 outcome => changed.push((session.id, outcome)),
             }
@@ -310,8 +311,8 @@ impl Gateway {
     }
 
     fn presence_query(&mut self, asker: u32, group: GroupId, count: usize) {
-        let ready = self.feed.followers(group).iter().filter_map(|slot| {
-            let session = self.sessions.at(*slot as usize)?;
+        let ready = self.feed.followers(group).iter().filter_map(|follower| {
+            let session = self.sessions.at(follower.slot as usize)?;
             let live = session.subscription(group)?.progress == Progress::Live;
             session.caller().filter(|_| live && !session.held && session.takes_live())
         });
