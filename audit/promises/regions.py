@@ -10,11 +10,11 @@ import random
 import re
 import subprocess
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import kit
-from kit import FIVE, HAWSER, THREE, expect, main, note
+from kit import FIVE, HAWSER, THREE, expect, main, note, wait_until, within
 from port import Port
 from search import leaks
 
@@ -48,12 +48,13 @@ class Stream:
 
 
 class Scene:
-    def __init__(self, make):
+    def __init__(self, make, cluster={}, **settings):
         seed = int(os.environ.get("SEED") or random.randrange(10**9))
         note("seed", seed)
         kit.HAWSER = Path(RELEASED) / "hawser" if RELEASED else HAWSER
         archive = dict(presume_lost_s=4, recent_mib=1, seal_kib=256)
-        self.draw, self.world = random.Random(seed), make(REGIONS, dict(archive=archive, cluster=dict(snapshot_kib=512)))
+        settings.update(archive=archive, cluster=dict(snapshot_kib=512, **cluster))
+        self.draw, self.world = random.Random(seed), make(REGIONS, settings)
         self.nodes = self.world.nodes
         # Each pair of nodes has addresses of its own, so that its link can be cut alone.
         for i, node in enumerate(self.nodes):
@@ -84,6 +85,9 @@ class Scene:
         port = self.port
         with port.working([self.admin, *self.crew], port.routine(self.admin, self.crew)), port.working(self.streams, Stream.send):
             yield
+
+    def total(self, metric):
+        return sum(self.world.metric(node, metric) for node in self.nodes)
 
     def mend(self, fault):
         self.world.start()
@@ -136,6 +140,10 @@ def cut_links(make):
         "six relays lose a third of their links": lambda i, j: draw.random() < 1 / 3,
     }
     with scene.working():
+        time.sleep(10)
+        if not RELEASED:
+            crossings = scene.total("wide_area_sent_bytes_total") * len(REGIONS) / scene.total("log_bytes_total")
+            expect("D143", "the log crosses to two regions, and not to their ten relays", crossings < 6, f"{crossings:.1f} times")
         for fault, is_cut in kinds.items():
             drop([(i, j) for i in draw.sample(everyone, 6) for j in everyone if i != j and is_cut(i, j)])
             time.sleep(FAULT_S)
@@ -175,4 +183,44 @@ def old_disks(make):
     scene.judge()
 
 
-main(cut_links, stuck_threads, old_disks)
+def queued_posts(make):
+    """The log has so little room that messages wait at its leaders."""
+    scene = Scene(make, cluster=dict(uncommitted_kib=16), limits=dict(flight_messages=8, flight_ms=100))
+
+    def strike_a_holder(fault):
+        for node in scene.draw.sample(scene.nodes, len(scene.nodes)):
+            if scene.world.metric(node, "messages_in_flight"):
+                node.strike(fault, scene.draw)
+                return True
+
+    with scene.working():
+        for fault in ["kill", "pause", "wipe"] * 3:
+            wait_until(lambda: strike_a_holder(fault), "messages wait at a leader")
+            time.sleep(scene.draw.uniform(1, 4))
+            scene.mend(f"a leader that holds messages is struck: {fault}")
+    scene.judge()
+
+
+def keepers(make):
+    scene = Scene(make)
+    with scene.working():
+        time.sleep(20)
+    time.sleep(10)
+    kept = scene.total("archive_keeper_bytes")
+    for node in scene.nodes:
+        node.kill()
+    scene.world.start()
+    expect("D145", "keepers' copies outlast a restart", within(10, lambda: scene.total("archive_keeper_bytes") >= kept > 0), kept)
+    stream = scene.streams.pop()
+    is_read = stream.reader.texts(stream.group) == stream.sent
+    expect("D145", "a backlog is read from them", is_read and scene.total("archive_keeper_fetches_total") > 0)
+    files = list(scene.world.federation.glob("nodes/*/data/**/kept/*"))
+    for path in files:
+        with suppress(FileNotFoundError), open(path, "r+b") as file:
+            file.seek(scene.draw.randrange(path.stat().st_size))
+            file.write(b"damage")
+    expect("D145", "every copy is now damaged", files, len(files))
+    scene.judge()
+
+
+main(cut_links, stuck_threads, old_disks, queued_posts, keepers)

@@ -77,6 +77,14 @@ fn among_relays_that_are_all_late_one_that_is_far_later_loses_devices() {
 }
 
 #[test]
+fn among_relays_that_are_all_late_devices_move_one_way_and_then_no_more() {
+    let course = play([9000, 4000, 3000], [1000; 3]);
+    assert!(course.is_sorted_by(|before, after| after[0] <= before[0]));
+    assert!(course[1199][0] > course[1199][1].max(course[1199][2]), "{:?}", course[1199]);
+    assert_eq!(course[80], course[1199]);
+}
+
+#[test]
 fn one_pause_is_not_slowness_and_a_silent_relay_is_sent_nobody() {
     let (now, mut balance) = (Instant::now(), Balance::default());
     balance.hear(now, NodeId(1), Report { devices: 4000, lag_ms: 0, welcomes: true });
