@@ -27,6 +27,8 @@ pub(crate) struct Measures {
     pub(crate) changes: [Histogram; 4],
     pub(crate) catch_up: Histogram,
     pub(crate) returning: Histogram,
+    /// Until a device that was kept back showed the newest message of its group.
+    pub(crate) newest: Histogram,
     pub(crate) lateness: Histogram,
     /// For how long operations were held for devices that had no seat, and that nobody was adding.
     pub(crate) held: Histogram,
@@ -155,6 +157,7 @@ impl Measures {
         self.changes.iter_mut().zip(&other.changes).for_each(|(a, b)| a.merge(b));
         self.catch_up.merge(&other.catch_up);
         self.returning.merge(&other.returning);
+        self.newest.merge(&other.newest);
         self.lateness.merge(&other.lateness);
         self.held.merge(&other.held);
         self.offline_in_catch_up.merge(&other.offline_in_catch_up);
@@ -179,6 +182,7 @@ impl Measures {
         deliveries
             .chain(&mut self.changes)
             .chain(rest)
+            .chain([&mut self.newest])
             .chain(offline)
             .for_each(|waits| waits.coarsen(7));
         self.slices.iter_mut().for_each(|slice| slice.waits.coarsen(3));

@@ -38,6 +38,7 @@ pub(super) fn check(
             }
             spans.inspect(|spans| entitled(scope, seat.device, spans, epoch));
         }
+        super::newest::check(scope, seat, rosters, messages);
         for &(t, entry) in &seat.entries {
             scope.setting.catch_up.owed(seat.device, chain.links[&entry.epoch].first_seen, t);
         }

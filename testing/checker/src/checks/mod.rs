@@ -9,6 +9,7 @@ mod catch_up;
 mod chain;
 mod deliveries;
 mod messages;
+mod newest;
 mod offline;
 mod poison;
 mod requests;

@@ -28,7 +28,7 @@ pub(super) struct Figures {
     /// All groups; each size class; the unnamed groups; each named group.
     pub(super) deliveries: Vec<DeliveryRow>,
     pub(super) changes: [(&'static str, Spread); 4],
-    pub(super) catch_up: [(&'static str, Spread); 2],
+    pub(super) catch_up: [(&'static str, Spread); 3],
     pub(super) lateness_p99_ms: f64,
     pub(super) held: Spread,
     pub(super) offline: [(&'static str, Spread); 2],
@@ -113,6 +113,7 @@ impl Figures {
             catch_up: [
                 ("all", measures.catch_up.spread()),
                 ("returning", measures.returning.spread()),
+                ("newest", measures.newest.spread()),
             ],
             lateness_p99_ms: measures.lateness.spread().p99,
             held: measures.held.spread(),

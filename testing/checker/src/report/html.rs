@@ -156,7 +156,7 @@ fn waits(figures: &Figures) -> String {
         "Excess is the wait less the floor that distance and one replication round trip set.";
     let uploads = figures.uploads_per_rotation();
     let changes = format!("From asking until committed. A rotation took {uploads:.2} uploads.");
-    let catch_up = "From connecting until all that was owed is decrypted.";
+    let catch_up = "From connecting until all that was owed is decrypted, or the opened group shows its newest message.";
     let offline = "Time for which all who could have acted were offline.";
     card("Waits by group", note, &table("", &head, rows))
         + &pair(

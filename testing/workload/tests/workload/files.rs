@@ -10,7 +10,7 @@ use crate::load;
 fn every_shipped_workload_parses() {
     for name in
         "ailments blackout catch-up decay failover flapping harbor-day minority minority-worst \
-        peak smoke storm huge-groups tiny-groups short-connections"
+        morning peak smoke storm huge-groups tiny-groups short-connections"
             .split(' ')
     {
         load(name, &[]).unwrap();
