@@ -23,9 +23,9 @@ pub(super) fn check(
         return;
     }
     let spans = rosters.map(|rosters| rosters.spans(device));
-    let is_owed = |message: &&Message| {
+    let may_read = |message: &&Message| {
         let is_member = |epoch| spans.is_none_or(|all| all.iter().any(|it| it.contains(&epoch)));
-        message.sender != device && message.epoch.is_some_and(is_member)
+        message.epoch.is_some_and(is_member)
     };
     // When each message was shown, and by when the relay had accepted it.
     let mut shown = Vec::new();
@@ -36,13 +36,13 @@ pub(super) fn check(
             continue;
         };
         let message = messages.find(sender, stamp.n).map(|index| &messages.all[index]);
-        let is_right = message.filter(is_owed).is_some_and(|it| it.content == content);
+        let is_right = message.filter(may_read).is_some_and(|it| it.content == content);
         if is_right {
-            shown.extend(message.map(|it| (seen.t, it.first_seen)));
+            shown.extend(message.filter(|_| sender != device).map(|it| (seen.t, it.first_seen)));
         } else if matches!(seen.event, Event::Previewed { .. }) && !scope.setting.is_behind {
             let n = stamp.n;
             let what = format_args!(
-                "{device} previewed message {n} of {sender}, which was not sent so to it"
+                "{device} previewed message {n} of {sender}, which is wrong or not for it"
             );
             scope.flag(Promise::EveryMessage, what);
         }
@@ -50,7 +50,8 @@ pub(super) fn check(
 
     let returned = scope.plan.sessions(device).iter().find(|it| it.arrival == Arrival::Return);
     let Some(from) = returned.map(|it| it.from).filter(|it| scope.measured(*it)) else { return };
-    let accepted = messages.all.iter().filter(is_owed).map(|it| it.first_seen);
+    let owed = messages.all.iter().filter(may_read).filter(|it| it.sender != device);
+    let accepted = owed.map(|it| it.first_seen);
     let Some(newest) = accepted.filter(|it| *it <= from).max() else { return };
     let current = shown.into_iter().filter(|(_, accepted)| *accepted >= newest).map(|(t, _)| t);
     let until = current.min().unwrap_or(Time::NEVER).max(from);
