@@ -111,7 +111,10 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A message waits once, for a pulse that all nodes share](decisions/one-wait-on-a-pulse.md)
 - [Few leaders and idle followers pay for a pulse half as long](decisions/few-leaders-and-a-short-pulse.md)
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
+- [Consensus has a thread of its own, and the node sees it through a handle](decisions/consensus-has-its-own-thread.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md)
+- [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
+- [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 - [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
 
@@ -250,6 +253,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md)
 - [N240: A removal that was asked for just before a sleep undid a later addition](bugs/n240-a-removal-outlived-a-sleep.md)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
+- [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)
 - [N244: Messages outran the first page of commits](bugs/n244-messages-outran-the-first-page-of-commits.md)
 - [N250: A short visit left a group silent](bugs/n250-a-short-visit-left-a-group-silent.md)
 - [N251: A new member was woken for a message that it could not read](bugs/n251-a-new-member-was-woken-in-vain.md)
@@ -355,6 +359,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N39: A restored device made a queued removal a second time](bugs/n39-a-restored-device-repeated-a-removal.md)
 - [N40: A backup from before a forgotten seat was entered called sent messages unsent](bugs/n40-a-backup-called-sent-messages-unsent.md)
 - [N41: A connected device that missed a departure does not learn that its group is forgotten](bugs/n41-a-connected-device-waits-in-a-forgotten-group.md)
+- [N300: A device at the end of a forgotten group's log waits for ever](bugs/n300-a-cursor-at-the-end-of-a-forgotten-group.md)
 - [N42: An expired Welcome is called unreadable if the relay's time lags](bugs/n42-an-expired-welcome-is-called-unreadable.md)
 - [N43: A device that dialled as it expired was told that it had been revoked](bugs/n43-an-expired-device-was-told-it-was-revoked.md)
 - [N45: A device left a relay that had just resumed](bugs/n45-a-device-left-a-relay-that-had-resumed.md)

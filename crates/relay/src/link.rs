@@ -16,6 +16,9 @@ use hawser_sequencer::{LoggedMessage, MessageRun};
 /// The most that a [`Page`] holds, unless its only record is larger.
 pub const PAGE_BYTES: usize = 128 << 10;
 
+/// What devices are told by a node that is not keeping up. As they leave it may, and keep the rest.
+pub(crate) const BEHIND: Stalled = Stalled { dial_every_ms: 4000 };
+
 /// One connection to one of a node's gateways. A running node does not use an id twice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId(pub u64);
@@ -134,6 +137,9 @@ pub enum Update {
     /// The node is out of touch. It takes no more devices, and gives those that it has only new
     /// records and this notice. It may follow itself.
     Stalled(Option<Stalled>),
+    /// The node's thread is stuck. This alone comes from the consensus thread, and stalls a gateway
+    /// that is taking devices.
+    Stuck,
     /// The stall is over.
     Resumed,
     /// Whether the node takes devices. `false` also sheds those that it has.
@@ -161,6 +167,7 @@ impl Update {
             | Self::Stalled(_)
             | Self::Resumed
             | Self::SyncTime(_)
+            | Self::Stuck
             | Self::Serving(_) => None,
         }
     }
