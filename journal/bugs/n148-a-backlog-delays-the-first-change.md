@@ -11,7 +11,7 @@ Open: If you accept a group in which a stranger has posted many megabytes, your 
 **Cause.** The stranger had posted about 160 large messages, and a device must read the log to its end before it can commit. A gateway asks for one page of 128 KiB at a time. In that seed nothing recent is kept in memory and each disk job takes up to 50 ms,
 so the phone read about ten records a second. It was catching up, and its other groups were not held up.
 
-**Why it is not fixed.** Reading ahead would shorten the wait, and was not tried. It could not bound it, since the stranger can post for 30 days, and a device that skipped the backlog would lose messages that it is owed.
-The check was not eased, so the seed still fails.
+**Why it is not fixed.** Relays now [read ahead](../decisions/history-has-its-own-threads.md), which brings the wait after a minute's flood under 10 s. That cannot bound it, since the stranger can post for 30 days, and a device that skipped the backlog would lose messages that it is owed.
+The check was not eased, and that seed has not been run again.
 
-**Test.** `an_addition_just_after_accepting_a_flooded_request_is_made_within_ten_seconds` is expected to fail. It first shows that the addition is in time after a short flood.
+**Test.** `an_addition_just_after_accepting_a_flooded_request_is_made_within_ten_seconds` covers a flood of a minute. `an_addition_after_a_far_longer_flood_is_made_within_ten_seconds` is expected to fail.

@@ -36,42 +36,48 @@ fn a_node_whose_archive_has_hung_serves_history_from_the_other_nodes() {
     }
 }
 
-/// Bug N148. The backlog is read one page at a time, and each page waits for the disks.
+/// Whether an addition is made within ten seconds of accepting a group that was flooded for so long.
+fn is_added_after(flood_ms: u64) -> bool {
+    let usual = shape(3, 2);
+    let archive = hawser_archive::Config { seal_bytes: 32 << 10, recent_bytes: 0, ..usual.archive };
+    let world = &mut started(Shape { archive, job_time: ms(50), ..usual }, 0);
+    let attacker = world.add_attacker(1, 1);
+    run_for(world, 5000);
+    let found = Found {
+        count: 1,
+        total: 1,
+        victims: 1,
+        with_own: false,
+        welcomed: true,
+        low_ids: false,
+        restricted: false,
+        padding: 0,
+    };
+    let post = Post { count: 1, bytes: 75_000, kind: 2, ..Post::default() };
+    let tactics = [Action::Found(found), Action::Post(post)];
+    let tactics = tactics.map(|it| Tactic::new(Trigger::Every(50), Actors::First, it));
+    world.start_attack(attacker, tactics.into(), RATE);
+    run_for(world, flood_ms);
+    world.stop_attacks();
+    run_for(world, 5000);
+
+    let group = world.ledger.groups()[0];
+    let phone = (0..2).find(|it| world.phones[*it].device.group(group).is_some()).unwrap();
+    world.with_device(phone, |it, now_ms| it.device.accept(group, now_ms)).unwrap();
+    request_change(world, phone, group, Intent::Add(ids(world, 1 - phone..2 - phone)));
+    run_for(world, 10_000);
+    world.phones[1 - phone].device.group(group).is_some()
+}
+
+#[test]
+fn an_addition_just_after_accepting_a_flooded_request_is_made_within_ten_seconds() {
+    assert!(is_added_after(1000));
+    assert!(is_added_after(60_000));
+}
+
+/// Bug N148. A device reads all of a backlog before it commits.
 #[test]
 #[should_panic(expected = "the addition is still waiting")]
-fn an_addition_just_after_accepting_a_flooded_request_is_made_within_ten_seconds() {
-    let is_added_after = |flood_ms: u64| {
-        let usual = shape(3, 2);
-        let archive =
-            hawser_archive::Config { seal_bytes: 32 << 10, recent_bytes: 0, ..usual.archive };
-        let world = &mut started(Shape { archive, job_time: ms(50), ..usual }, 0);
-        let attacker = world.add_attacker(1, 1);
-        run_for(world, 5000);
-        let found = Found {
-            count: 1,
-            total: 1,
-            victims: 1,
-            with_own: false,
-            welcomed: true,
-            low_ids: false,
-            restricted: false,
-            padding: 0,
-        };
-        let post = Post { count: 1, bytes: 75_000, kind: 2, ..Post::default() };
-        let tactics = [Action::Found(found), Action::Post(post)];
-        let tactics = tactics.map(|it| Tactic::new(Trigger::Every(50), Actors::First, it));
-        world.start_attack(attacker, tactics.into(), RATE);
-        run_for(world, flood_ms);
-        world.stop_attacks();
-        run_for(world, 5000);
-
-        let group = world.ledger.groups()[0];
-        let phone = (0..2).find(|it| world.phones[*it].device.group(group).is_some()).unwrap();
-        world.with_device(phone, |it, now_ms| it.device.accept(group, now_ms)).unwrap();
-        request_change(world, phone, group, Intent::Add(ids(world, 1 - phone..2 - phone)));
-        run_for(world, 10_000);
-        world.phones[1 - phone].device.group(group).is_some()
-    };
-    assert!(is_added_after(1000));
-    assert!(is_added_after(60_000), "the addition is still waiting");
+fn an_addition_after_a_far_longer_flood_is_made_within_ten_seconds() {
+    assert!(is_added_after(600_000), "the addition is still waiting");
 }
