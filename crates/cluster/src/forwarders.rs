@@ -10,6 +10,8 @@ use crate::ids::NodeId;
 use crate::node_list::NodeList;
 use crate::payload::Sources;
 
+/// Forwarding costs packets, so it must save the leader at least this much.
+const MIN_SAVED_BYTES: usize = 8 << 10;
 /// Whatever is proposed within this time has one forwarder, and so shares frames.
 const TURN: Duration = Duration::from_millis(2);
 /// A forwarder sends its bytes many times over, so a burst is shared out in turns of this size.
@@ -20,6 +22,11 @@ const LATENESS_MARGIN: Duration = Duration::from_millis(5);
 const INCIDENT: Duration = Duration::from_millis(500);
 /// After two faults within this time, standbys get copies of their own for as long again.
 const HEDGE: Duration = Duration::from_secs(10);
+
+/// Whether an entry of this size reaches a region of this many nodes through one of them.
+pub fn forwarding_pays(nodes: usize, entry_bytes: usize) -> bool {
+    nodes.saturating_sub(1).saturating_mul(entry_bytes) >= MIN_SAVED_BYTES
+}
 
 /// One region, as this node feeds it.
 pub(crate) struct Region {

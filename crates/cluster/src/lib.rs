@@ -80,6 +80,7 @@ pub use config::{Config, ConfigError, Timing};
 pub use driver::{DirectLinks, DirectSender, Driver, DriverError, Site, Tls, Waker};
 pub use egress::CROWDED;
 pub use event::Event;
+pub use forwarders::forwarding_pays;
 pub use ids::{NodeId, ShardId};
 pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 pub use node_list::{Change, ChangeError, Node, NodeState};

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use hawser_archive::{DiskSpace, fragments_needed, space_to_fit};
+use hawser_cluster::forwarding_pays;
 use serde::Serialize;
 
 use crate::config;
@@ -116,7 +117,10 @@ impl Demand {
 
         let repair_rate = f64::from(archive.repair_mib_per_s) * MIB;
         let elsewhere = self.regions.iter().map(|own| own * (nodes - own)).sum::<usize>();
-        let copies = elsewhere as f64 / nodes as f64;
+        let copies = |sends| match self.is_forwarded(sends * record) {
+            true => (self.regions.len() - 1) as f64,
+            false => elsewhere as f64 / nodes as f64,
+        };
         Sizes {
             record,
             history,
@@ -127,8 +131,8 @@ impl Demand {
             cores: self.peak_sends
                 * (APPLY_S + self.recipients * DELIVERY_S / (nodes - lost_nodes) as f64),
             egress: [nodes, nodes - lost_nodes].map(|live| self.egress(record, live, nodes)),
-            wide_area: self.peak_sends * record * copies,
-            wide_area_month: self.mean_sends * record * copies * 30.0 * DAY_S,
+            wide_area: self.peak_sends * record * copies(self.peak_sends),
+            wide_area_month: self.mean_sends * record * copies(self.mean_sends) * 30.0 * DAY_S,
             keeper_hour,
             keeper,
             scrub_s: share / (f64::from(archive.scrub_mib_per_s) * MIB),
@@ -142,11 +146,23 @@ impl Demand {
         self.regions.iter().map(|nodes| nodes.div_ceil(per_leader)).sum::<usize>() as f64
     }
 
-    /// A leader sends its shards' logs to every other node, and serves its part of the devices.
+    /// Whether a log of this many bytes a second has entries that enter each region only once.
+    fn is_forwarded(&self, log: f64) -> bool {
+        let largest = self.regions.iter().copied().max().unwrap_or(1);
+        let pulse_s = f64::from(config::Cluster::default().pulse_ms) / 1000.0;
+        let entry = log * pulse_s / (self.regions.len() * largest) as f64;
+        self.regions.iter().all(|nodes| forwarding_pays(*nodes, entry as usize))
+    }
+
+    /// A leader sends its shards' logs, takes its turns to forward, and serves its part of the devices.
     /// What those missed while offline may first cross from another node, so it counts twice.
     fn egress(&self, record: f64, live: usize, nodes: usize) -> f64 {
         let leaders = (self.leaders() * live as f64 / nodes as f64).max(1.0);
-        let log = self.peak_sends * record * (live - 1) as f64 / leaders;
+        let copies = match self.is_forwarded(self.peak_sends * record) {
+            true => 1.0 + self.regions.len() as f64 / leaders,
+            false => (live - 1) as f64 / leaders,
+        };
+        let log = self.peak_sends * record * copies;
         let offline = (1.0 - self.connections / self.devices).max(0.0);
         log + self.peak_sends * self.recipients * record * (1.0 + offline) / live as f64
     }

@@ -15,14 +15,13 @@ use bytes::Bytes;
 use raft::eraftpb::Message;
 
 use crate::context::Context;
+use crate::forwarders::forwarding_pays;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::lane::Lane;
 use crate::payload::{Payload, PayloadId, Reference, Sources};
 use crate::peer::Peer;
 use crate::wire::{Item, ShardItem};
 
-/// Forwarding costs packets, so it must save the leader at least this much.
-const MIN_SAVED_BYTES: usize = 8 << 10;
 /// An append that leaves later than this goes whole, as its receiver may have dropped the payload.
 pub(super) const REFERENCE_LIFETIME: Duration = Duration::from_secs(1);
 /// No payload is queued for a peer behind this much.
@@ -51,7 +50,7 @@ impl Dissemination {
         keeps_up: impl Fn(NodeId) -> bool,
         context: &mut Context,
     ) {
-        let pays = |nodes: usize| nodes.saturating_sub(1) * data.len() >= MIN_SAVED_BYTES;
+        let pays = |nodes| forwarding_pays(nodes, data.len());
         let now = context.now;
         self.expire(now);
         for at in 0..context.regions.len() {

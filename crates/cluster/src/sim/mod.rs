@@ -383,6 +383,8 @@ impl Hardware {
         if self.machine(from).links.contains(&to) && self.machine(to).links.contains(&from) {
             let pipe = self.pipes.iter_mut().find(|pipe| pipe.routes.contains(&(from, to)));
             let leaves = pipe.map_or(self.now, |pipe| pipe.carry(bytes.len(), self.now));
+            let (now, interface) = (self.now, self.machine(from).interface.as_mut());
+            let leaves = interface.map_or(now, |it| it.carry(bytes.len(), now)).max(leaves);
             self.transmit(from, Frame { to, lane: Lane::Direct, bytes }, leaves);
         }
     }
