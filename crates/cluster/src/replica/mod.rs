@@ -225,6 +225,7 @@ impl Replica {
         references: Vec<Reference>,
         context: &mut Context,
     ) {
+        self.reassembly.note_resend(&append);
         let is_next = !self.reassembly.is_waiting() || self.leader.is_none();
         if references.is_empty() && is_next {
             return self.step(append, context);

@@ -86,6 +86,14 @@ impl Reassembly {
         !self.appends.is_empty()
     }
 
+    /// Drops the waiting appends if this one shows that their leader is sending them again.
+    pub(super) fn note_resend(&mut self, append: &Message) {
+        let is_resent = |first: &Message| first.term == append.term && append.index <= first.index;
+        if !append.entries.is_empty() && self.appends.front().is_some_and(|it| is_resent(&it.0)) {
+            self.drop_appends();
+        }
+    }
+
     /// Queues an append. Its forwarder may take `slack` to pass a payload on.
     pub(super) fn push_append(
         &mut self,
@@ -276,7 +284,8 @@ impl Reassembly {
 impl Missing {
     fn new(id: PayloadId, sources: Sources, wait: Duration, context: &Context) -> Self {
         let leader = context.peers.get(&id.leader.node());
-        let round_trip = leader.and_then(Peer::round_trip).unwrap_or_default();
+        // The latest round trip may be as long as a pause of this node's own.
+        let round_trip = leader.and_then(Peer::distance).unwrap_or_default();
         let timeout = match has_standby(id, sources, context) {
             // It may have to ask the leader itself.
             true => wait + round_trip + context.config.timing.heartbeat / 2,

@@ -141,3 +141,16 @@ fn a_payload_that_is_slow_on_a_thin_link_costs_little_more_than_sending_it_to_ea
     let copies = (world.cluster(NodeId(0)).peer_traffic().all.bytes - sent_before) >> 20;
     assert!(copies <= 11 + 3, "the leader sent {copies} copies");
 }
+
+#[test]
+fn a_node_that_wakes_to_appends_without_their_payloads_soon_catches_up() {
+    let mut world = forwarding_world();
+    [4, 7, 10].into_iter().for_each(|from| world.hardware.cut(NodeId(from), NodeId(1)));
+    world.hardware.freeze(NodeId(1), secs(4));
+    world.run(secs(3));
+    world.hardware.heal();
+    world.run(secs(1));
+    let (tip, _) = world.histories[0].tip();
+    world
+        .run_until("it is level", ms(1500), |it| it.processes[&NodeId(1)].replicas[0].index >= tip);
+}
