@@ -47,6 +47,9 @@ Runs with an untrimmed log had the host supply fresh pages for their files, whic
 A backlog was applied at 371,000 records a second before, and at 329,000 to 517,000 after, in single runs at loads from 26 to 144. In the last of them the node's thread was under
 half busy. The consensus thread was the busiest, and was reading back from disk the entries for which the node had had no credit.
 
+Ten seconds of `peak-slice.toml`, once each at a load of about 60, took 51.1 relay CPU-seconds against `a4df72f`'s 59.4. Excess p50 was 34 ms against 66, and p99 255 ms against 278,
+with the phones 83 and 93 ms late to read. Every promise held. That build also had the consensus thread and forwarding.
+
 ## Each change by itself
 
 The first two tables are from the month's benchmark, with a temporary switch that alternated the variants in one process. Each figure is a pass's median round.
@@ -71,7 +74,7 @@ The first two tables are from the month's benchmark, with a temporary switch tha
 | Snapshots in one pass | 2.04 s became 1.86 for 730 MB, once each, which may be noise |
 | Snapshots less often | Computed, not run: the peak's state is 2,194 MB and takes 5.1 s to encode. Once for as much log, that is 0.9 µs a record, and now it is 0.3 |
 | A follower remembers its subscription's place | The search was 43% of `Gateway::handle_update`, with 125 subscriptions a session. Its gain was not timed alone, and a device in three groups gains little |
-| Staggered seals, and no second one | Not timed alone |
+| Staggered seals, and no second one | **No gain was shown:** 5.24 µs became 5.17, and the peak of memory 1,701 MB became 1,716, in one pair of 25 s runs. It stays because it should save a segment in each cycle, which was not counted |
 
 ## What it costs
 

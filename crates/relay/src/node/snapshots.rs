@@ -49,7 +49,7 @@ impl Node {
         let (least, shards) = (self.settings.snapshot_bytes, self.settings.layout.shards());
         match self.shards[usize::from(shard)].snapshots.snapshot_bytes {
             // Shards that began together would otherwise be sealed together ever after, which takes
-            // twice the memory and every storing thread.
+            // every storing thread at once.
             0 => least / usize::from(shards) * usize::from(shards - shard),
             last => least.max(last).max(EXPANSION * last.saturating_sub(CHEAP_BYTES)),
         }
