@@ -23,6 +23,7 @@ mod faults;
 mod files;
 mod harsh;
 mod operator;
+mod overload;
 mod requests;
 mod run;
 mod shape;
@@ -33,6 +34,7 @@ mod violation;
 mod world;
 
 pub use coverage::Coverage;
+pub use overload::{Bottleneck, Report, Trial};
 pub use run::{Outcome, run};
 pub use shape::{Plant, Variant};
 pub use sweep::{Totals, sweep};

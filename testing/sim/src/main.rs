@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
-use hawser_sim::{Totals, Variant, run, sweep};
+use hawser_sim::{Totals, Trial, Variant, run, sweep};
 
 const PROGRESS: Duration = Duration::from_secs(10);
 
@@ -38,6 +38,8 @@ enum Command {
         #[arg(long, default_value = "info")]
         log: tracing::Level,
     },
+    /// Offer a cluster more than it can carry, and print what it still gets done.
+    Overload(Trial),
 }
 
 fn main() -> ExitCode {
@@ -49,6 +51,11 @@ fn main() -> ExitCode {
             soak(from, seeds, variant, threads.unwrap_or(cores))
         }
         Command::Replay { seed, log } => replay(seed, variant, log),
+        Command::Overload(trial) => {
+            let report = trial.run();
+            println!("{report}");
+            report.lost == 0
+        }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -116,6 +116,24 @@ impl Shape {
         if variant.hostile { shape.with_attackers(dice) } else { shape }
     }
 
+    /// One shard, with no limit that is much smaller than production's. Phones 0 and 1 are one person's, and so on.
+    pub(crate) fn plain(nodes: usize, phones: usize) -> Self {
+        let drawn = Self::draw(&mut Dice::new(1), Variant { hostile: true, ..Variant::default() });
+        Self {
+            nodes,
+            phones,
+            layout: Layout { regions: 1, shards_per_region: 1 },
+            hostile: false,
+            lag: ms(1),
+            job_time: ms(2),
+            save_time: ms(5),
+            skew_ms: 0,
+            key_packages: 3,
+            archive: hawser_archive::Config { seal_age: ms(3000), ..Default::default() },
+            ..drawn
+        }
+    }
+
     /// Progress is timed in such a run, so nothing that limits a rate is smaller than in production.
     fn with_attackers(self, dice: &mut Dice) -> Self {
         let seal_bytes = dice.of([32 << 10, 1 << 20, 16 << 20]);

@@ -20,22 +20,8 @@ use crate::world::{End, peer};
 
 const RATE: Rate = Rate { requests_per_s: 400, bytes_per_s: 2 << 20 };
 
-/// One shard, with no limit that is much smaller than production's. Phones 0 and 1 are one person's, and so on.
 fn shape(nodes: usize, phones: usize) -> Shape {
-    let drawn = Shape::draw(&mut Dice::new(1), Variant { hostile: true, ..Variant::default() });
-    Shape {
-        nodes,
-        phones,
-        layout: Layout { regions: 1, shards_per_region: 1 },
-        hostile: false,
-        lag: ms(1),
-        job_time: ms(2),
-        save_time: ms(5),
-        skew_ms: 0,
-        key_packages: 3,
-        archive: hawser_archive::Config { seal_age: ms(3000), ..Default::default() },
-        ..drawn
-    }
+    Shape::plain(nodes, phones)
 }
 
 fn started(shape: Shape, seed: u64) -> World {

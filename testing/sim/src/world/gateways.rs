@@ -1,5 +1,6 @@
 //! The threads that run a server's gateways, and their ends of the phones' links.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use hawser_relay::gateway::{Gateway, Lane, Limits, Settings};
@@ -28,6 +29,26 @@ impl World {
         let gateway = Gateway::new(self.clock(server), settings, self.dice.seed());
         let (sockets, mail, mailed_at, worst_lag, writes, alarm) = Default::default();
         Porter { gateway, sockets, mail, mailed_at, worst_lag, writes, alarm }
+    }
+
+    /// How many requests the running gateways have taken from devices.
+    pub(crate) fn requests_taken(&self) -> u64 {
+        let processes = self.servers.iter().filter_map(|it| it.process.as_ref());
+        processes.flat_map(|it| &it.porters).map(|it| it.gateway.stats().requests).sum()
+    }
+
+    /// How many the running relays have refused as overloaded, for each reason that they have given.
+    pub(crate) fn refusals(&self) -> BTreeMap<&'static str, u64> {
+        let mut totals = BTreeMap::new();
+        for process in self.servers.iter().filter_map(|it| it.process.as_ref()) {
+            let gateways = process.porters.iter().map(|it| it.gateway.stats().refusals);
+            for refusals in gateways.chain([process.node.stats().refusals]) {
+                for (reason, count) in refusals.iter().filter(|(_, count)| *count > 0) {
+                    *totals.entry(reason).or_default() += count;
+                }
+            }
+        }
+        totals
     }
 
     pub(super) fn mail_porters(&mut self, server: usize, update: Update) {

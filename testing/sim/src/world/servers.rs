@@ -33,6 +33,8 @@ pub(crate) struct Server {
     pub(crate) job_time: Duration,
     /// What each request takes of the node's thread.
     pub(crate) request_time: Duration,
+    /// The same for each record that it applies.
+    pub(crate) record_time: Duration,
     /// What a job of the reading or the storing pool waits besides.
     pub(crate) archive_time: Duration,
     /// Counts starts and ends, so that what was meant for one process does not reach the next.
@@ -118,6 +120,7 @@ impl Server {
             clock_ms: dice.between(0, 2 * shape.skew_ms as usize) as i64 - shape.skew_ms as i64,
             job_time: shape.job_time,
             request_time: REQUEST_TIME,
+            record_time: Duration::ZERO,
             archive_time: Duration::ZERO,
             run: 0,
             thaws: Instant::now(),
@@ -341,7 +344,8 @@ impl World {
     /// One round of the node's thread.
     fn turn(&mut self, server: usize) -> Verdict {
         let (now, latest_ms, plant) = (self.clock(server), self.latest_ms(), self.shape.plant);
-        let (true_now, request_time) = (self.now(), self.servers[server].request_time);
+        let (true_now, &Server { request_time, record_time, .. }) =
+            (self.now(), &self.servers[server]);
         let Process { node, porters, backpressure, round, mail, busy_until, .. } =
             self.process(server);
         node.cluster_mut().handle_timeout(now.instant);
@@ -357,8 +361,13 @@ impl World {
             load.worst_lag = load.worst_lag.max(std::mem::take(&mut porter.worst_lag));
         }
         let mut clock = RequestClock { last: None, began: now.instant, request_time };
+        let records = node.stats().records;
         match round.run(node, now, mail.drain(..), load, backpressure, &mut clock) {
-            Ok(()) => *busy_until = true_now + (clock.last.unwrap_or(clock.began) - clock.began),
+            Ok(()) => {
+                let applying = record_time * (node.stats().records - records) as u32;
+                *busy_until =
+                    true_now + applying + (clock.last.unwrap_or(clock.began) - clock.began);
+            }
             Err(NodeError::ClockWentBack(_)) => {
                 self.coverage.hit("recovery: a node whose monotonic clock went back exits");
                 self.stop(server, End::Killed);
