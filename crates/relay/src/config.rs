@@ -311,6 +311,8 @@ impl Config {
             gateways: self.gateways().into(),
             pulse_ms: pulse_ms..=cluster.longest_pulse_ms.max(pulse_ms),
             snapshot_bytes: (cluster.snapshot_kib as usize) << 10,
+            flight_time: Duration::from_millis(self.file.limits.flight_ms.into()),
+            flight_messages: self.file.limits.flight_messages,
             uncommitted_bytes: (cluster.uncommitted_kib as usize) << 10,
             backlog_bytes: ((archive.backlog_mib as usize) << 20)
                 .max((archive.seal_kib as usize) << 11),

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
@@ -129,8 +128,6 @@ pub enum Update {
     Resumed,
     /// Whether the node takes devices. `false` also sheds those that it has.
     Serving(bool),
-    /// How long the slow disk takes to sync that every commit now waits for. Zero if there is none.
-    SyncTime(Duration),
 }
 
 impl Update {
@@ -150,7 +147,6 @@ impl Update {
             | Self::Parting
             | Self::Stalled(_)
             | Self::Resumed
-            | Self::SyncTime(_)
             | Self::Serving(_) => None,
         }
     }

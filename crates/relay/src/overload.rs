@@ -11,7 +11,6 @@ pub(crate) enum Overload {
     DeviceRate,
     UnreadAnswers,
     NodeThread,
-    MessagesInFlight,
     PeerLink,
     UncommittedLog,
     Workers,
@@ -24,11 +23,10 @@ pub(crate) enum Overload {
 }
 
 /// The name in metrics and the words for the device, in the order of [`Overload`].
-const REASONS: [(&str, &str); 12] = [
+const REASONS: [(&str, &str); 11] = [
     ("device_rate", "this device is making too many requests"),
     ("unread_answers", "earlier answers are still unread"),
     ("node_thread", "this relay has a backlog of requests"),
-    ("messages_in_flight", "the cluster is logging messages more slowly than they are sent"),
     ("peer_link", "the link to the group's leader is full"),
     ("uncommitted_log", "the group's leader is waiting for replication"),
     ("workers", "the group's leader has a backlog of commits and trees"),

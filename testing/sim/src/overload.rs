@@ -47,6 +47,8 @@ pub enum Bottleneck {
     Disks,
     /// Two nodes, of which one leads, stop for 400 ms in every two seconds. Nor should that.
     Pauses,
+    /// Each round of each node's thread takes 130 ms, however little it does. Nor should that.
+    Lag,
 }
 
 impl Bottleneck {
@@ -57,7 +59,7 @@ impl Bottleneck {
             Self::Links => 3.0 * 1e6 / 8.0 / 480.0,
             // A leader gates a third of the messages, and forwards a ninth of the others.
             Self::Thread => 1000.0 / (1.0 + 0.5 * (1.0 / 3.0 + 2.0 / 27.0)),
-            Self::Disks | Self::Pauses => 2000.0,
+            Self::Disks | Self::Pauses | Self::Lag => 2000.0,
         }
     }
 
@@ -71,6 +73,7 @@ impl Bottleneck {
                 }
                 Self::Thread => (server.record_time, server.request_time) = (ms(1), ms(1) / 2),
                 Self::Disks => world.log_disk(node.into()).sync_time = ms(400),
+                Self::Lag => server.round_time = ms(130),
                 Self::Pauses => {}
             }
         }

@@ -41,6 +41,8 @@ fn boot(hardware: &mut Hardware, id: u16, count: u16, now: Now) -> Node {
         pulse_ms: 0..=0,
         snapshot_bytes: 1,
         uncommitted_bytes: 1 << 20,
+        flight_time: Duration::from_millis(500),
+        flight_messages: 256,
         backlog_bytes: 1 << 20,
         stamp_key: Default::default(),
         daily_bytes: hawser_relay::DAILY_BYTES,

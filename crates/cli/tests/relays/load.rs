@@ -42,10 +42,8 @@ fn a_leader_that_is_backed_up_says_when_to_retry_and_loses_nothing() {
     let [mut ana, mut ben] = Phone::crew(&fleet, [1, 2]);
     let said = texts("line", 12, 2000);
     ana.post(&said);
-    let refusal =
-        ana.ask(Ping {}, |it| if let Kind::Refusal(it) = it { Some(it.clone()) } else { None });
-    assert_eq!(refusal.reason(), Reason::Overloaded);
-    assert!(refusal.retry_after_ms > 0 && refusal.number > 1, "{refusal:?}");
+    let queued = ana.ask(Ping {}, |it| if let Kind::Queued(it) = it { Some(*it) } else { None });
+    assert!(queued.repeat_after_ms > 0 && queued.sequence > 1, "{queued:?}");
     ana.say(&[""; 0]);
     assert_eq!(ben.hear(12), said);
 }

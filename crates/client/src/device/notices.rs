@@ -130,6 +130,7 @@ impl Device {
             Kind::Receipt(receipt) => self.handle_receipt(&receipt),
             Kind::Slice(slice) => self.handle_slice(&slice),
             Kind::PushSaved(saved) => self.push.handle_saved(saved.id, &mut self.cx),
+            Kind::Queued(queued) => self.tell(queued.group, |it, cx| it.handle_queued(&queued, cx)),
             Kind::Retry(_) => self.retry(),
             Kind::Stalled(stall) => {
                 self.connection.stalled(stall.dial_every_ms, &mut self.cx.rng, self.cx.now_ms);

@@ -9,12 +9,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{DatedPost, MessageBody, Post, Reason, Record, Refusal};
+use hawser_protocol::wire::{DatedPost, MessageBody, Post, Queued, Reason, Record, Refusal};
 use hawser_protocol::{Denial, Purpose, Window, tag_in, tagged_data};
 use serde::{Deserialize, Serialize};
 
 use super::alert::alert;
 use super::content::Content;
+use super::flight::{FLIGHT_PENDING_MESSAGES, Flight};
 use crate::context::Scope;
 use crate::event::{Failure, GroupEvent, MessageId};
 use crate::intent::IntentId;
@@ -23,14 +24,11 @@ use crate::roster::Roster;
 use crate::store::Part;
 use crate::uploads::Clearance;
 
-/// The most pending messages that wait, and the most that are in flight with their bytes.
+/// The most pending messages that wait, and the most bytes of them that are in flight.
 const PENDING_MESSAGES: usize = 65_536;
-/// Enough for the 1,000 requests a second that a relay allows, from another region than the group's.
-const FLIGHT_PENDING_MESSAGES: usize = 256;
 const FLIGHT_BYTES: usize = 512 << 10;
-/// The most in flight just after a relay has said that it is overloaded. That halves with each
-/// try that is refused too, and each record adds one.
-const CAUTIOUS_PENDING_MESSAGES: usize = 16;
+/// The longest for which a leader's queue can put off a repeat.
+const QUEUED_MS: u32 = 10_000;
 /// After this many tries in a halted group, which take about a second, only one pending message is
 /// repeated.
 const HALTED_TRIES: u8 = 4;
@@ -95,8 +93,7 @@ pub(super) struct Outbox {
     pub(super) pending_messages: VecDeque<PendingMessage>,
     /// How many pending messages, from the front, have been posted on this connection.
     posted: usize,
-    /// By how many pending messages the flight is cut short, since a relay was overloaded.
-    restraint: usize,
+    flight: Flight,
     /// Whether no further pending message is encrypted, so that there will be room
     /// [ahead](Self::push_ahead).
     pub(super) is_draining: bool,
@@ -182,7 +179,7 @@ impl Outbox {
         let size =
             |pending: &PendingMessage| pending.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
         let mut bytes: usize = self.pending_messages.iter().take(self.posted).map(size).sum();
-        let most = FLIGHT_PENDING_MESSAGES - self.restraint;
+        let most = self.flight.size();
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(pending) = self.pending_messages.get_mut(self.posted) else { break };
             if pending.id != AHEAD && held_by.is_some_and(|intent| intent <= pending.after) {
@@ -209,7 +206,9 @@ impl Outbox {
             }
             self.posted += 1;
         }
-        if self.posted > 0 {
+        if let Some(until_ms) = self.flight.queued_until_ms() {
+            self.repeat.arm(&mut cx.device.rng, until_ms.max(cx.device.now_ms));
+        } else if self.posted > 0 {
             cx.device.arm(&mut self.repeat);
         }
     }
@@ -217,6 +216,17 @@ impl Outbox {
     /// Posts everything again.
     pub(super) fn rewind(&mut self) {
         self.posted = 0;
+        self.flight.forget_queue();
+    }
+
+    /// The leader has some of the pending messages, and no room for them yet.
+    pub(super) fn queued(&mut self, queued: &Queued, cx: &mut Scope) {
+        let count = queued.sequence.saturating_sub(self.counters.taken);
+        if (1..=self.pending_messages.len() as u64).contains(&count) {
+            let until_ms = cx.device.now_ms + u64::from(queued.repeat_after_ms.min(QUEUED_MS));
+            self.flight.note_queued(queued.sequence, count as usize, until_ms);
+            self.repeat.progress();
+        }
     }
 
     /// Posts everything again if a pending message's epoch is before `oldest`.
@@ -270,7 +280,9 @@ impl Outbox {
         report(id, event, cx);
         self.counters.taken = message.sequence;
         self.posted = self.posted.saturating_sub(1);
-        self.restraint = self.restraint.saturating_sub(1);
+        if self.flight.note_record(message.sequence) {
+            self.rewind();
+        }
         self.repeat.progress();
         if self.pending_messages.is_empty() {
             self.repeat.reset();
@@ -353,19 +365,17 @@ impl Outbox {
             }
             // One message is enough to find out when there is room.
             Reason::Full => {
-                self.restraint = FLIGHT_PENDING_MESSAGES - 1;
+                self.flight.probe();
                 cx.device.put_off(refusal, &mut self.repeat);
             }
             // Refusals of a whole flight, repeated, can use up the credit that the records which end
             // the halt need.
             Reason::Halted if self.repeat.tries() >= HALTED_TRIES => {
-                self.restraint = FLIGHT_PENDING_MESSAGES - 1;
+                self.flight.probe();
                 cx.device.put_off(refusal, &mut self.repeat);
             }
             Reason::Overloaded => {
-                let most = CAUTIOUS_PENDING_MESSAGES
-                    >> self.repeat.tries().min(CAUTIOUS_PENDING_MESSAGES.ilog2() as u8);
-                self.restraint = self.restraint.max(FLIGHT_PENDING_MESSAGES - most);
+                self.flight.note_overload(self.repeat.tries());
                 cx.device.put_off(refusal, &mut self.repeat);
             }
             _ => cx.device.put_off(refusal, &mut self.repeat),
@@ -396,6 +406,7 @@ impl Outbox {
                 (pending.refused, pending.sealed) = (Some(denial.clone()), None);
                 cx.touch(Part::PendingMessage(pending.id));
                 self.posted = 0;
+                self.flight.forget_queue();
             }
         }
     }
@@ -407,7 +418,7 @@ impl Outbox {
             let failure = if is_unsent { unsent } else { sent }.clone();
             report(id, GroupEvent::Failed { id, failure }, cx);
         }
-        self.posted = 0;
+        self.rewind();
         self.repeat.reset();
     }
 
@@ -429,7 +440,7 @@ impl Outbox {
             }
         }
         self.counters.taken = taken;
-        self.posted = 0;
+        self.rewind();
         cx.touch(Part::Header);
     }
 }

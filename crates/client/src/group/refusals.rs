@@ -4,7 +4,7 @@
 //! still be read, and none makes the device forget the secret of something that it has sent.
 
 use hawser_mls::KeyPackage;
-use hawser_protocol::wire::{Certificate, Claimed, Found, Reason, Refusal, Subject};
+use hawser_protocol::wire::{Certificate, Claimed, Found, Queued, Reason, Refusal, Subject};
 use hawser_protocol::{Denial, DeviceId, Ending};
 
 use super::agenda::Agenda;
@@ -30,6 +30,10 @@ impl Group {
         [&self.outbox.repeat, &self.turns.repeat, &self.claims.repeat, &self.feed.repeat]
             .iter()
             .any(|repeat| repeat.is_waiting_for_room())
+    }
+
+    pub(crate) fn handle_queued(&mut self, queued: &Queued, cx: &mut Scope) {
+        self.outbox.queued(queued, cx);
     }
 
     pub(crate) fn handle_claimed(&mut self, claimed: &Claimed, cx: &mut Scope) {

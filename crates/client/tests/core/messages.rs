@@ -377,6 +377,25 @@ fn a_backlog_comes_back_to_an_overloaded_relay_a_little_at_a_time() {
     assert_eq!(world.phones[1].heard(group).len(), 300);
 }
 
+/// The leader holds the first eight, and drops the rest.
+#[test]
+fn queued_messages_are_not_repeated_and_the_rest_follow_as_soon_as_they_are_logged() {
+    let (mut world, group) = World::with_group(2);
+    let queued = hawser_protocol::wire::Queued { group, sequence: 8, repeat_after_ms: 6000 };
+    world.intercept = Box::new(move |it| (it.about().number > 8).then(|| vec![queued.into()]));
+    world.relay.host.stalled = true;
+    (0..20).for_each(|_| _ = world.send(0, group, "more"));
+    world.run(100);
+    world.send(0, group, "late");
+    world.run(5000);
+    assert_eq!(posts(&world, 0).len(), 20);
+    world.run(3000);
+    assert_eq!(posts(&world, 0).len(), 24, "a few are repeated, in case the leader has failed");
+    (world.intercept, world.relay.host.stalled) = (Box::new(|_| None), false);
+    world.run(500);
+    assert_eq!(world.phones[1].heard(group).len(), 21);
+}
+
 #[test]
 fn a_backlog_that_is_refused_again_and_again_comes_down_to_one_message_a_try() {
     let (mut world, group) = World::with_group(2);

@@ -25,9 +25,10 @@ pub struct Limits {
     pub file_kib_per_s: u32,
     /// How many seconds of its allowance a device may use at once.
     pub burst_s: u32,
-    /// Under overload, a gateway lets in as many messages as the cluster can log in this time.
+    /// Under overload, the time that a message may queue for at its leader before its sender is told
+    /// to pause. Two fifths as much is allowed in the log.
     pub flight_ms: u32,
-    /// But it always has room for this many.
+    /// The messages of one device to one group that may queue there.
     pub flight_messages: usize,
     /// Seconds from connecting until the Hello must have been accepted.
     pub handshake_s: u32,

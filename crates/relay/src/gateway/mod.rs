@@ -1,6 +1,5 @@
 //! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
 
-mod admission;
 mod feed;
 mod frame;
 mod lanes;
@@ -28,7 +27,6 @@ use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
-use self::admission::Admission;
 use self::feed::Feed;
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
@@ -48,6 +46,8 @@ const HELLO_BYTES: usize = 256 << 10;
 const LINGER: Duration = Duration::from_secs(2);
 /// One refused for a frame's size is still sending it, and a reset would take the refusal too.
 const UPLOAD_LINGER: Duration = Duration::from_secs(20);
+/// An overload is taken to last this long after a device was last held back.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
 /// Each tick looks at a share of the sessions, and this many ticks at all of them.
 const TICK: Duration = Duration::from_millis(125);
 const TICKS_A_SWEEP: usize = 8;
@@ -114,7 +114,8 @@ pub struct Gateway {
     hello_limiters: HashMap<DeviceId, RequestLimiter>,
     /// The slot that was last advised to move.
     last_referred: usize,
-    admission: Admission,
+    /// When a leader last told one of its devices to hold messages back.
+    held_back_at: Option<Instant>,
     feed: Feed,
     lanes: Lanes,
     commands: VecDeque<(Command, Option<Charge>)>,
@@ -146,7 +147,7 @@ impl Gateway {
             file_limiters: HashMap::default(),
             hello_limiters: HashMap::default(),
             last_referred: 0,
-            admission: Admission::new(now.instant, &settings.limits),
+            held_back_at: None,
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),
             commands: VecDeque::new(),
@@ -319,7 +320,6 @@ impl Gateway {
             self.refuse(now, id, Reason::Overloaded.because("too many records are unread"));
             self.abandon(id);
         }
-        self.admission.review(now.instant);
         self.limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         let share = (self.ticks..self.sessions.slots()).step_by(TICKS_A_SWEEP);
         share.filter_map(|slot| self.inspect(now, slot)).collect()
@@ -327,7 +327,7 @@ impl Gateway {
 
     /// Whether devices have a backlog that the cluster has no room for.
     pub fn is_overloaded(&self, now: Now) -> bool {
-        self.admission.is_enforced(now.instant)
+        self.held_back_at.is_some_and(|at| now.instant < at + OVERLOAD_MEMORY)
     }
 
     /// The gateway's figures.
@@ -335,7 +335,6 @@ impl Gateway {
         Stats {
             sessions: self.sessions.len() as u64,
             backlogged: self.lanes.len(Lane::Backlog) as u64,
-            in_flight: self.admission.in_flight() as u64,
             cached_bytes: self.feed.pages.cached_bytes() as u64,
             ..self.stats
         }

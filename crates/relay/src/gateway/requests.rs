@@ -12,7 +12,6 @@ use hawser_protocol::{About, Denial, VERSION};
 use hawser_sequencer::Now;
 
 use super::Gateway;
-use super::admission::Letter;
 use super::frame::next_request;
 use super::limits::RequestLimiter;
 use super::seats::SeatLimit;
@@ -123,16 +122,6 @@ impl Gateway {
                         limiter.charge(now.instant, bytes.max(least), limits).map_err(over_rate)
                     }
                 };
-                let admitted = admitted.and_then(|()| match kind {
-                    Kind::Post(_) | Kind::DatedPost(_) => {
-                        let About { group, number: sequence, .. } = request.about();
-                        let sender = (payer.person, caller.device);
-                        self.admission
-                            .admit(now.instant, sender, Letter { group, sequence })
-                            .map_err(|wait| (Overload::MessagesInFlight, wait))
-                    }
-                    _ => Ok(()),
-                });
                 match (admitted, kind) {
                     (Ok(()), _) if self.service.withholds(kind) => {
                         let denial = Reason::Unavailable.because("this node is out of touch");

@@ -7,8 +7,6 @@ pub struct Stats {
     pub sessions: u64,
     /// Gauge: sessions waiting for their turn at history.
     pub backlogged: u64,
-    /// Gauge: messages passed on whose records have not come back.
-    pub in_flight: u64,
     /// Gauge: bytes of history kept for sharing.
     pub cached_bytes: u64,
     /// Counter: Hellos accepted.

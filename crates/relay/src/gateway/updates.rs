@@ -11,7 +11,6 @@ use hawser_sequencer::Now;
 use rand::seq::IteratorRandom;
 
 use super::Gateway;
-use super::admission::Letter;
 use super::feed::{Outcome, offer};
 use super::requests::reconnecting;
 use super::service::Service;
@@ -70,7 +69,6 @@ impl Gateway {
             Update::Refer { relay, count, .. } => self.refer(now, relay, count),
             Update::Parting => self.service = Service::Closed,
             Update::Stalled(notice) => self.stall(now, notice),
-            Update::SyncTime(time) => self.admission.set_sync_time(time),
             Update::Resumed => self.resume(now),
             Update::Serving(true) => self.service = Service::Open,
             Update::Serving(false) => self.shed(now),
@@ -87,9 +85,6 @@ impl Gateway {
     /// The same for an [`Update::Publish`], which need not be this gateway's own copy.
     pub fn publish(&mut self, now: Now, publication: &Publication) {
         let group = publication.group;
-        if let Some((sender, sequence)) = publication.sender {
-            self.admission.note_record(sender, Letter { group, sequence });
-        }
         if let Some(seating) = &publication.seating {
             self.end_seats(publication, seating);
         }
@@ -146,11 +141,8 @@ impl Gateway {
     }
 
     fn notify(&mut self, now: Now, caller: Caller, notice: Notice) {
-        if let Some(Kind::Refusal(refusal)) = &notice.kind
-            && refusal.subject() == Subject::Post
-        {
-            let letter = Letter { group: refusal.group, sequence: refusal.number };
-            self.admission.note_refusal(caller.device, letter);
+        if matches!(notice.kind, Some(Kind::Queued(_))) {
+            self.held_back_at = Some(now.instant);
         }
         // The device is checked too, as an answer may have been meant for an earlier run's session.
         let id = caller.session;

@@ -41,6 +41,7 @@ impl Node {
 
     pub(super) fn apply(&mut self, shard: u16, index: u64, entry: Bytes) -> Result<(), NodeError> {
         self.stats.log_bytes += entry.len() as u64;
+        self.shards[usize::from(shard)].traffic.window.note_applied(entry.len());
         match entry.first() {
             Some(&SEQUENCER) => self.apply_batch(shard, index, entry.slice(1..))?,
             Some(&ARCHIVE) => {
@@ -59,9 +60,6 @@ impl Node {
 
     fn apply_batch(&mut self, shard: u16, index: u64, mut batch: Bytes) -> Result<(), NodeError> {
         let state = &mut self.shards[usize::from(shard)];
-        if state.leading {
-            state.traffic.replication_window.note_committed(self.now.instant, batch.len());
-        }
         if let Some(at) = state.appended_at.pop_front().filter(|_| state.leading) {
             self.record_latency(Stage::Quorum, self.now.instant - at);
         }

@@ -1,5 +1,6 @@
 //! One node without its I/O: the cluster, the sequencer and the archive, wired together.
 
+mod admission;
 mod balance;
 mod batch_timer;
 mod clock;
@@ -18,7 +19,6 @@ mod operator;
 mod range_limit;
 mod reads;
 mod referrals;
-mod replication_window;
 mod restores;
 mod retention;
 mod routing;
@@ -38,6 +38,7 @@ use hawser_cluster::{Cluster, Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
 use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, Stream};
 
+use self::admission::CommitTarget;
 use self::balance::Balance;
 pub use self::balance::Load;
 use self::batch_timer::{Batch, BatchTimer};
@@ -124,6 +125,7 @@ pub struct Node {
     now: Now,
     clock: LocalClock,
     batch_timer: BatchTimer,
+    commit_target: CommitTarget,
     gateway_lag: Duration,
     balance: Balance,
     /// The gateway that last made referrals.
@@ -166,6 +168,7 @@ impl Node {
             now: Now { wall_ms: 0, ..now },
             clock: LocalClock::new(now.instant),
             batch_timer: BatchTimer::new(now, settings.pulse_ms.clone()),
+            commit_target: CommitTarget::default(),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
             referrer: 0,
@@ -324,6 +327,7 @@ impl Node {
         if self.next_tick <= self.now.instant {
             self.tick();
         }
+        (0..self.settings.layout.shards()).for_each(|shard| self.admit_queued(shard));
         self.continue_offers();
         self.ask_for_marks();
         if self.next_append().is_some_and(|due| due <= self.now.instant) {
@@ -426,12 +430,7 @@ impl Node {
                     }
                 }
             }
-            Event::SyncTimeChanged(time) => {
-                self.shards
-                    .iter_mut()
-                    .for_each(|it| it.traffic.replication_window.set_sync_time(time));
-                self.updates.push_back(Update::SyncTime(time));
-            }
+            Event::SyncTimeChanged(time) => self.commit_target.set_sync_time(time),
             Event::NodesChanged => self.list_nodes(),
         }
         Ok(())
@@ -447,6 +446,7 @@ impl Node {
         let state = &mut self.shards[usize::from(shard)];
         (state.leading, state.interrupted) = (true, false);
         state.appended_at.clear();
+        state.traffic.window = Default::default();
         self.sequencer.lead(self.now, shard);
         self.sequencer.note_cold_start(shard, self.cluster.last_cold_start(ShardId(shard)));
         self.drain_sequencer();
@@ -506,11 +506,7 @@ impl Node {
         self.next_tick = self.now.instant + TICK;
         self.batch_timer.adapt(self.cluster.commit_delay() + self.gateway_lag);
         for shard in 0..self.settings.layout.shards() {
-            let state = &mut self.shards[usize::from(shard)];
-            state.traffic.forget_old(self.now.instant);
-            if let Some(round_trip) = state.leader.and_then(|it| self.cluster.round_trip_to(it)) {
-                state.traffic.replication_window.observe(self.now.instant, round_trip);
-            }
+            let state = &self.shards[usize::from(shard)];
             let applied = self.cluster.uncommitted_bytes(ShardId(shard)) == 0;
             if state.interrupted && applied && self.may_lead() {
                 self.lead(shard);
@@ -518,6 +514,7 @@ impl Node {
             self.hasten_snapshot(shard);
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
+        self.review_traffic();
         self.forget_idle_transfers();
         self.range_limit.forget_idle(self.now.instant);
         self.links.forget_idle(&self.cluster);

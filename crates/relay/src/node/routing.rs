@@ -12,8 +12,8 @@ use hawser_protocol::wire::{Notice, Reason, Request, Retry, Subject, request::Ki
 use hawser_sequencer::{Origin, Route};
 
 use super::Node;
+use super::admission::{PostQueue, QueueLimits, Verdict, Window};
 use super::datagram::Datagram;
-use super::replication_window::ReplicationWindow;
 use crate::link::{Caller, SessionId, Update};
 use crate::overload::{Overload, is_removal};
 use crate::queue_quota::footprint;
@@ -23,8 +23,12 @@ const HOLD: Duration = Duration::from_secs(1);
 const HELD_BYTES: usize = 4 << 20;
 /// A session that used a shard this recently is told when its leader changes.
 const RECENT: Duration = Duration::from_secs(3);
-/// How long a log may stay over its limit, as one large entry takes it, before this is overload.
-const TIMEOUT: Duration = Duration::from_millis(300);
+/// As multiples of the uncommitted bytes at which messages wait: those at which other requests are
+/// refused, and the weight of the messages that may wait.
+const UNCOMMITTED_LIMITS: usize = 4;
+const QUEUED_LIMITS: usize = 4;
+/// A removal is refused only at this multiple of a limit, so the rest is kept for it.
+const RESERVE: usize = 4;
 /// With this many of the sequencer's jobs unfinished, requests that would add more are refused.
 const JOBS: usize = 2048;
 
@@ -34,13 +38,12 @@ pub(super) struct Traffic {
     held: VecDeque<(Instant, Origin, Request)>,
     held_bytes: usize,
     recent: VecDeque<(Instant, Caller)>,
-    /// Since when the log has had more uncommitted than it should.
-    strained_since: Option<Instant>,
-    pub(super) replication_window: ReplicationWindow,
+    pub(super) window: Window,
+    posts: PostQueue,
 }
 
 impl Traffic {
-    pub(super) fn forget_old(&mut self, now: Instant) {
+    fn forget_old(&mut self, now: Instant) {
         while self.recent.pop_front_if(|(at, _)| *at + RECENT < now).is_some() {}
         while let Some((.., request)) = self.held.pop_front_if(|(at, ..)| *at + HOLD < now) {
             self.held_bytes -= held_bytes(&request);
@@ -69,17 +72,17 @@ impl Node {
         let Route::Leader(shard) = self.settings.layout.route(&request, origin.device) else {
             return self.admit(None, origin, request);
         };
-        let (me, leading) = (self.cluster.id(), self.shards[usize::from(shard)].leading);
-        if let Some(refusal) = self.refusal_for_space(&request, leading) {
-            self.stats.full_refusals += 1;
-            return self.notify(origin, refusal.into());
+        if self.refuse_for_space(shard, origin, &request) {
+            return;
         }
+        let me = self.cluster.id();
         let (state, now) = (&mut self.shards[usize::from(shard)], self.now.instant);
         let ours = origin.node == u32::from(me.0);
         if ours && state.traffic.recent.back() != Some(&(now, caller(origin))) {
             state.traffic.recent.push_back((now, caller(origin)));
         }
         match state.leader {
+            _ if state.leading && is_post(&request) => self.offer_post(shard, origin, request),
             _ if state.leading => self.admit(Some(shard), origin, request),
             Some(leader) if leader != me && ours => self.forward(leader, origin, request),
             // Its own node will hear of the new leader too, and tell the device.
@@ -109,25 +112,106 @@ impl Node {
         }
     }
 
+    /// Lets a message into a log that this node leads, or has it wait its turn.
+    fn offer_post(&mut self, shard: u16, origin: Origin, request: Request) {
+        if self.traffic(shard).posts.is_empty() && self.has_room_for_post(shard) {
+            return self.admit_post(shard, origin, request);
+        }
+        let (now, person) = (self.now.instant, self.payer(origin.device, &request).person);
+        let limits = QueueLimits {
+            bytes: QUEUED_LIMITS * self.settings.uncommitted_bytes,
+            flow_messages: self.settings.flight_messages,
+        };
+        self.traffic(shard).posts.push(now, (person, origin), (request.about(), request), limits);
+        self.tell_queued(shard);
+    }
+
+    /// Lets in the messages that a shard now has room for. It ends each round's admissions.
+    pub(super) fn admit_queued(&mut self, shard: u16) {
+        if !self.shards[usize::from(shard)].leading {
+            if !self.traffic(shard).posts.is_empty() {
+                let senders = std::mem::take(&mut self.traffic(shard).posts).into_senders();
+                senders.into_iter().for_each(|sender| self.notify(sender, Retry {}.into()));
+            }
+            return;
+        }
+        let (now, target) = (self.now.instant, self.target_commit_time());
+        self.traffic(shard).window.finish_samples(now, target);
+        while self.has_room_for_post(shard)
+            && let Some((origin, request)) = self.traffic(shard).posts.pop()
+        {
+            if !self.refuse_for_space(shard, origin, &request) {
+                self.admit_post(shard, origin, request);
+            }
+        }
+        let uncommitted = self.uncommitted(shard);
+        self.traffic(shard).window.start_sample(now, uncommitted);
+    }
+
+    /// Tells the senders that have waited for long, and forgets the requests that are too old.
+    pub(super) fn review_traffic(&mut self) {
+        let (now, timeout, mut queued) = (self.now.instant, self.settings.flight_time, 0);
+        for shard in 0..self.settings.layout.shards() {
+            let traffic = self.traffic(shard);
+            traffic.forget_old(now);
+            traffic.posts.review(now, timeout);
+            queued += traffic.posts.count();
+            self.tell_queued(shard);
+        }
+        self.stats.queued_posts = queued as u64;
+        let peers = self.cluster.members().map(|it| it.id).filter(|it| *it != self.cluster.id());
+        let round_trip = |it| self.cluster.round_trip_to(it).filter(|_| self.cluster.is_live(it));
+        self.commit_target.review(peers.map(|it| (it, round_trip(it))), queued > 0);
+    }
+
+    fn traffic(&mut self, shard: u16) -> &mut Traffic {
+        &mut self.shards[usize::from(shard)].traffic
+    }
+
+    fn target_commit_time(&self) -> Duration {
+        self.commit_target.with(self.batch_interval() + self.settings.flight_time * 2 / 5)
+    }
+
+    fn has_room_for_post(&self, shard: u16) -> bool {
+        let state = &self.shards[usize::from(shard)];
+        state.leading
+            && state.traffic.window.has_room(self.target_commit_time())
+            && self.uncommitted(shard) <= self.settings.uncommitted_bytes
+    }
+
+    /// A repeat, or a message that the gate refuses, takes none of the window.
+    fn admit_post(&mut self, shard: u16, origin: Origin, request: Request) {
+        let before = self.uncommitted(shard);
+        self.admit(Some(shard), origin, request);
+        let bytes = self.uncommitted(shard).saturating_sub(before);
+        self.traffic(shard).window.note_admitted(bytes);
+    }
+
+    fn tell_queued(&mut self, shard: u16) {
+        while let Some((sender, verdict)) = self.traffic(shard).posts.poll_verdict() {
+            match verdict {
+                Verdict::Queued(queued) => self.notify(sender, queued.into()),
+                Verdict::Refused(about) => self.turn_away(sender, about, Overload::UncommittedLog),
+            }
+        }
+    }
+
+    /// Returns whether the request was refused, as the disks have no room for it.
+    fn refuse_for_space(&mut self, shard: u16, origin: Origin, request: &Request) -> bool {
+        let leading = self.shards[usize::from(shard)].leading;
+        let Some(refusal) = self.refusal_for_space(request, leading) else { return false };
+        self.stats.full_refusals += 1;
+        self.notify(origin, refusal.into());
+        true
+    }
+
     /// Gives a request to the sequencer, unless there is too much to do already.
     fn admit(&mut self, shard: Option<u16>, origin: Origin, request: Request) {
-        let slack = if is_removal(&request, origin.device) { 4 } else { 1 };
-        let is_post = matches!(request.kind, Some(Kind::Post(_) | Kind::DatedPost(_)));
-        if shard.is_some_and(|shard| self.is_backed_up(shard, slack)) {
+        let slack = if is_removal(&request, origin.device) { RESERVE } else { 1 };
+        let (is_post, limit) =
+            (is_post(&request), UNCOMMITTED_LIMITS * self.settings.uncommitted_bytes);
+        if !is_post && shard.is_some_and(|shard| self.uncommitted(shard) > slack * limit) {
             return self.turn_away(origin, request.about(), Overload::UncommittedLog);
-        }
-        if let Some(shard) = shard.filter(|_| is_post) {
-            let (uncommitted, round_trip) = (self.uncommitted(shard), self.cluster.round_trip());
-            let replication_window =
-                &mut self.shards[usize::from(shard)].traffic.replication_window;
-            if let Err(timeout) = replication_window.admit(
-                self.now.instant,
-                round_trip,
-                uncommitted,
-                footprint(&request),
-            ) {
-                return self.put_off(origin, request.about(), Overload::UncommittedLog, timeout);
-            }
         }
         if !is_post && self.stats.sequencing_jobs >= (slack * JOBS) as u64 {
             return self.turn_away(origin, request.about(), Overload::Workers);
@@ -153,15 +237,6 @@ impl Node {
         self.cluster.uncommitted_bytes(ShardId(shard)) + state.batch.len() + state.fenced.bytes()
     }
 
-    fn is_backed_up(&mut self, shard: u16, slack: usize) -> bool {
-        let (limit, now) = (self.settings.uncommitted_bytes, self.now.instant);
-        let bytes = self.uncommitted(shard);
-        let since = &mut self.shards[usize::from(shard)].traffic.strained_since;
-        *since = (bytes > limit).then(|| since.unwrap_or(now));
-        let lasting = since.is_some_and(|since| since + TIMEOUT <= now);
-        bytes > slack * limit * if lasting { 1 } else { 8 }
-    }
-
     /// Whether archiving has fallen so far behind that the log, which it trims, must stop growing.
     fn is_unarchived(&self, shard: u16, slack: usize) -> bool {
         let bytes = self.archive.unstored_bytes(hawser_archive::ShardId(shard));
@@ -177,13 +252,9 @@ impl Node {
     }
 
     pub(super) fn turn_away(&mut self, origin: Origin, about: About, why: Overload) {
-        self.put_off(origin, about, why, 1.0);
-    }
-
-    fn put_off(&mut self, origin: Origin, about: About, why: Overload, timeout: f64) {
         self.stats.overloads += 1;
         // Each device has its own wait, so that they do not all come back together.
-        let wait = Duration::from_millis(250 + origin.device.low % 750).mul_f64(timeout);
+        let wait = Duration::from_millis(250 + origin.device.low % 750);
         let refusal = self.stats.refusals.refuse(about, why, wait);
         self.notify(origin, refusal.into());
     }
@@ -217,6 +288,10 @@ impl Node {
         callers.into_iter().for_each(|caller| self.tell(caller, Retry {}.into()));
         held.into_iter().for_each(|(_, origin, request)| self.route(origin, request));
     }
+}
+
+fn is_post(request: &Request) -> bool {
+    matches!(request.kind, Some(Kind::Post(_) | Kind::DatedPost(_)))
 }
 
 fn held_bytes(request: &Request) -> usize {

@@ -1,6 +1,7 @@
 //! What a node is told before it starts.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use hawser_sequencer::{DirectoryKeys, Layout, StampKey};
 
@@ -24,8 +25,13 @@ pub struct Settings {
     pub pulse_ms: RangeInclusive<u32>,
     /// A shard's log is snapshotted after this many bytes, or after its last snapshot's size.
     pub snapshot_bytes: usize,
-    /// A leader refuses requests while more than this stays uncommitted in a shard.
+    /// Messages wait while more than this is uncommitted in a shard. The limits on other requests, and
+    /// on the messages that wait, are multiples of it.
     pub uncommitted_bytes: usize,
+    /// [`Limits::flight_ms`](crate::gateway::Limits::flight_ms).
+    pub flight_time: Duration,
+    /// [`Limits::flight_messages`](crate::gateway::Limits::flight_messages).
+    pub flight_messages: usize,
     /// A leader refuses requests while more than this of a shard waits to be archived.
     pub backlog_bytes: usize,
     /// What one person may add to history in a day.

@@ -7,6 +7,8 @@ use hawser_sequencer::PushOutcome;
 pub struct Stats {
     /// Gauge: the sequencer's jobs that have not come back.
     pub sequencing_jobs: u64,
+    /// Gauge: messages that wait for room in the logs that this node leads.
+    pub queued_posts: u64,
     /// Gauge: the period of the pulse.
     pub pulse_ms: u64,
     /// Gauge: how long the last devices to be sent a record have lately waited here.

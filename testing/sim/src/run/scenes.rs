@@ -12,7 +12,6 @@ use hawser_client::{Event, GroupEvent, Intent, Status};
 use hawser_cluster::{Change, NodeId, NodeState, ShardId};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Need, Policy, Who};
-use hawser_relay::Layout;
 
 use super::*;
 use crate::users::{open_policy, request_change};

@@ -12,10 +12,6 @@ use super::{ServerStep, World};
 impl World {
     pub(super) fn porter(&mut self, server: usize, index: usize) -> Porter {
         let mut limits = Limits { page_cache_mib: self.shape.page_cache_mib, ..Limits::default() };
-        // A relay with no room for a cache has little for messages either, so that it refuses some.
-        if limits.page_cache_mib == 0 {
-            limits.flight_messages = 1;
-        }
         if let Some(subscriptions) = self.shape.subscriptions {
             limits = Limits { subscriptions, ..Limits::default() };
         }

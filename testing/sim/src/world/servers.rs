@@ -7,7 +7,7 @@ use hawser_archive::SimDisk;
 use hawser_cluster::sim::{Backup, Input};
 use hawser_cluster::{Completeness, Config, NodeId};
 use hawser_protocol::GroupId;
-use hawser_relay::gateway::Gateway;
+use hawser_relay::gateway::{Gateway, Limits};
 use hawser_relay::link::{Command, SessionId, Update};
 use hawser_relay::node::{Class, Node, NodeError, Settings};
 use hawser_relay::round::{Backpressure, GatewayLoad, Machine, NodeMail, Round};
@@ -35,6 +35,8 @@ pub(crate) struct Server {
     pub(crate) request_time: Duration,
     /// The same for each record that it applies.
     pub(crate) record_time: Duration,
+    /// What each round takes besides.
+    pub(crate) round_time: Duration,
     /// What a job of the reading or the storing pool waits besides.
     pub(crate) archive_time: Duration,
     /// Counts starts and ends, so that what was meant for one process does not reach the next.
@@ -121,6 +123,7 @@ impl Server {
             job_time: shape.job_time,
             request_time: REQUEST_TIME,
             record_time: Duration::ZERO,
+            round_time: Duration::ZERO,
             archive_time: Duration::ZERO,
             run: 0,
             thaws: Instant::now(),
@@ -192,6 +195,12 @@ impl World {
             gateways: shape.gateways,
             snapshot_bytes: shape.snapshot_bytes,
             uncommitted_bytes: shape.uncommitted_bytes,
+            flight_time: ms(Limits::default().flight_ms.into()),
+            // A relay with no room for a cache has little for messages either, so that it drops some.
+            flight_messages: match shape.page_cache_mib {
+                0 if shape.subscriptions.is_none() => 1,
+                _ => Limits::default().flight_messages,
+            },
             archive: shape.archive.clone(),
         };
         self.log_disk(server).skips_sync = self.shape.plant == Some(Plant::AckBeforeSync);
@@ -203,7 +212,7 @@ impl World {
         let mut node = Node::new(self.clock(server), settings, cluster, self.dice.number());
         node.take_unpublished();
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
-        let round = Round::new(Some(hawser_relay::gateway::Limits::default().connections));
+        let round = Round::new(Some(Limits::default().connections));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let machine = &mut self.servers[server];
         machine.files.restart();
@@ -344,7 +353,7 @@ impl World {
     /// One round of the node's thread.
     fn turn(&mut self, server: usize) -> Verdict {
         let (now, latest_ms, plant) = (self.clock(server), self.latest_ms(), self.shape.plant);
-        let (true_now, &Server { request_time, record_time, .. }) =
+        let (true_now, &Server { request_time, record_time, round_time, .. }) =
             (self.now(), &self.servers[server]);
         let Process { node, porters, backpressure, round, mail, busy_until, .. } =
             self.process(server);
@@ -364,7 +373,7 @@ impl World {
         let records = node.stats().records;
         match round.run(node, now, mail.drain(..), load, backpressure, &mut clock) {
             Ok(()) => {
-                let applying = record_time * (node.stats().records - records) as u32;
+                let applying = round_time + record_time * (node.stats().records - records) as u32;
                 *busy_until =
                     true_now + applying + (clock.last.unwrap_or(clock.began) - clock.began);
             }

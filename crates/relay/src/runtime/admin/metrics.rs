@@ -85,6 +85,7 @@ const NODE: &[Metric<Report>] = &[
     ("stalls_total", "Times that the node fell out of touch, and kept its devices.", |it| it.node.stalls),
     ("unreadable_trees_total", "Times that a group's members were asked for a tree that history had lost.",
         |it| it.node.unreadable_trees),
+    ("messages_in_flight", "Messages that wait at this node for room in the logs that it leads.", |it| it.node.queued_posts),
     ("pushes_in_flight", "Pushes that are waiting to be sent, or for an answer.", |it| it.node.pushes.in_flight),
     ("pushes_accepted_total", "Pushes that a push service took.", |it| it.node.pushes.accepted),
     ("pushes_failed_total", "Tries at pushes that failed in a way that may pass.", |it| it.node.pushes.failed),
@@ -133,7 +134,6 @@ const NODE: &[Metric<Report>] = &[
 #[rustfmt::skip]
 const GATEWAYS: &[Metric<Figures>] = &[
     ("connections", "Devices' connections.", |it| it.gateway.sessions),
-    ("messages_in_flight", "Messages passed on whose records have not come back.", |it| it.gateway.in_flight),
     ("backlogged_connections", "Connections waiting their turn at history.", |it| it.gateway.backlogged),
     ("page_cache_bytes", "History kept for returning devices to share.", |it| it.gateway.cached_bytes),
     ("greetings_total", "Hellos accepted.", |it| it.gateway.greetings),

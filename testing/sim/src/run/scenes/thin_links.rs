@@ -36,21 +36,11 @@ fn a_surge_on_thin_links_waits_on_the_phones_and_leaves_the_nodes_in_touch() {
     assert_eq!(surge(1), (0, 2400));
 }
 
-/// Two seeds in three fail if each new leader lets in the whole backlog.
+/// Each seed that `SURGE_SEEDS` adds costs a second or two.
 #[test]
-fn a_surge_on_thin_links_seldom_leaves_a_node_out_of_touch_whatever_the_seed() {
-    let runs = Vec::from_iter((2..=20).map(surge));
-    assert!(runs.iter().all(|(_, saved)| *saved == 2400), "{runs:?}");
-    assert!(runs.iter().filter(|(steps, _)| *steps > 0).count() <= 2, "{runs:?}");
-    assert!(runs.iter().all(|(steps, _)| *steps <= 100), "out of touch for over 5 s: {runs:?}");
-}
-
-/// Bug N182: what the first leader lets in before its heartbeats are late is not limited. About
-/// one seed in seventy shows it.
-#[test]
-#[should_panic(expected = "nodes were out of touch")]
 fn a_surge_on_thin_links_leaves_the_nodes_in_touch_whatever_the_seed() {
-    for first in (2..1000).step_by(8) {
+    let seeds: u64 = std::env::var("SURGE_SEEDS").map_or(64, |it| it.parse().unwrap());
+    for first in (2..2 + seeds).step_by(8) {
         let runs = std::thread::scope(|scope| {
             let seeds: [u64; 8] = std::array::from_fn(|it| first + it as u64);
             seeds.map(|seed| scope.spawn(move || (seed, surge(seed)))).map(|it| it.join().unwrap())

@@ -1,0 +1,72 @@
+//! How many of a group's pending messages may be in flight.
+//!
+//! This is a congestion window. Each record widens it by one, and a relay's word that it is busy
+//! narrows it. While the leader has some of them [queued](hawser_protocol::wire::Queued), it is shut.
+
+/// Enough for the 1,000 requests a second that a relay allows, from another region than the group's.
+pub(super) const FLIGHT_PENDING_MESSAGES: usize = 256;
+/// The most in flight just after a relay has said that it is busy.
+const CAUTIOUS_PENDING_MESSAGES: usize = 16;
+
+#[derive(Debug)]
+pub(super) struct Flight {
+    size: usize,
+    queued: Option<InQueue>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct InQueue {
+    /// The last message that the leader holds.
+    sequence: u64,
+    /// Before this, nothing is repeated.
+    until_ms: u64,
+}
+
+impl Default for Flight {
+    fn default() -> Self {
+        Self { size: FLIGHT_PENDING_MESSAGES, queued: None }
+    }
+}
+
+impl Flight {
+    pub(super) fn size(&self) -> usize {
+        if self.queued.is_some() { 0 } else { self.size }
+    }
+
+    /// Until when the leader's silence means nothing, if it has messages queued.
+    pub(super) fn queued_until_ms(&self) -> Option<u64> {
+        self.queued.map(|it| it.until_ms)
+    }
+
+    /// The leader holds the messages up to `sequence`, which are so many.
+    pub(super) fn note_queued(&mut self, sequence: u64, count: usize, until_ms: u64) {
+        if self.queued.replace(InQueue { sequence, until_ms }).is_none() {
+            self.size = (self.size.min(count) / 2).clamp(1, CAUTIOUS_PENDING_MESSAGES);
+        }
+    }
+
+    /// Takes a record of this device's. Returns whether it was the last that the leader held, which
+    /// may have dropped those after it.
+    pub(super) fn note_record(&mut self, sequence: u64) -> bool {
+        if self.queued.is_none() {
+            self.size = FLIGHT_PENDING_MESSAGES.min(self.size + 1);
+        }
+        self.queued.take_if(|it| it.sequence <= sequence).is_some()
+    }
+
+    /// A relay is overloaded, and has refused so many earlier tries.
+    pub(super) fn note_overload(&mut self, tries: u8) {
+        let halvings = u32::from(tries).min(CAUTIOUS_PENDING_MESSAGES.ilog2());
+        self.size = self.size.min(CAUTIOUS_PENDING_MESSAGES >> halvings);
+    }
+
+    /// Allows one message, which is enough to find out when a relay takes them again.
+    pub(super) fn probe(&mut self) {
+        self.size = 1;
+    }
+
+    /// What the leader held may be lost, or stale.
+    pub(super) fn forget_queue(&mut self) {
+        self.queued = None;
+    }
+}
