@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use hawser_cluster::{NodeId, SendError, ShardId};
 use hawser_protocol::About;
+use hawser_protocol::push::REFRESH_MS;
 use hawser_protocol::wire::{Notice, Reason, Request, Retry, Subject, request::Kind};
 use hawser_sequencer::{Origin, Route};
 
@@ -29,6 +30,8 @@ const UNCOMMITTED_LIMITS: usize = 4;
 const QUEUED_LIMITS: usize = 4;
 /// A removal is refused only at this multiple of a limit, so the rest is kept for it.
 const RESERVE: usize = 4;
+/// So is one whose push report the old leader may have been holding in its memory.
+const REPORTED: Duration = RECENT.saturating_add(Duration::from_millis(REFRESH_MS));
 /// With this many of the sequencer's jobs unfinished, requests that would add more are refused.
 const JOBS: usize = 2048;
 
@@ -40,11 +43,13 @@ pub(super) struct Traffic {
     recent: VecDeque<(Instant, Caller)>,
     pub(super) window: Window,
     posts: PostQueue,
+    reporters: VecDeque<(Instant, Caller)>,
 }
 
 impl Traffic {
     fn forget_old(&mut self, now: Instant) {
         while self.recent.pop_front_if(|(at, _)| *at + RECENT < now).is_some() {}
+        while self.reporters.pop_front_if(|(at, _)| *at + REPORTED < now).is_some() {}
         while let Some((.., request)) = self.held.pop_front_if(|(at, ..)| *at + HOLD < now) {
             self.held_bytes -= held_bytes(&request);
         }
@@ -78,8 +83,12 @@ impl Node {
         let me = self.cluster.id();
         let (state, now) = (&mut self.shards[usize::from(shard)], self.now.instant);
         let ours = origin.node == u32::from(me.0);
-        if ours && state.traffic.recent.back() != Some(&(now, caller(origin))) {
-            state.traffic.recent.push_back((now, caller(origin)));
+        let callers = match &request.kind {
+            Some(Kind::PushReport(report)) if report.awake => &mut state.traffic.reporters,
+            _ => &mut state.traffic.recent,
+        };
+        if ours && callers.back() != Some(&(now, caller(origin))) {
+            callers.push_back((now, caller(origin)));
         }
         match state.leader {
             _ if state.leading && is_post(&request) => self.offer_post(shard, origin, request),
@@ -280,7 +289,8 @@ impl Node {
     /// There is a new way to a shard's leader, and what was sent the old way may be lost.
     pub(super) fn reroute(&mut self, shard: u16) {
         let traffic = &mut self.shards[usize::from(shard)].traffic;
-        let mut callers: Vec<Caller> = traffic.recent.iter().map(|(_, caller)| *caller).collect();
+        let callers = traffic.recent.iter().chain(&traffic.reporters);
+        let mut callers = Vec::from_iter(callers.map(|(_, caller)| *caller));
         let held = std::mem::take(&mut traffic.held);
         traffic.held_bytes = 0;
         callers.sort_unstable();
