@@ -45,7 +45,7 @@ pub enum Bottleneck {
     Thread,
     /// Each sync takes 400 ms, whatever its size. That should limit nothing.
     Disks,
-    /// Two nodes, of which one leads, stop for 400 ms in every two seconds. Nor should that.
+    /// Two nodes, of which one leads, stop for up to 400 ms twice a second. Nor should that.
     Pauses,
     /// Each round of each node's thread takes 130 ms, however little it does. Nor should that.
     Lag,
@@ -208,13 +208,17 @@ impl Trial {
                 let id = world.with_device(phone, |it, now| it.device.send(group, payload, now));
                 waits.open.extend(id.map(|id| ((phone, id), world.latest_ms())));
             }
-            if time_ms <= busy_ms && time_ms % 2000 == 1000 {
-                if let Some(phone) = REMOVED.clone().nth(time_ms as usize / 2000) {
-                    let id = remove(&mut world, groups[REMOVER], phone);
-                    waits.open.insert((REMOVER, id), world.latest_ms());
-                }
-                if self.bottleneck == Bottleneck::Pauses {
-                    [0, 4].into_iter().for_each(|server| world.freeze(server, ms(400)));
+            if time_ms <= busy_ms
+                && time_ms % 2000 == 1000
+                && let Some(phone) = REMOVED.clone().nth(time_ms as usize / 2000)
+            {
+                let id = remove(&mut world, groups[REMOVER], phone);
+                waits.open.insert((REMOVER, id), world.latest_ms());
+            }
+            if self.bottleneck == Bottleneck::Pauses && time_ms % 500 == 0 {
+                for server in [0, 4] {
+                    let pause = world.dice.up_to(ms(400));
+                    world.freeze(server, pause);
                 }
             }
             pass(&mut world, STEP_MS);

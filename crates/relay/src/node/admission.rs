@@ -1,7 +1,7 @@
 //! Admission control for a shard's log, at its leader.
 //!
-//! A [`Window`] limits how many bytes of messages are uncommitted, so that commits take no longer than
-//! a [`CommitTarget`], whether it is links, processors or disks that are short. Nothing else is held
+//! A [`Window`] limits how many bytes of messages are uncommitted, so that commits take little more than
+//! their [`BaseDelay`], whether it is links, processors or disks that are short. Nothing else is held
 //! to it, so a removal meets only short queues.
 //!
 //! Messages that do not fit wait in a [`PostQueue`], in which people take turns. They are not refused.
@@ -10,10 +10,11 @@
 //!
 //! See journal/decisions/one-limiter-for-each-resource.md.
 
-mod commit_target;
+mod base_delay;
+mod lag;
 mod post_queue;
 mod window;
 
-pub(super) use self::commit_target::CommitTarget;
+pub(super) use self::base_delay::BaseDelay;
 pub(super) use self::post_queue::{PostQueue, QueueLimits, Verdict};
 pub(super) use self::window::Window;

@@ -38,7 +38,7 @@ use hawser_cluster::{Cluster, Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
 use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, Stream};
 
-use self::admission::CommitTarget;
+use self::admission::BaseDelay;
 use self::balance::Balance;
 pub use self::balance::Load;
 use self::batch_timer::{Batch, BatchTimer};
@@ -125,7 +125,7 @@ pub struct Node {
     now: Now,
     clock: LocalClock,
     batch_timer: BatchTimer,
-    commit_target: CommitTarget,
+    base_delay: BaseDelay,
     gateway_lag: Duration,
     balance: Balance,
     /// The gateway that last made referrals.
@@ -168,7 +168,7 @@ impl Node {
             now: Now { wall_ms: 0, ..now },
             clock: LocalClock::new(now.instant),
             batch_timer: BatchTimer::new(now, settings.pulse_ms.clone()),
-            commit_target: CommitTarget::default(),
+            base_delay: BaseDelay::default(),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
             referrer: 0,
@@ -430,7 +430,7 @@ impl Node {
                     }
                 }
             }
-            Event::SyncTimeChanged(time) => self.commit_target.set_sync_time(time),
+            Event::SyncTimeChanged(time) => self.base_delay.set_sync_time(time),
             Event::NodesChanged => self.list_nodes(),
         }
         Ok(())

@@ -144,8 +144,9 @@ impl Node {
             }
             return;
         }
-        let (now, target) = (self.now.instant, self.target_commit_time());
-        self.traffic(shard).window.finish_samples(now, target);
+        let (now, base) = (self.now, self.base_delay.get() + self.batch_interval());
+        let queueing = self.settings.flight_time * 2 / 5;
+        self.traffic(shard).window.finish_samples(now, base, queueing);
         while self.has_room_for_post(shard)
             && let Some((origin, request)) = self.traffic(shard).posts.pop()
         {
@@ -154,7 +155,7 @@ impl Node {
             }
         }
         let uncommitted = self.uncommitted(shard);
-        self.traffic(shard).window.start_sample(now, uncommitted);
+        self.traffic(shard).window.start_sample(now.instant, uncommitted);
     }
 
     /// Tells the senders that have waited for long, and forgets the requests that are too old.
@@ -170,21 +171,17 @@ impl Node {
         self.stats.queued_posts = queued as u64;
         let peers = self.cluster.members().map(|it| it.id).filter(|it| *it != self.cluster.id());
         let round_trip = |it| self.cluster.round_trip_to(it).filter(|_| self.cluster.is_live(it));
-        self.commit_target.review(peers.map(|it| (it, round_trip(it))), queued > 0);
+        self.base_delay.review(peers.map(|it| (it, round_trip(it))));
     }
 
     fn traffic(&mut self, shard: u16) -> &mut Traffic {
         &mut self.shards[usize::from(shard)].traffic
     }
 
-    fn target_commit_time(&self) -> Duration {
-        self.commit_target.with(self.batch_interval() + self.settings.flight_time * 2 / 5)
-    }
-
     fn has_room_for_post(&self, shard: u16) -> bool {
         let state = &self.shards[usize::from(shard)];
         state.leading
-            && state.traffic.window.has_room(self.target_commit_time())
+            && state.traffic.window.has_room()
             && self.uncommitted(shard) <= self.settings.uncommitted_bytes
     }
 

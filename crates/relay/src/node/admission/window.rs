@@ -2,21 +2,34 @@
 //!
 //! This is a delay-based congestion window, after FAST TCP. Whenever messages are let in, it notes
 //! how much of the log is uncommitted, and later how long all that took to commit. Their ratio is a
-//! rate that the cluster has shown it can carry, and the window is that rate times the target.
+//! rate that the cluster has shown it can carry, and the window is that rate times the *target*:
+//! the base delay, any [`Lag`], and an allowance for queueing.
 //!
 //! Each commit sets the window afresh, so it recovers from a pause within two round trips.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use hawser_sequencer::Now;
+
+use super::lag::Lag;
+
 /// The window is never less than this rate carries in the target time. A new leader starts there.
 const LEAST_BYTES_PER_S: f64 = 96.0 * 1024.0;
 /// Added to each estimate, so that shards which share a bottleneck come to equal shares of it.
 const INCREASE_BYTES: usize = 4 << 10;
+/// A window that has been full for this long may be keeping a queue standing.
+const LASTING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(in crate::node) struct Window {
     size: usize,
+    /// The same, with its floor and any probe.
+    limit: usize,
+    lag: Lag,
+    /// When a commit was last within the target, and since when each round has left no room.
+    prompt_at: Option<Instant>,
+    full_since: Option<Instant>,
     /// The bytes of the messages that have been let in and are not yet applied.
     in_flight: usize,
     /// Those of them that are in no sample yet.
@@ -37,9 +50,8 @@ struct Sample {
 
 impl Window {
     /// Whether one more message may enter, of any size.
-    pub(in crate::node) fn has_room(&self, target: Duration) -> bool {
-        self.in_flight <= self.size
-            || (self.in_flight as f64) < LEAST_BYTES_PER_S * target.as_secs_f64()
+    pub(in crate::node) fn has_room(&self) -> bool {
+        self.in_flight <= self.limit
     }
 
     /// A message has added this much to the log.
@@ -55,6 +67,7 @@ impl Window {
 
     /// Starts timing the messages that have been let in since the last call.
     pub(in crate::node) fn start_sample(&mut self, now: Instant, uncommitted: usize) {
+        self.full_since = (!self.has_room()).then(|| self.full_since.unwrap_or(now));
         let bytes = std::mem::take(&mut self.unsampled);
         if bytes > 0 {
             let end = self.applied + uncommitted as u64;
@@ -63,15 +76,35 @@ impl Window {
     }
 
     /// Makes room for the messages that have been applied, and learns from how long they took.
-    pub(in crate::node) fn finish_samples(&mut self, now: Instant, target: Duration) {
+    pub(in crate::node) fn finish_samples(&mut self, now: Now, base: Duration, queueing: Duration) {
+        self.lag.set_time(now.wall_ms);
+        let now = now.instant;
         while let Some(sample) = self.samples.pop_front_if(|it| it.end <= self.applied) {
             self.in_flight -= sample.bytes;
             let took = now.saturating_duration_since(sample.at).max(Duration::from_millis(1));
+            self.lag.note(took.saturating_sub(base));
+            let target = base + self.lag(queueing) + queueing;
             let fits = sample.uncommitted as f64 * target.div_duration_f64(took);
             let fits = fits as usize + INCREASE_BYTES;
-            // A prompt commit shows only that at least so much fits.
-            self.size = if took <= target { self.size.max(fits) } else { fits };
+            if took <= target {
+                self.prompt_at = Some(now);
+            }
+            // A prompt commit shows only that at least so much fits, and a few late ones may be jitter.
+            let is_standing = self.prompt_at.is_none_or(|at| at + target < now);
+            self.size = if is_standing { fits } else { self.size.max(fits) };
         }
+        let lag = self.lag(queueing);
+        self.limit = self.size.max((LEAST_BYTES_PER_S * (base + queueing).as_secs_f64()) as usize);
+        let is_full = self.full_since.is_some_and(|since| since + LASTING <= now);
+        if (is_full || !lag.is_zero()) && self.lag.is_probing(lag / 2 + 2 * queueing) {
+            let share = (base + lag / 2).div_duration_f64(base + lag + queueing);
+            self.limit = (self.limit as f64 * share) as usize;
+        }
+    }
+
+    /// A little lag comes out of the allowance for queueing, and needs no probes.
+    fn lag(&self, queueing: Duration) -> Duration {
+        Some(self.lag.get()).filter(|lag| *lag > queueing * 3 / 4).unwrap_or_default()
     }
 }
 
@@ -79,7 +112,7 @@ impl Window {
 mod tests {
     use super::*;
 
-    const TARGET: Duration = Duration::from_millis(280);
+    const QUEUEING: Duration = Duration::from_millis(150);
     const ROUND_TRIP_MS: u64 = 80;
 
     /// A log that is offered so many bytes in each millisecond, and can carry so many. Returns, for
@@ -93,9 +126,13 @@ mod tests {
             unsent -= capacity(time_ms).min(unsent);
             let applied = carried.pop_front_if(|_| time_ms >= ROUND_TRIP_MS).unwrap_or(0);
             window.note_applied(applied);
-            window.finish_samples(now, TARGET);
+            window.finish_samples(
+                Now { instant: now, wall_ms: time_ms },
+                Duration::from_millis(ROUND_TRIP_MS),
+                QUEUEING,
+            );
             (held, uncommitted) = (held + offered, uncommitted - applied);
-            while held >= 100 && window.has_room(TARGET) {
+            while held >= 100 && window.has_room() {
                 window.note_admitted(100);
                 (held, unsent, uncommitted) = (held - 100, unsent + 100, uncommitted + 100);
             }

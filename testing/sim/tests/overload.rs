@@ -1,0 +1,37 @@
+//! More load never means fewer useful writes.
+
+use hawser_sim::{Bottleneck, Report, Trial};
+
+fn run(bottleneck: Bottleneck, load: f64, seconds: u64, flooder: bool) -> Report {
+    let report = Trial { bottleneck, load, seconds, flooder, seed: 1 }.run();
+    assert!(report.lost == 0 && report.refusals.is_empty(), "{report}");
+    assert!(report.out_of_touch.is_zero(), "{report}");
+    assert!(report.light_wait.max(report.removal_wait).as_secs() < 2, "{report}");
+    report
+}
+
+#[test]
+fn at_three_times_what_the_links_carry_they_carry_little_but_new_messages() {
+    let report = run(Bottleneck::Links, 3.0, 5, false);
+    assert!(report.least_goodput() > 0.85 && report.requests_per_message < 1.5, "{report}");
+}
+
+#[test]
+fn at_three_times_what_the_threads_apply_the_backlog_clears_at_their_rate() {
+    let report = run(Bottleneck::Thread, 3.0, 5, false);
+    assert!(report.cleared.as_secs() < 16 && report.requests_per_message < 1.5, "{report}");
+}
+
+#[test]
+fn a_flood_waits_behind_everybody_elses_messages() {
+    let report = run(Bottleneck::Links, 0.6, 5, true);
+    assert!(report.wait.as_secs() < 2, "{report}");
+}
+
+#[test]
+fn commits_that_are_late_whatever_the_load_do_not_shut_the_window() {
+    for bottleneck in [Bottleneck::Disks, Bottleneck::Pauses, Bottleneck::Lag] {
+        let report = run(bottleneck, 0.7, 5, false);
+        assert!(report.cleared.as_secs() < 7, "{bottleneck:?}: {report}");
+    }
+}
