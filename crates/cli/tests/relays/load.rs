@@ -1,6 +1,6 @@
 //! Many connections, and more work than the log will take.
 
-use hawser_protocol::wire::{Follow, Ping, Reason, notice::Kind};
+use hawser_protocol::wire::{Follow, Ping, notice::Kind};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::fleet::Fleet;

@@ -392,7 +392,8 @@ fn queued_messages_are_not_repeated_and_the_rest_follow_as_soon_as_they_are_logg
     assert_eq!(posts(&world, 0).len(), 20);
     world.run(3000);
     assert_eq!(posts(&world, 0).len(), 24, "a few are repeated, in case the leader has failed");
-    (world.intercept, world.relay.host.stalled) = (Box::new(|_| None), false);
+    world.intercept = Box::new(|_| None);
+    world.relay.host.stalled = false;
     world.run(500);
     assert_eq!(world.phones[1].heard(group).len(), 21);
 }
