@@ -446,7 +446,7 @@ impl Node {
         let state = &mut self.shards[usize::from(shard)];
         (state.leading, state.interrupted) = (true, false);
         state.appended_at.clear();
-        state.traffic.window = Default::default();
+        state.traffic.window.restart();
         self.sequencer.lead(self.now, shard);
         self.sequencer.note_cold_start(shard, self.cluster.last_cold_start(ShardId(shard)));
         self.drain_sequencer();

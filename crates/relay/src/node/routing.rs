@@ -12,9 +12,9 @@ use hawser_protocol::push::REFRESH_MS;
 use hawser_protocol::wire::{Notice, Reason, Request, Retry, Subject, request::Kind};
 use hawser_sequencer::{Origin, Route};
 
-use super::Node;
 use super::admission::{PostQueue, QueueLimits, Verdict, Window};
 use super::datagram::Datagram;
+use super::{Node, Shard};
 use crate::link::{Caller, SessionId, Update};
 use crate::overload::{Overload, is_removal};
 use crate::queue_quota::footprint;
@@ -160,9 +160,12 @@ impl Node {
 
     /// Tells the senders that have waited for long, and forgets the requests that are too old.
     pub(super) fn review_traffic(&mut self) {
-        let (now, timeout, mut queued) = (self.now.instant, self.settings.flight_time, 0);
+        // Room is made only as commits end, so a wait of one commit shows no overload.
+        let timeout = self.settings.flight_time.max(self.base_delay.get());
+        let (now, is_serving, mut queued) = (self.now.instant, self.is_serving(), 0);
         for shard in 0..self.settings.layout.shards() {
-            let traffic = self.traffic(shard);
+            let Shard { traffic, leader, leading, .. } = &mut self.shards[usize::from(shard)];
+            traffic.window.watch(now, is_serving && leader.is_some() && !*leading);
             traffic.forget_old(now);
             traffic.posts.review(now, timeout);
             queued += traffic.posts.count();

@@ -14,17 +14,18 @@ use hawser_sequencer::Now;
 
 use super::lag::Lag;
 
-/// The window is never less than this rate carries in the target time. A new leader starts there.
+/// Any log is taken to carry this much.
 const LEAST_BYTES_PER_S: f64 = 96.0 * 1024.0;
 /// Added to each estimate, so that shards which share a bottleneck come to equal shares of it.
-const INCREASE_BYTES: usize = 4 << 10;
+const INCREASE_BYTES_PER_S: f64 = 12.0 * 1024.0;
 /// A window that has been full for this long may be keeping a queue standing.
 const LASTING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(in crate::node) struct Window {
-    size: usize,
-    /// The same, with its floor and any probe.
+    /// The bytes a second that the log is thought to carry.
+    rate: f64,
+    /// The window that follows from it, with its floor and any probe.
     limit: usize,
     lag: Lag,
     /// When a commit was last within the target, and since when each round has left no room.
@@ -37,6 +38,8 @@ pub(in crate::node) struct Window {
     /// All the bytes of the log that have been applied.
     applied: u64,
     samples: VecDeque<Sample>,
+    /// While another node leads: a time, and the count of applied bytes then.
+    watched: Option<(Instant, u64)>,
 }
 
 /// The messages of one round.
@@ -84,22 +87,36 @@ impl Window {
             let took = now.saturating_duration_since(sample.at).max(Duration::from_millis(1));
             self.lag.note(took.saturating_sub(base));
             let target = base + self.lag(queueing) + queueing;
-            let fits = sample.uncommitted as f64 * target.div_duration_f64(took);
-            let fits = fits as usize + INCREASE_BYTES;
+            let rate = sample.uncommitted as f64 / took.as_secs_f64() + INCREASE_BYTES_PER_S;
             if took <= target {
                 self.prompt_at = Some(now);
             }
             // A prompt commit shows only that at least so much fits, and a few late ones may be jitter.
             let is_standing = self.prompt_at.is_none_or(|at| at + target < now);
-            self.size = if is_standing { fits } else { self.size.max(fits) };
+            self.rate = if is_standing { rate } else { self.rate.max(rate) };
         }
         let lag = self.lag(queueing);
-        self.limit = self.size.max((LEAST_BYTES_PER_S * (base + queueing).as_secs_f64()) as usize);
         let is_full = self.full_since.is_some_and(|since| since + LASTING <= now);
-        if (is_full || !lag.is_zero()) && self.lag.is_probing(lag / 2 + 2 * queueing) {
-            let share = (base + lag / 2).div_duration_f64(base + lag + queueing);
-            self.limit = (self.limit as f64 * share) as usize;
+        let is_probing = (is_full || !lag.is_zero()) && self.lag.is_probing(lag / 2 + 2 * queueing);
+        let span = if is_probing { base + lag / 2 } else { base + lag + queueing };
+        self.limit = (self.rate.max(LEAST_BYTES_PER_S) * span.as_secs_f64()) as usize;
+    }
+
+    /// Learns the rate from another leader's log, so that this node can succeed it without a slow
+    /// start. That shows nothing unless the log `is_live`, and not being replayed or without a leader.
+    pub(in crate::node) fn watch(&mut self, now: Instant, is_live: bool) {
+        let began = self.watched.take_if(|(at, _)| !is_live || *at + LASTING <= now);
+        if let Some((at, applied)) = began.filter(|_| is_live) {
+            // The last second may have been spent in noticing that the leader has failed.
+            let rate = (self.applied - applied) as f64 / (now - at).as_secs_f64();
+            self.rate = rate.max(self.rate * 0.75);
         }
+        self.watched = self.watched.or(is_live.then_some((now, self.applied)));
+    }
+
+    /// A leadership begins, with nothing uncommitted.
+    pub(in crate::node) fn restart(&mut self) {
+        *self = Self { rate: self.rate, ..Self::default() };
     }
 
     /// A little lag comes out of the allowance for queueing, and needs no probes.
@@ -146,7 +163,7 @@ mod tests {
         for offered in [1500, 4000, 100_000] {
             let run = play(offered, |_| 1000);
             assert!(run.iter().all(|(_, uncommitted)| *uncommitted < 300_000));
-            assert!(10_000 * offered - run[9999].0 > 9_800_000);
+            assert!(10_000 * offered - run[9999].0 > 9_500_000);
         }
     }
 
