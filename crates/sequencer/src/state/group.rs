@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashMap;
 use hawser_protocol::wire::{
     CommitBody, MessageBody, Policy, Reason, Record, Removal, Sibling, Warrants, record::Body,
 };
@@ -15,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use super::checkpoints::Checkpoints;
 use crate::entry::Transition;
 use crate::history::EpochDigest;
+use crate::message_entry::MessageHeader;
 use crate::reseats::Reseats;
+use crate::table::Table;
 
 /// A device's membership of a group.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -55,8 +56,7 @@ pub(crate) struct Departure {
 pub(crate) struct Group {
     pub(crate) creator: DeviceId,
     pub(crate) next_record: u64,
-    #[serde(serialize_with = "crate::format::sorted")]
-    seats: HashMap<DeviceId, Seat>,
+    seats: Table<DeviceId, Seat>,
     window: Window,
     pub(crate) departure: Departure,
     pub(crate) policy: Policy,
@@ -101,11 +101,12 @@ impl Group {
         record: &Record,
         transition: Option<&Transition>,
     ) -> Result<(), Denial> {
-        if record.number != self.next_record {
-            return Err(Reason::Invalid.because(format!("the next record is {}", self.next_record)));
-        }
+        self.check_number(record.number)?;
         match (&record.body, transition) {
-            (Some(Body::Message(message)), None) => self.take_message(message, record.time_ms)?,
+            (&Some(Body::Message(MessageBody { sender, sequence, epoch, .. })), None) => {
+                let header = MessageHeader { sender, sequence, epoch, time_ms: record.time_ms };
+                return self.apply_message(record.number, header);
+            }
             (Some(Body::Commit(commit)), Some(transition)) => {
                 self.take_commit(record, commit, transition)?;
             }
@@ -118,13 +119,18 @@ impl Group {
         Ok(())
     }
 
-    /// The gate.
-    fn take_message(&mut self, message: &MessageBody, time_ms: u64) -> Result<(), Denial> {
+    /// The gate: takes a message as the record with this number, or refuses it and changes nothing.
+    pub(crate) fn apply_message(
+        &mut self,
+        number: u64,
+        message: MessageHeader,
+    ) -> Result<(), Denial> {
+        self.check_number(number)?;
         let seat = self.seats.get_mut(&message.sender).ok_or_else(stranger)?;
         if !self.departure.devices.is_empty() {
             return Err(Reason::Halted.because("a departure must be committed first"));
         }
-        if message.epoch < seat.earliest || !self.window.admits(message.epoch, time_ms) {
+        if message.epoch < seat.earliest || !self.window.admits(message.epoch, message.time_ms) {
             return Err(wrong_epoch(self.window.epoch()));
         }
         if message.sequence != seat.sequence {
@@ -132,6 +138,14 @@ impl Group {
         }
         seat.sequence += 1;
         seat.earliest = message.epoch;
+        self.next_record += 1;
+        Ok(())
+    }
+
+    fn check_number(&self, number: u64) -> Result<(), Denial> {
+        if number != self.next_record {
+            return Err(Reason::Invalid.because(format!("the next record is {}", self.next_record)));
+        }
         Ok(())
     }
 
@@ -219,7 +233,7 @@ impl Group {
         let Warrants { removals, revocations } = &mut departure.warrants;
         removals.retain(|removal| self.targets(removal).next().is_some());
         revocations.retain(|it| self.seat(it.device).is_ok());
-        departure.devices.retain(|device| self.seats.contains_key(device));
+        departure.devices.retain(|device| self.seats.get(device).is_some());
         if !departure.devices.is_empty() {
             self.departure = departure;
         }
@@ -254,8 +268,14 @@ impl Group {
         self.find_seat(device).ok_or_else(stranger)
     }
 
+    #[inline]
     pub(crate) fn find_seat(&self, device: DeviceId) -> Option<Seat> {
         self.seats.get(&device).copied()
+    }
+
+    #[inline]
+    pub(super) fn prefetch_seat(&self, device: DeviceId) {
+        self.seats.prefetch(&device, |seat| *seat);
     }
 
     /// Whether every member is departing, so that nobody is left to commit that.
@@ -321,7 +341,7 @@ impl Group {
 
     /// Gives up the tree and the seats of a group that is over.
     pub(crate) fn disband(&mut self) -> Vec<(DeviceId, Seat)> {
-        let mut seats = Vec::from_iter(std::mem::take(&mut self.seats));
+        let mut seats = Vec::from_iter(std::mem::take(&mut self.seats).into_entries());
         seats.sort_unstable_by_key(|(device, _)| *device);
         self.account_epochs.clear();
         (self.departure, self.policy, self.checkpoints, self.reseats) = Default::default();
