@@ -354,6 +354,7 @@ impl Node {
             .into_iter()
             .chain(wanted)
             .chain(self.offers.deadline())
+            .chain(self.next_admission())
             .fold(self.next_tick, Ord::min)
     }
 

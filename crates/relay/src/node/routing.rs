@@ -28,6 +28,8 @@ const RECENT: Duration = Duration::from_secs(3);
 /// refused, and the weight of the messages that may wait.
 const UNCOMMITTED_LIMITS: usize = 4;
 const QUEUED_LIMITS: usize = 4;
+/// How often messages that wait are let in, at least.
+const PACE: Duration = Duration::from_millis(20);
 /// A removal is refused only at this multiple of a limit, so the rest is kept for it.
 const RESERVE: usize = 4;
 /// So is one whose push report the old leader may have been holding in its memory.
@@ -175,6 +177,11 @@ impl Node {
         let peers = self.cluster.members().map(|it| it.id).filter(|it| *it != self.cluster.id());
         let round_trip = |it| self.cluster.round_trip_to(it).filter(|_| self.cluster.is_live(it));
         self.base_delay.review(peers.map(|it| (it, round_trip(it))));
+    }
+
+    /// When to look for room again, if any message is waiting for it.
+    pub(super) fn next_admission(&self) -> Option<Instant> {
+        self.shards.iter().any(|it| !it.traffic.posts.is_empty()).then(|| self.now.instant + PACE)
     }
 
     fn traffic(&mut self, shard: u16) -> &mut Traffic {

@@ -5,7 +5,9 @@
 //! rate that the cluster has shown it can carry, and the window is that rate times the *target*:
 //! the base delay, any [`Lag`], and an allowance for queueing.
 //!
-//! Each commit sets the window afresh, so it recovers from a pause within two round trips.
+//! Each commit sets the window afresh, so it recovers from a pause within two round trips. While it
+//! stays full, messages are also paced. Otherwise a whole window would enter as one batch, and the
+//! bottleneck would be idle while that was acknowledged.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -18,6 +20,8 @@ use super::lag::Lag;
 const LEAST_BYTES_PER_S: f64 = 96.0 * 1024.0;
 /// Added to each estimate, so that shards which share a bottleneck come to equal shares of it.
 const INCREASE_BYTES_PER_S: f64 = 12.0 * 1024.0;
+/// Paced messages enter this much faster than the log is thought to carry them.
+const PACING_GAIN: f64 = 1.5;
 /// A window that has been full for this long may be keeping a queue standing.
 const LASTING: Duration = Duration::from_secs(1);
 
@@ -27,6 +31,8 @@ pub(in crate::node) struct Window {
     rate: f64,
     /// The window that follows from it, with its floor and any probe.
     limit: usize,
+    /// While messages are paced: the bytes that may still enter, as of a time.
+    pacer: Option<(f64, Instant)>,
     lag: Lag,
     /// When a commit was last within the target, and since when each round has left no room.
     prompt_at: Option<Instant>,
@@ -54,13 +60,14 @@ struct Sample {
 impl Window {
     /// Whether one more message may enter, of any size.
     pub(in crate::node) fn has_room(&self) -> bool {
-        self.in_flight <= self.limit
+        self.in_flight <= self.limit && self.pacer.is_none_or(|(credit, _)| credit > 0.0)
     }
 
     /// A message has added this much to the log.
     pub(in crate::node) fn note_admitted(&mut self, bytes: usize) {
         self.in_flight += bytes;
         self.unsampled += bytes;
+        self.pacer = self.pacer.map(|(credit, at)| (credit - bytes as f64, at));
     }
 
     /// An entry of any kind has been applied.
@@ -99,7 +106,12 @@ impl Window {
         let is_full = self.full_since.is_some_and(|since| since + LASTING <= now);
         let is_probing = (is_full || !lag.is_zero()) && self.lag.is_probing(lag / 2 + 2 * queueing);
         let span = if is_probing { base + lag / 2 } else { base + lag + queueing };
-        self.limit = (self.rate.max(LEAST_BYTES_PER_S) * span.as_secs_f64()) as usize;
+        let rate = self.rate.max(LEAST_BYTES_PER_S);
+        let limit = rate * span.as_secs_f64();
+        let (credit, at) = self.pacer.unwrap_or((0.0, now));
+        let earned = PACING_GAIN * rate * now.saturating_duration_since(at).as_secs_f64();
+        self.pacer = is_full.then_some((credit.min(0.0) + earned, now));
+        self.limit = limit as usize;
     }
 
     /// Learns the rate from another leader's log, so that this node can succeed it without a slow
