@@ -5,8 +5,10 @@
 
 /// Enough for the 1,000 requests a second that a relay allows, from another region than the group's.
 pub(super) const FLIGHT_PENDING_MESSAGES: usize = 256;
-/// The most in flight just after a relay has said that it is busy.
+/// The most in flight just after a relay has said that it is overloaded.
 const CAUTIOUS_PENDING_MESSAGES: usize = 16;
+/// The same after a wait in its queue. Fewer would cost the relay a read and a write for each.
+const QUEUED_PENDING_MESSAGES: usize = 8;
 
 #[derive(Debug)]
 pub(super) struct Flight {
@@ -41,7 +43,7 @@ impl Flight {
     /// The leader holds the messages up to `sequence`, which are so many.
     pub(super) fn note_queued(&mut self, sequence: u64, count: usize, until_ms: u64) {
         if self.queued.replace(InQueue { sequence, until_ms }).is_none() {
-            self.size = (self.size.min(count) / 2).clamp(1, CAUTIOUS_PENDING_MESSAGES);
+            self.size = QUEUED_PENDING_MESSAGES.min(2 * count);
         }
     }
 

@@ -391,7 +391,7 @@ fn queued_messages_are_not_repeated_and_the_rest_follow_as_soon_as_they_are_logg
     world.run(5000);
     assert_eq!(posts(&world, 0).len(), 20);
     world.run(3000);
-    assert_eq!(posts(&world, 0).len(), 24, "a few are repeated, in case the leader has failed");
+    assert_eq!(posts(&world, 0).len(), 28, "a few are repeated, in case the leader has failed");
     world.intercept = Box::new(|_| None);
     world.relay.host.stalled = false;
     world.run(500);

@@ -14,8 +14,9 @@ use crate::node::{Deferred, Node};
 use crate::overload::{Overload, is_removal};
 use crate::queue_quota::{Charge, NODE_BYTES, QueueQuota, footprint};
 
-/// While people wait longer than this for a first turn, new requests are refused.
-const TIMEOUT: Duration = Duration::from_millis(300);
+/// While people wait longer than this for a first turn, new requests are refused. Their senders would
+/// otherwise repeat them, and a refusal of any shorter wait would only lengthen it.
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 enum Work {
     Command(Command),

@@ -16,6 +16,8 @@ use crate::queue_quota::footprint;
 
 /// What a message weighs besides its contents.
 const POST_BYTES: usize = 256;
+/// A turn takes up to this much of one flow, as a run of messages shares each write to its readers.
+const TURN_BYTES: usize = 6 << 10;
 /// A sender is told to wait twice as long as it has already, within these bounds. It repeats its
 /// messages then, in case the leader has failed.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(8)];
@@ -60,7 +62,7 @@ struct Flow {
 
 struct Person {
     place: Place,
-    /// The size of message that `place` pays for.
+    /// What is left of the bytes that `place` pays for.
     paid: usize,
     bytes: usize,
     /// The next to be served first. It is never empty.
@@ -94,6 +96,15 @@ impl Turns {
 }
 
 impl Flow {
+    /// The weight of the messages that its next turn would take.
+    fn turn_bytes(&self) -> usize {
+        let totals = self.posts.iter().scan(0, |total, post| {
+            *total += post.bytes;
+            Some(*total)
+        });
+        totals.take_while(|total| *total <= TURN_BYTES).last().unwrap_or(self.posts[0].bytes)
+    }
+
     fn tell(&mut self, group: GroupId, now: Instant) -> (Origin, Verdict) {
         self.posts.iter_mut().for_each(|post| post.untold_since = None);
         let sequence = self.posts.back().map_or(0, |post| post.sequence);
@@ -160,8 +171,8 @@ impl PostQueue {
     /// The message whose turn it is.
     pub(in crate::node) fn pop(&mut self) -> Option<(Origin, Request)> {
         loop {
-            let ((time, _), owner) = self.turns.order.pop_first()?;
-            self.turns.clock = time;
+            let (place, owner) = self.turns.order.pop_first()?;
+            self.turns.clock = place.0;
             let person = self.people.get_mut(&owner).expect("only those who wait have a turn");
             let id = person.flows[0];
             let flow = self.flows.get_mut(&id).expect("a person's flows exist");
@@ -172,14 +183,19 @@ impl PostQueue {
                 continue;
             }
             let (origin, post) = (flow.origin, flow.posts.pop_front().expect("no flow is empty"));
-            person.flows.rotate_left(1);
-            if flow.posts.is_empty() {
-                self.flows.remove(&id);
-                person.flows.pop_back();
-            }
-            if let Some(next) = person.flows.front() {
-                person.paid = self.flows[next].posts[0].bytes;
-                person.place = self.turns.book(owner, person.paid);
+            person.paid -= post.bytes;
+            if flow.posts.front().is_some_and(|next| next.bytes <= person.paid) {
+                self.turns.order.insert(place, owner);
+            } else {
+                person.flows.rotate_left(1);
+                if flow.posts.is_empty() {
+                    self.flows.remove(&id);
+                    person.flows.pop_back();
+                }
+                if let Some(next) = person.flows.front() {
+                    person.paid = self.flows[next].turn_bytes();
+                    person.place = self.turns.book(owner, person.paid);
+                }
             }
             self.reweigh(owner, 0, post.bytes);
             return Some((origin, post.request));
