@@ -166,6 +166,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Greetings are kept out of the write limit](decisions/greetings-are-not-governed.md)
 - [A slow or full relay refers its devices to a better one](decisions/slow-relays-refer-devices.md)
 - [A node judges overload by how long its rounds take](decisions/overload-is-judged-by-time.md), replaced by the next
+- [Each scarce resource has one limiter, and a message waits rather than being refused](decisions/one-limiter-for-each-resource.md)
 - [The backlog waits on the phones, behind a window that follows the cluster's pace](decisions/the-backlog-waits-on-the-phones.md)
 - [Sealing yields to a surge, on threads of lower priority](decisions/sealing-yields-to-a-surge.md)
 - [A stalled node keeps its devices](decisions/a-stalled-node-keeps-its-devices.md)
@@ -242,7 +243,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md)
 - [N161: A device whose enrolment and revocation were both lost enrolled again](bugs/n161-a-forgotten-device-enrolled-again.md)
 - [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](bugs/n166-a-loss-during-a-change-stops-archiving.md)
-- [N182: A surge on thin links can still put nodes out of touch](bugs/n182-a-surge-can-still-put-nodes-out-of-touch.md)
 - [N198: A stranger's devices overtook a rejoin of the stranger's group](bugs/n198-a-strangers-devices-overtook-a-rejoin.md)
 - [N222: A mention also names the owner of a shorter handle](bugs/n222-a-mention-also-names-a-shorter-handle.md)
 - [N223: A Turkish handle is not matched in its other case](bugs/n223-turkish-case-is-not-folded.md)
@@ -497,6 +497,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N196: A confirmed move is lost to an addition that overlaps it](bugs/n196-an-overlapping-addition-undoes-a-move.md)
 - [N197: A repeat that was due in a lost group cut every later catching up short](bugs/n197-a-stale-repeat-cut-catching-up-short.md)
 - [N199: Work that waits in one group ends a command before its device has rejoined another](bugs/n199-a-busy-group-cuts-catching-up-short.md)
+- [N182: A surge on thin links can still put nodes out of touch](bugs/n182-a-surge-can-still-put-nodes-out-of-touch.md)
 - [N200: A drained node can take devices](bugs/n200-a-drained-node-can-take-devices.md)
 - [N210: `resume` made a second cluster after an interrupted `add`](bugs/n210-resume-made-a-second-cluster.md)
 - [N211: `resume` could not resume the true cluster from a folder that had missed a change](bugs/n211-resume-could-not-resume-the-true-cluster.md)

@@ -18,7 +18,7 @@ A device that was refused also sent 16 messages for each group at every try, whi
 
 ## The fix
 
-Once the median round trip of a leader's heartbeats reaches 400 ms, each of its shards may have only as much uncommitted as it has committed in the last 500 ms, or 16 KiB ([`congestion.rs`](../../crates/relay/src/node/replication_window.rs)).
+Once the median round trip of a leader's heartbeats reaches 400 ms, each of its shards may have only as much uncommitted as it has committed in the last 500 ms, or 16 KiB (`congestion.rs`).
 Only messages are refused for this, so removals and commits go ahead. The wait that it names grows up to fivefold as more is refused than committed. A device halves its flight at each try that is refused, down to one message.
 
 ## What it costs

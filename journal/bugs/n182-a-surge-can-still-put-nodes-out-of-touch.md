@@ -4,7 +4,7 @@ Bug: N182
 
 Found by: the author of the fix of N161, when an unrelated change made a test fail.
 
-Open: A sudden surge far beyond what thin links between relays can carry may leave some relays out of touch after it ends, even with no fault. That is rare at four times their capacity, and common at sixteen; nothing is lost.
+Fixed: [a shard's window holds from its first byte](../decisions/one-limiter-for-each-resource.md). See the end.
 
 **How it showed.** Raising the sequencer's format number by one made [N106](n106-a-surge-put-every-relay-out-of-touch.md)'s test fail, with some node out of touch for 0.3 s after the surge. With the number as it was, 11 of the seeds from 1 to 20 failed too,
 and in the worst some node was out of touch for about 30 s. Every message was saved in all of them. So that test passes by its seed, and N106's fix is only partial.
@@ -29,3 +29,6 @@ It was measured only in the simulator.
 
 **Tests.** N106's test keeps its seed and its limit. `a_surge_on_thin_links_seldom_leaves_a_node_out_of_touch_whatever_the_seed` allows two failures in 19 seeds.
 The expected failure, `a_surge_on_thin_links_leaves_the_nodes_in_touch_whatever_the_seed`, keeps its load and limits, and tries more seeds. We first gave it four times the load instead, which an independent review found less strict.
+
+**The fix.** With the new window (`e81e3ad6`), the expected failure ran all of its 1,000 seeds and none failed. That took four minutes, so as a plain test it runs the first 64, or `SURGE_SEEDS` of them.
+The test that allowed two failures in 19 of those seeds has gone. At sixteen times the capacity, `hawser-sim overload links 16 --seconds 4` leaves no node out of touch.

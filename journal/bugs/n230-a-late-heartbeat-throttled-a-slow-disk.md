@@ -4,7 +4,7 @@ Bug: N230
 
 Found by: [an independent check of the promises](../runs/checking-the-promises-of-0-2-0.md).
 
-Open: While every majority needs a relay whose disk is slow, round trips between relays pass 400 ms, and thousands of messages are sent a second, some can still wait until that ends, which was 49 s in one run; nothing is lost.
+Open: While every majority needs a relay whose disk takes a second to sync, and round trips between relays pass 400 ms, a failover can make sends wait for nearly 20 s, where the goal is 10; nothing is lost.
 
 **How it showed.** Three real relays took 3,000 sends a second. One had syncs of a second, and another lost power. The elections ended in 5 s, yet sends stalled for 55.4 s
 (seed 967751290, at a load of 59 to 199). Leaders had refused 150,000 requests as `uncommitted_log`. The same seed, given more processor time, stalled for 7.7 s, so it looked like the machine's fault. That was only the trigger.
@@ -53,3 +53,23 @@ Change A seemed to cut 53 s to 22 s with the same seed, until the logs showed th
 
 **Test.** `one_late_heartbeat_beside_a_slow_disk_does_not_close_the_window`. Without the stretch, 18,856 of the 30,000 messages that come 10 to 40 s after the heartbeat are refused.
 `load.sh slow-voter` plays it on real relays, and fails.
+
+## Narrowed
+
+Both things that were still to try have been done, and the window and the test above have gone.
+
+- **The slow relay gives way.** A replica stands only between writes, so it was never reluctant when it mattered. It now goes by how long its last write took. If its log is the longer it must still win,
+  and it then keeps the shard: no leader hands over for speed or placement while every majority needs a slow disk.
+- **Nobody is refused.** Messages [wait their turn at the leader](../decisions/one-limiter-for-each-resource.md).
+
+Each row is one run of `SEED=2492233 audit/promises/load.sh BINARIES slow-voter`, optimised, on a shared machine at loads of 100 to 150. Neither refused anything.
+
+| | Stall | Phones late to read, p99 |
+|---|---|---|
+| Those two changes | 21.5 s, which **fails** | 279 ms |
+| A new leader's window starts at the shard's rate, and a wait of one commit pauses no sender | 18.3 s, which passes | 32 ms |
+
+In the first, the other relay won both shards, 6 and 7 s after the loss. Of 194,000 sends, 6,062 waited over 10 s and 241 over 14 s. Among the ten longest were senders that were down to one message for each commit of 2.3 s,
+hence the second change. Others were in groups whose members were changing, which takes several such commits; joins took up to 18 s. The second run's tail was not traced.
+
+**Tests.** `a_node_with_a_slow_disk_lets_another_win`, `no_leader_hands_over_while_every_majority_needs_a_slow_disk` and `commits_that_are_late_whatever_the_load_do_not_shut_the_window`.

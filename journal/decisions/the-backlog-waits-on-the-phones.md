@@ -1,5 +1,7 @@
 # The backlog waits on the phones, behind a window that follows the cluster's pace
 
+This window has since given way to [a queue at each shard's leader](one-limiter-for-each-resource.md).
+
 ## The problem
 
 Gateways had [a door](overload-is-judged-by-time.md), open or shut. While it was open, 1,500 phones could each put 128 messages a

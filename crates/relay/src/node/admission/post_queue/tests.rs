@@ -56,7 +56,7 @@ fn a_repeat_takes_its_originals_place_and_pays_for_any_more_bytes() {
     push(queue, (2, 0), 1..=100, 100, ROOMY);
     push(queue, (1, 0), [1, 2], 3600, ROOMY);
     let turns = drain(queue).into_iter().enumerate().filter(|(_, it)| it.0 == 1);
-    assert_eq!(Vec::from_iter(turns), [(1, (1, 1, 3600)), (19, (1, 2, 3600))]);
+    assert_eq!(Vec::from_iter(turns), [(1, (1, 1, 3600)), (18, (1, 2, 3600))]);
 }
 
 #[test]

@@ -1,0 +1,79 @@
+# Each scarce resource has one limiter, and a message waits rather than being refused
+
+It replaces [the gateways' window](the-backlog-waits-on-the-phones.md) and the leaders' window of [N106](../bugs/n106-a-surge-put-every-relay-out-of-touch.md).
+
+## The problem
+
+Three controls guarded the log, and each refused. A refused phone backs off for up to 7.5 s, and has no better chance at its next try
+([N230](../bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md)). On nine VMs at a peak relay's load, with healthy links, relays refused 20 to 400 of their 3,750 sends a second,
+and each of those was seconds late. With full links, leaders refused 7,000 to 11,000 a second, and the retries and pings doubled the requests.
+And no control acted before the first heartbeat was late ([N182](../bugs/n182-a-surge-can-still-put-nodes-out-of-touch.md)).
+
+## The experiment
+
+`hawser-sim overload BOTTLENECK LOAD` offers nine nodes in three regions a multiple of their capacity for 10 s, or 4 s at sixteen times, from 120 phones with uneven traffic.
+One more person sends a message a second (*light*), and another removes a member every two. Their waits are the longest. *Goodput* is a share of a capacity that is computed, and leaves out
+forwarding on thin links. It is the mean and the least of 2 s intervals. *Requests* are those that gateways read for each message logged, pings included. Time is virtual, and each row is seed 1.
+The simulator charges nothing for reading or refusing a request, which flatters refusals.
+
+### Each old control, switched off in turn
+
+At `0a8f3903`.
+
+| Trial | Off | Goodput | Cleared | Light | Removal | Out of touch | Requests |
+|---|---|---|---|---|---|---|---|
+| `links 3` | None | 93%, 74% | 38.7 s | 12.6 s | 2.3 s | 0 | 2.2 |
+| | The gateways' window | 91%, 66% | 41.8 s | 11.5 s | 2.4 s | 0 | 2.7 |
+| | The leaders' window | 91%, 56% | 37.9 s | 6.2 s | 4.9 s | 24 s | 4.1 |
+| | All | 70%, 24% | 55.3 s | 39.8 s | 19.7 s | 49 s | 14.4 |
+| `links 16` | None | 86%, 10% | 86.1 s | 11.7 s | 3.6 s | 5 s | 2.4 |
+| | The gateways' window | 72%, 1% | 108.4 s | 23.5 s | 12.9 s | 26 s | 6.9 |
+| | The leaders' window | 83%, 10% | 82.8 s | 15.7 s | 11.4 s | 49 s | 4.8 |
+| | All | 77%, 5% | 92.4 s | 46.1 s | 58.9 s | 91 s | 19.1 |
+| `thread 3` | None | 89%, 81% | 33.8 s | 0.5 s | 0.6 s | 0 | 2.1 |
+| | The gateways' window, or all | 101%, 92% | 30.5 s | 0.5 s | 0.8 s | 0 | 1.2 |
+| `thread 16` | None | 82%, 75% | 76.7 s | 0.6 s | 0.6 s | 0 | 2.9 |
+| | The gateways' window, or all | 100%, 93% | 67.5 s | 0.6 s | 1.2 s | 0 | 1.3 |
+
+Switching off the limit of `uncommitted_kib`, or the refusals of a node whose thread is 300 ms behind, changed no figure, as neither ever acted. The leaders' window changed none for a slow thread.
+With two nodes pausing for 400 ms, at a load that fits, it raised p99 from 0.55 to 1.0 s. So a window on the log is needed, and one is enough: the gateways' cost up to a sixth of the goodput.
+
+## The rule
+
+| Resource | Its limiter | Shared by | When it is short | For removals |
+|---|---|---|---|---|
+| The log: its links, syncs and applying | A window for each shard, at its leader | Turns by person, in bytes | Messages wait | They are not held to it |
+| Memory for those messages | Four times `uncommitted_kib` | Whoever has most loses their latest | They stay on the phone | They use none |
+| The node's thread | Bounded rounds | Turns by person, in time | Requests wait, for up to a second | A lane of their own |
+| Memory for those requests, and for those on a link | A quota | By person | That person is refused | Each device's small share |
+| Workers | 2,048 jobs | A quota by person | Refusal, but never of a message | Four times as many |
+| Sealing | `archive.backlog_mib` | Not shared | Refusal | Twice as much |
+| Disks | The room of a majority | A daily quota by person | `FULL` | A reserve |
+
+**The window** is the rate at which the log has lately committed, times a target: the round trip to a majority, the pulse, four syncs of any slow disk that every majority needs, and 200 ms.
+It holds from the first byte. It is for one shard, so a slow leader holds up no other's messages. A follower keeps the shard's rate, and starts from it if it comes to lead.
+
+**A sender whose messages have waited 500 ms is sent `Queued`.** It then sends nothing more to that group, and repeats nothing, until their records come. Then it sends eight, and one more for each record.
+So a backlog is clocked by its own acknowledgements, and no phone polls. A light sender is served ahead of those with a backlog.
+
+### Measured
+
+MEASURED
+
+## What failed, and wrong guesses
+
+- **A window with a fixed target shuts when commits are late for another reason** (`e81e3ad6`). With rounds of 130 ms on every node, it let through 30% of a load that fits. So the least lateness of the last 2 to 4 s
+  is added to the target. That alone would creep up under a lasting overload, so a window that is full or lagging narrows for a moment every 2 s, on all leaders together.
+- **An allowance of 100 or 150 ms for queueing.** On `links 3`, 150 ms left the longest removal at about 1.1 s. 100 ms brought it to 0.7 s, but `lag 1` then had a p99 of 4.1 s and not 2.9 s, and a dip to 60%.
+  A needless wait at the peak matters more, so it is 200 ms. `flight_ms = 250` gives the other.
+- **A whole window entered as one batch,** and the bottleneck was idle while that was acknowledged. The simulator hid it, as a leader's link is still feeding the slower followers then. A unit test showed it. A full window is now paced.
+- **One message a turn, and flights that halve down to one.** They are the fairest, and cost nothing in the simulator. On real relays, see above.
+
+## What it does not do
+
+- Under a window that has just met a new lag, messages wait for a few seconds while it is learned and the window grows.
+- If about 25,000 people each have one message waiting in one shard, further people are refused, and take their chances as before.
+- Only messages are queued. Creations and key packages are still refused when the log has four times `uncommitted_kib`, and are limited by the workers before that.
+- A sender that was told to pause learns of its leader's death only from its timer, after 3 to 8 s, unless it posted in the last three.
+
+**Tests.** `testing/sim/tests/overload.rs`, the unit tests in `crates/relay/src/node/admission/`, and `queued_messages_are_not_repeated_and_the_rest_follow_as_soon_as_they_are_logged`.
