@@ -96,23 +96,32 @@ fn every_promise_holds_while_disks_fill_and_empty() {
 
 #[test]
 fn honest_members_keep_going_whatever_attackers_send() {
-    let Totals { failures, coverage, .. } =
-        run_all(0..48, Variant { hostile: true, ..Variant::default() });
-    assert!(
-        failures.is_empty(),
-        "`hawser-sim replay SEED --hostile` tells the story: {failures:#?}"
-    );
+    let run = |seeds| {
+        let Totals { failures, coverage, .. } =
+            run_all(seeds, Variant { hostile: true, ..Variant::default() });
+        let replay = "hawser-sim replay SEED --hostile";
+        assert!(failures.is_empty(), "`{replay}` tells the story: {failures:#?}");
+        coverage
+    };
+    let mut coverage = run(0..48);
     for path in [
         "attack: a request is accepted",
         "attack: groups logged",
         "attack: messages logged",
         "attack: other commits logged",
         "attack: rejoins logged",
-        "recovery: a message of a missed epoch is read",
         "siege: the attacker is removed at the end",
     ] {
         assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
     }
+    // The rarest path is taken in one seed of twenty, so 48 seeds may not be enough to cover it.
+    let rarest = "recovery: a message of a missed epoch is read";
+    for from in (48..144).step_by(16) {
+        if coverage.hits(rarest) < 5 {
+            coverage.merge(run(from..from + 16));
+        }
+    }
+    assert!(coverage.hits(rarest) >= 5, "too little of `{rarest}`:\n{coverage}");
 }
 
 #[test]
