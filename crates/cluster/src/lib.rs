@@ -51,6 +51,7 @@ mod driver;
 mod egress;
 mod event;
 mod expiry;
+mod forwarders;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod ids;
@@ -58,6 +59,7 @@ mod lane;
 mod log;
 mod membership;
 mod node_list;
+mod payload;
 mod peer;
 mod placement;
 mod replica;
