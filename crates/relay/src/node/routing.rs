@@ -250,7 +250,7 @@ impl Node {
 
     fn uncommitted(&self, shard: u16) -> usize {
         let state = &self.shards[usize::from(shard)];
-        self.cluster.uncommitted_bytes(ShardId(shard)) + state.batch.len() + state.fenced.bytes()
+        self.cluster.uncommitted_bytes(ShardId(shard)) + state.batch.len()
     }
 
     /// Whether archiving has fallen so far behind that the log, which it trims, must stop growing.

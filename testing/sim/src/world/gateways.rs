@@ -47,6 +47,11 @@ impl World {
         totals
     }
 
+    #[cfg(test)]
+    pub(crate) fn connections(&mut self, server: usize) -> usize {
+        self.process(server).porters.iter().map(|porter| porter.sockets.len()).sum()
+    }
+
     pub(super) fn mail_porters(&mut self, server: usize, update: Update) {
         for index in 0..self.shape.gateways {
             if update.gateway().is_none_or(|gateway| usize::from(gateway) == index) {
