@@ -27,7 +27,7 @@ It was measured only in the simulator.
 
 **What is left.** Nothing limits what the first leader lets in before its heartbeats are late. At sixteen times the capacity, four of eight seeds fail, and in one some node was out of touch for all of the 80 s that followed.
 
-**Tests.** N106's test keeps its seed and its limit. `a_surge_on_thin_links_seldom_leaves_a_node_out_of_touch_whatever_the_seed` allows two failures in 19 seeds.
+**Tests.** N106's test keeps its seed and its limit. A second allowed two failures in 19 seeds.
 The expected failure, `a_surge_on_thin_links_leaves_the_nodes_in_touch_whatever_the_seed`, keeps its load and limits, and tries more seeds. We first gave it four times the load instead, which an independent review found less strict.
 
 **The fix.** With the new window (`e81e3ad6`), the expected failure ran all of its 1,000 seeds and none failed. That took four minutes, so as a plain test it runs the first 64, or `SURGE_SEEDS` of them.

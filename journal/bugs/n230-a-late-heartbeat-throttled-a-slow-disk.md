@@ -51,7 +51,7 @@ Change A seemed to cut 53 s to 22 s with the same seed, until the logs showed th
 
 **Cost.** If a link is full while a slow disk is also needed, up to about two more syncs of the log can queue on it, in front of heartbeats. That was not measured.
 
-**Test.** `one_late_heartbeat_beside_a_slow_disk_does_not_close_the_window`. Without the stretch, 18,856 of the 30,000 messages that come 10 to 40 s after the heartbeat are refused.
+**Test.** That window had a unit test. Without the stretch, 18,856 of the 30,000 messages that come 10 to 40 s after the heartbeat are refused.
 `load.sh slow-voter` plays it on real relays, and fails.
 
 ## Narrowed

@@ -88,4 +88,4 @@ without a majority, and the waits of devices that another member has yet to add.
 
 **Tests.** `an_election_ends_when_syncs_take_about_a_timeout`, `an_election_ends_when_syncs_take_many_timeouts`, `an_election_ends_when_syncs_take_as_long_as_they_may`,
 `a_slow_disk_that_no_quorum_needs_does_not_delay_an_election`, `status_names_the_slow_disk_and_no_cold_start`, `the_application_hears_of_a_slow_disk_only_while_every_majority_needs_it`,
-`a_slow_disk_that_takes_any_amount_at_once_does_not_close_the_window` and `a_long_stall_fails_a_run_only_if_a_majority_was_up`.
+`commits_that_are_late_whatever_the_load_do_not_shut_the_window` and `a_long_stall_fails_a_run_only_if_a_majority_was_up`.

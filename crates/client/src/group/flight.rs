@@ -2,6 +2,9 @@
 //!
 //! This is a congestion window. Each record widens it by one, and a relay's word that it is busy
 //! narrows it. While the leader has some of them [queued](hawser_protocol::wire::Queued), it is shut.
+//! A relay may be too busy to say either, so it is also narrow for as long as a record is overdue.
+
+use std::ops::Range;
 
 /// Enough for the 1,000 requests a second that a relay allows, from another region than the group's.
 pub(super) const FLIGHT_PENDING_MESSAGES: usize = 256;
@@ -9,11 +12,15 @@ pub(super) const FLIGHT_PENDING_MESSAGES: usize = 256;
 const CAUTIOUS_PENDING_MESSAGES: usize = 16;
 /// The same after a wait in its queue. Fewer would cost the relay a read and a write for each.
 const QUEUED_PENDING_MESSAGES: usize = 8;
+/// A record is overdue after this long, which is twice what a send to the farthest region takes.
+const OVERDUE_MS: u64 = 600;
 
 #[derive(Debug)]
 pub(super) struct Flight {
     size: usize,
     queued: Option<InQueue>,
+    /// One message in flight, and when it was first posted.
+    timed: Option<(u64, u64)>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -26,13 +33,25 @@ struct InQueue {
 
 impl Default for Flight {
     fn default() -> Self {
-        Self { size: FLIGHT_PENDING_MESSAGES, queued: None }
+        Self { size: FLIGHT_PENDING_MESSAGES, queued: None, timed: None }
     }
 }
 
 impl Flight {
-    pub(super) fn size(&self) -> usize {
-        if self.queued.is_some() { 0 } else { self.size }
+    /// How many of the messages with these numbers may now be in flight.
+    pub(super) fn size(&mut self, unlogged: Range<u64>, now_ms: u64) -> usize {
+        self.timed.take_if(|(sequence, _)| !unlogged.contains(sequence));
+        match self.timed {
+            _ if self.queued.is_some() => 0,
+            Some((_, at_ms)) if at_ms + OVERDUE_MS < now_ms => {
+                self.size.min(QUEUED_PENDING_MESSAGES)
+            }
+            _ => self.size,
+        }
+    }
+
+    pub(super) fn note_posted(&mut self, sequence: u64, now_ms: u64) {
+        self.timed.get_or_insert((sequence, now_ms));
     }
 
     /// Until when the leader's silence means nothing, if it has messages queued.

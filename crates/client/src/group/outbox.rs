@@ -183,7 +183,9 @@ impl Outbox {
             |pending: &PendingMessage| pending.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
         let mut bytes: usize =
             self.pending_messages.iter().take(self.posted).skip(logged).map(size).sum();
-        let most = logged + self.flight.size();
+        let number = |index: usize| self.counters.taken.saturating_add(1 + index as u64);
+        let unlogged = number(logged)..number(self.pending_messages.len());
+        let most = logged + self.flight.size(unlogged, cx.device.now_ms);
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(pending) = self.pending_messages.get_mut(self.posted) else { break };
             if pending.id != AHEAD && held_by.is_some_and(|intent| intent <= pending.after) {
@@ -208,6 +210,7 @@ impl Outbox {
                 Some(until_ms) => cx.device.request(DatedPost { post, until_ms }, &mut self.repeat),
                 None => cx.device.request(post, &mut self.repeat),
             }
+            self.flight.note_posted(sequence, cx.device.now_ms);
             self.posted += 1;
         }
         if let Some(until_ms) = self.flight.queued_until_ms() {

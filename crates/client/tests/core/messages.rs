@@ -378,6 +378,18 @@ fn a_backlog_comes_back_to_an_overloaded_relay_a_little_at_a_time() {
     assert_eq!(world.phones[1].heard(group).len(), 300);
 }
 
+#[test]
+fn a_relay_that_is_too_busy_to_answer_is_sent_only_a_few_messages_again() {
+    let (mut world, group) = World::with_group(2);
+    world.intercept =
+        Box::new(|request| matches!(request.kind, Some(Kind::Post(_))).then(Vec::new));
+    (0..100).for_each(|_| _ = world.send(1, group, "more"));
+    world.run(2000);
+    assert_eq!(posts(&world, 1).len(), 108);
+    world.intercept = Box::new(|_| None);
+    world.verify(group);
+}
+
 /// The leader holds the first eight, and drops the rest.
 #[test]
 fn queued_messages_are_not_repeated_and_the_rest_follow_as_soon_as_they_are_logged() {

@@ -21,7 +21,7 @@ const LEAST_BYTES_PER_S: f64 = 96.0 * 1024.0;
 /// Added to each estimate, so that shards which share a bottleneck come to equal shares of it.
 const INCREASE_BYTES_PER_S: f64 = 12.0 * 1024.0;
 /// Paced messages enter this much faster than the log is thought to carry them.
-const PACING_GAIN: f64 = 1.5;
+const PACING_GAIN: f64 = 2.0;
 /// A window that has been full for this long may be keeping a queue standing.
 const LASTING: Duration = Duration::from_secs(1);
 

@@ -1,3 +1,5 @@
+//! Whose turn it is, and who loses messages when memory is short.
+
 use hawser_protocol::wire::Post;
 
 use super::*;
