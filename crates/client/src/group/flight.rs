@@ -79,6 +79,7 @@ impl Flight {
     pub(super) fn note_overload(&mut self, tries: u8) {
         let halvings = u32::from(tries).min(CAUTIOUS_PENDING_MESSAGES.ilog2());
         self.size = self.size.min(CAUTIOUS_PENDING_MESSAGES >> halvings);
+        self.timed = None;
     }
 
     /// Allows one message, which is enough to find out when a relay takes them again.

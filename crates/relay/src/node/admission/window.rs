@@ -44,6 +44,8 @@ pub(in crate::node) struct Window {
     /// All the bytes of the log that have been applied.
     applied: u64,
     samples: VecDeque<Sample>,
+    /// When one last finished.
+    finished_at: Option<Instant>,
     /// While another node leads: a time, and the count of applied bytes then.
     watched: Option<(Instant, u64)>,
 }
@@ -51,6 +53,9 @@ pub(in crate::node) struct Window {
 /// The messages of one round.
 struct Sample {
     at: Instant,
+    /// When work began on the oldest messages that were then uncommitted. They may have been all but
+    /// done, so a rate that was counted from `at` could be far too high.
+    busy_since: Instant,
     bytes: usize,
     /// How much of the log was then uncommitted, and the count of applied bytes at which that ends.
     uncommitted: usize,
@@ -81,7 +86,9 @@ impl Window {
         let bytes = std::mem::take(&mut self.unsampled);
         if bytes > 0 {
             let end = self.applied + uncommitted as u64;
-            self.samples.push_back(Sample { at: now, bytes, uncommitted, end });
+            let oldest = self.samples.front().map_or(now, |it| it.at);
+            let busy_since = self.finished_at.map_or(oldest, |it| it.max(oldest));
+            self.samples.push_back(Sample { at: now, busy_since, bytes, uncommitted, end });
         }
     }
 
@@ -94,7 +101,9 @@ impl Window {
             let took = now.saturating_duration_since(sample.at).max(Duration::from_millis(1));
             self.lag.note(took.saturating_sub(base));
             let target = base + self.lag(queueing) + queueing;
-            let rate = sample.uncommitted as f64 / took.as_secs_f64() + INCREASE_BYTES_PER_S;
+            let busy = took.max(now.saturating_duration_since(sample.busy_since));
+            self.finished_at = Some(now);
+            let rate = sample.uncommitted as f64 / busy.as_secs_f64() + INCREASE_BYTES_PER_S;
             if took <= target {
                 self.prompt_at = Some(now);
             }
