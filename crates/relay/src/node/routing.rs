@@ -166,8 +166,8 @@ impl Node {
         let timeout = self.settings.flight_time.max(self.base_delay.get());
         let (now, is_serving, mut queued) = (self.now.instant, self.is_serving(), 0);
         for shard in 0..self.settings.layout.shards() {
-            let Shard { traffic, leader, leading, .. } = &mut self.shards[usize::from(shard)];
-            traffic.window.watch(now, is_serving && leader.is_some() && !*leading);
+            let Shard { traffic, leader, .. } = &mut self.shards[usize::from(shard)];
+            traffic.window.watch(now, is_serving && leader.is_some());
             traffic.forget_old(now);
             traffic.posts.review(now, timeout);
             queued += traffic.posts.count();

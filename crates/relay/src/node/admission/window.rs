@@ -22,6 +22,10 @@ const LEAST_BYTES_PER_S: f64 = 96.0 * 1024.0;
 const INCREASE_BYTES_PER_S: f64 = 12.0 * 1024.0;
 /// Paced messages enter this much faster than the log is thought to carry them.
 const PACING_GAIN: f64 = 2.0;
+/// For this long after a late commit, the rate is at most this multiple of the throughput. A log can
+/// take a burst far faster than it can go on, as other nodes' queues absorb it.
+const CAUTION: Duration = Duration::from_secs(5);
+const CAUTIOUS_GAIN: f64 = 1.5;
 /// A window that has been full for this long may be keeping a queue standing.
 const LASTING: Duration = Duration::from_secs(1);
 
@@ -34,8 +38,10 @@ pub(in crate::node) struct Window {
     /// While messages are paced: the bytes that may still enter, as of a time.
     pacer: Option<(f64, Instant)>,
     lag: Lag,
-    /// When a commit was last within the target, and since when each round has left no room.
+    /// When a commit was last within the target, and last beyond it.
     prompt_at: Option<Instant>,
+    late_at: Option<Instant>,
+    /// Since when each round has left no room.
     full_since: Option<Instant>,
     /// The bytes of the messages that have been let in and are not yet applied.
     in_flight: usize,
@@ -46,7 +52,9 @@ pub(in crate::node) struct Window {
     samples: VecDeque<Sample>,
     /// When one last finished.
     finished_at: Option<Instant>,
-    /// While another node leads: a time, and the count of applied bytes then.
+    /// The bytes a second that the log has lately carried, whoever led it.
+    throughput: f64,
+    /// When the latest measurement of that began, and the count of applied bytes then.
     watched: Option<(Instant, u64)>,
 }
 
@@ -104,8 +112,9 @@ impl Window {
             let busy = took.max(now.saturating_duration_since(sample.busy_since));
             self.finished_at = Some(now);
             let rate = sample.uncommitted as f64 / busy.as_secs_f64() + INCREASE_BYTES_PER_S;
-            if took <= target {
-                self.prompt_at = Some(now);
+            match took <= target {
+                true => self.prompt_at = Some(now),
+                false => self.late_at = Some(now),
             }
             // A prompt commit shows only that at least so much fits, and a few late ones may be jitter.
             let is_standing = self.prompt_at.is_none_or(|at| at + target < now);
@@ -115,6 +124,9 @@ impl Window {
         let is_full = self.full_since.is_some_and(|since| since + LASTING <= now);
         let is_probing = (is_full || !lag.is_zero()) && self.lag.is_probing(lag / 2 + 2 * queueing);
         let span = if is_probing { base + lag / 2 } else { base + lag + queueing };
+        if self.late_at.is_some_and(|at| now < at + CAUTION) {
+            self.rate = self.rate.min(CAUTIOUS_GAIN * self.throughput);
+        }
         let rate = self.rate.max(LEAST_BYTES_PER_S);
         let limit = rate * span.as_secs_f64();
         let (credit, at) = self.pacer.unwrap_or((0.0, now));
@@ -123,21 +135,20 @@ impl Window {
         self.limit = limit as usize;
     }
 
-    /// Learns the rate from another leader's log, so that this node can succeed it without a slow
-    /// start. That shows nothing unless the log `is_live`, and not being replayed or without a leader.
+    /// Measures the throughput, if the log `is_live`, and not being replayed or without a leader.
     pub(in crate::node) fn watch(&mut self, now: Instant, is_live: bool) {
         let began = self.watched.take_if(|(at, _)| !is_live || *at + LASTING <= now);
         if let Some((at, applied)) = began.filter(|_| is_live) {
-            // The last second may have been spent in noticing that the leader has failed.
+            // The last second may have been spent in a pause, or in noticing a failure.
             let rate = (self.applied - applied) as f64 / (now - at).as_secs_f64();
-            self.rate = rate.max(self.rate * 0.75);
+            self.throughput = rate.max(self.throughput * 0.75);
         }
         self.watched = self.watched.or(is_live.then_some((now, self.applied)));
     }
 
-    /// A leadership begins, with nothing uncommitted.
+    /// A leadership begins, with nothing uncommitted. It needs no slow start up to the throughput.
     pub(in crate::node) fn restart(&mut self) {
-        *self = Self { rate: self.rate, ..Self::default() };
+        *self = Self { rate: self.throughput, throughput: self.throughput, ..Self::default() };
     }
 
     /// A little lag comes out of the allowance for queueing, and needs no probes.
