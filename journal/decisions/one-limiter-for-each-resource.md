@@ -58,7 +58,19 @@ So a backlog is clocked by its own acknowledgements, and no phone polls. A light
 
 ### Measured
 
-MEASURED
+Old and new on the same replication, before entries were forwarded, and before the last three changes under "What failed". The new design refused nothing, and nothing was lost.
+
+| Trial | Goodput, old | New | Cleared | Light | Removal | Requests |
+|---|---|---|---|---|---|---|
+| `links 0.8` | 80%, 79% | 80%, 80% | 10.4, 10.4 s | 0.16, 0.16 s | 0.16, 0.16 s | 1.0, 1.0 |
+| `links 1` | 94%, 91% | 94%, 91% | 11.4, 10.9 s | 0.8, 0.8 s | 0.5, 0.5 s | 1.2, 1.1 |
+| `links 3` | 93%, 74% | 95%, 92% | 38.7, 32.2 s | 12.6, 1.2 s | 2.3, 1.1 s | 2.2, 1.2 |
+| `links 4` | 95%, 89% | 95%, 92% | 52.3, 43.0 s | 7.4, 1.3 s | 2.9, 0.6 s | 2.2, 1.1 |
+| `links 16` | 86%, 10% | 95%, 91% | 86.1, 68.8 s | 11.7, 1.6 s | 3.6, 1.2 s | 2.4, 1.2 |
+| `links 0.6 --flooder` | 82%, 79% | 85%, 79% | 14.5, 10.6 s | 1.7, 0.9 s | 0.17, 0.17 s | 1.6, 1.2 |
+| `thread 3` | 89%, 81% | 100%, 93% | 33.8, 30.5 s | 0.5, 0.5 s | 0.6, 0.7 s | 2.1, 1.2 |
+| `thread 4` | 85%, 79% | 99%, 91% | 46.6, 41.2 s | 0.4, 0.6 s | 0.6, 0.7 s | 2.6, 1.2 |
+| `thread 16` | 82%, 75% | 95%, 80% | 76.7, 76.0 s | 0.6, 1.3 s | 0.6, 1.0 s | 2.9, 2.0 |
 
 ## What failed, and wrong guesses
 
@@ -67,7 +79,12 @@ MEASURED
 - **An allowance of 100 or 150 ms for queueing.** On `links 3`, 150 ms left the longest removal at about 1.1 s. 100 ms brought it to 0.7 s, but `lag 1` then had a p99 of 4.1 s and not 2.9 s, and a dip to 60%.
   A needless wait at the peak matters more, so it is 200 ms. `flight_ms = 250` gives the other.
 - **A whole window entered as one batch,** and the bottleneck was idle while that was acknowledged. The simulator hid it, as a leader's link is still feeding the slower followers then. A unit test showed it. A full window is now paced.
-- **One message a turn, and flights that halve down to one.** They are the fairest, and cost nothing in the simulator. On real relays, see above.
+- **One message a turn, and flights that halve down to one.** They are the fairest, and cost nothing in the simulator. Real relays made a write for every 4 deliveries, against 6 before. So a turn is a run of up to 6 KiB, and a flight is eight.
+- **I took the gateways' window for useless.** It did one thing that the simulator does not charge for: it stopped phones within 300 ms. Without it, nine real relays on one core spent a surge's first seconds in reading messages,
+  while `Queued` waited behind them. Now the phone stops itself: while a record is 600 ms overdue it has only eight in flight. A busy thread also refuses only after a second, where it was 300 ms.
+- **The rate was counted from when a message entered.** One that entered just before a large batch committed made a link of 125 KB/s seem to carry 1.7 MB/s. It is now counted from the previous commit, as in BBR.
+- **Even so, the surge's test failed for a seed in 64 once entries were forwarded.** Forwarders take turns, and their queues absorb a burst at up to eight times the rate that lasts.
+  So for 5 s after a late commit, the rate is held to one and a half times the throughput.
 
 ## What it does not do
 

@@ -47,7 +47,7 @@ pub enum Bottleneck {
     Disks,
     /// Two nodes, of which one leads, stop for up to 400 ms twice a second. Nor should that.
     Pauses,
-    /// Each round of each node's thread takes 130 ms, however little it does. Nor should that.
+    /// Each round of each node's thread takes 330 ms, however little it does. Nor should that.
     Lag,
 }
 
@@ -55,8 +55,9 @@ impl Bottleneck {
     /// The messages a second that the cluster could log if it did nothing else.
     pub fn capacity(self) -> f64 {
         match self {
-            // Three leaders each send an entry of about 480 bytes to eight followers.
-            Self::Links => 3.0 * 1e6 / 8.0 / 480.0,
+            // Three leaders each send an entry of about 480 bytes to two neighbours and two
+            // forwarders, and pass on about one more.
+            Self::Links => 3.0 * 1e6 / 5.0 / 480.0,
             // A leader gates a third of the messages, and forwards a ninth of the others.
             Self::Thread => 1000.0 / (1.0 + 0.5 * (1.0 / 3.0 + 2.0 / 27.0)),
             Self::Disks | Self::Pauses | Self::Lag => 2000.0,
@@ -73,7 +74,7 @@ impl Bottleneck {
                 }
                 Self::Thread => (server.record_time, server.request_time) = (ms(1), ms(1) / 2),
                 Self::Disks => world.log_disk(node.into()).sync_time = ms(400),
-                Self::Lag => server.round_time = ms(130),
+                Self::Lag => server.round_time = ms(330),
                 Self::Pauses => {}
             }
         }

@@ -175,6 +175,7 @@ mod tests {
             unsent -= capacity(time_ms).min(unsent);
             let applied = carried.pop_front_if(|_| time_ms >= ROUND_TRIP_MS).unwrap_or(0);
             window.note_applied(applied);
+            window.watch(now, true);
             window.finish_samples(
                 Now { instant: now, wall_ms: time_ms },
                 Duration::from_millis(ROUND_TRIP_MS),
