@@ -122,9 +122,12 @@ impl Window {
         }
         let lag = self.lag(queueing);
         let is_full = self.full_since.is_some_and(|since| since + LASTING <= now);
-        let is_probing = (is_full || !lag.is_zero()) && self.lag.is_probing(lag / 2 + 2 * queueing);
+        let was_late = self.late_at.is_some_and(|at| now < at + CAUTION);
+        // A full window that has made no commit late is still growing.
+        let may_hide_queue = if is_full { was_late } else { !lag.is_zero() };
+        let is_probing = may_hide_queue && self.lag.is_probing(lag / 2 + 2 * queueing);
         let span = if is_probing { base + lag / 2 } else { base + lag + queueing };
-        if self.late_at.is_some_and(|at| now < at + CAUTION) {
+        if was_late {
             self.rate = self.rate.min(CAUTIOUS_GAIN * self.throughput);
         }
         let rate = self.rate.max(LEAST_BYTES_PER_S);
