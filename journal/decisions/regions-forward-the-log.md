@@ -69,7 +69,14 @@ The excess leaves out a post's way to its leader, which gathering lengthens by u
 | Stripes | 4.6 | 1.22 | 7.1 million | 360 | 16, 39 ms |
 | Forwarder | 3.7 | 1.31 | 3.9 million | 298 | 12, 38 ms |
 | With a copy after trouble | 5.3 | 1.42 | 3.9 million | 339 | 14, 40 ms |
-| **And the standby waits** | **3.8** | **1.31** | 3.9 million | 322 | 12, 36 ms |
+| And the standby waits | 3.8 | 1.31 | 3.9 million | 322 | 12, 36 ms |
+| **As kept** (`00ffb7fc`) | **3.8** | **1.31** | 3.8 million | 368 | 17, 37 ms |
+
+The last row was at a load average of 87, and also has new threads for consensus and history, so its processor time is not this change's alone.
+The pause made 593 deliveries over 100 ms late there, and 681 in the first row. The simulator's tables predate the probe and the turns by bytes.
+
+Eight seconds of `harbor-day.toml` without its events ran twice each way at `a30e1d25`, at a load average of 120 to 210. Hardly any of its entries are large enough to be forwarded, and it had 1% more frames.
+Relays used 41.2 and 38.9 CPU-seconds straight, and 40.8 and 41.1 with forwarding. The excess p99 was 34 and 29 ms, against 28 and 28, but the phones were 19 to 31 ms late to read.
 
 ## Why
 
@@ -96,6 +103,8 @@ at the peak, and even the busiest node has more. It waits about 5 ms less, as it
 - **That a third of the bytes could not hurt thin links.** In a simulated surge on nine links of 1 MB/s, some node fell out of touch in 7 seeds of 24, against none when sent straight.
   We blamed requests, which were nearly as many bytes as the payloads themselves. Probing the forwarder cut those by two fifths, and left 8 of 24.
   The cause was that one node forwarded a whole burst, in batches of 256 KiB, to eight others. With batches of 64 KiB and turns that end by bytes, it was none of 24.
+- **That the latest round trip was a fair timeout.** After a node's own pause of 5 s, it was 5 s. The node waited that long for payloads that had gone with its connections, and what its leaders sent again queued behind them.
+  That made 6.9 crossings on real relays. The simulated pause had been too short to lose a payload. It now goes by the least recent round trip, and entries that are sent again replace the waiting appends.
 - **That the median wait would do.** Between healthy VMs, queueing was 5, 16 and 50 ms at p50, p90 and p99. With such jitter the simulated nodes sent 1.11 times the log, and by the 80th percentile 1.02 times.
   The excess was 82 to 83 ms either way, and 71 ms sent straight.
 - **That leaders should feed their own region,** and leave the forwarding to the others. We built only the first half, which left them sending 1.8 times the mean.
