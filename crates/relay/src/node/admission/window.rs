@@ -108,7 +108,7 @@ impl Window {
             self.in_flight -= sample.bytes;
             let took = now.saturating_duration_since(sample.at).max(Duration::from_millis(1));
             self.lag.note(took.saturating_sub(base));
-            let target = base + self.lag(queueing) + queueing;
+            let target = self.target(base, queueing);
             let busy = took.max(now.saturating_duration_since(sample.busy_since));
             self.finished_at = Some(now);
             let rate = sample.uncommitted as f64 / busy.as_secs_f64() + INCREASE_BYTES_PER_S;
@@ -123,10 +123,9 @@ impl Window {
         let lag = self.lag(queueing);
         let is_full = self.full_since.is_some_and(|since| since + LASTING <= now);
         let was_late = self.late_at.is_some_and(|at| now < at + CAUTION);
-        // A full window that has made no commit late is still growing.
-        let may_hide_queue = if is_full { was_late } else { !lag.is_zero() };
-        let is_probing = may_hide_queue && self.lag.is_probing(lag / 2 + 2 * queueing);
-        let span = if is_probing { base + lag / 2 } else { base + lag + queueing };
+        let is_probing = (is_full && was_late || !lag.is_zero() && self.lag.has_grown())
+            && self.lag.is_probing(lag * 3 / 4 + 2 * queueing);
+        let span = if is_probing { base + lag / 2 } else { self.target(base, queueing) };
         if was_late {
             self.rate = self.rate.min(CAUTIOUS_GAIN * self.throughput);
         }
@@ -152,6 +151,11 @@ impl Window {
     /// A leadership begins, with nothing uncommitted. It needs no slow start up to the throughput.
     pub(in crate::node) fn restart(&mut self) {
         *self = Self { rate: self.throughput, throughput: self.throughput, ..Self::default() };
+    }
+
+    /// Lag varies, so a quarter more is allowed than its least.
+    fn target(&self, base: Duration, queueing: Duration) -> Duration {
+        base + self.lag(queueing) * 5 / 4 + queueing
     }
 
     /// A little lag comes out of the allowance for queueing, and needs no probes.
