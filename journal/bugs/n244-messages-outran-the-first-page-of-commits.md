@@ -51,3 +51,4 @@ A connection that ends within 64 KiB and one page of commits still saves none. A
 
 **Tests.** `commits_are_saved_as_soon_behind_a_few_large_messages_and_after_however_short_an_absence` was the expected failure. `no_groups_backlog_is_resumed_until_every_groups_commits_are_saved`
 and `a_backlog_over_the_follows_limit_is_suspended_and_live_records_never_are` are new.
+With this rule, `backlogs.py saved_commits` and `absences.py brief_connections` held. Neither check was changed.

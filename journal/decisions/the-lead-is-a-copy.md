@@ -31,6 +31,22 @@ the secrets of its commits, and which messages it has seen logged. Those stay in
 | Others' ratchets | Only the copy's are moved, by at most two steps for each skipped record. |
 | Edits and deletions | A preview reaches the end of the log, so it holds all of its own. It moves no read mark, and hides a disappearing message's words, as their timer could not be saved. |
 
+**Figures.** All are from a shared machine with a load average of 100 to 400, on which the measured processes had priority. These are seconds for a whole command, behind 2,000,000 messages and 4,000 commits
+from `scripts/backlog`, with one relay that had just started. The slower link was a proxy that delayed and paced the bytes.
+
+| Command | On loopback | At 50 ms and 100 Mbit/s |
+|---|---|---|
+| The first `read -n2`, which fetches the commits | 1.30, 1.25, 0.97 | **2.33, 2.27, 2.55** |
+| `send` after that, with a rotation | 0.89, 1.11, 0.91 | 1.50, 1.31, 1.49 |
+| `read -n2` again | 0.89, 1.10, 0.90 | 1.29, 1.18, 1.34 |
+| `send` as the first command, with a rotation | 1.15, 1.74, 1.30 | **2.05,** 1.93, 1.86 |
+
+The target was 2 s. On loopback almost all of the time is one core applying commits, and half of that is their signatures, which other cores could check. That was not tried.
+
+`web/tests/morning.measure.ts` stops all of Chromium's processes for three quarters of the time, behind 50,000 messages and 100 commits. In six runs the page showed the newest message after 2.2, 1.6, 3.7, 1.6, 1.7 and 0.9 s,
+and a reply, with its rotation, after 2.8, 2.7, 4.1, 3.3, 2.0 and 1.1 s. So two of six met the target. The whole backlog took 103 s in one run, against about 10 s in earlier runs at full speed, so the busy machine
+slowed it far more than fourfold. Drawing 50 rows took 1.1 s in the one run that timed it. The page now draws 15 first, which took 0.2 to 0.7 s.
+
 **Wrong guesses.**
 
 - The polls' timer was first one of the repeat timers, which are held while a frame seems to be partly received. Natively that is often just after a whole one, so each poll waited 400 ms for a ping. A `send` with a rotation took 2.04 s, of which 0.8 s was that.
@@ -40,5 +56,6 @@ the secrets of its commits, and which messages it has seen logged. Those stay in
 
 **The cost.** Commits are applied twice, and once more by each command that ends before the reader has caught up. SECURITY.md has [the rest](../../SECURITY.md#reading-ahead-of-a-backlog).
 
-**Tests.** `lead.rs` in the client's tests kills a device at every write, and has lying relays, poison and backups. In every simulated run a third of the phones lead at three records.
+**Tests.** `lead.rs` in the client's tests kills a device at every write, and has lying relays, poison and backups. With six guards taken out at once, the six tests that are meant for them failed. In every simulated run a third of the phones lead at three records.
 With `HAWSER_HARSH=lead` all do, and half of their connections bring the reader nothing. The existing checks of order and delivery are unchanged, and `check/previews.rs` holds previews and early acknowledgements against the log.
+With that, 1,500 seeds with crashes, backups and expiry passed, as did 300 with poison. The simulator's relays do not lie.
