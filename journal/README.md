@@ -261,6 +261,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md)
 - [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md)
+- [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md)
 
 ### Fixed
 

@@ -75,7 +75,8 @@ Old and new on the same replication, before entries were forwarded, and before t
 ## What failed, and wrong guesses
 
 - **A window with a fixed target shuts when commits are late for another reason** (`e81e3ad6`). With rounds of 130 ms on every node, it let through 30% of a load that fits. So the least lateness of the last 2 to 4 s
-  is added to the target. That alone would creep up under a lasting overload, so a window that is full or lagging narrows for a moment every 2 s, on all leaders together.
+  is added to the target. That alone would creep up under a lasting overload, so a window that is full and late, or whose lag has grown, narrows for a moment every 2 s, on all leaders together.
+  With rounds of 330 ms, probing under any lag gave a p99 of 3.1 s. Allowing a quarter more than the least lag made that 2.2 s, and probing only in those cases 1.5 s. A light sender waits 1.0 s there.
 - **An allowance of 100 or 150 ms for queueing.** On `links 3`, 150 ms left the longest removal at about 1.1 s. 100 ms brought it to 0.7 s, but `lag 1` then had a p99 of 4.1 s and not 2.9 s, and a dip to 60%.
   A needless wait at the peak matters more, so it is 200 ms. `flight_ms = 250` gives the other.
 - **A whole window entered as one batch,** and the bottleneck was idle while that was acknowledged. The simulator hid it, as a leader's link is still feeding the slower followers then. A unit test showed it. A full window is now paced.

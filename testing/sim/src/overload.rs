@@ -124,6 +124,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// The mean of [`Self::goodput`].
+    pub fn mean_goodput(&self) -> f64 {
+        self.goodput.iter().sum::<f64>() / self.goodput.len() as f64
+    }
+
     /// The least of [`Self::goodput`].
     pub fn least_goodput(&self) -> f64 {
         self.goodput.iter().copied().fold(f64::INFINITY, f64::min)
@@ -133,7 +138,7 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Self { cleared, lost, wait, light_wait, removal_wait, out_of_touch, .. } = self;
-        let mean = 100.0 * self.goodput.iter().sum::<f64>() / self.goodput.len() as f64;
+        let mean = 100.0 * self.mean_goodput();
         write!(out, "goodput {mean:.0}%, least {:.0}%; ", 100.0 * self.least_goodput())?;
         write!(out, "cleared in {cleared:.1?}, {lost} lost; p99 {wait:.2?}, ")?;
         write!(out, "light sender {light_wait:.2?}, removal {removal_wait:.2?}; ")?;
