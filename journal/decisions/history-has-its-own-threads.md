@@ -32,20 +32,41 @@ and cut the groups from 1,500 to 170, so that segments are 2.2 MB. There are abo
 
 ## Measured
 
-On a shared 32-core machine, one run each, with all history on keepers. The live traffic is part of the node thread's time.
+These are all the full runs, on a shared 32-core machine, at a higher priority than its other work. **The old build ran only once, and the builds did not alternate.**
+Each reading is 4.1 million records, beside 5,000 live messages a second. Live p99 was 76 to 80 ms with no readers.
 
-| | Records a second | Node thread, for 4.1 million records | Live p99, against 80 ms with no readers |
+| Build | Machine's load | Records a second: cold | Region restarted | A keeper dead | Node thread, cold | Live p99, in the three |
+|---|---|---|---|---|---|---|
+| `949ed16` | 40 | 1,092,000 | 331,000 | 347,000 | 3.8 s | 111, 177, 129 ms |
+| With [keepers](a-region-keeps-the-night.md) and history threads | 32 | 1,166,000 | 1,223,000 | 726,000 | 1.0 s | 79, 90, 83 ms |
+| And runs touched before parsing | 121 | 1,638,000 | 1,272,000 | 743,000 | 0.6 s | 85, 101, 87 ms |
+| And pages of whole runs, with consensus on its own thread | 187 | 1,249,000 | 962,000 | 776,000 | 0.5 s | 87, 91, 85 ms |
+
+The old build's first reading is from keepers, as this history fits their old budget. Its second is what a real morning would have had.
+The history thread is 70 to 85% busy at these rates, at 14 to 24 µs a run, so it is the next limit. With a keeper dead, a third of the runs cross regions
+until another node has taken them over, which the benchmark does not wait for. Reading ahead was not measured by itself, but for the test below.
+
+### The morning
+
+`workloads/morning.toml` has real phones. Its one full run was on a saturated machine, with phones a minute late, and says nothing. A copy was run once with the returns in 20 s instead of 60, the past
+not aged, and segments of 256 KiB. Phones were 70 ms late to read.
+
+| | p50 | p99 | Goal for p99 |
 |---|---|---|---|
-| `949ed16` | 1,092,000 | 3.8 s | 111 ms |
-| With the history threads | 1,166,000 | 1.0 s | 79 ms |
+| Newest message | 0.26 s | 2.0 s | 2 s |
+| Whole backlog | 0.59 s | 2.7 s | |
+| Others' excess | 4 ms | **842 ms** | 100 ms |
+| Removals | 0.16 s | **1.08 s** | 1 s |
+
+The relay that lost power was a leader, and sends stalled for 1.6 s of the run's 26. We take that for the cause of both misses, but made no run without the fault.
 
 ## What failed, and wrong guesses
 
 - **We expected the node's thread to cap the rate.** With all history on keepers, the old code already passed a million records a second, by giving that thread to it. So this change buys time for the log more than it does speed.
 - **The first profile's top was not copying, but reading varints:** 23% of the history thread. A run that was read ahead is cold, and each record's header gives the place of the next, so
-  every record waited for memory. Touching each cache line first took the thread from 2.9 and 3.0 s of CPU to 1.9 and 2.5 s, for 4.1 million records.
+  every record waited for memory. Touching each cache line first took the thread from 2.9 and 3.0 s of CPU to 1.9 and 2.5 s. The next run had 2.4 and 3.1 s on a busier machine, so the gain is uncertain.
 - **Reading ahead did nothing for a slow reader among fast ones.** Its page ended within a run, and the rest of that run and its index page went back to the common cache, which was flushed before its next page.
-  In the test, 13 pages waited, as without reading ahead. Pages now end with a whole run, and index pages are held too. One page waits.
+  In the test, 13 pages waited. Pages now end with a whole run, and index pages are held too. One page waits.
 - **A relay whose monotonic clock had gone back was late to exit.** The history thread looked for the stop after a timeout, which the channel turns into a deadline. It is now woken.
 
 | Not built | Why |
