@@ -46,6 +46,11 @@ The old build's first reading is from keepers, as this history fits their old bu
 The history thread is 70 to 85% busy at these rates, at 14 to 24 µs a run, so it is the next limit. With a keeper dead, a third of the runs cross regions
 until another node has taken them over, which the benchmark does not wait for. Reading ahead was not measured by itself, but for the test below.
 
+### Short absences
+
+In one run of `workloads/short-absences.toml`, 400 devices a second caught up in 0.21 s at the median and 0.61 s at p99, with phones 6 ms late. Keepers answered all but 35 of 26,325 fetches.
+That is 26,000 records a second on each relay. The peak's 145,000 was not tried with this shape.
+
 ### The morning
 
 `workloads/morning.toml` has real phones. Its one full run was on a saturated machine, with phones a minute late, and says nothing. A copy was run once with the returns in 20 s instead of 60, the past
