@@ -30,6 +30,8 @@ pub(crate) struct Peer {
     round_trips: VecDeque<Duration>,
     /// Their peak EWMA: it rises to any longer one at once, and falls slowly.
     peak_round_trip: Duration,
+    /// The least round trip. It creeps up, so that a queue that stands for minutes is a longer route.
+    base_round_trip: Option<Duration>,
     path: Path,
     /// When it came, on the context's waking clock.
     echo_came: Duration,
@@ -50,6 +52,7 @@ impl Peer {
     const MAX_LATENESS: u32 = 4;
     /// The least of this many round trips is taken to be distance alone.
     const ROUND_TRIPS: usize = 16;
+    const BASE_CREEP: Duration = Duration::from_micros(200);
     /// Each round trip takes the peak one part in this many of the way down to itself.
     const PEAK_DECAY: u32 = 32;
 
@@ -96,6 +99,8 @@ impl Peer {
             let held = Duration::from_millis(node_heartbeat.held_ms);
             let round_trip = (now - sent).saturating_sub(held);
             self.round_trips.push_front(round_trip);
+            let crept = self.base_round_trip.map_or(round_trip, |it| it + Self::BASE_CREEP);
+            self.base_round_trip = Some(crept.min(round_trip));
             let above = self.peak_round_trip.saturating_sub(round_trip);
             self.peak_round_trip = round_trip + above - above / Self::PEAK_DECAY;
             self.path.time(
@@ -109,6 +114,11 @@ impl Peer {
     /// How long our last node heartbeat that it has answered spent in queues.
     pub(crate) fn queued(&self) -> Duration {
         self.path.queued()
+    }
+
+    /// How long the latest round trip spent in queues, both ways.
+    pub(crate) fn round_trip_queued(&self) -> Option<Duration> {
+        Some(self.round_trip()? - self.base_round_trip?)
     }
 
     /// The round trip to it, without queues.

@@ -14,4 +14,4 @@ mod lag;
 
 pub use budget::{Budget, Class};
 pub use controller::{Controller, Signals, TcpCounters};
-pub use lag::Lag;
+pub use lag::{LIMITED_BOUND_MS, Lag};

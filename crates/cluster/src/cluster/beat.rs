@@ -21,6 +21,8 @@ use crate::wire::{Item, NodeHeartbeat};
 const DISK_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many election timeouts a serving node's shard may go without news, as in a slow election.
 const GRACE_TIMEOUTS: u32 = 5;
+/// An echo that is this old says nothing of the present queues.
+const STALE_ECHO: Duration = Duration::from_secs(2);
 
 impl Cluster {
     pub(super) fn beat(&mut self) {
@@ -116,6 +118,20 @@ impl Cluster {
         let since = context.now.checked_sub(3 * context.config.timing.heartbeat);
         let fresh = context.peers.values().filter(|peer| peer.live && peer.was_heard_after(since));
         self.egress.observe(fresh.map(Peer::queued).collect(), context.now);
+    }
+
+    /// The median time that a round trip to another node of this region spends in queues. Those links
+    /// carry most of the log, and a network that queues fairly delays them long before any other.
+    /// One neighbour alone cannot say whose the queue is.
+    pub fn regional_delay(&self) -> Duration {
+        let context = &self.context;
+        let region = |node: &NodeId| context.node_list.nodes.get(node).map(|(it, _)| &it.region);
+        let (own, since) = (region(&context.config.id), context.now.checked_sub(STALE_ECHO));
+        let heard = context.peers.iter().filter(|(_, peer)| peer.was_heard_after(since));
+        let near = heard.filter(|(node, _)| region(node) == own);
+        let mut delays = Vec::from_iter(near.filter_map(|(_, peer)| peer.round_trip_queued()));
+        delays.sort_unstable();
+        if delays.len() > 1 { delays[(delays.len() - 1) / 2] } else { Duration::ZERO }
     }
 
     /// The median of the latest round trips of node heartbeats, which wait behind this node's logs.

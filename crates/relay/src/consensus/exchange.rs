@@ -127,6 +127,7 @@ pub(super) struct Peers {
     pub(super) round_trip: Duration,
     pub(super) commit_delay: Duration,
     pub(super) egress_delay: Duration,
+    pub(super) regional_delay: Duration,
 }
 
 pub(super) struct Member {
@@ -151,6 +152,7 @@ impl Peers {
             round_trip: cluster.round_trip(),
             commit_delay: cluster.commit_delay(),
             egress_delay: cluster.egress_delay(),
+            regional_delay: cluster.regional_delay(),
         }
     }
 }

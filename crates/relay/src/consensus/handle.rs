@@ -323,6 +323,11 @@ impl Handle {
         self.view.peers.egress_delay
     }
 
+    /// See [`hawser_cluster::Cluster::regional_delay`].
+    pub fn regional_delay(&self) -> Duration {
+        self.view.peers.regional_delay
+    }
+
     pub fn wall_time(&self) -> Duration {
         self.view.wall_time
     }

@@ -9,12 +9,13 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_cluster::CROWDED as TARGET;
-
+/// The mean delays to aim at. They leave room for the log's own bursts.
+const EGRESS_TARGET: Duration = Duration::from_millis(6);
+const REGIONAL_TARGET: Duration = Duration::from_millis(50);
 /// How often the limit is reconsidered, which is as often as heartbeats are sent.
 const REVIEW: Duration = Duration::from_millis(100);
 /// Delay alone leaves each connection this many writes a second, and the node that many.
-const FLOOR: (f64, f64) = (1.5, 10_000.0);
+const FLOOR: (f64, f64) = (0.5, 10_000.0);
 /// The same once packets are lost. Each connection is then still written to every few seconds.
 const OVERFLOW_FLOOR: (f64, f64) = (0.25, 300.0);
 /// A queue is standing once this many reviews in a row have found it.
@@ -22,7 +23,7 @@ const STANDING: u32 = 3;
 /// A standing queue is overflowing if this share of segments is retransmitted, and at least so many.
 const LOSS: (f64, u64) = (0.05, 10);
 /// The growth in a review that finds no delay.
-const GAIN: f64 = 0.012;
+const GAIN: f64 = 0.02;
 /// After this many reviews without a standing queue, each adds so much more growth than the last.
 const HASTE: (u32, f64) = (30, 0.002);
 /// The steepest cut and the fastest growth in a review.
@@ -33,8 +34,10 @@ const SLACK: f64 = 4.0;
 /// What a node knows of its link at one moment.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Signals {
-    /// The queueing delay of the node's heartbeats.
+    /// The queueing delay that the node's heartbeats to all its peers share.
     pub egress_delay: Duration,
+    /// That of round trips inside its region, which carry most of the log.
+    pub regional_delay: Duration,
     /// The node is out of touch with its peers, so that delay is unknown.
     pub is_stalled: bool,
     /// All that the gateways' budgets have ever spent.
@@ -72,6 +75,11 @@ pub struct Controller {
 }
 
 impl Controller {
+    /// Whether there is a limit, and at least half of it is being used.
+    pub fn is_near_limit(&self) -> bool {
+        self.limit.is_some_and(|limit| 2.0 * self.rate >= limit)
+    }
+
     /// Takes the latest signals, and returns the limit if there is one. It may be called at any rate.
     /// `read_tcp` is used only while there is a queue.
     pub fn review(
@@ -87,7 +95,11 @@ impl Controller {
         self.last = Some((now, signals.spent));
         let rate = (signals.spent - before) as f64 / (now - then).as_secs_f64();
         self.rate += (rate - self.rate) * if rate > self.rate { 0.5 } else { 0.1 };
-        let has_queue = signals.egress_delay > TARGET;
+        let delay = f64::max(
+            signals.egress_delay.div_duration_f64(EGRESS_TARGET),
+            signals.regional_delay.div_duration_f64(REGIONAL_TARGET),
+        );
+        let has_queue = delay > 1.0;
         // A link that is too full for heartbeats must not look like an idle one.
         if signals.is_stalled && !has_queue {
             return self.limit;
@@ -105,9 +117,8 @@ impl Controller {
             true => self.limit.map_or(demand, |limit| limit.min(1.25 * demand)),
             false => self.limit?,
         };
-        let off_target = 1.0 - signals.egress_delay.div_duration_f64(TARGET);
         let haste = HASTE.1 * f64::from(self.clear.saturating_sub(HASTE.0));
-        let change = (GAIN * off_target + haste - loss).clamp(STEP.0, STEP.1);
+        let change = (GAIN * (1.0 - delay) + haste - loss).clamp(STEP.0, STEP.1);
         let least = floor(if loss > 0.0 || self.has_overflowed { OVERFLOW_FLOOR } else { FLOOR });
         let limit = least.max(from * (1.0 + change));
         self.has_overflowed = limit < floor(FLOOR);
@@ -176,7 +187,7 @@ mod tests {
             tcp.retransmitted += (sent * loss(review)) as u64;
             let egress_delay = Duration::from_millis(delay_ms(review));
             let signals =
-                Signals { egress_delay, spent: tcp.sent, connections: 5000, is_stalled: false };
+                Signals { egress_delay, spent: tcp.sent, connections: 5000, ..Signals::default() };
             let now = start + REVIEW * review;
             limit = controller.review(now, signals, || tcp).unwrap_or(f64::INFINITY);
             limit
@@ -213,11 +224,23 @@ mod tests {
         let (mut controller, start) = (Controller::default(), Instant::now());
         let limits = Vec::from_iter((0..900).map(|review| {
             let (is_stalled, spent) = (review >= 10, 2000 * u64::from(review));
-            let egress_delay = if is_stalled { Duration::ZERO } else { 2 * TARGET };
+            let egress_delay = if is_stalled { Duration::ZERO } else { 2 * EGRESS_TARGET };
             let signals = Signals { egress_delay, is_stalled, spent, ..Signals::default() };
             controller.review(start + REVIEW * review, signals, TcpCounters::default)
         }));
         assert!(limits[9].is_some() && limits[9] == limits[899]);
+    }
+
+    #[test]
+    fn writes_yield_to_the_log_on_a_link_that_delays_only_its_heavy_flows() {
+        let (mut controller, start) = (Controller::default(), Instant::now());
+        let regional_delay = Duration::from_millis(300);
+        let limits = Vec::from_iter((0..12).map(|review| {
+            let spent = 4000 * u64::from(review);
+            let signals = Signals { regional_delay, spent, connections: 19_000, ..<_>::default() };
+            controller.review(start + REVIEW * review, signals, TcpCounters::default)
+        }));
+        assert!(limits[11].is_some_and(|it| it < 20_000.0), "{limits:?}");
     }
 
     #[test]

@@ -10,6 +10,10 @@ const NEGLIGIBLE: Duration = Duration::from_millis(100);
 /// A lag is advertised until none has come near it for this long.
 const HOLD: Duration = Duration::from_secs(2);
 
+/// What devices are told while writes are limited, however short the lag. A link that is so full
+/// drops a packet now and then, and each loss would otherwise cost it a dial.
+pub const LIMITED_BOUND_MS: u32 = 1024;
+
 /// The wait of live records in one gateway.
 #[derive(Debug, Default)]
 pub struct Lag {

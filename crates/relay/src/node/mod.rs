@@ -114,6 +114,7 @@ pub struct Node {
     lookups: Lookups,
     offers: OfferQueue,
     service: Service,
+    link_is_full: bool,
     /// How many times the consensus thread is known to have stalled the gateways.
     alarms: u64,
     change_timeout: members::ChangeTimeout,
@@ -160,6 +161,7 @@ impl Node {
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
             service: Service::Closed,
+            link_is_full: false,
             alarms: 0,
             change_timeout: members::ChangeTimeout::default(),
             space: space::Space::default(),

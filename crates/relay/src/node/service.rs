@@ -21,6 +21,10 @@ use crate::link::{BEHIND, Update};
 pub const PARTING: Duration = Duration::from_secs(3);
 /// How long a stall that every node shares goes unmentioned. Most are over by then.
 const HUSH: Duration = Duration::from_secs(2);
+/// The same for any stall of a node whose link is full, and the pace of its devices' dials after
+/// that. Its neighbours are probably as full, and would be stalled in turn by a quicker one.
+const FULL_HUSH: Duration = Duration::from_secs(3);
+const FULL_DIAL_EVERY_MS: u32 = 30_000;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Service {
@@ -34,6 +38,11 @@ pub(super) enum Service {
 }
 
 impl Node {
+    /// Says whether writes to devices are being held back for the sake of the log.
+    pub fn set_link_full(&mut self, is_full: bool) {
+        self.link_is_full = is_full;
+    }
+
     pub(super) fn review_service(&mut self) {
         self.cluster.set_completeness(match self.archive.share() {
             Share::Unknown => Completeness::Unknown,
@@ -103,11 +112,16 @@ impl Node {
     }
 
     fn stalled(&self, since: Instant, told: Option<Stalled>) -> Service {
+        let is_hushed = |time| told.is_none() && self.now.instant < since + time;
         let dial_every_ms = match self.cluster.stall() {
             None => return Service::Closed,
+            Some(_) if self.link_is_full && is_hushed(FULL_HUSH) => {
+                return Service::Stalled(since, None);
+            }
+            Some(_) if self.link_is_full => FULL_DIAL_EVERY_MS,
             Some(Stall::CutOff) => 500,
             Some(Stall::Behind) => BEHIND.dial_every_ms,
-            Some(Stall::General) if told.is_none() && self.now.instant < since + HUSH => {
+            Some(Stall::General) if is_hushed(HUSH) => {
                 return Service::Stalled(since, None);
             }
             Some(Stall::General) => 60_000,

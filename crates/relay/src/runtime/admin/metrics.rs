@@ -48,6 +48,8 @@ const NODE: &[Metric<Report>] = &[
     ("full_refusals_total", "Requests told to wait for room on the disks.", |it| it.node.full_refusals),
     ("egress_delay_milliseconds", "How long what the node sends waits on its way out.",
         |it| it.egress_delay.as_millis() as u64),
+    ("regional_delay_milliseconds", "How long a round trip to the median node of this region waits in queues.",
+        |it| it.regional_delay.as_millis() as u64),
     ("dropped_datagrams_total", "Peers' datagrams that were dropped as the node's thread was far behind.",
         |it| it.node.consensus.dropped_datagrams),
     ("write_limit", "Writes to devices a second, while the way out is crowded; otherwise 0.",

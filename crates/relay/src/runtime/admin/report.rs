@@ -29,6 +29,7 @@ pub(super) struct Report {
     pub(super) has_damaged_log: bool,
     pub(super) machine: Machine,
     pub(super) egress_delay: Duration,
+    pub(super) regional_delay: Duration,
     pub(super) peer_traffic: PeerTraffic,
     pub(super) write_limit: Option<f64>,
 }
@@ -58,6 +59,7 @@ struct Inside {
     log_blocked: bool,
     time_ms: u64,
     egress_delay: Duration,
+    regional_delay: Duration,
     peer_traffic: PeerTraffic,
     cluster: hawser_cluster::Status,
     history: Vec<Option<(Health, Duration)>>,
@@ -142,6 +144,7 @@ impl Report {
             has_damaged_log,
             machine,
             egress_delay,
+            regional_delay: inside.regional_delay,
             peer_traffic,
             write_limit,
         })
@@ -177,6 +180,7 @@ impl Inside {
             log_blocked: node.cluster().is_disk_full(),
             time_ms: node.time_ms(),
             egress_delay: node.cluster().egress_delay(),
+            regional_delay: node.cluster().regional_delay(),
             peer_traffic,
             history: history.collect(),
             rollbacks: cluster.shards.iter().map(|it| node.rollback(it.shard.0)).collect(),

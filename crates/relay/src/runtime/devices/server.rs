@@ -19,7 +19,7 @@ use rustls::{ServerConfig, ServerConnection};
 use super::connection::Connection;
 use super::site::Site;
 use super::unread::{Intake, Unread};
-use crate::flow::{Budget, Class, Lag};
+use crate::flow::{Budget, Class, LIMITED_BOUND_MS, Lag};
 use crate::gateway::{Gateway, Lane};
 use crate::latency::Stage;
 use crate::link::{Command, SessionId};
@@ -174,7 +174,7 @@ impl Server {
         // A wait for the budget is a reason for a longer pulse only if it is far longer than one.
         applied.inspect(|at| post.note_lag(at.elapsed().max(lag / 4)));
         post.worst_lag_us.fetch_max(lag.as_micros() as u64, Relaxed);
-        self.gateway.set_busy_ms(self.lag.bound_ms());
+        self.gateway.set_busy_ms(self.lag.bound_ms().max(limit.map_or(0, |_| LIMITED_BOUND_MS)));
 
         // The shares grow with the round, so that heavy live traffic starves nothing.
         let share = SHARE.max(began.elapsed() / 4);
