@@ -13,7 +13,6 @@ use hawser_sequencer::{MessageRun, Now};
 use rand::seq::IteratorRandom;
 
 use super::Gateway;
-use super::admission::Letter;
 use super::feed::{Follower, Outcome, offer};
 use super::requests::reconnecting;
 use super::service::Service;
@@ -35,7 +34,7 @@ impl Gateway {
     /// Takes the node's next update. They must come in order, with none left out.
     pub fn handle_update(&mut self, now: Now, update: Update) {
         match update {
-            Update::Publish(publication) => self.publish(now, &publication),
+            Update::Publish(publication) => self.deliver(now, &publication),
             Update::Messages(runs) => self.publish_messages(now, &runs),
             Update::Notify(caller, notice) => self.notify(now, caller, *notice),
             Update::Position(id, position) => {
@@ -78,7 +77,6 @@ impl Gateway {
             Update::Stuck => self.stall(now, Some(BEHIND)),
             Update::Parting => self.service = Service::Closed,
             Update::Stalled(notice) => self.stall(now, notice),
-            Update::SyncTime(time) => self.admission.set_sync_time(time),
             Update::Resumed => self.resume(now),
             Update::Serving(true) => self.service = Service::Open,
             Update::Serving(false) => self.shed(now),
@@ -98,8 +96,6 @@ impl Gateway {
         let mut followed = Vec::with_capacity(runs.iter().map(|it| it.messages.len()).sum());
         for run in runs {
             for message in &run.messages {
-                let letter = Letter { group: message.group, sequence: message.sequence };
-                self.admission.note_record(message.sender, letter);
                 if !self.feed.followers(message.group).is_empty() {
                     followed.push((run, message));
                 }
@@ -124,13 +120,6 @@ impl Gateway {
                 self.deliver(now, &Publication::of_message(run, message));
             }
         }
-    }
-
-    fn publish(&mut self, now: Now, publication: &Publication) {
-        if let Some((sender, sequence)) = publication.sender {
-            self.admission.note_record(sender, Letter { group: publication.group, sequence });
-        }
-        self.deliver(now, publication);
     }
 
     fn deliver(&mut self, now: Now, publication: &Publication) {
@@ -191,11 +180,8 @@ impl Gateway {
     }
 
     fn notify(&mut self, now: Now, caller: Caller, notice: Notice) {
-        if let Some(Kind::Refusal(refusal)) = &notice.kind
-            && refusal.subject() == Subject::Post
-        {
-            let letter = Letter { group: refusal.group, sequence: refusal.number };
-            self.admission.note_refusal(caller.device, letter);
+        if matches!(notice.kind, Some(Kind::Queued(_))) {
+            self.held_back_at = Some(now.instant);
         }
         // The device is checked too, as an answer may have been meant for an earlier run's session.
         let id = caller.session;
