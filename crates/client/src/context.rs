@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use hawser_mls::SignatureCache;
 use hawser_protocol::wire::{CommitBody, Entry, Refusal, Request, Retention};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, Identity, Trust};
 
+use crate::checked::CheckedAhead;
 use crate::config::Config;
 use crate::event::{Event, GroupEvent, RelayMisbehaviour};
 use crate::output::DurableOutput;
@@ -47,6 +49,8 @@ pub(crate) struct Context {
     /// When each person's token bucket for requests of missed epochs will be full again. It is one for
     /// all groups, as the answers count against one daily quota. This is not saved.
     pub(crate) rations: BTreeMap<AccountId, u64>,
+    /// Set while a [`FrameQueue`](crate::FrameQueue) delivers a frame.
+    pub(crate) checked: Option<Box<CheckedAhead>>,
 }
 
 /// Counters that show whether the device has lost touch with the relays between two moments.
@@ -60,6 +64,13 @@ pub(crate) struct Reach {
 impl Context {
     pub(crate) fn scope(&mut self, group: GroupId) -> Scope<'_> {
         Scope { group, device: self }
+    }
+
+    pub(crate) fn signature_cache(&self) -> Option<&dyn SignatureCache> {
+        match self.checked.as_deref().filter(|it| !it.signatures.is_empty()) {
+            Some(checked) => Some(checked),
+            None => Some(self.config.shared.as_deref()?),
+        }
     }
 
     /// The time by the relays' clock, which is what lifetimes are judged by.
@@ -128,6 +139,11 @@ impl Scope<'_> {
         body: &CommitBody,
         time_ms: u64,
     ) -> Result<Arc<Verdict>, Denial> {
+        if let Some(verdict) =
+            self.device.checked.as_ref().and_then(|it| it.verdict(roster, body, time_ms))
+        {
+            return Ok(verdict);
+        }
         let trust = &self.device.trust;
         match &self.device.config.shared {
             Some(shared) => shared.judge(self.group, roster, body, time_ms, trust),

@@ -4,6 +4,7 @@ mod account;
 mod backlogs;
 mod commands;
 mod files;
+mod frame_queue;
 mod notices;
 mod push;
 mod requests;
@@ -37,6 +38,7 @@ use crate::shelf::Shelf;
 use crate::store::Key;
 use crate::uploads::Uploads;
 pub use commands::PAYLOAD_BYTES;
+pub use frame_queue::{Arrival, FrameQueue, VerifyJob};
 
 /// A relay that answers pings, but has ignored this many repeats of one request, is left.
 const SILENCES: u8 = 4;
@@ -168,6 +170,7 @@ impl Device {
                 page_bytes: 0,
                 uploads: Uploads::default(),
                 rations: BTreeMap::new(),
+                checked: None,
             },
             federation,
             groups: BTreeMap::new(),

@@ -17,6 +17,7 @@
 mod absence;
 mod account;
 mod agreement;
+mod checked;
 mod config;
 mod connection;
 mod consent;
@@ -64,7 +65,7 @@ pub use agreement::agreement_code;
 pub use config::Config;
 pub use connection::{Action, LinkId};
 pub use consent::{GroupRequest, Limit, Quota};
-pub use device::{Device, PAYLOAD_BYTES};
+pub use device::{Arrival, Device, FrameQueue, PAYLOAD_BYTES, VerifyJob};
 pub use display_names::DisplayNames;
 pub use error::CommandError;
 pub use event::{

@@ -32,6 +32,7 @@
 //! [`tokio::time::timeout`].
 
 mod alerts;
+mod arrivals;
 mod catch_up;
 mod client;
 mod clock;

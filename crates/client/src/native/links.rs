@@ -37,7 +37,7 @@ pub(super) type Bell = Arc<dyn Fn() + Send + Sync>;
 /// What a link has to report.
 pub(super) enum News {
     /// The permit bounds the memory that a relay can fill by ignoring its credit.
-    Frame(Bytes, #[expect(dead_code, reason = "it is held to be dropped")] OwnedSemaphorePermit),
+    Frame(Bytes, OwnedSemaphorePermit),
     /// The link has ended because of a frame that is too large.
     Oversized,
     Closed,

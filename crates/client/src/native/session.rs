@@ -8,9 +8,10 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+use super::arrivals::Arrivals;
 use super::catch_up::{Backlogs, CatchUp};
 use super::clock::BootClock;
-use super::links::{Bell, Links, News};
+use super::links::{Bell, Links};
 use super::seal::random;
 use super::store::{Notes, OPERATIONS, Store};
 use super::{Error, State};
@@ -24,6 +25,9 @@ use crate::{
 const REGION: &str = "region";
 /// The note that is 1 from when a display name is refused, with nobody waiting, until that is told.
 pub(super) const REFUSED_NAME: &str = "refused name";
+/// Credit returns after a frame has been verified, handled and saved, and then takes a round trip. This
+/// covers a third of a second at 60,000 messages a second.
+const CREDIT_BYTES: u64 = 8 << 20;
 /// How long unanswered questions may keep the device from another process.
 const LEASE: Duration = Duration::from_secs(2);
 /// The same for a part of a file, which would otherwise start again.
@@ -50,6 +54,7 @@ pub(super) struct DeviceSession {
     timeline_writer: TimelineWriter,
     backlogs: Backlogs,
     links: Links,
+    arrivals: Arrivals,
     clock: BootClock,
     /// What goes into the next transaction, and who is told once it is durable.
     notes: Notes,
@@ -89,6 +94,7 @@ impl DeviceSession {
         let config = Config {
             any_relay: true,
             reads_pages: true,
+            credit_bytes: CREDIT_BYTES,
             awaits_intents,
             ..Config::watchful(region)
         };
@@ -102,6 +108,7 @@ impl DeviceSession {
             operations,
             timeline_writer: TimelineWriter::new(&device),
             backlogs: Backlogs::load(store)?,
+            arrivals: Arrivals::new(runtime.clone(), bell.clone()),
             links: Links::new(device.federation(), runtime, bell),
             device,
             clock: BootClock::start(),
@@ -120,7 +127,7 @@ impl DeviceSession {
 
     /// How long the device can be left alone.
     pub(super) fn slack(&self) -> Duration {
-        if self.device.poll_read().is_some() {
+        if self.device.poll_read().is_some() || self.arrivals.queue.is_ready() {
             return Duration::ZERO;
         }
         let wake_ms = self.device.poll_timeout().unwrap_or(u64::MAX);
@@ -204,16 +211,11 @@ impl DeviceSession {
     /// Gives the device what has arrived, and the time.
     pub(super) fn listen(&mut self) {
         self.device.reseed(random());
-        for (link, news) in self.links.take_news() {
-            match news {
-                News::Frame(frame, _) => self.device.handle_frame(link, frame, self.now_ms()),
-                News::Oversized => self.device.handle_oversized(link, self.now_ms()),
-                News::Closed => self.device.handle_closed(link, self.now_ms()),
-            }
-        }
+        self.links.take_news().into_iter().for_each(|(link, news)| self.arrivals.push(link, news));
+        self.arrivals.deliver(&mut self.device, || self.clock.now_ms());
         let now_ms = self.now_ms();
         self.links.take_active().for_each(|link| self.device.handle_activity(link, now_ms));
-        if self.slack().is_zero() {
+        if self.device.poll_timeout().is_some_and(|due_ms| due_ms <= now_ms) {
             self.device.handle_timeout(now_ms);
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! A relay and every device must reach the same verdict on a signature, and libraries differ on
 //! those that their own signers have bent by a point of small order. So there is one rule: a key
-//! that is neither weak nor unreduced, and ZIP 215's cofactored equation, by `ed25519-zebra`. Two
+//! that is neither weak nor unreduced, and ZIP 215's cofactored equation, by `ed25519-zebra`. Some
 //! faster checks may accept a signature first, since they accept nothing that the rule refuses.
 //! Neither may refuse one.
 
@@ -10,6 +10,7 @@ use std::sync::LazyLock;
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{Signature, VerifyingKey};
+use rand_core::CryptoRng;
 
 use super::field::is_reduced;
 use super::hash::labelled;
@@ -72,6 +73,15 @@ impl Claim {
         (claims.len() > 1 && Self::pass_together(claims)) || claims.iter().all(Self::holds)
     }
 
+    /// Which of `claims` [hold](Self::holds). If all do, that takes one multiplication by the rule's
+    /// own equation, with one term for each signature and one for each distinct key.
+    pub(crate) fn which_hold(claims: &[Self], rng: &mut dyn CryptoRng) -> Vec<bool> {
+        let mut batch = ed25519_zebra::batch::Verifier::new();
+        claims.iter().for_each(|it| batch.queue((it.key.into(), it.signature, &it.message)));
+        let all_hold = batch.verify(rng).is_ok();
+        claims.iter().map(|claim| all_hold || claim.holds()).collect()
+    }
+
     fn pass_together(claims: &[Self]) -> bool {
         let messages: Vec<_> = claims.iter().map(|claim| &claim.message[..]).collect();
         let signatures: Vec<_> = claims.iter().map(|claim| claim.signature).collect();
@@ -84,9 +94,15 @@ impl Claim {
 #[cfg(test)]
 mod tests {
     use curve25519_dalek::{EdwardsPoint, Scalar};
+    use rand_chacha::ChaCha8Rng;
+    use rand_core::SeedableRng;
     use sha2::{Digest, Sha512};
 
     use super::*;
+
+    fn which_hold(claims: &[Claim]) -> Vec<bool> {
+        Claim::which_hold(claims, &mut ChaCha8Rng::seed_from_u64(claims.len() as u64))
+    }
 
     /// A signature with points of small order added to its key and to its commitment.
     fn bent(key_by: usize, commitment_by: usize, content: u8) -> Claim {
@@ -109,6 +125,7 @@ mod tests {
         assert!(!claims.iter().all(Claim::passes_fast_check), "the libraries do differ");
         assert!(claims.iter().all(|claim| claim.meets_the_rule() && claim.holds()));
         assert!((1..6).all(|size| claims.chunks(size).all(Claim::all_hold)));
+        assert!((1..6).all(|size| claims.chunks(size).flat_map(which_hold).all(|holds| holds)));
     }
 
     #[test]
@@ -124,7 +141,9 @@ mod tests {
             let mut claim = bent(0, 0, 0);
             claim.signature = Signature::from_components(*claim.signature.r_bytes(), response);
             assert!(!claim.holds() && !claim.meets_the_rule());
-            assert!(!Claim::all_hold(&[bent(0, 0, 1), claim]));
+            let batch = [bent(0, 0, 1), claim];
+            assert!(!Claim::all_hold(&batch));
+            assert_eq!(which_hold(&batch), [true, false]);
         }
     }
 
@@ -150,6 +169,7 @@ mod tests {
                 let batch = [bent(0, 0, 1), claim];
                 assert!(rule || !(fast || Claim::pass_together(&batch)), "{commitment:?}");
                 assert_eq!([batch[1].holds(), Claim::all_hold(&batch)], [rule; 2]);
+                assert_eq!(which_hold(&batch), [true, rule]);
                 verdicts.push(rule);
             }
         }
