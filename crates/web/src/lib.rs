@@ -13,7 +13,7 @@ mod requests;
 mod rows;
 
 use hawser_client::history::{Missing, SegmentId};
-use hawser_client::{Action, Config, Device, LinkId};
+use hawser_client::{Action, Arrival, Config, Device, FrameQueue, LinkId, VerifyJob};
 use hawser_protocol::LockedInvitation;
 use hawser_protocol::wire::Invitation;
 use js_sys::{Array, Uint8Array};
@@ -26,7 +26,7 @@ use crate::phone::Phone;
 
 /// A [`Device`] with its conversations. It is driven as that is.
 #[wasm_bindgen]
-pub struct Core(Phone);
+pub struct Core(Phone, FrameQueue);
 
 /// Whose invitation this is, and to what.
 #[wasm_bindgen]
@@ -50,6 +50,12 @@ pub fn page_key_prefix() -> u8 {
     hawser_client::page_key_prefix()
 }
 
+/// Does what [`Core::poll_job`] gave.
+#[wasm_bindgen]
+pub fn verify(input: Vec<u8>, seed: &[u8]) -> Result<Vec<u8>, JsError> {
+    Ok(VerifyJob::run(input, seed.try_into()?))
+}
+
 #[wasm_bindgen]
 impl Core {
     /// A new device. Only a locked invitation needs its passcode.
@@ -65,7 +71,7 @@ impl Core {
             Err(_) => code.parse()?,
         };
         let device = Device::enrol(&invitation, config(region), seed.try_into()?)?;
-        Ok(Self(Phone::new(device, Notes::new(region), now_ms as u64)))
+        Ok(Self(Phone::new(device, Notes::new(region), now_ms as u64), FrameQueue::default()))
     }
 
     /// The device that was saved so. Give it its history next.
@@ -79,7 +85,7 @@ impl Core {
         let notes = Notes::parse(notes)?;
         let pairs = keys.iter().zip(&values).map(|(key, value)| (key.to_vec(), value.to_vec()));
         let device = Device::load(pairs, config(notes.region), seed.try_into()?)?;
-        Ok(Self(Phone::new(device, notes, now_ms as u64)))
+        Ok(Self(Phone::new(device, notes, now_ms as u64), FrameQueue::default()))
     }
 
     /// Takes back all that was saved of the history, but for its segments.
@@ -129,19 +135,45 @@ impl Core {
         self.0.device.expect_news(now_ms as u64);
     }
 
-    /// A frame has come.
-    pub fn handle_frame(&mut self, link: u32, frame: Vec<u8>, now_ms: f64) {
-        self.0.device.handle_frame(LinkId(link), frame.into(), now_ms as u64);
+    /// A frame has come. This and the next two only queue something for [`Self::deliver`].
+    pub fn push_frame(&mut self, link: u32, frame: Vec<u8>) {
+        self.1.push(LinkId(link), Arrival::Frame(frame.into()));
     }
 
     /// Part of a frame has come.
-    pub fn handle_activity(&mut self, link: u32, now_ms: f64) {
-        self.0.device.handle_activity(LinkId(link), now_ms as u64);
+    pub fn push_activity(&mut self, link: u32) {
+        self.1.push(LinkId(link), Arrival::Activity);
     }
 
     /// A dial has failed, or a connection has ended.
-    pub fn handle_closed(&mut self, link: u32, now_ms: f64) {
-        self.0.device.handle_closed(LinkId(link), now_ms as u64);
+    pub fn push_closed(&mut self, link: u32) {
+        self.1.push(LinkId(link), Arrival::Closed);
+    }
+
+    /// `[id, input]`, for another worker to [`verify`].
+    pub fn poll_job(&mut self) -> Option<Array> {
+        let VerifyJob { id, input } = self.1.poll_job(&self.0.device)?;
+        Some(Array::of2(&id.into(), &bytes(&input)))
+    }
+
+    /// Takes that job's output, which is empty if it could not be run.
+    pub fn handle_verified(&mut self, id: u32, output: &[u8]) {
+        self.1.handle_verified(id, output);
+    }
+
+    /// Gives the device the next thing that is queued, if that is ready. Returns whether it was.
+    pub fn deliver(&mut self, now_ms: f64) -> bool {
+        self.1.deliver(&mut self.0.device, now_ms as u64)
+    }
+
+    /// Whether anything is queued.
+    pub fn has_arrivals(&self) -> bool {
+        !self.1.is_empty()
+    }
+
+    /// Whether anything is queued that waits for no job.
+    pub fn can_deliver(&self) -> bool {
+        self.1.is_ready()
     }
 
     /// Does whatever is due.
@@ -231,7 +263,14 @@ fn answer(result: Result<Value, Error>) -> Result<String, JsError> {
 fn config(region: u32) -> Config {
     // A browser checks the host in a relay's address, and cannot learn the relay's name.
     // A page stays open for days, and its user goes on writing while a change is under way.
-    Config { any_relay: true, reads_pages: true, awaits_intents: false, ..Config::watchful(region) }
+    // The credit covers verifying, handling and saving, and then a round trip.
+    Config {
+        credit_bytes: 4 << 20,
+        any_relay: true,
+        reads_pages: true,
+        awaits_intents: false,
+        ..Config::watchful(region)
+    }
 }
 
 fn bytes(bytes: &[u8]) -> JsValue {

@@ -5,9 +5,10 @@
 
 import { Core, describe } from "../../core/core";
 import type { Answer, Args, News, Order } from "../model";
-import { type Action, type Arrival, Links } from "./links";
+import { type Action, Links } from "./links";
 import { Displaced } from "./seeds";
 import type { Batch, Saved, Store } from "./store";
+import { type Job, Verifiers } from "./verifiers";
 
 /** The longest that a run of frames goes unsaved, and so the gap between signs of progress. */
 const ROUND_MS = 150;
@@ -38,9 +39,11 @@ function dispatch(core: Core, { name, args }: Call): string {
 export class Driver {
   private core: Core | null = null;
   private orders: Order[] = [];
-  private reports: [link: number, frame: Arrival][] = [];
+  private verifiers: Verifiers;
   private links = new Links((link, frame) => {
-    this.reports.push([link, frame]);
+    if (frame === "part") this.core?.push_activity(link);
+    else if (frame) this.core?.push_frame(link, frame);
+    else this.core?.push_closed(link);
     this.wake();
   });
   /** The page's tickets, by those that the core gave for answers from the relay. */
@@ -54,7 +57,13 @@ export class Driver {
     private tell: (news: News[]) => void,
     /** Whether it stays off the network, so that the user can make room. */
     private offline: boolean,
-  ) {}
+    module: WebAssembly.Module,
+  ) {
+    this.verifiers = new Verifiers(module, (id, output) => {
+      this.core?.handle_verified(id, output);
+      this.wake();
+    });
+  }
 
   obey(order: Order) {
     this.orders.push(order);
@@ -78,6 +87,7 @@ export class Driver {
       }
     } finally {
       this.links.closeAll();
+      this.verifiers.stop();
     }
   }
 
@@ -108,15 +118,14 @@ export class Driver {
   }
 
   private listen() {
-    const [began, isBehind] = [performance.now(), this.core?.is_behind()];
-    while (!isBehind && this.reports.length > 0 && performance.now() - began < ROUND_MS) {
-      const [link, frame] = this.reports.shift()!;
-      if (frame === "part") this.core?.handle_activity(link, now());
-      else if (frame) this.core?.handle_frame(link, frame, now());
-      else this.core?.handle_closed(link, now());
+    const { core } = this;
+    if (!core) return;
+    for (const began = performance.now(); !core.is_behind(); ) {
+      for (let job; (job = core.poll_job()); ) this.verifiers.start(job as Job);
+      if (performance.now() - began > ROUND_MS || !core.deliver(now())) break;
     }
     // What has come and is still unread must not look like silence.
-    if (this.reports.length === 0 && this.slackMs() <= 0) this.core?.handle_timeout(now());
+    if (!core.has_arrivals() && this.slackMs() <= 0) core.handle_timeout(now());
   }
 
   private async save(news: News[]) {
@@ -205,7 +214,7 @@ export class Driver {
 
   private async rest() {
     if (this.orders.length > 0 || this.search) return;
-    const hasWork = this.reports.length > 0 || this.core?.poll_read();
+    const hasWork = this.core?.can_deliver() || this.core?.poll_read();
     const waitMs = hasWork ? 0 : Math.min(this.slackMs(), 60_000);
     let timer;
     await new Promise<void>((wake) => {

@@ -1,6 +1,7 @@
 // The worker that holds the keys. Of all this browser's tabs, only the one with the lock runs it.
 
 import init from "../../core/core";
+import coreUrl from "../../core/core_bg.wasm?url";
 import type { News, Order, Standing, Start } from "../model";
 import { Driver } from "./driver";
 import { checkFitness, Unfit } from "./fitness";
@@ -23,19 +24,29 @@ onmessage = ({ data: order }: MessageEvent<Order>) => {
   else driver?.obey(order);
 };
 
+/** The compiled module is kept for the verifiers. */
+async function load() {
+  const module = await WebAssembly.compileStreaming(fetch(coreUrl)).catch(async () =>
+    // A host may give the file another type, which only streaming minds.
+    WebAssembly.compile(await (await fetch(coreUrl)).arrayBuffer()),
+  );
+  await init({ module_or_path: module });
+  return module;
+}
+
 async function start(how: Start) {
   try {
     await checkFitness();
     const waiting = setTimeout(() => stand({ is: "elsewhere" }), PATIENCE_MS);
-    const loading = init();
+    const loading = load();
     await navigator.locks.request(LOCK, { steal: how !== "wait" }, async () => {
       clearTimeout(waiting);
       if (how === "erase" || how === "offline") await releaseReserve();
       const store = new Store(await Vault.open(how === "erase"));
-      const [saved] = await Promise.all([store.load(), loading]);
+      const [saved, module] = await Promise.all([store.load(), loading]);
       // Nothing is received without the reserve, or that would take its room.
       if (how !== "offline") await keepReserve().catch((error) => saved && Promise.reject(error));
-      driver = new Driver(store, tell, how === "offline");
+      driver = new Driver(store, tell, how === "offline", module);
       return driver.run(saved);
     });
   } catch (error) {

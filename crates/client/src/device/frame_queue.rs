@@ -14,10 +14,12 @@ use crate::connection::LinkId;
 use crate::group::ReadAhead;
 use crate::rng::DeviceRng;
 
-/// Reading ahead begins at a frame of this size, so live traffic waits for no other thread.
+/// Reading ahead begins once this much is waiting, so live traffic waits for no other thread.
 const START_BYTES: usize = 8 << 10;
 /// How far it runs ahead of the device.
 const AHEAD_BYTES: usize = 2 << 20;
+/// A job takes frames up to about this. A signature costs less the more there are from its sender.
+const JOB_FRAME_BYTES: usize = 256 << 10;
 /// Fewer signatures than fill this are left to the device.
 const LEAST_JOB_BYTES: usize = 4 << 10;
 const MOST_JOB_BYTES: usize = 4 << 20;
@@ -46,7 +48,10 @@ pub struct FrameQueue {
     read: VecDeque<Pending>,
     read_bytes: usize,
     unread: VecDeque<(LinkId, Arrival)>,
+    unread_bytes: usize,
     delivered: u32,
+    /// What the latest job to be delivered has found.
+    checked: Option<Box<CheckedAhead>>,
     groups: BTreeMap<GroupId, Box<ReadAhead>>,
     /// Whether a frame could not be followed, so that the device must catch up before more is read.
     is_stuck: bool,
@@ -55,11 +60,12 @@ pub struct FrameQueue {
 struct Pending {
     link: LinkId,
     arrival: Arrival,
-    checked: CheckedAhead,
+    /// Only the first of the arrivals that were read together has these.
+    checked: Option<Box<CheckedAhead>>,
     has_job: bool,
 }
 
-/// The signatures of one frame. It holds the plaintexts of its messages.
+/// The signatures of some frames. It holds the plaintexts of their messages.
 pub struct VerifyJob {
     /// What to give to [`FrameQueue::handle_verified`].
     pub id: u32,
@@ -77,6 +83,9 @@ impl VerifyJob {
 impl FrameQueue {
     /// Queues what a link has reported.
     pub fn push(&mut self, link: LinkId, arrival: Arrival) {
+        if let Arrival::Frame(frame) = &arrival {
+            self.unread_bytes += frame.len();
+        }
         self.unread.push_back((link, arrival));
     }
 
@@ -90,19 +99,27 @@ impl FrameQueue {
         self.read.front().map_or(!self.unread.is_empty(), |it| !it.has_job)
     }
 
-    /// Reads ahead until it has a job. Nothing from that frame on is delivered until the job has ended.
+    /// Reads ahead until it has a job. Nothing from its frames on is delivered until the job has ended.
     pub fn poll_job(&mut self, device: &Device) -> Option<VerifyJob> {
-        while !self.is_stuck && self.read_bytes < AHEAD_BYTES {
-            let (link, arrival) = self.unread.pop_front()?;
+        while !self.is_stuck && !self.unread.is_empty() && self.read_bytes < AHEAD_BYTES {
+            let (first, end_bytes) = (self.read.len(), self.read_bytes + JOB_FRAME_BYTES);
             let (mut batch, mut checked) = Default::default();
-            if let Arrival::Frame(frame) = &arrival {
-                self.read_bytes += frame.len();
-                self.read_ahead(frame, device, &mut batch, &mut checked);
+            while !self.is_stuck
+                && self.read_bytes < end_bytes
+                && let Some((link, arrival)) = self.unread.pop_front()
+            {
+                if let Arrival::Frame(frame) = &arrival {
+                    self.read_bytes += frame.len();
+                    self.is_stuck = !self.read_ahead(frame, device, &mut batch, &mut checked);
+                    self.unread_bytes -= frame.len();
+                }
+                self.read.push_back(Pending { link, arrival, checked: None, has_job: false });
             }
-            let id = self.delivered.wrapping_add(self.read.len() as u32);
             let has_job = batch.size_bytes() >= LEAST_JOB_BYTES;
-            self.read.push_back(Pending { link, arrival, checked, has_job });
+            (self.read[first].checked, self.read[first].has_job) =
+                (Some(Box::new(checked)), has_job);
             if has_job {
+                let id = self.delivered.wrapping_add(first as u32);
                 return Some(VerifyJob { id, input: batch.into_bytes() });
             }
         }
@@ -111,9 +128,11 @@ impl FrameQueue {
 
     /// Takes what [`VerifyJob::run`] returned. For a job that could not be run, give it nothing.
     pub fn handle_verified(&mut self, id: u32, output: &[u8]) {
-        if let Some(pending) = self.read.get_mut(id.wrapping_sub(self.delivered) as usize) {
-            pending.checked.signatures.extend(output.as_chunks::<{ size_of::<Digest>() }>().0);
-            pending.has_job = false;
+        if let Some(Pending { checked: Some(checked), has_job, .. }) =
+            self.read.get_mut(id.wrapping_sub(self.delivered) as usize)
+        {
+            checked.signatures.extend(output.as_chunks::<{ size_of::<Digest>() }>().0);
+            *has_job = false;
         }
     }
 
@@ -124,47 +143,50 @@ impl FrameQueue {
             return false;
         };
         self.delivered = self.delivered.wrapping_add(1);
+        device.cx.checked = checked.or(self.checked.take());
         match arrival {
             Arrival::Frame(frame) => {
                 self.read_bytes -= frame.len();
-                device.cx.checked = Some(Box::new(checked));
                 device.handle_frame(link, frame, now_ms);
-                device.cx.checked = None;
             }
             Arrival::Activity => device.handle_activity(link, now_ms),
             Arrival::Oversized => device.handle_oversized(link, now_ms),
             Arrival::Closed => device.handle_closed(link, now_ms),
         }
+        self.checked = device.cx.checked.take();
         if self.read.is_empty() {
-            (self.groups, self.is_stuck) = Default::default();
+            (self.checked, self.groups, self.is_stuck) = Default::default();
         }
         true
     }
 
+    /// Returns whether it has followed all of the frame.
     fn read_ahead(
         &mut self,
         frame: &Bytes,
         device: &Device,
         batch: &mut SignatureBatch,
         checked: &mut CheckedAhead,
-    ) {
-        if frame.len() > AHEAD_BYTES || (frame.len() < START_BYTES && self.groups.is_empty()) {
-            self.is_stuck = true;
-            return;
+    ) -> bool {
+        if frame.len() > AHEAD_BYTES || (self.unread_bytes < START_BYTES && self.groups.is_empty())
+        {
+            return false;
         }
-        for notice in notices(frame).map_while(Result::ok) {
-            let Some(Kind::Record(record)) = notice.kind else { continue };
+        notices(frame).map_while(Result::ok).all(|notice| {
+            let Some(Kind::Record(record)) = notice.kind else { return true };
             let (id, number) = (record.group, record.number);
-            let Some(group) = device.groups.get(&id) else { continue };
+            let Some(group) = device.groups.get(&id) else { return true };
             let ahead = self.groups.remove(&id).or_else(|| ReadAhead::at(group, number));
-            if let Some(mut ahead) = ahead.filter(|_| batch.size_bytes() < MOST_JOB_BYTES)
-                && ahead.read(record, group, &device.cx.trust, batch, checked)
-            {
-                self.groups.insert(id, ahead);
-            } else {
-                self.is_stuck = true;
-                return;
-            }
-        }
+            let Some(ahead) = ahead.filter(|_| batch.size_bytes() < MOST_JOB_BYTES) else {
+                return false;
+            };
+            self.groups.entry(id).or_insert(ahead).read(
+                record,
+                group,
+                &device.cx.trust,
+                batch,
+                checked,
+            )
+        })
     }
 }

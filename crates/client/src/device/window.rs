@@ -2,13 +2,15 @@
 //!
 //! Every answer waits behind the records that are on their way, and a removal may need an answer.
 //! So while there is a backlog, the window is what the device has lately taken in [`HORIZON_MS`], as
-//! in TCP's receive-buffer autotuning. With no backlog it opens fully, for bursts of live records.
+//! in TCP's receive-buffer autotuning. With no backlog it is at least [`LIVE_BYTES`], for bursts of live records.
 
 /// About the longest that an answer waits. A link with a shorter round trip is kept full.
 const HORIZON_MS: u64 = 750;
 /// The delivery rate is measured over at least this long.
 const SAMPLE_MS: u64 = HORIZON_MS / 2;
 const INITIAL_BYTES: u64 = 32 << 10;
+/// All of this may be on its way over a slow link when a backlog begins.
+const LIVE_BYTES: u64 = 1 << 20;
 const LEAST_BYTES: u64 = 2 << 10;
 
 #[derive(Default)]
@@ -61,7 +63,7 @@ impl ReceiveWindow {
             let limit = self.received_bytes.saturating_add(size_bytes);
             limit.checked_sub(self.granted_bytes).filter(|bytes| *bytes > size_bytes / 4)
         };
-        let mut bytes = due(full_bytes)?;
+        let mut bytes = due(full_bytes.min(self.size_bytes.max(LIVE_BYTES)))?;
         if self.size_bytes < full_bytes && has_backlog() {
             bytes = due(self.size_bytes / if is_fetching_commits { 8 } else { 1 })?;
         }

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -11,8 +10,6 @@ use super::links::{Bell, News};
 use super::seal::random;
 use crate::{Arrival, Device, FrameQueue, LinkId, VerifyJob};
 
-/// The longest that a run of frames goes unsaved, and keeps callers waiting.
-const ROUND: Duration = Duration::from_millis(60);
 /// The device's own thread cannot keep more busy.
 const MOST_THREADS: usize = 3;
 
@@ -45,21 +42,13 @@ impl Arrivals {
         self.permits.push_back(permit);
     }
 
-    /// Gives the device what is ready, for up to a round.
-    pub(super) fn deliver(&mut self, device: &mut Device, now_ms: impl Fn() -> u64) {
-        let began = Instant::now();
-        loop {
-            while let Some(job) = self.queue.poll_job(device) {
-                self.start(job);
-            }
-            self.results
-                .try_iter()
-                .for_each(|(id, output)| self.queue.handle_verified(id, &output));
-            if began.elapsed() > ROUND || !self.queue.deliver(device, now_ms()) {
-                return;
-            }
-            self.permits.pop_front();
+    /// Gives the device the next arrival, if that is ready. Returns whether it was.
+    pub(super) fn step(&mut self, device: &mut Device, now_ms: u64) -> bool {
+        while let Some(job) = self.queue.poll_job(device) {
+            self.start(job);
         }
+        self.results.try_iter().for_each(|(id, output)| self.queue.handle_verified(id, &output));
+        self.queue.deliver(device, now_ms) && self.permits.pop_front().is_some()
     }
 
     fn start(&self, VerifyJob { id, input }: VerifyJob) {

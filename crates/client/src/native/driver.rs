@@ -125,7 +125,8 @@ impl Driver {
             });
             let is_urgent = !self.waiting.is_empty() || calls_until.is_some();
             let glance = if is_urgent { URGENT_GLANCE } else { GLANCE };
-            let slack = self.session.as_ref().map_or(glance, |session| session.slack().min(glance));
+            let session = self.session.as_ref().filter(|_| calls_until.is_none());
+            let slack = session.map_or(glance, |session| session.slack().min(glance));
             let deadline = Instant::now() + slack;
             let next =
                 || inputs.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok();
@@ -165,7 +166,7 @@ impl Driver {
         if listens {
             session.listen();
         }
-        session.turn(&mut self.store, state)?;
+        session.turn(&mut self.store, state, listens)?;
         if session.may_end() && self.lock.is_wanted()? {
             self.session = None;
             *state = State {

@@ -1,6 +1,6 @@
 //! One process's spell of running the device, from loading it to letting go.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use hawser_protocol::wire::Invitation;
@@ -28,6 +28,10 @@ pub(super) const REFUSED_NAME: &str = "refused name";
 /// Credit returns after a frame has been verified, handled and saved, and then takes a round trip. This
 /// covers a third of a second at 60,000 messages a second.
 const CREDIT_BYTES: u64 = 8 << 20;
+/// The longest that frames are handled before a save begins.
+const ROUND: Duration = Duration::from_millis(30);
+/// The longest that the device stays ahead of its store. Callers hear that it has caught up only after that.
+const AHEAD: Duration = Duration::from_millis(300);
 /// How long unanswered questions may keep the device from another process.
 const LEASE: Duration = Duration::from_secs(2);
 /// The same for a part of a file, which would otherwise start again.
@@ -55,6 +59,10 @@ pub(super) struct DeviceSession {
     backlogs: Backlogs,
     links: Links,
     arrivals: Arrivals,
+    /// Whether the device went on during the last save, so that it may know more than the store does.
+    is_ahead: bool,
+    /// When it last was not.
+    level: Instant,
     clock: BootClock,
     /// What goes into the next transaction, and who is told once it is durable.
     notes: Notes,
@@ -111,6 +119,8 @@ impl DeviceSession {
             arrivals: Arrivals::new(runtime.clone(), bell.clone()),
             links: Links::new(device.federation(), runtime, bell),
             device,
+            is_ahead: false,
+            level: Instant::now(),
             clock: BootClock::start(),
             questions: Vec::new(),
             notes: Notes::new(),
@@ -127,7 +137,7 @@ impl DeviceSession {
 
     /// How long the device can be left alone.
     pub(super) fn slack(&self) -> Duration {
-        if self.device.poll_read().is_some() || self.arrivals.queue.is_ready() {
+        if self.device.poll_read().is_some() || self.is_ahead || self.arrivals.queue.is_ready() {
             return Duration::ZERO;
         }
         let wake_ms = self.device.poll_timeout().unwrap_or(u64::MAX);
@@ -166,8 +176,14 @@ impl DeviceSession {
         Ok(id)
     }
 
-    /// Saves what the device has changed, and only then acts for it.
-    pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
+    /// Saves what the device has changed, and only then acts for it. If it `listens`, it may read on meanwhile.
+    pub(super) fn turn(
+        &mut self,
+        store: &mut Store,
+        state: &mut State,
+        listens: bool,
+    ) -> Result<(), Error> {
+        self.is_ahead = false;
         state.clock_skew_ms = self.device.clock_skew_ms(self.now_ms()).or(state.clock_skew_ms);
         if let Some(key) = self.device.poll_read() {
             self.device.handle_read(&key, store.value(&key)?.as_deref(), self.now_ms());
@@ -188,12 +204,22 @@ impl DeviceSession {
             self.backlogs.update(&self.device, &entries, &mut self.notes);
             let clock = Clock { now_ms: wall_ms, skew_ms: state.clock_skew_ms };
             let notes = std::mem::take(&mut self.notes);
-            store.save(batch.changes, entries, self.device.person(), &notes, clock)?;
+            let me = self.device.person().to_owned();
+            let save = || store.save(batch.changes, entries, &me, &notes, clock);
+            self.is_ahead =
+                listens && !self.arrivals.queue.is_empty() && self.level.elapsed() < AHEAD;
+            if self.is_ahead { self.listen_during(save) } else { save() }?;
             self.device.handle_saved();
+            if self.is_ahead {
+                break;
+            }
         }
-        let mut ended = Notes::new();
-        self.backlogs.update(&self.device, &[], &mut ended);
-        ended.iter().try_for_each(|(name, number)| store.set_note(name, *number))?;
+        if !self.is_ahead {
+            self.level = Instant::now();
+            let mut ended = Notes::new();
+            self.backlogs.update(&self.device, &[], &mut ended);
+            ended.iter().try_for_each(|(name, number)| store.set_note(name, *number))?;
+        }
         while let Some(action) = self.device.poll_action() {
             self.links.act(action);
         }
@@ -212,12 +238,31 @@ impl DeviceSession {
     pub(super) fn listen(&mut self) {
         self.device.reseed(random());
         self.links.take_news().into_iter().for_each(|(link, news)| self.arrivals.push(link, news));
-        self.arrivals.deliver(&mut self.device, || self.clock.now_ms());
+        let began = Instant::now();
+        while self.arrivals.step(&mut self.device, self.clock.now_ms()) && began.elapsed() < ROUND {
+        }
         let now_ms = self.now_ms();
         self.links.take_active().for_each(|link| self.device.handle_activity(link, now_ms));
         if self.device.poll_timeout().is_some_and(|due_ms| due_ms <= now_ms) {
             self.device.handle_timeout(now_ms);
         }
+    }
+
+    /// Goes on with a backlog while another thread saves what came before.
+    fn listen_during<T: Send>(&mut self, save: impl FnOnce() -> T + Send) -> T {
+        std::thread::scope(|scope| {
+            let saving = scope.spawn(save);
+            while !saving.is_finished() {
+                self.links
+                    .take_news()
+                    .into_iter()
+                    .for_each(|(link, news)| self.arrivals.push(link, news));
+                if !self.arrivals.step(&mut self.device, self.clock.now_ms()) {
+                    std::thread::sleep(Duration::from_micros(250));
+                }
+            }
+            saving.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 
     fn notice(&mut self, event: Event, state: &mut State) {
@@ -280,7 +325,7 @@ impl DeviceSession {
             self.questions
                 .drain(..)
                 .for_each(|it| it.conclude(Err(Error::Rejected(denial.clone()))));
-        } else {
+        } else if !self.is_ahead {
             let answered =
                 |it: &mut _| matches!(it, Question::CaughtUp(on, _) if on.is_done(&self.device));
             self.questions.extract_if(.., answered).for_each(|it| it.conclude(Ok(())));

@@ -293,6 +293,7 @@ impl Store {
 fn connect(dir: &Path) -> Result<Connection, Error> {
     let db = Connection::open(dir.join(FILE))?;
     db.busy_timeout(TIMEOUT)?;
+    db.set_prepared_statement_cache_capacity(64);
     db.execute_batch(
         "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
          PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;",
@@ -315,9 +316,12 @@ fn set_note(db: &Connection, name: &str, number: u64) -> Result<(), Error> {
 }
 
 fn put(db: &Connection, key: &[u8], (seed, sealed): (Seed, Vec<u8>)) -> Result<(), Error> {
-    let update = "UPDATE pairs SET sealed = ? WHERE key = ? RETURNING slot";
-    let slot = match slot_from(db, update, params![sealed, key])? {
-        Some(slot) => slot,
+    let slot = match slot_from(db, "SELECT slot FROM pairs WHERE key = ?", [key])? {
+        Some(slot) => {
+            let mut update = db.prepare_cached("UPDATE pairs SET sealed = ? WHERE slot = ?")?;
+            update.execute(params![sealed, slot])?;
+            slot
+        }
         None => {
             let slot = vacant_slot(db)?;
             let mut insert = db.prepare_cached("INSERT INTO pairs VALUES (?, ?, ?)")?;
@@ -329,7 +333,8 @@ fn put(db: &Connection, key: &[u8], (seed, sealed): (Seed, Vec<u8>)) -> Result<(
 }
 
 fn delete(db: &Connection, key: &[u8]) -> Result<(), Error> {
-    if let Some(slot) = slot_from(db, "DELETE FROM pairs WHERE key = ? RETURNING slot", [key])? {
+    if let Some(slot) = slot_from(db, "SELECT slot FROM pairs WHERE key = ?", [key])? {
+        db.prepare_cached("DELETE FROM pairs WHERE slot = ?")?.execute([slot])?;
         set_seed(db, slot, &Seed::default())?;
         db.prepare_cached("INSERT INTO free_slots VALUES (?)")?.execute([slot])?;
     }
@@ -337,10 +342,11 @@ fn delete(db: &Connection, key: &[u8]) -> Result<(), Error> {
 }
 
 fn vacant_slot(db: &Connection) -> Result<i64, Error> {
-    let reuse =
-        "DELETE FROM free_slots WHERE slot = (SELECT min(slot) FROM free_slots) RETURNING slot";
-    match slot_from(db, reuse, [])? {
-        Some(slot) => Ok(slot),
+    match slot_from(db, "SELECT slot FROM free_slots ORDER BY slot LIMIT 1", [])? {
+        Some(slot) => {
+            db.prepare_cached("DELETE FROM free_slots WHERE slot = ?")?.execute([slot])?;
+            Ok(slot)
+        }
         None => Ok(db
             .prepare_cached("INSERT INTO seeds VALUES (NULL, ?)")?
             .insert([Seed::default()])?),
