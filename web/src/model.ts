@@ -30,6 +30,9 @@ export interface Overview {
   announcements: { device: string | null }[];
   /** Whether the user wants notifications, once they have said. */
   notifying: boolean | null;
+  /** What messages and copies of files take, and may take. */
+  storedBytes: number;
+  limitBytes: number | null;
   push: Push;
   groups: Summary[];
 }
@@ -263,6 +266,8 @@ export interface Queries {
     more: boolean;
     /** What `Overview.applied` was when it began. */
     asOf: number;
+    /** Whether it goes on when it is asked again. */
+    partial: boolean;
   };
   groupsNamed(_: { words: string }): string[];
   readList(_: { text: string }): { row: number; person: string }[];
@@ -315,6 +320,7 @@ export interface Commands {
   admins(_: In<{ people: string[]; admin: boolean }>): void;
   shown(_: In<{ position: number }>): void;
   read(_: In<{ position: number }>): void;
+  limit(_: { bytes: number | null }): null;
   mute(_: In<{ muted: boolean }>): void;
   lifetime(_: In<{ seconds: number }>): void;
   notify(_: { wanted: boolean }): void;

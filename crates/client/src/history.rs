@@ -7,6 +7,7 @@
 //! An entry waits in a queue until the segment that it changes is in memory. That queue is saved
 //! with the rest, so no transaction has to hold all the segments that one batch of entries touches.
 
+mod limit;
 mod reminders;
 mod search;
 mod stored;
@@ -59,6 +60,8 @@ pub struct History {
     newest: Position,
     queue: VecDeque<(Position, Entry)>,
     is_queue_dirty: bool,
+    /// Whether [`Self::trim`] has more to do.
+    is_trimming: bool,
     erased: Vec<Position>,
     mentioned: BTreeSet<GroupId>,
     /// The time of the last [`Self::advance`].
@@ -200,6 +203,7 @@ impl History {
     pub fn poll_timeout(&self) -> Option<u64> {
         let mut lasts = self.groups.values().filter_map(|ids| ids.last());
         let is_late = self.is_behind()
+            || self.is_trimming
             || !self.dirty.is_empty()
             || lasts.any(|id| self.summaries[id].latest.is_none());
         let expiries = self.summaries.values().filter_map(|summary| summary.due_ms(self.clock));
@@ -222,6 +226,9 @@ impl History {
         for id in std::mem::take(&mut self.dirty) {
             let bytes = self.resident.get(&id).map(stored::write_segment);
             self.clean.extend(bytes.as_ref().map(|bytes| (id, bytes.len())));
+            self.summaries
+                .entry(id)
+                .and_modify(|it| it.bytes = bytes.as_ref().map_or(0, Vec::len) as u64);
             changes.segments.push((id, bytes));
         }
         for id in std::mem::take(&mut self.revised) {
@@ -463,13 +470,13 @@ impl History {
     }
 
     fn summarise(&mut self, id: SegmentId) {
-        let Summary { group, read, .. } = self.summaries[&id];
+        let Summary { group, read, bytes, .. } = self.summaries[&id];
         let is_last = self.ids(group).last() == Some(&id);
         let earlier = self.ids(group).iter().take_while(|it| **it != id);
         let before = earlier.filter_map(|it| self.summaries[it].highest()).max();
         let summary = Summary::of(group, &self.resident[&id], before, read, &self.me, is_last);
         let reminders = std::mem::take(self.reminders(id)).within(&self.resident[&id], &self.me);
-        self.summaries.insert(id, Summary { reminders, ..summary });
+        self.summaries.insert(id, Summary { reminders, bytes, ..summary });
         self.revised.insert(id);
     }
 

@@ -197,7 +197,9 @@ impl Core {
     }
 
     /// Must come before each [`Self::poll_batch`]. Returns the segments with which it could go on.
-    pub fn prepare(&mut self, wall_ms: f64) -> Vec<SegmentId> {
+    /// `copies_bytes` is what the saved copies of files take.
+    pub fn prepare(&mut self, wall_ms: f64, copies_bytes: f64) -> Vec<SegmentId> {
+        self.0.files.stored_bytes = copies_bytes as u64;
         self.0.prepare(wall_ms as u64).err().map_or(Vec::new(), |Missing(ids)| ids)
     }
 

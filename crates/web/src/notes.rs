@@ -28,6 +28,8 @@ pub(crate) struct Notes {
     pub(crate) failed_files: BTreeMap<Position, String>,
     /// Whether the user wants notifications, once they have said.
     pub(crate) notifying: Option<bool>,
+    /// How much the history and the copies of files may take.
+    pub(crate) limit_bytes: Option<u64>,
     pub(crate) display_names: DisplayNames,
     /// What the user calls each of their devices.
     pub(crate) device_names: BTreeMap<String, String>,

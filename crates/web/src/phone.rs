@@ -49,6 +49,9 @@ pub(crate) struct Searching {
     pub(crate) group: Option<GroupId>,
     /// How far the history reached when it began. It may miss what came later.
     pub(crate) as_of: Position,
+    /// How often it has been advanced, and how many hits the page has been given.
+    pub(crate) steps: usize,
+    pub(crate) told: usize,
 }
 
 pub(crate) struct Batch {
@@ -149,7 +152,9 @@ impl Phone {
                 self.note_file(position, &entry);
             }
         }
-        self.history.advance(self.clock(wall_ms))
+        self.history.advance(self.clock(wall_ms))?;
+        let limit_bytes = self.notes.limit_bytes.unwrap_or(u64::MAX);
+        self.history.trim(limit_bytes.saturating_sub(self.files.stored_bytes))
     }
 
     pub(crate) fn clock(&self, wall_ms: u64) -> Clock {

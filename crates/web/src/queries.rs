@@ -21,6 +21,8 @@ const WINDOW: usize = 120;
 /// How many kinds of reaction to a message are listed, and how many people for each.
 const REACTIONS: usize = 12;
 const REACTORS: usize = 200;
+/// A search that must read from the store more often than this shows its hits as they come.
+const QUIET_STEPS: usize = 1;
 
 pub(crate) fn overview(phone: &Phone) -> Value {
     let device = &phone.device;
@@ -51,6 +53,8 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "nameRefusal": phone.notes.name_refusal,
         "devices": device.device_list().valid_devices().map(|it| rows::device(it, name(it.id), device.is_revoking(it.id))).collect::<Value>(),
         "notifying": phone.notes.notifying,
+        "storedBytes": phone.history.size_bytes() + phone.files.stored_bytes,
+        "limitBytes": phone.notes.limit_bytes,
         "push": rows::push(device),
         "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),
         "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Value>(),
@@ -241,19 +245,26 @@ pub(crate) fn search(
 ) -> Result<Value, Missing> {
     let Phone { search: searching, history, device, .. } = phone;
     searching.take_if(|it| (it.search.words(), it.group, it.limit) != (words, group, limit));
-    let Searching { search, as_of, .. } = searching.get_or_insert_with(|| Searching {
+    let Searching { search, as_of, steps, told, .. } = searching.get_or_insert_with(|| Searching {
         search: group.into_iter().fold(Search::new(history, words, limit + 1), Search::within),
         group,
         limit,
         as_of: history.applied(),
+        steps: 0,
+        told: 0,
     });
-    let (hits, mut queued) = (search.advance(history)?, BTreeMap::new());
+    let missing = search.advance(history).err();
+    let (hits, mut queued, is_partial) = (search.hits(), BTreeMap::new(), missing.is_some());
+    *steps += 1;
+    if let Some(missing) = missing.filter(|_| *steps <= QUIET_STEPS || hits.len() == *told) {
+        return Err(missing);
+    }
+    *told = hits.len();
     let shown = hits.iter().take(limit).map(|(group, item)| {
         let queued = queued.entry(group).or_insert_with(|| Queued::of(device, *group));
         json!({ "group": group.to_string(), "row": rows::row(item, None, queued, device.person()) })
     });
-    let found =
-        json!({ "hits": shown.collect::<Value>(), "more": hits.len() > limit, "asOf": as_of });
-    *searching = None;
+    let found = json!({ "hits": shown.collect::<Value>(), "more": hits.len() > limit, "asOf": as_of, "partial": is_partial });
+    searching.take_if(|_| !is_partial);
     Ok(found)
 }

@@ -2,7 +2,9 @@
 
 use hawser_client::people_list::PeopleList;
 use hawser_client::timeline::{Operation, Position};
-use hawser_client::{CommandError, GroupView, HandleSet, Intent, Label, NotMembers, PolicyEdit};
+use hawser_client::{
+    CommandError, GroupView, HandleSet, Intent, Label, NotMembers, PolicyEdit, Storage,
+};
 use hawser_protocol::wire::{Payload, Policy, PushSubscription, Text, Who};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -44,6 +46,9 @@ pub(crate) enum Request {
         words: String,
         limit: usize,
         group: Option<String>,
+    },
+    Limit {
+        bytes: Option<u64>,
     },
     Mention {
         group: String,
@@ -303,6 +308,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let lifetime_s = phone.lifetime_s(group, lifetime_s);
             let text = Text { body: text, reply_to, lifetime_s, file: None };
             phone.replacing(group, replaces, |it| it.send(group, &text.into(), now_ms))?.into()
+        }
+        Request::Limit { bytes } => {
+            phone.notes.limit_bytes = bytes.map(|it| it.max(Storage::LEAST_LIMIT_BYTES));
+            Value::Null
         }
         Request::Discard { group, position } => {
             phone.replacing(group.parse()?, Some(position), |_| Ok(Value::Null))?

@@ -1,7 +1,7 @@
 // Keeping a search's results current. A search may read all of history, so it is not simply asked
 // again at every change.
 
-import { useEffect, useState } from "react";
+import { useEffect, useRef, useState } from "react";
 import type { Overview } from "../model";
 import { useQuery } from "./device";
 
@@ -16,13 +16,22 @@ export function useSearch(me: Overview, words: string, shown: boolean, group?: s
   const [round, setRound] = useState(0);
   const limit = wanted.words === words ? wanted.limit : PAGE;
   const found = useQuery("search", { words, limit, group }, `${me.erasures} ${round}`);
-  const isStale = shown && found !== undefined && found.asOf < me.applied;
+  // A repeat does not replace whole results with its own first few.
+  const whole = useRef<{ asked: string; found: typeof found }>(null);
+  const asked = JSON.stringify([words, group]);
+  useEffect(() => {
+    if (found?.partial) setRound((round) => round + 1);
+    else whole.current = { asked, found };
+  }, [found]);
+  const best = (found?.partial && whole.current?.asked === asked && whole.current.found) || found;
+  const isStale = shown && found?.partial === false && found.asOf < me.applied;
   useEffect(() => void (isStale && setRound(round + 1)), [shown]);
   useEffect(() => {
     if (!isStale) return;
     const timer = setTimeout(() => setRound((round) => round + 1), REPEAT_MS);
     return () => clearTimeout(timer);
   }, [isStale, found]);
-  const showMore = found?.more ? () => setWanted({ words, limit: limit + PAGE }) : null;
-  return { hits: found?.hits.filter(({ row }) => !row.deleted), showMore };
+  const showMore =
+    best?.more && !best.partial ? () => setWanted({ words, limit: limit + PAGE }) : null;
+  return { searching: best?.partial, hits: best?.hits.filter(({ row }) => !row.deleted), showMore };
 }

@@ -9,6 +9,7 @@ import { NotificationSwitch } from "../parts/Notifications";
 import { Page } from "../parts/Page";
 import { Qr } from "../parts/Qr";
 import { Confirm, Sheet } from "../parts/Sheet";
+import { StorageLimit } from "../parts/StorageLimit";
 import { attempt, toast } from "../parts/Toasts";
 
 export function Devices({ me }: { me: Overview }) {
@@ -62,6 +63,7 @@ export function Devices({ me }: { me: Overview }) {
       </div>
       <div className="card">
         <NotificationSwitch me={me} />
+        <StorageLimit me={me} />
       </div>
       <div className="card">
         <Confirm

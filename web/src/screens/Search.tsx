@@ -28,8 +28,13 @@ function GroupHits({ me, group, words }: { me: Overview; group: string; words: s
 }
 
 /** The messages that a search has found. */
-export function Hits({ me, hits, showMore }: { me: Overview } & ReturnType<typeof useSearch>) {
-  if (hits?.length === 0) {
+export function Hits({
+  me,
+  hits,
+  searching,
+  showMore,
+}: { me: Overview } & ReturnType<typeof useSearch>) {
+  if (hits?.length === 0 && !searching) {
     return (
       <Empty
         icon={SearchX}
@@ -59,6 +64,7 @@ export function Hits({ me, hits, showMore }: { me: Overview } & ReturnType<typeo
           </span>
         </a>
       ))}
+      {searching && <p className="hint">Looking further back…</p>}
       {showMore && (
         <button className="item accent" onClick={showMore}>
           These are the latest {count(hits!.length, "match", "matches")}. Show more

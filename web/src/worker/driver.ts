@@ -120,8 +120,8 @@ export class Driver {
   private listen() {
     const { core } = this;
     if (!core) return;
-    for (const began = performance.now(); !core.is_behind(); ) {
-      for (let job; (job = core.poll_job()); ) this.verifiers.start(job as Job);
+    for (const began = performance.now(); !core.is_behind();) {
+      for (let job; (job = core.poll_job());) this.verifiers.start(job as Job);
       if (performance.now() - began > ROUND_MS || !core.deliver(now())) break;
     }
     // What has come and is still unread must not look like silence.
@@ -133,7 +133,7 @@ export class Driver {
     if (!core) return;
     core.reseed(seed());
     for (let allowed = ROUND_SEGMENTS; ;) {
-      const missing = core.prepare(Date.now());
+      const missing = core.prepare(Date.now(), this.store.copiesBytes());
       if (missing.length > 0 && allowed > 0) {
         allowed -= missing.length;
         await this.supply(core, [...missing]);

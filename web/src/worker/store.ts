@@ -14,6 +14,8 @@ const PAGE_PLACES = 32;
 const SHARED_BYTES = 16 << 10;
 const [PAIRS, LARGE, NOTES, FILE] = ["pairs/", "large/", "notes", "file/"];
 const [HEAD, SUMMARIES, SEGMENT] = ["head", "summaries/", "segment/"];
+/** The size of each copy of a file, by its name. */
+const SIZES = "sizes";
 /** The pairs that a start does not read, because the core asks for each when it needs it. */
 const ON_DEMAND = "on-demand/";
 
@@ -40,6 +42,7 @@ export class Store {
   private notes = "";
   /** The pages that the last batch changed, as the next is likely to change them too. */
   private recent = new Map<string, Page>();
+  private sizes = new Map<string, number>();
   private unkept = new Set<number>();
 
   constructor(private vault: Vault) {}
@@ -57,7 +60,25 @@ export class Store {
         saved.values.push(value);
       }
     }
+    await this.loadSizes();
     return saved;
+  }
+
+  copiesBytes = () => [...this.sizes.values()].reduce((sum, it) => sum + it, 0);
+
+  /** Release 0.1.0 noted no sizes, so its copies are measured once. */
+  private async loadSizes() {
+    const saved = await this.vault.read(SIZES);
+    const noted = new Map<string, number>(saved && JSON.parse(new TextDecoder().decode(saved)));
+    const measure = (name: string) =>
+      this.vault.read(name).then(
+        (it) => it!.length,
+        () => 0,
+      );
+    const names = this.vault.names(FILE);
+    for (const name of names) this.sizes.set(name, noted.get(name) ?? (await measure(name)));
+    if (names.every((name) => noted.has(name))) return;
+    await this.vault.save(new Map([[SIZES, encodeSizes(this.sizes)]])).catch(console.warn);
   }
 
   /** All of the history but its segments, unless it has never had an entry. */
@@ -96,6 +117,7 @@ export class Store {
     if (notes !== this.notes) changes.set(NOTES, new TextEncoder().encode(notes));
     await this.vault.save(changes);
     this.notes = notes;
+    for (const [name, value] of changes) if (!value) this.sizes.delete(name);
     if (pages.size > 0) this.recent = pages;
     for (const [position, file] of copies) if (file) await this.keep(position, file);
   }
@@ -103,10 +125,15 @@ export class Store {
   /** The device can do without a copy, so one that does not fit fails alone. */
   private async keep(position: number, file: Bytes) {
     this.unkept.delete(position);
-    await this.vault.save(new Map([[numbered(FILE, position), file]])).catch((error) => {
+    const name = numbered(FILE, position);
+    const sizes = new Map(this.sizes).set(name, file.length);
+    try {
+      await this.vault.save(new Map([[name, file]]).set(SIZES, encodeSizes(sizes)));
+      this.sizes = sizes;
+    } catch (error) {
       if (error instanceof Displaced) throw error;
       this.unkept.add(position);
-    });
+    }
   }
 
   /** Whether the latest copy for this position could not be saved. It says so once. */
@@ -146,6 +173,9 @@ export class Store {
     ];
   }
 }
+
+const encodeSizes = (sizes: Map<string, number>) =>
+  new TextEncoder().encode(JSON.stringify([...sizes]));
 
 /** Names sort as their numbers do. */
 const numbered = (start: string, number: number) => start + String(number).padStart(12, "0");

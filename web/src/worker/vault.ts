@@ -62,6 +62,8 @@ export class Vault {
 
   has = (name: string) => this.slots.has(name);
 
+  names = (start: string) => [...this.slots.keys()].filter((name) => name.startsWith(start));
+
   async read(name: string): Promise<Bytes | null> {
     return this.has(name) ? (await this.within(IDBKeyRange.only(name)))[0][1] : null;
   }

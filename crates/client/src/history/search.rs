@@ -1,6 +1,7 @@
 //! A search of every conversation, which needs only a few segments in memory at a time.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 
 use hawser_protocol::GroupId;
 use hawser_protocol::text::search_key;
@@ -20,30 +21,46 @@ const WINDOW_BYTES: usize = 512;
 pub struct Search {
     words: String,
     limit: usize,
-    /// The groups that are left. The last is being searched, backwards.
-    groups: Vec<GroupId>,
-    /// That group has been searched from here on.
+    /// The groups that are left. They take turns, so that a long one hides no other's hits.
+    groups: VecDeque<Progress>,
+    hits: Vec<(GroupId, Item)>,
+}
+
+/// How far one group has been searched, backwards.
+struct Progress {
+    group: GroupId,
+    /// It has been searched from here on.
     before: Position,
     /// How many hits it has had.
     found: usize,
-    hits: Vec<(GroupId, Item)>,
+}
+
+impl From<GroupId> for Progress {
+    fn from(group: GroupId) -> Self {
+        Self { group, before: Position::MAX, found: 0 }
+    }
 }
 
 impl Search {
     /// For the latest `limit` messages that hold all of these words.
     pub fn new(history: &History, words: &str, limit: usize) -> Self {
-        let groups = history.groups.keys().copied().collect();
-        Self { words: words.into(), limit, groups, before: Position::MAX, found: 0, hits: vec![] }
+        let groups = history.groups.keys().copied().map(Progress::from).collect();
+        Self { words: words.into(), limit, groups, hits: vec![] }
     }
 
     /// The same, in one group alone.
     pub fn within(self, group: GroupId) -> Self {
-        Self { groups: vec![group], ..self }
+        Self { groups: [group.into()].into(), ..self }
     }
 
     /// What it is for.
     pub fn words(&self) -> &str {
         &self.words
+    }
+
+    /// The hits so far.
+    pub fn hits(&self) -> &[(GroupId, Item)] {
+        &self.hits
     }
 
     /// Must be given all that [is erased](super::Changes::erased) meanwhile.
@@ -53,25 +70,30 @@ impl Search {
 
     /// Goes on from where it stopped. The hits are abridged around their matches, and newest first.
     pub fn advance(&mut self, history: &History) -> Result<&[(GroupId, Item)], Missing> {
-        while let Some(&group) = self.groups.last() {
-            let ids = history.ids(group);
-            let left = &ids[..ids.partition_point(|id| history.summaries[id].first < self.before)];
-            let Some(id) = left.last().filter(|_| self.found < self.limit) else {
-                self.groups.pop();
-                (self.before, self.found) = (Position::MAX, 0);
+        let mut has_moved = false;
+        while let Some(Progress { group, before, found }) = self.groups.front_mut() {
+            let (group, ids) = (*group, history.ids(*group));
+            let left = &ids[..ids.partition_point(|id| history.summaries[id].first < *before)];
+            let Some(id) = left.last().filter(|_| *found < self.limit) else {
+                self.groups.pop_front();
+                has_moved = false;
                 continue;
             };
             if history.segment(*id).is_err() {
+                if std::mem::take(&mut has_moved) {
+                    self.groups.rotate_left(1);
+                    continue;
+                }
                 history.require(left.iter().rev().take(STEP).copied())?;
             }
             let hits = history.segment(*id)?.search(&self.words);
-            for item in hits.filter(|it| it.position < self.before).take(self.limit - self.found) {
+            for item in hits.filter(|it| it.position < *before).take(self.limit - *found) {
                 self.hits.push((group, excerpt(item, &self.words)));
-                self.found += 1;
+                *found += 1;
             }
             self.hits.sort_by_key(|(_, item)| Reverse(item.time_ms));
             self.hits.truncate(self.limit);
-            self.before = history.summaries[id].first;
+            (*before, has_moved) = (history.summaries[id].first, true);
         }
         Ok(&self.hits)
     }

@@ -1,5 +1,5 @@
 //! Segments and summaries as bytes. Each ends with what release 0.1.0 did not store: the timers of
-//! unshown messages, whom messages only seem to mention, and reminders.
+//! unshown messages, whom messages only seem to mention, reminders and sizes.
 
 use hawser_protocol::GroupId;
 
@@ -7,6 +7,9 @@ use super::{Reminders, SegmentId, Summary};
 use crate::conversation::{Body, Conversation, Item, Timer};
 use crate::store::{LoadError, decode, encode};
 use crate::timeline::Position;
+
+/// What an item is taken to need, in a segment whose size release 0.1.0 did not note.
+const RELEASED_ITEM_BYTES: u64 = 200;
 
 pub(super) fn write_segment(segment: &Conversation) -> Vec<u8> {
     let timers = segment.items().iter().filter_map(|it| Some((it.position, it.said()?.timer()?)));
@@ -43,8 +46,15 @@ pub(super) fn read_segment(
 pub(super) fn read_summary(bytes: &[u8]) -> Result<(SegmentId, Summary), LoadError> {
     decode(bytes).or_else(|_| {
         let (id, summary): (_, Summary) =
-            decode(&[bytes, &encode(&(None::<u64>, Reminders::default()))].concat())?;
-        Ok((id, Summary { expiry_ms: summary.expiry_ms.and(Some(0)), ..summary }))
+            decode(&[bytes, &encode(&(None::<u64>, Reminders::default(), 0u64))].concat())?;
+        Ok((
+            id,
+            Summary {
+                expiry_ms: summary.expiry_ms.and(Some(0)),
+                bytes: summary.items as u64 * RELEASED_ITEM_BYTES,
+                ..summary
+            },
+        ))
     })
 }
 

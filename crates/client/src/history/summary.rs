@@ -29,6 +29,8 @@ pub(super) struct Summary {
     /// When something unshown next disappears. Release 0.1.0 [stored](super::stored) nothing from here on.
     pub(super) unshown_expiry_ms: Option<u64>,
     pub(super) reminders: Reminders,
+    /// Its size when it was last saved.
+    pub(super) bytes: u64,
 }
 
 impl Summary {
@@ -54,6 +56,7 @@ impl Summary {
             expiry_ms,
             unshown_expiry_ms,
             reminders: Reminders::default(),
+            bytes: 0,
             read,
             unread: GroupPreferences { read, ..GroupPreferences::default() }.unread(segment, me),
             latest: is_last.then(|| Box::new(last.preview())),

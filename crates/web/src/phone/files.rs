@@ -35,6 +35,8 @@ pub(crate) struct Files {
     /// Queued files, so that their sender need not fetch them, and can send them again.
     unsent: BTreeMap<(GroupId, MessageId), Bytes>,
     fetches: BTreeMap<Position, (GroupId, FetchId)>,
+    /// What the saved copies take.
+    pub(crate) stored_bytes: u64,
     /// Copies to keep or drop, in the next batch.
     pub(crate) copies: Vec<(Position, Option<Bytes>)>,
     /// Fetches that have ended, to be told of once their copies are saved.
