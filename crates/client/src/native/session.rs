@@ -32,6 +32,8 @@ const CREDIT_BYTES: u64 = 8 << 20;
 const ROUND: Duration = Duration::from_millis(30);
 /// The longest that the device stays ahead of its store. Callers hear that it has caught up only after that.
 const AHEAD: Duration = Duration::from_millis(300);
+/// A shorter backlog is read in order within about half a second.
+const LEAD_AFTER_RECORDS: u64 = 10_000;
 /// How long unanswered questions may keep the device from another process.
 const LEASE: Duration = Duration::from_secs(2);
 /// The same for a part of a file, which would otherwise start again.
@@ -103,6 +105,7 @@ impl DeviceSession {
             any_relay: true,
             reads_pages: true,
             credit_bytes: CREDIT_BYTES,
+            lead_after_records: LEAD_AFTER_RECORDS,
             awaits_intents,
             ..Config::watchful(region)
         };
@@ -176,6 +179,14 @@ impl DeviceSession {
         Ok(id)
     }
 
+    /// Gives the device a page of saved commits, if it is waiting for one.
+    pub(super) fn supply_page(&mut self, store: &Store) -> Result<(), Error> {
+        if let Some(key) = self.device.poll_read() {
+            self.device.handle_read(&key, store.value(&key)?.as_deref(), self.now_ms());
+        }
+        Ok(())
+    }
+
     /// Saves what the device has changed, and only then acts for it. If it `listens`, it may read on meanwhile.
     pub(super) fn turn(
         &mut self,
@@ -185,9 +196,6 @@ impl DeviceSession {
     ) -> Result<(), Error> {
         self.is_ahead = false;
         state.clock_skew_ms = self.device.clock_skew_ms(self.now_ms()).or(state.clock_skew_ms);
-        if let Some(key) = self.device.poll_read() {
-            self.device.handle_read(&key, store.value(&key)?.as_deref(), self.now_ms());
-        }
         while let Some(mut batch) = self.device.poll_batch() {
             let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let mut entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
@@ -227,6 +235,8 @@ impl DeviceSession {
             self.notice(event, state);
         }
         state.announcements = self.device.announcements().len();
+        let groups = self.device.groups();
+        state.acknowledged = groups.filter_map(|it| Some((it.id(), it.last_logged()?))).collect();
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());

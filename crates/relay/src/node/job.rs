@@ -9,6 +9,7 @@ use hawser_protocol::DeviceId;
 
 use super::error::NodeError;
 use super::shard_snapshot::ShardSnapshot;
+use crate::history::{Finding, Report};
 
 /// A part of a file, and who is sending it. Nobody can spoil another's upload.
 pub(super) type UploadId = (BlobName, DeviceId);
@@ -36,7 +37,11 @@ pub(super) enum Work {
     Sequencer(hawser_sequencer::Job),
     /// With its number among the [`ArchiveJobs`].
     Archive(u64, hawser_archive::Job),
-    Snapshot(u16, Box<ShardSnapshot>),
+    Snapshot {
+        shard: u16,
+        capture: Box<ShardSnapshot>,
+        last_bytes: usize,
+    },
     Decode {
         shard: u16,
         index: u64,
@@ -53,7 +58,14 @@ pub(super) enum Outcome {
     Snapshot { shard: u16, index: u64, bytes: Bytes },
     Decoded { shard: u16, index: u64, capture: Result<Box<ShardSnapshot>, NodeError> },
     Digest(UploadId, Bytes, [u8; 32]),
+    History(Finding),
     Nothing,
+}
+
+impl From<Report> for Done {
+    fn from(Report(finding): Report) -> Self {
+        Self(Outcome::History(finding))
+    }
 }
 
 /// When each of the archive's unfinished jobs was given out, by which a disk that hangs is noticed.
@@ -91,7 +103,7 @@ impl Job {
             Work::Sequencer(_) | Work::Digest(..) => Class::Checking,
             Work::Archive(_, job) if job.is_decoding() => Class::Checking,
             Work::Archive(_, job) if job.is_urgent() => Class::Reading,
-            Work::Archive(..) | Work::Snapshot(..) | Work::Decode { .. } | Work::Discard(_) => {
+            Work::Archive(..) | Work::Snapshot { .. } | Work::Decode { .. } | Work::Discard(_) => {
                 Class::Storing
             }
         }
@@ -121,8 +133,8 @@ impl Job {
                 drop(garbage);
                 Outcome::Nothing
             }
-            Work::Snapshot(shard, capture) => {
-                Outcome::Snapshot { shard, index: capture.index, bytes: capture.encode() }
+            Work::Snapshot { shard, capture, last_bytes } => {
+                Outcome::Snapshot { shard, index: capture.index, bytes: capture.encode(last_bytes) }
             }
         })
     }

@@ -2,7 +2,7 @@
 
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::{Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use hawser_sequencer::Now;
@@ -11,7 +11,7 @@ use super::handshake_limiter::{Occupant, Place};
 use super::mailbox::Mailbox;
 use crate::flow::Class;
 use crate::latency::Latencies;
-use crate::link::{Command, Publication, Update};
+use crate::link::{Command, Update};
 use crate::queue_quota::Charge;
 pub(super) use crate::round::NodeMail;
 use crate::round::{Backpressure, GatewayLoad};
@@ -30,14 +30,15 @@ pub(super) struct Shared {
     renewed: Mutex<Option<hawser_cluster::Tls>>,
     /// Set when the node should hand over, and then return.
     leaving: AtomicBool,
+    history_stats: Mutex<hawser_archive::Stats>,
     /// Set when every thread should return.
     stopped: AtomicBool,
 }
 
 pub(super) enum GatewayMail {
     Update(Update),
-    /// A run of [`Update::Publish`], and when it was applied.
-    Records(Instant, Arc<Vec<Publication>>),
+    /// An update that publishes records, and when they were applied.
+    Records(Instant, Update),
     Connection(TcpStream, Place),
     /// A connection, perhaps of another gateway, has lost its place.
     Evict(Occupant),
@@ -91,6 +92,7 @@ impl Shared {
             backpressure: Backpressure::default(),
             renewed: Mutex::default(),
             leaving: false.into(),
+            history_stats: Mutex::default(),
             stopped: false.into(),
         }
     }
@@ -147,6 +149,14 @@ impl Shared {
 
     pub(super) fn is_leaving(&self) -> bool {
         self.leaving.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn history_stats(&self) -> hawser_archive::Stats {
+        self.history_stats.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(super) fn set_history_stats(&self, stats: hawser_archive::Stats) {
+        *self.history_stats.lock().unwrap_or_else(PoisonError::into_inner) = stats;
     }
 
     /// Runs something on the node's thread. `None` if that is stuck or the relay has stopped, though
