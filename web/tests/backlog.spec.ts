@@ -2,7 +2,7 @@
 
 import { expect } from "@playwright/test";
 import { opened } from "./burglar";
-import { test } from "./phone";
+import { deviceWorker, test } from "./phone";
 
 const GROUP = "Night shift";
 
@@ -60,7 +60,7 @@ test("a saved key change opens the messages after it once the relays' copy has e
   await ada.visit(GROUP);
   await ada.tap("Accept");
   await expect(ada.page.getByRole("region", { name: "Request" })).toHaveCount(0);
-  const worker = () => ada.page.workers().at(-1)!;
+  const worker = () => deviceWorker(ada.page);
   await ada.offline(async () => {
     await eve(["send", GROUP], "Old\n".repeat(600));
     await eve(["rotate", GROUP]);
@@ -99,7 +99,7 @@ test("the newest messages show and a reply is sent before a long backlog is read
     await eve(["send", GROUP, "Who can take berth 4?"]);
     await ada.page.reload();
     await ada.sees(/You were added/);
-    await ada.page.workers().at(-1)!.evaluate(withholdBacklog, undefined);
+    await deviceWorker(ada.page).evaluate(withholdBacklog, undefined);
   });
   const newest = ada.page
     .getByRole("log", { name: "Newest messages" })
@@ -113,7 +113,7 @@ test("the newest messages show and a reply is sent before a long backlog is read
   await ada.sees(/^Sent/);
   await ada.tap("Show newest");
 
-  await ada.offline(() => ada.page.workers().at(-1)!.evaluate("withholding = false"));
+  await ada.offline(() => deviceWorker(ada.page).evaluate("withholding = false"));
   await expect(ada.saved().last()).toHaveText("I can");
   await expect(ada.saved().last()).toBeInViewport();
   await ada.sees("Gate code 4411");

@@ -4,7 +4,7 @@
 import { expect } from "@playwright/test";
 import { barriers } from "./axe";
 import { opened } from "./burglar";
-import { type Phone, test } from "./phone";
+import { deviceWorker, type Phone, test } from "./phone";
 import { scene } from "./scene";
 
 const GROUP = "Night shift";
@@ -129,7 +129,7 @@ test("what is written is kept, shown as it will read, and sent once", async ({ h
   await test.step("a browser that wrongly calls itself offline still sends", async () => {
     const lie =
       'Object.defineProperty(navigator, "onLine", { value: false }); dispatchEvent(new Event("offline"))';
-    await page.workers().at(-1)!.evaluate(lie);
+    await deviceWorker(page).evaluate(lie);
     await page.evaluate(lie);
     await ada.say("Through the tunnel");
     await expect(ada.saved().last()).toHaveText("Through the tunnel");
@@ -137,7 +137,7 @@ test("what is written is kept, shown as it will read, and sent once", async ({ h
 
   await test.step("a database connection that is dropped is opened again", async () => {
     for (const during of [false, true]) {
-      await page.workers().at(-1)!.evaluate(dropConnection, during);
+      await deviceWorker(page).evaluate(dropConnection, during);
       await ada.say(`Dropped: ${during}`);
       await expect(ada.saved().last()).toHaveText(`Dropped: ${during}`);
     }

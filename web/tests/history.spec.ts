@@ -2,7 +2,7 @@
 
 import { expect } from "@playwright/test";
 import { opened } from "./burglar";
-import { Phone, test } from "./phone";
+import { deviceWorker, Phone, test } from "./phone";
 
 const GROUP = "Night shift";
 
@@ -32,7 +32,7 @@ test("deletions in more segments than one save reads outlast failed saves and a 
   await eve(["send", GROUP, "Done, @ada"]);
 
   // The first save that changes old segments goes through, and the second is cut short.
-  await ada.page.workers().at(-1)!.evaluate(failSecondSaveOfSegments);
+  await deviceWorker(ada.page).evaluate(failSecondSaveOfSegments);
   await ada.page.context().setOffline(false);
   await ada.sees("Hawser had to stop");
   const left = (await kept(ada)).match(/Secret \d+\./g)!.length;
@@ -126,3 +126,35 @@ function spoilWelcomes() {
     send.call(this, frame);
   };
 }
+
+test("a storage limit deletes the oldest messages, and says so in their place", async ({
+  harbor,
+  phone,
+}) => {
+  const eve = await harbor.member("eve");
+  const ada = await (await phone()).join(await harbor.invite("ada"));
+  await eve(["create", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  await ada.tap("Accept");
+  await expect(ada.page.getByRole("region", { name: "Request" })).toHaveCount(0);
+  await ada.visit("You and your devices");
+  await ada.page.getByLabel("Storage limit").selectOption("100 MB");
+  await expect(ada.page.getByLabel("Storage limit")).toHaveValue("100000000");
+  await ada.visit();
+  const lines = Array.from({ length: 100 }, (_, n) => `Cargo ${n}. ${"word ".repeat(14_000)}`);
+  await ada.offline(() => eve(["send", GROUP], ["A rare word", ...lines, "Rare again"].join("\n")));
+  await ada.sees("eve: Rare again");
+  await ada.page.reload();
+  await ada.page.getByRole("searchbox").fill("rare");
+  await expect(ada.page.locator(".hit")).toHaveCount(2);
+
+  // The page offers no limit this small.
+  const data = { order: "call", ticket: "", name: "limit", args: { bytes: 1e6 } };
+  const worker = deviceWorker(ada.page);
+  await worker.evaluate((data) => dispatchEvent(new MessageEvent("message", { data })), data);
+  await expect.poll(() => kept(ada).then((it) => it.includes("Cargo 80."))).toBe(false);
+  expect(await kept(ada)).toContain("Cargo 99.");
+  await ada.page.reload();
+  await ada.visit(GROUP);
+  await expect(ada.page.getByText("this device's storage limit")).toHaveCount(1);
+});

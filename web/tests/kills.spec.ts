@@ -2,7 +2,7 @@
 
 import { expect } from "@playwright/test";
 import { opened } from "./burglar";
-import { Phone, test } from "./phone";
+import { deviceWorker, Phone, test } from "./phone";
 
 const GROUP = "Night shift";
 
@@ -47,7 +47,7 @@ for (const successor of ["a reload", "another tab"]) {
       const text = `Words ${step}.`;
       await box().fill(text);
       await expect.poll(drafts).toBe(1);
-      const life = await ada.page.workers().at(-1)!.evaluateHandle(dieAt, step);
+      const life = await deviceWorker(ada.page).evaluateHandle(dieAt, step);
       await ada.tap("Send");
       while ((await life.evaluate((it) => it.steps)) < step) {
         said.push(`News ${said.length}.`);

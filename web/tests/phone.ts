@@ -11,6 +11,10 @@ import {
 } from "@playwright/test";
 import { Harbor, passcodes } from "./harbor";
 
+/** The worker that runs the device, and not one that verifies for it. */
+export const deviceWorker = (page: Page) =>
+  page.workers().findLast((it) => it.url().includes("/main-"))!;
+
 export class Phone {
   constructor(readonly page: Page) {}
 

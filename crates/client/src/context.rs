@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hawser_mls::SignatureCache;
-use hawser_protocol::wire::{CommitBody, Entry, Refusal, Request, Retention};
+use hawser_mls::Unverified;
+use hawser_protocol::wire::{CommitBody, Entry, MessageBody, Refusal, Request, Retention};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, Identity, Trust};
 
 use crate::checked::CheckedAhead;
@@ -66,13 +66,6 @@ impl Context {
         Scope { group, device: self }
     }
 
-    pub(crate) fn signature_cache(&self) -> Option<&dyn SignatureCache> {
-        match self.checked.as_deref().filter(|it| !it.signatures.is_empty()) {
-            Some(checked) => Some(checked),
-            None => Some(self.config.shared.as_deref()?),
-        }
-    }
-
     /// The time by the relays' clock, which is what lifetimes are judged by.
     pub(crate) fn log_ms(&self) -> u64 {
         self.now_ms.saturating_add_signed(self.skew_ms)
@@ -130,6 +123,15 @@ impl Scope<'_> {
 
     pub(crate) fn event(&mut self, event: GroupEvent) {
         self.device.output.event(Event::Group(self.group, event));
+    }
+
+    /// This record's message, if it has been decrypted ahead and its signature is valid.
+    pub(crate) fn take_verified(
+        &mut self,
+        record: u64,
+        message: &MessageBody,
+    ) -> Option<Box<Unverified>> {
+        self.device.checked.as_mut()?.take_verified(self.group, record, &message.ciphertext)
     }
 
     /// [`Roster::judge`], shared if the device shares.

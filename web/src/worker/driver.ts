@@ -95,7 +95,7 @@ export class Driver {
     const news: News[] = [];
     const key = this.core?.poll_read();
     if (key) this.core?.handle_read(key, await this.store.value(key), now());
-    this.listen();
+    await this.listen();
     await this.save(news);
     const orders = [...(this.search ? [this.search] : []), ...this.orders.splice(0)];
     const search = orders.findLast(isSearch);
@@ -117,12 +117,16 @@ export class Driver {
     if (news.length > 0) this.tell(news);
   }
 
-  private listen() {
+  private async listen() {
     const { core } = this;
     if (!core) return;
     for (const began = performance.now(); !core.is_behind();) {
       for (let job; (job = core.poll_job());) this.verifiers.start(job as Job);
-      if (performance.now() - began > ROUND_MS || !core.deliver(now())) break;
+      if (performance.now() - began > ROUND_MS) break;
+      if (core.deliver(now())) continue;
+      // A save costs as much as a thousand messages, so it waits for those that are being verified.
+      if (!core.has_arrivals()) break;
+      await this.sleep(ROUND_MS);
     }
     // What has come and is still unread must not look like silence.
     if (!core.has_arrivals() && this.slackMs() <= 0) core.handle_timeout(now());
@@ -215,7 +219,11 @@ export class Driver {
   private async rest() {
     if (this.orders.length > 0 || this.search) return;
     const hasWork = this.core?.can_deliver() || this.core?.poll_read();
-    const waitMs = hasWork ? 0 : Math.min(this.slackMs(), 60_000);
+    await this.sleep(hasWork ? 0 : Math.min(this.slackMs(), 60_000));
+  }
+
+  /** Anything that happens ends this early. */
+  private async sleep(waitMs: number) {
     let timer;
     await new Promise<void>((wake) => {
       this.wake = wake;

@@ -12,7 +12,12 @@ import type { Vault } from "./vault";
 const PAGE_PLACES = 32;
 /** A larger value has a page to itself, or each change of a neighbour would write it again. */
 const SHARED_BYTES = 16 << 10;
-const [PAIRS, LARGE, NOTES, FILE] = ["pairs/", "large/", "notes", "file/"];
+/**
+ * Each sender has a counter and a ratchet no larger than this, and a backlog changes hundreds at once.
+ * So those of one kind and group, which the first bytes of a key give, are spread over a few pages.
+ */
+const [SMALL_BYTES, KIND_BYTES, SMALL_PAGES] = [48, 18, 16];
+const [SMALL, PAIRS, LARGE, NOTES, FILE] = ["small/", "pairs/", "large/", "notes", "file/"];
 const [HEAD, SUMMARIES, SEGMENT] = ["head", "summaries/", "segment/"];
 /** The size of each copy of a file, by its name. */
 const SIZES = "sizes";
@@ -34,9 +39,12 @@ export interface Saved {
   notes: string;
 }
 
-/** Values by their places, which are below `PAGE_PLACES`. */
-type Page = Map<number, Bytes>;
-type Edit = [page: string, place: number, value: Bytes | null];
+/** Values by their places: one character below `PAGE_PLACES`, or in a page of small pairs, a key's end. */
+type Page = Map<string, Bytes>;
+type Edit = [page: string, place: string, value: Bytes | null];
+
+const text = (...bytes: number[]) => String.fromCharCode(...bytes);
+const bytesOf = (text: string) => Uint8Array.from(text, (it) => it.charCodeAt(0));
 
 export class Store {
   private notes = "";
@@ -48,15 +56,19 @@ export class Store {
   constructor(private vault: Vault) {}
 
   async load(): Promise<Saved | null> {
-    const [pairs, large] = await Promise.all([PAIRS, LARGE].map((it) => this.vault.list(it)));
-    if (pairs.length === 0) return null;
+    const pages = (
+      await Promise.all([SMALL, PAIRS, LARGE].map((it) => this.vault.list(it)))
+    ).flat();
+    if (pages.length === 0) return null;
     this.notes = new TextDecoder().decode((await this.vault.read(NOTES))!);
     const saved: Saved = { keys: [], values: [], notes: this.notes };
-    for (const [name, page] of [...pairs, ...large]) {
-      for (const [place, value] of decode(page)) {
-        const key = Uint8Array.from(name.slice(name.indexOf("/") + 1), (it) => it.charCodeAt(0));
-        key[key.length - 1] += place;
-        saved.keys.push(key);
+    for (const [name, page] of pages) {
+      const start = name.slice(name.indexOf("/") + 1, -1);
+      for (const [place, value] of decode(name, page)) {
+        const end = name.startsWith(SMALL)
+          ? place
+          : text(name.charCodeAt(name.length - 1) + place.charCodeAt(0));
+        saved.keys.push(bytesOf(start + end));
         saved.values.push(value);
       }
     }
@@ -84,12 +96,13 @@ export class Store {
   /** All of the history but its segments, unless it has never had an entry. */
   async outline(): Promise<[head: Bytes, summaries: Bytes[]] | null> {
     const [head, pages] = await Promise.all([this.vault.read(HEAD), this.vault.list(SUMMARIES)]);
-    return head && [head, pages.flatMap(([, page]) => [...decode(page).values()])];
+    return head && [head, pages.flatMap(([name, page]) => [...decode(name, page).values()])];
   }
 
   /** The value of a pair that `load` leaves out. */
   async value(key: Uint8Array): Promise<Bytes | undefined> {
-    return decode(await this.vault.read(ON_DEMAND + String.fromCharCode(...key))).get(0);
+    const name = ON_DEMAND + text(...key);
+    return decode(name, await this.vault.read(name)).get(text(0));
   }
 
   async segment(id: number): Promise<Bytes> {
@@ -103,13 +116,14 @@ export class Store {
     const real = edits.filter(([name, , value]) => value || this.vault.has(name));
     const names = [...new Set(real.map(([name]) => name))];
     const open = async (name: string) =>
-      [name, this.recent.get(name) ?? decode(await this.vault.read(name))] as const;
+      [name, this.recent.get(name) ?? decode(name, await this.vault.read(name))] as const;
     const pages = new Map(await Promise.all(names.map(open)));
+    const changed = new Set<string>();
     for (const [name, place, value] of edits) {
-      if (value) pages.get(name)!.set(place, value);
-      else pages.get(name)?.delete(place);
+      if (value ? pages.get(name)!.set(place, value) : pages.get(name)?.delete(place))
+        changed.add(name);
     }
-    const changes = new Map(names.map((name) => [name, encode(pages.get(name)!)]));
+    const changes = new Map([...changed].map((name) => [name, encode(name, pages.get(name)!)]));
     if (head) changes.set(HEAD, head);
     for (const [id, segment] of segments) changes.set(numbered(SEGMENT, id), segment);
     const copies = [...new Map(files)];
@@ -161,16 +175,16 @@ export class Store {
   }
 
   private pairEdits([key, value]: Batch[0][0]): Edit[] {
-    if (key[0] === page_key_prefix()) return [[ON_DEMAND + String.fromCharCode(...key), 0, value]];
-    const [start, last] = [String.fromCharCode(...key.subarray(0, -1)), key[key.length - 1]];
+    const [whole, last, size] = [text(...key), key[key.length - 1], value?.length ?? 0];
+    if (key[0] === page_key_prefix()) return [[ON_DEMAND + whole, text(0), value]];
     const place = last % PAGE_PLACES;
-    const shared = PAIRS + start + String.fromCharCode(last - place);
-    const own = LARGE + start + String.fromCharCode(last);
-    const large = value !== null && value.length > SHARED_BYTES;
-    return [
-      [shared, place, large ? null : value],
-      [own, 0, large ? value : null],
+    const homes = [
+      [SMALL + whole.slice(0, KIND_BYTES) + text(last % SMALL_PAGES), whole.slice(KIND_BYTES)],
+      [PAIRS + whole.slice(0, -1) + text(last - place), text(place)],
+      [LARGE + whole, text(0)],
     ];
+    const home = Number(size > SMALL_BYTES) + Number(size > SHARED_BYTES);
+    return homes.map(([page, place], index) => [page, place, index === home ? value : null]);
   }
 }
 
@@ -182,30 +196,36 @@ const numbered = (start: string, number: number) => start + String(number).padSt
 
 function summaryEdit([id, summary]: Numbered): Edit {
   const place = id % PAGE_PLACES;
-  return [numbered(SUMMARIES, id - place), place, summary];
+  return [numbered(SUMMARIES, id - place), text(place), summary];
 }
 
-/** Each value follows its place, in one byte, and its length, in four. */
-function encode(page: Page): Bytes | null {
-  const bytes = new Uint8Array([...page.values()].reduce((sum, it) => sum + 5 + it.length, 0));
+/** Each value follows its place and its length, in four bytes. A small pair's place has a length too. */
+function encode(name: string, page: Page): Bytes | null {
+  const prefix = Number(name.startsWith(SMALL));
+  const bytes = new Uint8Array(
+    [...page].reduce((sum, [place, it]) => sum + prefix + place.length + 4 + it.length, 0),
+  );
   const view = new DataView(bytes.buffer);
   let at = 0;
   for (const [place, value] of page) {
-    view.setUint8(at, place);
-    view.setUint32(at + 1, value.length);
-    bytes.set(value, at + 5);
-    at += 5 + value.length;
+    if (prefix) bytes[at++] = place.length;
+    for (let n = 0; n < place.length; n++) bytes[at++] = place.charCodeAt(n);
+    view.setUint32(at, value.length);
+    bytes.set(value, at + 4);
+    at += 4 + value.length;
   }
   return page.size > 0 ? bytes : null;
 }
 
-function decode(bytes: Bytes | null): Page {
+function decode(name: string, bytes: Bytes | null): Page {
   const page: Page = new Map();
   if (!bytes) return page;
   const view = new DataView(bytes.buffer);
   for (let at = 0, end; at < bytes.length; at = end) {
-    end = at + 5 + view.getUint32(at + 1);
-    page.set(view.getUint8(at), bytes.subarray(at + 5, end));
+    const length = name.startsWith(SMALL) ? bytes[at++] : 1;
+    const place = text(...bytes.subarray(at, (at += length)));
+    end = at + 4 + view.getUint32(at);
+    page.set(place, bytes.subarray(at + 4, end));
   }
   return page;
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use hawser_mls::{Digest, SignatureBatch};
+use hawser_mls::SignatureBatch;
 use hawser_protocol::GroupId;
 use hawser_protocol::fields::notices;
 use hawser_protocol::wire::notice::Kind;
@@ -76,7 +76,8 @@ pub struct VerifyJob {
 impl VerifyJob {
     /// Does a job. The seed must be secret and new.
     pub fn run(input: Vec<u8>, seed: [u8; 32]) -> Vec<u8> {
-        SignatureBatch::from_bytes(input).verify(&mut DeviceRng::new(seed)).into_flattened()
+        let verdicts = SignatureBatch::from_bytes(input).verify(&mut DeviceRng::new(seed));
+        verdicts.into_iter().map(u8::from).collect()
     }
 }
 
@@ -131,7 +132,7 @@ impl FrameQueue {
         if let Some(Pending { checked: Some(checked), has_job, .. }) =
             self.read.get_mut(id.wrapping_sub(self.delivered) as usize)
         {
-            checked.signatures.extend(output.as_chunks::<{ size_of::<Digest>() }>().0);
+            checked.note_signatures(output.iter().map(|it| *it == 1));
             *has_job = false;
         }
     }

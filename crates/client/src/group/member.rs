@@ -127,14 +127,16 @@ impl Member {
     /// How many keys a message may skip. Those that it does skip are charged to its sender's budget
     /// for the epoch, whether or not it then proves authentic. A sender's first message after expired
     /// records may also skip two for each of those, as a message may have been encrypted twice.
-    pub(super) fn generation_gap(&mut self, message: &MessageBody) -> u32 {
+    pub(super) fn generation_gap(&mut self, message: &MessageBody, is_next: bool) -> u32 {
         let MessageBody { sender, epoch, .. } = *message;
         let is_first = |(last, _): &_| epoch <= *last && self.allowed.insert((sender, epoch));
         let records = self.metadata.skipped.filter(is_first).map_or(0, |(_, records)| records);
         let free = records.saturating_mul(2).min(EXPIRED_GENERATIONS) as u32;
         self.skips
             .forget_before(self.metadata.window.epoch().saturating_sub(Window::EPOCHS as u64));
-        self.skips.allow(epoch, sender, self.keys.generations_skipped_by(&message.ciphertext), free)
+        let skipped =
+            if is_next { Some(0) } else { self.keys.generations_skipped_by(&message.ciphertext) };
+        self.skips.allow(epoch, sender, skipped, free)
     }
 
     /// Says that the current epoch has been entered.

@@ -44,7 +44,16 @@ impl ReadAhead {
         }
         self.cursor += 1;
         match record.body {
-            Some(Body::Message(message)) => _ = self.keys.collect(&message.ciphertext, batch),
+            Some(Body::Message(message)) => {
+                if let Some(decrypted) = self.keys.collect(&message.ciphertext, batch) {
+                    checked.note_message(
+                        record.group,
+                        record.number,
+                        message.ciphertext,
+                        decrypted,
+                    );
+                }
+            }
             Some(Body::Commit(commit)) => {
                 let Ok(verdict) = self.roster.judge(&commit, record.time_ms, trust) else {
                     return false;

@@ -21,6 +21,7 @@ struct Driver {
     summaries: BTreeMap<SegmentId, Vec<u8>>,
     segments: BTreeMap<SegmentId, Vec<u8>>,
     now_ms: u64,
+    limit_bytes: Option<u64>,
     /// The most segments that were ever in memory.
     peak: usize,
     /// The model's read marks, and the read messages to which edits have added unshown mentions.
@@ -46,7 +47,9 @@ impl Driver {
         for _ in 0..3 {
             self.history.advance(self.now_ms).unwrap_or_else(|missing| self.supply(missing));
         }
-        let _ = self.history.advance(self.now_ms);
+        if let (Ok(()), Some(limit_bytes)) = (self.history.advance(self.now_ms), self.limit_bytes) {
+            self.history.trim(limit_bytes).unwrap_or_else(|missing| self.supply(missing));
+        }
         let Changes { head, summaries, segments, .. } = self.history.take_changes();
         self.head = head.or(self.head.take());
         for (disk, changes) in [(&mut self.summaries, summaries), (&mut self.segments, segments)] {
@@ -445,5 +448,39 @@ fn an_excerpt_shows_its_match_in_any_script() {
             let shown = search.advance(&history).unwrap()[0].1.said().unwrap().text().unwrap();
             assert!(String::from_iter(shown.chars().take(45)).contains(word), "{shown}");
         }
+    }
+}
+
+#[test]
+fn a_limit_deletes_the_oldest_messages_and_leaves_each_group_one_gap() {
+    let (mut driver, [busy, quiet]) =
+        (Driver { limit_bytes: Some(20_000), ..<_>::default() }, GROUPS);
+    let failure = Kind::Failed { reason: "refused".into(), payload: None };
+    driver.restart();
+    driver.history.push(entry(busy, 0, failure.clone()));
+    for record in 1..=1000 {
+        let said = message("eve", record, text(format!("box {record}."), 0));
+        driver.history.push(entry(if record < 3 { quiet } else { busy }, 0, said));
+        if record % 50 == 0 {
+            driver.finish();
+            driver.finish();
+            driver.restart();
+        }
+    }
+    assert!((15_000..=20_000).contains(&driver.segments.values().map(Vec::len).sum::<usize>()));
+    assert!(!driver.holds("box 1.") && !driver.holds("box 700.") && driver.holds("box 1000."));
+    let gap = crate::storage::trimmed_gap();
+    for (group, expected) in [(busy, vec![failure, gap.clone()]), (quiet, vec![gap])] {
+        let items = driver.ask(|it| {
+            Ok(Vec::from_iter(it.stretch(group, None, 1000)?.items.into_iter().cloned()))
+        });
+        let (notices, messages) = items.split_at(expected.len());
+        assert!(
+            notices
+                .iter()
+                .map(|it| it.body.clone())
+                .eq(expected.into_iter().map(conversation::Body::Notice))
+        );
+        assert_eq!(driver.history.unread(group).count, messages.len());
     }
 }

@@ -55,6 +55,7 @@ pub(crate) struct Ratchet {
 }
 
 /// A message's key, and what using it does to the tree.
+#[derive(Clone)]
 pub(crate) struct Step {
     pub(crate) key: AeadKey,
     leaf: LeafIndex,
@@ -66,6 +67,7 @@ pub(crate) struct Step {
 }
 
 /// A node that is wiped on the way down to a leaf, and the siblings that replace it.
+#[derive(Clone)]
 pub(crate) struct Split {
     top: NodeIndex,
     siblings: WipedMap<NodeIndex, Secret>,
@@ -109,6 +111,17 @@ impl SecretTree {
         }
         let (key, advanced) = Ratchet::advance(secret, start, generation, limits.behind);
         Ok(Step { key, leaf, generation, split, advanced: Some(advanced) })
+    }
+
+    /// Whether a step that a copy of this tree has prepared is what this one would, with no key skipped.
+    pub(crate) fn is_next(&self, step: &Step) -> bool {
+        let starts_here = match &step.split {
+            Some(split) => self.nodes.get(split.top).is_some(),
+            None => self.ratchets.get(step.leaf).is_some(),
+        };
+        starts_here
+            && step.generation == self.next_generation(step.leaf)
+            && step.advanced.as_ref().is_some_and(|it| it.skipped.iter().len() == 0)
     }
 
     /// The secret of a leaf that has not sent yet, with the split that reaching it causes.

@@ -25,6 +25,7 @@ fn without_sign(mut point: [u8; 32]) -> [u8; 32] {
 }
 
 /// That a key signed a message, which is still to be checked.
+#[derive(Clone)]
 pub(crate) struct Claim {
     key: [u8; 32],
     message: Vec<u8>,
@@ -75,11 +76,14 @@ impl Claim {
 
     /// Which of `claims` [hold](Self::holds). If all do, that takes one multiplication by the rule's
     /// own equation, with one term for each signature and one for each distinct key.
-    pub(crate) fn which_hold(claims: &[Self], rng: &mut dyn CryptoRng) -> Vec<bool> {
+    pub(crate) fn which_hold(claims: &[Option<Self>], rng: &mut dyn CryptoRng) -> Vec<bool> {
         let mut batch = ed25519_zebra::batch::Verifier::new();
-        claims.iter().for_each(|it| batch.queue((it.key.into(), it.signature, &it.message)));
+        claims
+            .iter()
+            .flatten()
+            .for_each(|it| batch.queue((it.key.into(), it.signature, &it.message)));
         let all_hold = batch.verify(rng).is_ok();
-        claims.iter().map(|claim| all_hold || claim.holds()).collect()
+        claims.iter().map(|claim| claim.as_ref().is_some_and(|it| all_hold || it.holds())).collect()
     }
 
     fn pass_together(claims: &[Self]) -> bool {
@@ -101,7 +105,8 @@ mod tests {
     use super::*;
 
     fn which_hold(claims: &[Claim]) -> Vec<bool> {
-        Claim::which_hold(claims, &mut ChaCha8Rng::seed_from_u64(claims.len() as u64))
+        let claims = Vec::from_iter(claims.iter().cloned().map(Some));
+        Claim::which_hold(&claims, &mut ChaCha8Rng::seed_from_u64(claims.len() as u64))
     }
 
     /// A signature with points of small order added to its key and to its commitment.

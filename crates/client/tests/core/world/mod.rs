@@ -49,6 +49,8 @@ pub(crate) struct World {
     pub(crate) transfer_ms: fn(&Notice) -> u64,
     /// A larger frame ends the link unread, as it does on the native transport.
     pub(crate) largest_frame: usize,
+    /// How many jobs the phones have run. With `None` they take frames without a queue.
+    pub(crate) jobs: Option<usize>,
     /// A phone whose keys are copied at the start of each epoch.
     pub(crate) witness: usize,
     pub(crate) rng: ChaCha20Rng,
@@ -90,6 +92,7 @@ impl World {
             intercept: Box::new(|_| None),
             transfer_ms: |_| 0,
             largest_frame: usize::MAX,
+            jobs: Some(0),
             witness: usize::MAX,
             rng,
             fresh_keys: BTreeMap::new(),

@@ -1,7 +1,7 @@
 //! The driver for every phone, and the links between them and the nodes.
 
 use bytes::Bytes;
-use hawser_client::{Action, Device, Event, GroupEvent, LinkId};
+use hawser_client::{Action, Arrival, Device, Event, FrameQueue, GroupEvent, LinkId, VerifyJob};
 use hawser_protocol::About;
 use hawser_protocol::wire::{
     DeviceFrame, Message, Notice, Reason, Referral, RelayFrame, Resumed, Stalled, Subject,
@@ -231,12 +231,20 @@ impl World {
             Step::Hangup(session) => self.relay.close(session),
             Step::Down(session, frame) => {
                 let Some(&Link { phone, id, .. }) = self.links.get(&session) else { return };
+                let now_ms = self.clock_ms(phone);
+                let device = &mut self.phones[phone].device;
                 if frame.len() > self.largest_frame {
-                    let now_ms = self.clock_ms(phone);
-                    self.phones[phone].device.handle_oversized(id, now_ms);
+                    device.handle_oversized(id, now_ms);
+                } else if let Some(jobs) = &mut self.jobs {
+                    let mut queue = FrameQueue::default();
+                    queue.push(id, Arrival::Frame(frame));
+                    while let Some(VerifyJob { id, input }) = queue.poll_job(device) {
+                        queue.handle_verified(id, &VerifyJob::run(input, [1; 32]));
+                        *jobs += 1;
+                    }
+                    assert!(queue.deliver(device, now_ms));
                 } else {
-                    let now_ms = self.clock_ms(phone);
-                    self.phones[phone].device.handle_frame(id, frame, now_ms);
+                    device.handle_frame(id, frame, now_ms);
                 }
                 self.pump(phone);
                 self.witness(phone);
