@@ -133,6 +133,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](decisions/conversations-are-folds.md)
 - [A native device's messages have a sealed index, and are erased when saved](decisions/messages-have-a-sealed-index.md)
 - [A storage limit trims the oldest entries, and leaves a gap](decisions/a-limit-trims-the-oldest.md)
+- [A backlog is decrypted ahead, and verified in batches on other threads](decisions/a-backlog-is-read-ahead.md)
 - [A disappearing message's lifetime starts when it is shown](decisions/lifetimes-start-when-shown.md)
 - [A message waits for the additions that were asked for before it](decisions/messages-wait-for-additions.md)
 - [A file keeps its place among its sender's messages](decisions/a-file-keeps-its-place.md)

@@ -10,4 +10,7 @@ A week of one busy group is several gigabytes, and a user could only delete the 
 - **A trimmed message's edits are erased with it.** Otherwise a later deletion, or the end of its lifetime, could not find their words.
 - **Failures and alarms stay,** as the user may not have seen them. So an own message with no entry, up to the last that was trimmed, is known to have been saved, and a repeated `send --once` does not wait for ever.
 
+A browser stores segments of about 128 KiB, so it empties the segment whose newest item is oldest, and leaves the same gap. A quiet group's old messages can therefore outlast a busy group's newer ones.
+It needs its copy of a file in order to show it, so its least limit is 100 MB, where a native device keeps no copy of a file over a quarter of its limit.
+
 Deleting rows lets SQLite move their neighbours, which could leave a copy of a row that is erased later. `no_file_holds_the_seed_of_an_entry_that_was_erased_or_trimmed` looks for that and finds none, which is evidence and not proof.

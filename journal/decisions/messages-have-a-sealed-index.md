@@ -30,3 +30,23 @@ A search reads a block at a time from the newest, so a word that is not there st
 erasure, and was not tried. `search` prints its oldest hit first, which scripts rely on, so it streams only on a terminal or with `--newest-first`.
 
 The migration from 0.1.0 indexes and erases in the one transaction that raises the version, so a kill leaves the old store.
+
+## Figures
+
+From `scripts/backlog time`, one run each on a shared and overloaded machine, with the store in memory. Each cell is seconds, and then MiB.
+
+| | 1,000, before | 2,000,000, before | 2,000,000, with the index |
+|---|---|---|---|
+| `read -n1` | 0.13, 32 | 8.8, 1,003 | 0.11, 30 |
+| `read` | 0.22, 32 | 6.3, 997 | 0.15, 30 |
+| `groups`, with all unread | 0.12, 32 | 5.9, 1,000 | 0.10, 30 |
+| `react` | 0.10, 30 | 5.3, 999 | 0.09, 30 |
+| `delete` | 0.12, 32 | 10.1, 999 | 0.10, 30 |
+| `search`, a common word | 0.12, 30 | 7.6, 1,007 | 0.11, 30 |
+| `search`, no hit | 0.21, 29 | 5.3, 1,000 | 6.1, 31 |
+| `read --new`, all of it | 0.11, 30 | 35.9, 999 | 21.0, 31 |
+
+Indexing raised the CPU time of reading that backlog from 111 to 116 s.
+
+What is left of a short command is mostly not ours: over half of the samples in `status` are AWS-LC gathering entropy from timing jitter, about 30 ms in each process.
+Its build can leave that source out, but that changes where every key's randomness comes from, on relays too, and was not done.
