@@ -111,7 +111,10 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A message waits once, for a pulse that all nodes share](decisions/one-wait-on-a-pulse.md)
 - [Few leaders and idle followers pay for a pulse half as long](decisions/few-leaders-and-a-short-pulse.md)
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
+- [Consensus has a thread of its own, and the node sees it through a handle](decisions/consensus-has-its-own-thread.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md)
+- [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
+- [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 - [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
 
@@ -251,6 +254,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md)
 - [N240: A removal that was asked for just before a sleep undid a later addition](bugs/n240-a-removal-outlived-a-sleep.md)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
+- [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)
 - [N244: Messages outran the first page of commits](bugs/n244-messages-outran-the-first-page-of-commits.md)
 - [N250: A short visit left a group silent](bugs/n250-a-short-visit-left-a-group-silent.md)
 - [N251: A new member was woken for a message that it could not read](bugs/n251-a-new-member-was-woken-in-vain.md)

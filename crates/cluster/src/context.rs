@@ -8,6 +8,7 @@ use crate::completeness::Completeness;
 use crate::config::Config;
 use crate::event::Event;
 use crate::expiry::ListExpiry;
+use crate::forwarders::Region;
 use crate::ids::NodeId;
 use crate::lane::{Lane, Outbox};
 use crate::membership::majority;
@@ -34,6 +35,7 @@ pub(crate) struct Context {
     pub(crate) node_list: NodeList,
     pub(crate) expiry: ListExpiry,
     pub(crate) placement: Placement,
+    pub(crate) regions: Vec<Region>,
     /// What the operator asked this node for, until `node_list` records it or makes it void.
     pub(crate) requests: Vec<Request>,
     /// The changes that were called off under this version of the list. A leader may have logged one.
@@ -56,6 +58,8 @@ pub(crate) struct Context {
     pub(crate) sync_times: SyncTimes,
     /// The application's own work on the disk is overdue.
     pub(crate) storage_is_slow: bool,
+    /// How far behind the application is with the events that it has polled.
+    pub(crate) application_lag: Duration,
     /// The write in flight is waiting for room.
     pub(crate) disk_is_full: bool,
     pub(crate) failure: Option<DiskError>,
@@ -76,6 +80,7 @@ impl Context {
             now,
             awake: Duration::ZERO,
             placement: Placement::new(&node_list, &config.homes, config.nodes_per_leader),
+            regions: Region::all(&node_list, config.id),
             expiry: ListExpiry::new(config.timing.list_lifetime),
             node_list,
             config,
@@ -92,6 +97,7 @@ impl Context {
             disk_is_slow: false,
             sync_times: SyncTimes::default(),
             storage_is_slow: false,
+            application_lag: Duration::ZERO,
             disk_is_full: false,
             failure: None,
             events: VecDeque::new(),
@@ -188,19 +194,23 @@ impl Context {
     pub(crate) fn is_reluctant(&self) -> bool {
         let is_slow =
             self.disk_is_slow || self.sync_times.own() > self.config.timing.election_timeout;
-        self.cannot_lead() || (is_slow && !self.is_starved())
+        self.cannot_lead() || ((is_slow || self.is_application_slow()) && !self.is_starved())
     }
 
     /// Whether this node should hand over the shards that it leads.
     pub(crate) fn should_hand_over(&self) -> bool {
         let is_slow = self.disk_is_slow && !self.is_quorum_slow();
-        self.cannot_lead() || (is_slow && !self.is_starved())
+        self.cannot_lead() || ((is_slow || self.is_application_slow()) && !self.is_starved())
     }
 
     /// Whether every majority needs a slow disk. An election then takes several of its syncs, and
     /// no other leader would commit any sooner.
     pub(crate) fn is_quorum_slow(&self) -> bool {
         self.sync_times.quorum() > self.config.timing.election_timeout
+    }
+
+    pub(crate) fn is_application_slow(&self) -> bool {
+        self.application_lag > self.config.timing.touch_timeout()
     }
 
     fn cannot_lead(&self) -> bool {
@@ -286,6 +296,7 @@ impl Context {
             self.requests = self.requests.iter().filter(stands).cloned().collect();
             self.withdrawn.clear();
             self.node_list = node_list.clone();
+            self.regions = Region::all(node_list, self.config.id);
             self.placement =
                 Placement::new(node_list, &self.config.homes, self.placement.nodes_per_leader());
             self.events.push_back(Event::NodesChanged);

@@ -23,13 +23,17 @@ use crate::context::Context;
 use crate::egress::Egress;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
-use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError};
+use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::replica::{ProposeError, Replica};
 use crate::status::{NodeStatus, Status};
 use crate::storage::{DiskError, Recovered};
 use crate::traffic::{PeerTraffic, TrafficMeter};
-use crate::wire::Item;
+
+/// With this many peers, packets are scarcer than milliseconds. A busy log lane's datagrams then wait
+/// up to the gap for another frame to ride on. See journal/decisions/regions-forward-the-log.md.
+const MANY_PEERS: usize = 12;
+const DATAGRAM_GAP: Duration = Duration::from_millis(10);
 
 /// One node's replicas of every shard, and its links to its peers.
 ///
@@ -143,7 +147,7 @@ impl Cluster {
     /// Leadership can end before its [`Event::NotLeading`] has been polled. This then fails, and
     /// goes on failing until the next [`Event::Leading`] has been polled.
     pub fn propose(&mut self, shard: ShardId, data: Bytes) -> Result<u64, ProposeError> {
-        self.shards[usize::from(shard.0)].propose(data)
+        self.shards[usize::from(shard.0)].propose(data, &mut self.context)
     }
 
     /// Whether this node leads a shard, and its lease has reached `at`. If so, no successor had
@@ -201,8 +205,14 @@ impl Cluster {
             self.context.events.push_back(Event::Received { from: to, bytes });
             return Ok(());
         }
+        let is_gathered = lane == Lane::Log && self.context.peers.len() >= MANY_PEERS;
+        let gap = if is_gathered { DATAGRAM_GAP } else { Duration::ZERO };
         let peer = self.context.peers.get_mut(&to).filter(|_| lane != Lane::Direct);
-        peer.ok_or(SendError::Unreachable)?.outbox(lane).offer(&Item::Datagram(bytes))
+        peer.ok_or(SendError::Unreachable)?.outbox(lane).offer_datagram(
+            bytes,
+            self.context.now,
+            gap,
+        )
     }
 
     /// How much is waiting to be sent to a peer on a lane, for pacing bulk transfers.
@@ -213,6 +223,11 @@ impl Cluster {
     /// How much has ever been queued there. The [last of it](Self::queued_bytes) is still waiting.
     pub fn offered_bytes(&self, to: NodeId, lane: Lane) -> u64 {
         self.context.peers.get(&to).map_or(0, |peer| peer.offered_bytes(lane))
+    }
+
+    /// Both of those for every peer, in order of id, and by lane.
+    pub fn send_queues(&self) -> impl Iterator<Item = (NodeId, [SendQueue; 2])> {
+        self.context.peers.iter().map(|(node, peer)| (*node, peer.send_queues()))
     }
 
     /// How long what this node sends waits on its way out, as its peers measure it. From
@@ -277,6 +292,13 @@ impl Cluster {
         self.context.storage_is_slow = slow;
     }
 
+    /// For an application on another thread: says how long the oldest event that it has not acted on
+    /// has waited. After two election timeouts the node hands over what it leads, unless most others
+    /// are no better off.
+    pub fn set_application_lag(&mut self, lag: Duration) {
+        self.context.application_lag = lag;
+    }
+
     /// Whether this node is complete and caught up, votes in every shard, and is in touch with a
     /// majority. It must also be active, unless it hears of no active node that is caught up.
     ///
@@ -305,6 +327,11 @@ impl Cluster {
     /// This node's id.
     pub fn id(&self) -> NodeId {
         self.context.config.id
+    }
+
+    /// Every shard, in order.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u16).map(ShardId)
     }
 
     /// The node that leads a shard, if one is known.
