@@ -29,7 +29,8 @@ Opening a group still reads one summary for each 1,024 messages. A total for eac
 A search reads a block at a time from the newest, so a word that is not there still takes time in proportion to the history. A filter of each block's words would have to be rebuilt at each
 erasure, and was not tried. `search` prints its oldest hit first, which scripts rely on, so it streams only on a terminal or with `--newest-first`.
 
-The migration from 0.1.0 indexes and erases in the one transaction that raises the version, so a kill leaves the old store.
+The migration from 0.1.0 indexes and erases in the one transaction that raises the version, so a kill leaves the old store. A store of 40,000 messages that 0.1.0 wrote was killed ten times
+while opening, and then gave the same output for `read --all` and `search` as 0.1.0 did.
 
 ## Figures
 

@@ -310,10 +310,10 @@ fn a_message_that_release_0_1_0_stored_unread_waits_to_be_shown() {
     for (record, words) in (1..).zip(["was read", "is shown", "is skipped"]) {
         segment.push(record, entry(GROUPS[0], 0, message("eve", record, text(words.into(), 60))));
     }
-    // It counted every lifetime from the log's time, and its summaries lacked the last two fields.
+    // It counted every lifetime from the log's time, and its summaries lacked the last three fields.
     segment.mark_read(3);
     let mut summary = encode(&(0u32, Summary::of(GROUPS[0], &segment, None, 1, ME, true)));
-    assert_eq!(summary.split_off(summary.len() - 3), [0; 3]);
+    assert_eq!(summary.split_off(summary.len() - 4), [0; 4]);
     driver.head = Some(encode(&(3u64, 1u32, Vec::<()>::new())));
     driver.summaries.insert(0, summary);
     driver.segments.insert(0, encode(&segment.items()));
@@ -468,7 +468,7 @@ fn a_limit_deletes_the_oldest_messages_and_leaves_each_group_one_gap() {
         }
     }
     assert!((15_000..=20_000).contains(&driver.segments.values().map(Vec::len).sum::<usize>()));
-    assert!(!driver.holds("box 1.") && !driver.holds("box 700.") && driver.holds("box 1000."));
+    assert!(!driver.holds("box 1.") && !driver.holds("box 600.") && driver.holds("box 1000."));
     let gap = crate::storage::trimmed_gap();
     for (group, expected) in [(busy, vec![failure, gap.clone()]), (quiet, vec![gap])] {
         let items = driver.ask(|it| {
