@@ -170,6 +170,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Greetings are kept out of the write limit](decisions/greetings-are-not-governed.md)
 - [A slow or full relay refers its devices to a better one](decisions/slow-relays-refer-devices.md)
 - [A node judges overload by how long its rounds take](decisions/overload-is-judged-by-time.md), replaced by the next
+- [Each scarce resource has one limiter, and a message waits rather than being refused](decisions/one-limiter-for-each-resource.md)
 - [The backlog waits on the phones, behind a window that follows the cluster's pace](decisions/the-backlog-waits-on-the-phones.md)
 - [Sealing yields to a surge, on threads of lower priority](decisions/sealing-yields-to-a-surge.md)
 - [A stalled node keeps its devices](decisions/a-stalled-node-keeps-its-devices.md)
@@ -206,6 +207,7 @@ Measurements, soaks and independent checks.
 - [Browser tests that could fail by chance](runs/browser-tests-that-could-fail-by-chance.md)
 - [Simulate the cluster with few kinds of fault a run, and demand that it recovers](runs/what-the-cluster-simulator-found.md)
 - [The audit's last read raced a key rotation that it had set off itself](runs/the-audit-raced-a-rotation.md)
+- [The peak, after the redesigns](runs/the-peak-after-the-redesigns.md)
 - [Real relays go through 35 days by steps of an hour, and their costs level off](runs/thirty-five-days-on-real-relays.md)
 - [Checking the promises again, after accounts, full disks and flow control](runs/checking-the-promises-again.md)
 - [Earlier checks of the promises](runs/earlier-checks-of-the-promises.md)
@@ -246,7 +248,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md)
 - [N161: A device whose enrolment and revocation were both lost enrolled again](bugs/n161-a-forgotten-device-enrolled-again.md)
 - [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](bugs/n166-a-loss-during-a-change-stops-archiving.md)
-- [N182: A surge on thin links can still put nodes out of touch](bugs/n182-a-surge-can-still-put-nodes-out-of-touch.md)
 - [N198: A stranger's devices overtook a rejoin of the stranger's group](bugs/n198-a-strangers-devices-overtook-a-rejoin.md)
 - [N222: A mention also names the owner of a shorter handle](bugs/n222-a-mention-also-names-a-shorter-handle.md)
 - [N223: A Turkish handle is not matched in its other case](bugs/n223-turkish-case-is-not-folded.md)
@@ -262,6 +263,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md)
 - [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md)
+- [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md)
 
 ### Fixed
 
@@ -503,6 +505,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N196: A confirmed move is lost to an addition that overlaps it](bugs/n196-an-overlapping-addition-undoes-a-move.md)
 - [N197: A repeat that was due in a lost group cut every later catching up short](bugs/n197-a-stale-repeat-cut-catching-up-short.md)
 - [N199: Work that waits in one group ends a command before its device has rejoined another](bugs/n199-a-busy-group-cuts-catching-up-short.md)
+- [N182: A surge on thin links can still put nodes out of touch](bugs/n182-a-surge-can-still-put-nodes-out-of-touch.md)
 - [N200: A drained node can take devices](bugs/n200-a-drained-node-can-take-devices.md)
 - [N210: `resume` made a second cluster after an interrupted `add`](bugs/n210-resume-made-a-second-cluster.md)
 - [N211: `resume` could not resume the true cluster from a folder that had missed a change](bugs/n211-resume-could-not-resume-the-true-cluster.md)

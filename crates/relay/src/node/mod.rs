@@ -1,5 +1,6 @@
 //! One node without its I/O: the cluster, the sequencer and the archive, wired together.
 
+mod admission;
 mod balance;
 mod batch_timer;
 pub(crate) mod datagram;
@@ -16,7 +17,6 @@ mod operator;
 mod range_limit;
 mod reads;
 mod referrals;
-mod replication_window;
 mod restores;
 mod retention;
 mod routing;
@@ -36,6 +36,7 @@ use hawser_cluster::{Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
 use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer};
 
+use self::admission::BaseDelay;
 use self::balance::Balance;
 pub use self::balance::Load;
 use self::batch_timer::{Batch, BatchTimer};
@@ -114,6 +115,7 @@ pub struct Node {
     lookups: Lookups,
     offers: OfferQueue,
     service: Service,
+    link_is_full: bool,
     /// How many times the consensus thread is known to have stalled the gateways.
     alarms: u64,
     change_timeout: members::ChangeTimeout,
@@ -123,6 +125,7 @@ pub struct Node {
     now: Now,
     clock: LocalClock,
     batch_timer: BatchTimer,
+    base_delay: BaseDelay,
     gateway_lag: Duration,
     balance: Balance,
     /// The gateway that last made referrals.
@@ -160,6 +163,7 @@ impl Node {
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
             service: Service::Closed,
+            link_is_full: false,
             alarms: 0,
             change_timeout: members::ChangeTimeout::default(),
             space: space::Space::default(),
@@ -167,6 +171,7 @@ impl Node {
             now: Now { wall_ms: 0, ..now },
             clock: LocalClock::new(now.instant),
             batch_timer: BatchTimer::new(now, settings.pulse_ms.clone()),
+            base_delay: BaseDelay::default(),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
             referrer: 0,
@@ -327,6 +332,7 @@ impl Node {
         if self.next_tick <= self.now.instant {
             self.tick();
         }
+        (0..self.settings.layout.shards()).for_each(|shard| self.admit_queued(shard));
         self.continue_offers();
         self.ask_for_marks();
         if self.next_append().is_some_and(|due| due <= self.now.instant) {
@@ -353,6 +359,7 @@ impl Node {
             .into_iter()
             .chain(wanted)
             .chain(self.offers.deadline())
+            .chain(self.next_admission())
             .fold(self.next_tick, Ord::min)
     }
 
@@ -429,12 +436,7 @@ impl Node {
                     }
                 }
             }
-            Event::SyncTimeChanged(time) => {
-                self.shards
-                    .iter_mut()
-                    .for_each(|it| it.traffic.replication_window.set_sync_time(time));
-                self.updates.push_back(Update::SyncTime(time));
-            }
+            Event::SyncTimeChanged(time) => self.base_delay.set_sync_time(time),
             Event::NodesChanged => self.list_nodes(),
         }
         Ok(())
@@ -450,6 +452,7 @@ impl Node {
         let state = &mut self.shards[usize::from(shard)];
         (state.leading, state.interrupted) = (true, false);
         state.appended_at.clear();
+        state.traffic.window.restart();
         self.sequencer.lead(self.now, shard);
         self.sequencer.note_cold_start(shard, self.cluster.last_cold_start(ShardId(shard)));
         self.drain_sequencer();
@@ -509,11 +512,7 @@ impl Node {
         self.next_tick = self.now.instant + TICK;
         self.batch_timer.adapt(self.cluster.commit_delay() + self.gateway_lag);
         for shard in 0..self.settings.layout.shards() {
-            let state = &mut self.shards[usize::from(shard)];
-            state.traffic.forget_old(self.now.instant);
-            if let Some(round_trip) = state.leader.and_then(|it| self.cluster.round_trip_to(it)) {
-                state.traffic.replication_window.observe(self.now.instant, round_trip);
-            }
+            let state = &self.shards[usize::from(shard)];
             let applied = self.cluster.uncommitted_bytes(ShardId(shard)) == 0;
             if state.interrupted && applied && self.may_lead() {
                 self.lead(shard);
@@ -521,6 +520,7 @@ impl Node {
             self.hasten_snapshot(shard);
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
+        self.review_traffic();
         self.forget_idle_transfers();
         self.reads.range_limit.forget_idle(self.now.instant);
         self.links.forget_idle(&self.cluster);

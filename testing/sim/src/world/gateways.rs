@@ -1,5 +1,6 @@
 //! The threads that run a server's gateways, and their ends of the phones' links.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use hawser_relay::gateway::{Gateway, Lane, Limits, Settings};
@@ -11,10 +12,6 @@ use super::{ServerStep, World};
 impl World {
     pub(super) fn porter(&mut self, server: usize, index: usize) -> Porter {
         let mut limits = Limits { page_cache_mib: self.shape.page_cache_mib, ..Limits::default() };
-        // A relay with no room for a cache has little for messages either, so that it refuses some.
-        if limits.page_cache_mib == 0 {
-            limits.flight_messages = 1;
-        }
         if let Some(subscriptions) = self.shape.subscriptions {
             limits = Limits { subscriptions, ..Limits::default() };
         }
@@ -28,6 +25,26 @@ impl World {
         let gateway = Gateway::new(self.clock(server), settings, self.dice.seed());
         let (sockets, mail, mailed_at, worst_lag, writes, alarm) = Default::default();
         Porter { gateway, sockets, mail, mailed_at, worst_lag, writes, alarm }
+    }
+
+    /// How many requests the running gateways have taken from devices.
+    pub(crate) fn requests_taken(&self) -> u64 {
+        let processes = self.servers.iter().filter_map(|it| it.process.as_ref());
+        processes.flat_map(|it| &it.porters).map(|it| it.gateway.stats().requests).sum()
+    }
+
+    /// How many the running relays have refused as overloaded, for each reason that they have given.
+    pub(crate) fn refusals(&self) -> BTreeMap<&'static str, u64> {
+        let mut totals = BTreeMap::new();
+        for process in self.servers.iter().filter_map(|it| it.process.as_ref()) {
+            let gateways = process.porters.iter().map(|it| it.gateway.stats().refusals);
+            for refusals in gateways.chain([process.node.stats().refusals]) {
+                for (reason, count) in refusals.iter().filter(|(_, count)| *count > 0) {
+                    *totals.entry(reason).or_default() += count;
+                }
+            }
+        }
+        totals
     }
 
     #[cfg(test)]
