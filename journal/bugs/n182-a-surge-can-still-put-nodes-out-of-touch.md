@@ -32,3 +32,4 @@ The expected failure, `a_surge_on_thin_links_leaves_the_nodes_in_touch_whatever_
 
 **The fix.** With the new window (`e81e3ad6`), the expected failure ran all of its 1,000 seeds and none failed. That took four minutes, so as a plain test it runs the first 64, or `SURGE_SEEDS` of them.
 The test that allowed two failures in 19 of those seeds has gone. At sixteen times the capacity, `hawser-sim overload links 16 --seconds 4` leaves no node out of touch.
+Forwarding then made single seeds fail again, until the window was made more cautious. The first 64 now pass, and the 1,000 have not been run to their end again.

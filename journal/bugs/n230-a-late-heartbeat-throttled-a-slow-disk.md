@@ -62,14 +62,15 @@ Both things that were still to try have been done, and the window and the test a
   and it then keeps the shard: no leader hands over for speed or placement while every majority needs a slow disk.
 - **Nobody is refused.** Messages [wait their turn at the leader](../decisions/one-limiter-for-each-resource.md).
 
-Each row is one run of `SEED=2492233 audit/promises/load.sh BINARIES slow-voter`, optimised, on a shared machine at loads of 100 to 150. Neither refused anything.
+Each row is one run of `SEED=2492233 audit/promises/load.sh BINARIES slow-voter`, optimised, on a shared machine at loads of 100 to 150. The first refused nothing.
 
 | | Stall | Phones late to read, p99 |
 |---|---|---|
 | Those two changes | 21.5 s, which **fails** | 279 ms |
 | A new leader's window starts at the shard's rate, and a wait of one commit pauses no sender | 18.3 s, which passes | 32 ms |
+| At `9365c9cc`, with forwarding and the consensus thread | 19.2 s, which barely passes | 14 ms |
 
 In the first, the other relay won both shards, 6 and 7 s after the loss. Of 194,000 sends, 6,062 waited over 10 s and 241 over 14 s. Among the ten longest were senders that were down to one message for each commit of 2.3 s,
-hence the second change. Others were in groups whose members were changing, which takes several such commits; joins took up to 18 s. The second run's tail was not traced.
+hence the second change. Others were in groups whose members were changing, which takes several such commits; joins took up to 18 s. The later runs' tails were not traced.
 
 **Tests.** `a_node_with_a_slow_disk_lets_another_win`, `no_leader_hands_over_while_every_majority_needs_a_slow_disk` and `commits_that_are_late_whatever_the_load_do_not_shut_the_window`.

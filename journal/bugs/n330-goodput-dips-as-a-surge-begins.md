@@ -4,7 +4,7 @@ Bug: N330
 
 Found by: the author of [the queue at each leader](../decisions/one-limiter-for-each-resource.md).
 
-Open: In the first seconds of a surge far beyond what the relays can carry, they log less than they could; nothing is lost.
+Open: In the first seconds of a surge far beyond what the relays can carry, they log less than they could, and half as much or less if it is processor time that they lack; nothing is lost.
 
 **How it shows.** The goal is 85% of the capacity throughout. Since entries have been forwarded, `hawser-sim overload links 3 --seconds 5` has a mean of 90%, but 81% in its worst two seconds.
 On real relays that are short of processor time the dip is far deeper. That entry has the figures.

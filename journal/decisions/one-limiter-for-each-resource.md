@@ -72,6 +72,32 @@ Old and new on the same replication, before entries were forwarded, and before t
 | `thread 4` | 85%, 79% | 99%, 91% | 46.6, 41.2 s | 0.4, 0.6 s | 0.6, 0.7 s | 2.6, 1.2 |
 | `thread 16` | 82%, 75% | 95%, 80% | 76.7, 76.0 s | 0.6, 1.3 s | 0.6, 1.0 s | 2.9, 2.0 |
 
+As it is now, at `9365c9cc`, with forwarding and the consensus thread. Nothing was lost or refused, and no node was out of touch.
+
+| Trial | Goodput | Cleared | Light | Removal |
+|---|---|---|---|---|
+| `links 3 --seconds 60` | 96%, **82%** | 193 s | 1.1 s | **1.1 s** |
+| `thread 3 --seconds 60` | 100%, **84%** | 182 s | 0.3 s | 0.6 s |
+| `links 16` | 96%, 82% | 69 s | 1.4 s | 1.1 s |
+| `thread 16` | 98%, 89% | 66 s | 0.3 s | 0.6 s |
+
+The goals were 85% throughout and a second for a removal, so the figures in bold miss them ([N330](../bugs/n330-goodput-dips-as-a-surge-begins.md)).
+
+### Real relays on one core log less than before
+
+`workloads/overload.toml` with only its large surge, which is five or more times what nine relays then carried on one core. The four ran at the same time, each on its own core of a shared machine whose load was 150.
+They were cut off after 24 s, with the backlog still there. Each is one run, and the phones were up to 218 ms late.
+
+| | Messages logged | Deliveries a second, in the first 5 s | From 10 to 22 s | Removal, median | Refusals |
+|---|---|---|---|---|---|
+| The old controls | 176,000 | 45,000 | 42,000 | 1.4 s | 430,000 |
+| **The queue** | 134,000 | 20,000 | 37,000 | 0.6 s | 9,000 |
+| With `flight_ms = 1250` | 148,000 | 21,000 | 45,000 | 0.9 s | 79,000 |
+| With `flight_ms = 2500` | 176,000 | 14,000 | 58,000 | 1.5 s | 246,000 |
+
+In another pair, at a load of 430 and with the queue's relays on the core that takes the disk's interrupts, it was 262,000 against **72,000**. Three earlier runs of the queue went on until the backlog had cleared, and every promise held.
+So where processors are short, short queues cost throughput, probably as batches are smaller. The start of a surge costs more, and was not traced after phones began to stop themselves. The simulator charges for neither reads nor batches, and shows neither.
+
 ## What failed, and wrong guesses
 
 - **A window with a fixed target shuts when commits are late for another reason** (`e81e3ad6`). With rounds of 130 ms on every node, it let through 30% of a load that fits. So the least lateness of the last 2 to 4 s
