@@ -79,3 +79,18 @@ impl ReceiveWindow {
         self.sent_bytes = self.sent_bytes.saturating_add(bytes);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_opens_for_live_records_once_there_is_no_backlog_and_not_before() {
+        for full_bytes in [LIVE_BYTES / 2, 8 * LIVE_BYTES] {
+            let mut window = ReceiveWindow::new(full_bytes, false);
+            let grants =
+                [true, false, false].map(|it| window.take_credit(full_bytes, false, || it));
+            assert_eq!(grants, [None, Some(full_bytes.min(LIVE_BYTES) - INITIAL_BYTES), None]);
+        }
+    }
+}
