@@ -357,6 +357,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N34: A device waited to make a group that was long over](bugs/n34-a-creation-that-never-ended.md)
 - [N35: The web app did not show what was only queued](bugs/n35-the-web-app-hid-what-was-queued.md)
 - [N36: A lasting cut between two leaders held up revocations](bugs/n36-two-leaders-were-cut-from-each-other.md)
+- [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
 - [N37: A request on the administrative port could keep a failed relay from exiting](bugs/n37-a-waiting-visitor-held-up-the-exit.md)
 - [N38: A restored founder took a late Entry for the current one](bugs/n38-a-late-entry-passed-for-the-current-one.md)
 - [N39: A restored device made a queued removal a second time](bugs/n39-a-restored-device-repeated-a-removal.md)

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use crate::completeness::Completeness;
 use crate::config::Config;
+use crate::connectivity::Connectivity;
 use crate::event::Event;
 use crate::expiry::ListExpiry;
 use crate::forwarders::Region;
@@ -53,6 +54,7 @@ pub(crate) struct Context {
     pub(crate) serving: bool,
     /// Whether this node has been stalled for so long that one that serves had better lead.
     pub(crate) is_forsaken: bool,
+    pub(crate) connectivity: Connectivity,
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
     pub(crate) sync_times: SyncTimes,
@@ -93,6 +95,7 @@ impl Context {
             completeness: Completeness::Complete,
             serving: false,
             is_forsaken: false,
+            connectivity: Connectivity::default(),
             leaving: false,
             disk_is_slow: false,
             sync_times: SyncTimes::default(),

@@ -78,6 +78,8 @@ pub(crate) struct NodeHeartbeat {
     pub(crate) node_list_version: u64,
     /// The sender's [`Config::nodes_per_leader`](crate::Config::nodes_per_leader).
     pub(crate) nodes_per_leader: u8,
+    /// How many other voters the sender is in touch with.
+    pub(crate) degree: u32,
 }
 
 /// A place in a log. The better of two logs is the one whose end is greater.
@@ -165,6 +167,7 @@ impl Item {
                 out.varint(node_heartbeat.sync_time.map_or(0, |it| it.as_millis() as u64 + 1));
                 out.varint(node_heartbeat.node_list_version);
                 out.byte(node_heartbeat.nodes_per_leader);
+                out.varint(node_heartbeat.degree.into());
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
@@ -208,6 +211,7 @@ impl Item {
                 sync_time: input.short()?.checked_sub(1).map(|ms| Duration::from_millis(ms.into())),
                 node_list_version: input.varint()?,
                 nodes_per_leader: input.byte()?,
+                degree: input.short()?.into(),
             }),
             1 => Self::Datagram(input.bytes()?),
             2 => Self::NodeList(NodeList::decode(input)?),

@@ -36,6 +36,11 @@ impl Cluster {
             }
         }
         context.review_placement();
+        let voters =
+            context.peers.iter().filter(|(id, it)| it.live && context.node_list.votes(**id));
+        let degrees =
+            Vec::from_iter(voters.filter_map(|(_, it)| Some(it.node_heartbeat()?.degree)));
+        context.connectivity.review(&degrees, context.awake);
         let writing_for = self.writing_since.map_or(Duration::ZERO, |since| context.awake - since);
         if writing_for > DISK_TIMEOUT {
             return self.halt(DiskError::Failed(format!("a write has taken {writing_for:.0?}")));
@@ -265,11 +270,13 @@ impl Cluster {
             fit: context.serving
                 && is_active
                 && !context.disk_is_slow
+                && !context.connectivity.is_poor()
                 && !context.is_application_slow(),
             sync_time,
             slow_disk: context.has_slow_disk(context.config.id),
             node_list_version: context.node_list.version,
             nodes_per_leader: context.config.nodes_per_leader.get(),
+            degree: context.connectivity.degree(),
         };
         let votes = |node: &NodeId| self.shards.iter().any(|shard| shard.has_voter_on(*node));
         let leavers = Vec::from_iter(context.node_list.removed().filter(votes));

@@ -143,7 +143,10 @@ impl Replica {
         let followers = &self.leadership.as_ref()?.followers;
         let outgoing = !self.membership.voters.contains(&self.id());
         // A leader that does not hear another shard's cannot act on what that shard has logged.
-        let must_go = outgoing || context.should_hand_over() || context.is_forsaken;
+        let must_go = outgoing
+            || context.should_hand_over()
+            || context.is_forsaken
+            || context.connectivity.is_poor();
         if !must_go && context.is_quorum_slow() {
             return None;
         }
@@ -158,7 +161,10 @@ impl Replica {
             let settled = peer.is_settled(context.now, &context.config.timing)
                 && (is_first || context.is_region_settled(*node));
             let able = follower.keeping_up && self.membership.voters.contains(&follower.id);
-            (able && (outgoing || settled || must_go && peer.is_fit())).then_some(follower.id)
+            let yields =
+                peer.node_heartbeat().is_some_and(|it| context.connectivity.yields_to(it.degree));
+            (able && (outgoing || settled || yields || must_go && peer.is_fit()))
+                .then_some(follower.id)
         })
     }
 }

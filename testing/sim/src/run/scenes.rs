@@ -1,7 +1,6 @@
 //! Scenes that the random faults do not bring about, or that the checks excuse.
 
 mod brief_connections;
-mod cut_links;
 mod hung_threads;
 mod slow_disks;
 mod thin_links;

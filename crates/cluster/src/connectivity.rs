@@ -1,0 +1,43 @@
+//! Whether this node has lost links that most others have kept.
+//!
+//! A node serves only while it hears every shard's leader. So a few leaders that each keep a majority,
+//! and lose different links, can leave no node serving. Such leaders give way to better connected nodes.
+
+use std::time::Duration;
+
+/// Nodes notice a death or a return at different times, and overload drops links for a while.
+const LASTING: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(crate) struct Connectivity {
+    degree: u32,
+    /// On the waking clock.
+    poor_since: Option<Duration>,
+    is_poor: bool,
+}
+
+impl Connectivity {
+    /// Takes the degree of each voter that is live.
+    pub(crate) fn review(&mut self, degrees: &[u32], awake: Duration) {
+        self.degree = degrees.len() as u32;
+        let better = degrees.iter().filter(|degree| **degree > self.degree).count();
+        let is_worse = better > 0 && 2 * better >= degrees.len();
+        self.poor_since = is_worse.then(|| self.poor_since.unwrap_or(awake));
+        self.is_poor = self.poor_since.is_some_and(|since| awake >= since + LASTING);
+    }
+
+    /// How many other voters this node is in touch with.
+    pub(crate) fn degree(&self) -> u32 {
+        self.degree
+    }
+
+    /// Whether at least half of those have long had a higher degree.
+    pub(crate) fn is_poor(&self) -> bool {
+        self.is_poor
+    }
+
+    /// Whether this node should give its shards to one of that degree, even if that does not serve.
+    pub(crate) fn yields_to(&self, degree: u32) -> bool {
+        self.is_poor && degree > self.degree
+    }
+}
