@@ -20,7 +20,8 @@ impl Connectivity {
     /// Takes the degree of each voter that is live.
     pub(crate) fn review(&mut self, degrees: &[u32], awake: Duration) {
         self.degree = degrees.len() as u32;
-        let better = degrees.iter().filter(|degree| **degree > self.degree).count();
+        // One lost link may as well be the fault of the node at its other end.
+        let better = degrees.iter().filter(|degree| **degree > self.degree + 1).count();
         let is_worse = better > 0 && 2 * better >= degrees.len();
         self.poor_since = is_worse.then(|| self.poor_since.unwrap_or(awake));
         self.is_poor = self.poor_since.is_some_and(|since| awake >= since + LASTING);
@@ -31,7 +32,7 @@ impl Connectivity {
         self.degree
     }
 
-    /// Whether at least half of those have long had a higher degree.
+    /// Whether at least half of those have long had a degree that is higher by two or more.
     pub(crate) fn is_poor(&self) -> bool {
         self.is_poor
     }
