@@ -256,6 +256,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N240: A removal that was asked for just before a sleep undid a later addition](bugs/n240-a-removal-outlived-a-sleep.md)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
 - [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)
+- [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
 - [N244: Messages outran the first page of commits](bugs/n244-messages-outran-the-first-page-of-commits.md)
 - [N250: A short visit left a group silent](bugs/n250-a-short-visit-left-a-group-silent.md)
 - [N251: A new member was woken for a message that it could not read](bugs/n251-a-new-member-was-woken-in-vain.md)
@@ -357,7 +358,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N34: A device waited to make a group that was long over](bugs/n34-a-creation-that-never-ended.md)
 - [N35: The web app did not show what was only queued](bugs/n35-the-web-app-hid-what-was-queued.md)
 - [N36: A lasting cut between two leaders held up revocations](bugs/n36-two-leaders-were-cut-from-each-other.md)
-- [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
 - [N37: A request on the administrative port could keep a failed relay from exiting](bugs/n37-a-waiting-visitor-held-up-the-exit.md)
 - [N38: A restored founder took a late Entry for the current one](bugs/n38-a-late-entry-passed-for-the-current-one.md)
 - [N39: A restored device made a queued removal a second time](bugs/n39-a-restored-device-repeated-a-removal.md)

@@ -4,27 +4,30 @@ Bug: N380
 
 Found by: `audit/promises/regions.py cut_links`, on fifteen real relays. Six lost a third of their links, and a sender waited until they healed.
 
+Open: If several relays each lose some of their links to the others and keep a majority, sends can stall for about 20 s, and with many links lost can do so again until they heal or those relays are stopped; nothing is lost.
+
 **Cause.** A node serves only while it hears every shard's leader, and a leader stays while it has a majority. Several leaders that lose different links can so leave out most nodes, or all.
 [N36](n36-two-leaders-were-cut-from-each-other.md) has a stalled leader hand over after 15 s, but only to a node that serves, and there may be none. If there was one, the old leader caught up,
 was given its shards back, and the stall began again. Those rules are older than forwarding and the consensus thread.
 
-**Fix.** A node heartbeat carries its sender's *degree*: how many other voters it is in touch with. A node is unfit to lead once at least half of those have had a higher degree for 15 s
+**Fix.** A node heartbeat carries its sender's *degree*: how many other voters it is in touch with. A node is unfit to lead once at least half of those have had a degree higher by two or more for 15 s
 ([`connectivity.rs`](../../crates/cluster/src/connectivity.rs)). It hands over to a node of higher degree, whether or not that serves. Degrees rise with each such handover, so they end.
 
 **Measured.** The simulator, with fifteen relays, 24 phones and twelve random cuts of each kind. Every phone sends 4 s after the cut, and fifteen times more. The scene is in `7d999552`.
 
 | Six relays lose | Stalled for over a minute | Stalled again, for 8 to 17 s | Longest first wait after the fix | Longest later wait after it |
 |---|---|---|---|---|
-| Their own regions | 2 before, 0 after | 8 before, 0 after | 14 s | 1 s |
-| A third of their links | 0 | 3 before, 0 after | 18 s | 2 s |
+| Their own regions | 2 before, 0 after | 8 before, 2 after | 15 s | 17 s |
+| A third of their links | 0 | 3 before, 0 after | 18 s | 3 s |
 
 With their links to the other regions cut they have no majority, and no send waited over 1 s before the fix.
 
 **Not chosen.**
 
 - A shorter wait. Overload also drops links for seconds, and a handover would add to it. That has not been measured.
+- A margin of one. No cut then stalled twice, but one half-cut follower unseated a sound leader, which `a_flapping_or_half_cut_follower_unseats_nobody` forbids.
 - Yielding to any one node of higher degree. A node that only one other can reach would then draw every shard to that one.
 
-**What is left.** Such a cut still stalls sends once, for about 18 s, and 22 s in one run. A leader whose degree is no lower than most of its peers' stays, whichever links it lacks.
+**What is left.** Such a cut still stalls sends once, for about 18 s, and 22 s in one run. A leader whose degree is about that of most of its peers still has only N36's rule, and is given its shards back.
 
-**Tests.** `scenarios::cut_links::`.
+**Tests.** `scenarios::cut_links::`, of which one is expected to fail.

@@ -2,6 +2,11 @@
 
 use super::*;
 
+fn cut(world: &mut World, one: u16, other: u16) {
+    world.hardware.cut(NodeId(one), NodeId(other));
+    world.hardware.cut(NodeId(other), NodeId(one));
+}
+
 /// Cuts each of these nodes from the others of them and from its own region. The rest keep all
 /// their links to each other, so they must come to serve, and go on doing so.
 fn the_rest_serve_without(leaders: std::ops::Range<u16>) {
@@ -9,8 +14,7 @@ fn the_rest_serve_without(leaders: std::ops::Range<u16>) {
     for one in leaders.clone() {
         assert_eq!(world.leader(one.into()), Some(NodeId(one)));
         for other in (0..9).filter(|it| *it != one && (leaders.contains(it) || it % 3 == one)) {
-            world.hardware.cut(NodeId(one), NodeId(other));
-            world.hardware.cut(NodeId(other), NodeId(one));
+            cut(&mut world, one, other);
         }
     }
     world.run(secs(20));
@@ -37,4 +41,19 @@ fn leaders_that_gave_way_get_nothing_back_until_their_links_heal() {
 #[test]
 fn a_leader_that_leaves_out_others_gives_way_although_it_serves() {
     the_rest_serve_without(0..1);
+}
+
+/// Bug N380. Nodes 1, 2 and 4 have only one link fewer than most of their peers.
+#[test]
+#[should_panic(expected = "bug N380")]
+fn most_nodes_serve_although_six_of_fifteen_are_cut_from_their_regions() {
+    let mut world = World::serving(40, 15, 6);
+    for one in [0, 1, 2, 3, 4, 6] {
+        (0..15)
+            .filter(|it| *it != one && it % 3 == one % 3)
+            .for_each(|it| cut(&mut world, one, it));
+    }
+    world.run(secs(22));
+    let serving = ids(0..15).into_iter().filter(|id| world.cluster(*id).serving());
+    assert!(serving.count() > 7, "bug N380");
 }
