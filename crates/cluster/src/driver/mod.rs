@@ -21,7 +21,6 @@ mod tls;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -64,13 +63,6 @@ pub struct Driver {
     disk: Disk,
     generation: Generation,
     waker: Waker,
-}
-
-/// It is readable while a turn would find input.
-impl AsFd for Driver {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.network.as_fd()
-    }
 }
 
 /// Makes [`Driver::turn`] return, from any thread.
@@ -187,9 +179,6 @@ impl Driver {
         self.flush(cluster);
         let timeout = cluster.poll_timeout();
         self.network.receive(cluster, deadline.map_or(timeout, |at| at.min(timeout)))?;
-        if self.network.has_unread() {
-            self.waker.wake();
-        }
         // Timers come last: after a stall, what has piled up may show that nobody else is at fault.
         let now = Instant::now();
         while let Some(done) = self.disk.poll() {

@@ -10,7 +10,6 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -104,14 +103,6 @@ impl Network {
         })
     }
 
-    pub(super) fn as_fd(&self) -> BorrowedFd<'_> {
-        self.poll.registry().as_fd()
-    }
-
-    pub(super) fn has_unread(&self) -> bool {
-        !self.unread.is_empty()
-    }
-
     pub(super) fn renew(&mut self, tls: Authenticator) {
         self.tls = tls;
     }
@@ -129,7 +120,7 @@ impl Network {
     pub(super) fn receive(&mut self, cluster: &mut Cluster, deadline: Instant) -> io::Result<()> {
         // The limit wakes the node even if the clock has gone back since the deadline was set.
         let wait = deadline.saturating_duration_since(Instant::now()).min(cluster.link_timeout());
-        if !wait.is_zero() {
+        if self.unread.is_empty() && !wait.is_zero() {
             // `Poll` would round the wait up to whole milliseconds. An error just ends it early.
             let events = PollFd::new(self.poll.registry(), PollFlags::IN);
             let _ = rustix::event::poll(&mut [events], wait.try_into().ok().as_ref());

@@ -48,14 +48,6 @@ pub struct Report {
     pub(super) urgent_since: Option<Instant>,
 }
 
-impl Report {
-    /// Whether it has events, and all are datagrams of one kind.
-    pub(crate) fn has_only_datagrams(&self, is_of_kind: impl Fn(&[u8]) -> bool) -> bool {
-        let matches = |it: &Event| matches!(it, Event::Received { bytes, .. } if is_of_kind(bytes));
-        !self.events.is_empty() && self.events.iter().all(matches)
-    }
-}
-
 impl Merge for Report {
     fn merge(&mut self, later: Self) {
         self.events.extend(later.events);

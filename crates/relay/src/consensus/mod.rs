@@ -168,11 +168,6 @@ impl Consensus {
         is_due
     }
 
-    /// Notes an alarm that the caller has raised itself, so that the node ends it.
-    pub fn count_alarm(&mut self) {
-        self.figures.alarms += 1;
-    }
-
     /// Whether no successor to this leadership can have acted, as of the last [`run`](Self::run).
     pub fn holds_lease(&self, leadership: Leadership) -> bool {
         self.is_open(leadership)

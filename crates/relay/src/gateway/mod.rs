@@ -1,7 +1,6 @@
 //! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
 
 mod feed;
-mod followed;
 mod frame;
 mod lanes;
 mod limits;
@@ -29,7 +28,6 @@ use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
 use self::feed::Feed;
-pub(crate) use self::followed::FollowedGroups;
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
 pub use self::limits::Limits;
@@ -165,11 +163,6 @@ impl Gateway {
         self.push_key = key;
     }
 
-    /// The groups that its sessions follow, now and later.
-    pub(crate) fn followed_groups(&self) -> FollowedGroups {
-        self.feed.followed.clone()
-    }
-
     /// Starts a session, and challenges it.
     pub fn open(&mut self, now: Now) -> SessionId {
         let nonce = Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>());
@@ -268,11 +261,6 @@ impl Gateway {
     /// No fewer than the sessions that wait in a lane.
     pub fn waiting(&self, lane: Lane) -> usize {
         self.lanes.len(lane)
-    }
-
-    /// The slots that are likely to be lent out next from a lane, for prefetching.
-    pub(crate) fn upcoming(&self, lane: Lane) -> impl Iterator<Item = usize> {
-        self.lanes.iter(lane)
     }
 
     /// Lends out the session that has waited longest in a lane.

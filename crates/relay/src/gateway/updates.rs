@@ -105,11 +105,7 @@ impl Gateway {
         for followed in followed.chunks(PREFETCHED_MESSAGES) {
             for (run, message) in followed {
                 let followers = self.feed.followers(message.group).iter();
-                ahead.extend(followers.take(if crate::runtime::shared::x(4) {
-                    64
-                } else {
-                    PREFETCHED_FOLLOWERS
-                }));
+                ahead.extend(followers.take(PREFETCHED_FOLLOWERS));
                 black_box(run.records[message.range()].iter().step_by(64).fold(0, |a, b| a ^ b));
             }
             for follower in &ahead {

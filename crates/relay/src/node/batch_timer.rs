@@ -23,7 +23,7 @@ pub(super) struct BatchTimer {
     origin: Now,
     due: Instant,
     /// The first pulse after the last reading of the clock.
-    pub(super) next: Instant,
+    next: Instant,
 }
 
 impl BatchTimer {

@@ -12,10 +12,6 @@ use hawser_protocol::{DeviceId, GroupId};
 use super::balance::Report;
 use crate::link::{Caller, SessionId};
 
-const CALLER_BYTES: usize = size_of::<SessionId>() + size_of::<DeviceId>();
-/// The numbers of a Request's `post` and `dated_post`.
-const POST_FIELDS: [u32; 2] = [1, 22];
-
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) enum Datagram {
     /// To a shard's leader, from a device on the sending node.
@@ -97,14 +93,6 @@ impl Datagram {
             if is_upload || out.len() > MESSAGE_BYTES + 1024 { Lane::Bulk } else { Lane::Log },
             out.into(),
         )
-    }
-
-    /// Whether these bytes would decode as a Post or a DatedPost, if at all.
-    pub(crate) fn is_post(bytes: &[u8]) -> bool {
-        let [1, rest @ ..] = bytes else { return false };
-        let mut request = rest.get(CALLER_BYTES + size_of::<u16>()..).unwrap_or_default();
-        prost::encoding::decode_key(&mut request)
-            .is_ok_and(|(field, _)| POST_FIELDS.contains(&field))
     }
 
     pub(crate) fn decode(mut bytes: Bytes) -> Result<Self, Unreadable> {

@@ -13,7 +13,6 @@ mod log;
 mod lookups;
 mod members;
 mod offers;
-pub(crate) mod open_batches;
 mod operator;
 mod range_limit;
 mod reads;

@@ -22,7 +22,6 @@ const ROUND_INPUTS: usize = 256;
 struct Ports {
     peers: DirectSender,
     disk: Sender<Job>,
-    chained: super::job_queue::JobQueue<Job>,
     /// Decoding is how a node reads past its own disk, so it must not wait for that.
     decoding: Sender<Job>,
 }
@@ -35,14 +34,6 @@ pub(super) fn start(
     threads: &mut Threads,
 ) -> io::Result<Sender<Input>> {
     let (sender, inputs) = crossbeam_channel::unbounded();
-    let chained = super::job_queue::JobQueue::<Job>::new();
-    for _ in 0..DISK_THREADS {
-        let (jobs, disk, results) = (chained.jobs(), disk.clone(), sender.clone());
-        threads.spawn("history-disk", move |_| {
-            jobs.for_each(|job| drop(results.send(Input::Done(job.run(&*disk)))));
-            Ok(())
-        })?;
-    }
     let mut pool = |name, count| {
         let (queue, jobs) = crossbeam_channel::unbounded::<Job>();
         for _ in 0..count {
@@ -57,7 +48,6 @@ pub(super) fn start(
         io::Result::Ok(queue)
     };
     let ports = Ports {
-        chained,
         peers: links.sender(),
         disk: pool("history-disk", DISK_THREADS)?,
         decoding: pool("history-decode", DECODING_THREADS)?,
@@ -105,7 +95,6 @@ fn run(
                 Output::Update(update) => updates.push(update),
                 Output::Send(to, bytes) => datagrams.push((to, bytes)),
                 Output::Job(job) if job.is_decoding() => drop(ports.decoding.send(job)),
-                Output::Job(job) if super::shared::x(7) => ports.chained.push(job),
                 Output::Job(job) => drop(ports.disk.send(job)),
                 Output::Report(report) => {
                     shared.node.post([NodeMail::Done(Box::new(report.into()))]);

@@ -29,18 +29,10 @@ impl<T> Mailbox<T> {
     }
 
     pub(super) fn post(&self, batch: impl IntoIterator<Item = T>) {
-        self.post_with(|items| {
-            items.extend(batch);
-            true
-        });
-    }
-
-    /// Lets `add` add to what waits, and say whether that is worth a wake-up. It sees all that the
-    /// collector did before going to sleep, and a collector that is awake looks again anyway.
-    pub(super) fn post_with(&self, add: impl FnOnce(&mut Vec<T>) -> bool) {
         let mut state = self.lock();
+        state.items.extend(batch);
         state.has_news = true;
-        if add(&mut state.items) && !std::mem::replace(&mut state.alerted, true) {
+        if !std::mem::replace(&mut state.alerted, true) {
             drop(state);
             (self.wake)();
         }
@@ -93,10 +85,10 @@ impl<T: Merge> Slot<T> {
 pub(super) struct Sleeper(mio::Poll, mio::Events);
 
 impl Sleeper {
-    pub(super) fn new() -> io::Result<(Self, mio::Waker)> {
+    pub(super) fn new<T>() -> io::Result<(Self, Mailbox<T>)> {
         let poll = mio::Poll::new()?;
         let waker = mio::Waker::new(poll.registry(), mio::Token(0))?;
-        Ok((Self(poll, mio::Events::with_capacity(1)), waker))
+        Ok((Self(poll, mio::Events::with_capacity(1)), Mailbox::new(move || drop(waker.wake()))))
     }
 
     /// `Poll` would round the wait up to whole milliseconds. An interruption just ends it early.

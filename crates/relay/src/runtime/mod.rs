@@ -16,14 +16,13 @@ pub(crate) mod devices;
 mod error;
 mod handshake_limiter;
 mod history;
-mod job_queue;
 mod kernel;
 mod listener;
 mod mailbox;
 mod members;
 mod ordering;
 mod push;
-pub(crate) mod shared;
+mod shared;
 mod space;
 mod threads;
 mod tls;
@@ -38,11 +37,9 @@ use hawser_archive::FileDisk;
 use hawser_cluster::{DiskError, Driver, DriverError, Site};
 
 pub use self::check::check;
-use self::consensus::Turns;
 pub use self::error::RelayError;
 use self::listener::Listener;
-use self::mailbox::Mailbox;
-use self::ordering::Idler;
+use self::mailbox::{Mailbox, Sleeper};
 use self::shared::{ConsensusMail, Shared, now};
 use self::threads::Threads;
 use self::tls::Certificate;
@@ -121,41 +118,33 @@ impl Relay {
         let disk = Arc::new(disk);
         check::note_ports(&config);
 
-        let (mut servers, mut posts) = (Vec::new(), Vec::new());
-        for index in 0..config.gateways() {
-            let (poll, mailbox) = devices::poll()?;
-            let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
-            gateway.set_push_key(push_key.clone());
-            posts.push((mailbox, gateway.followed_groups()));
-            servers.push(devices::Server::new(
-                index,
-                gateway,
-                poll,
-                devices_tls.clone(),
-                app.clone(),
-            ));
-        }
+        let polls = (0..config.gateways()).map(|_| devices::poll());
+        let (polls, mailboxes): (Vec<_>, _) = polls.collect::<Result<_, _>>()?;
         let (waker, restart_marker) = (driver.waker(), driver.restart_marker().map(PathBuf::from));
-        let links = driver.open_direct_lane()?;
-        let (consensus, handle) = Consensus::new(now(), cluster);
-        let turns = Arc::new(Turns::new(consensus, driver, config.permit.clone())?);
-        let (idler, node_mailbox) = Idler::new(&turns)?;
+        let (sleeper, node_mailbox) = Sleeper::new()?;
         let consensus_mailbox = Mailbox::new(move || waker.wake());
-        let mut threads = Threads::new(Shared::new(node_mailbox, consensus_mailbox, posts));
+        let mut threads = Threads::new(Shared::new(node_mailbox, consensus_mailbox, mailboxes));
 
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
         let vapid = vapid_key.map(|key| Vapid::new(key, config.push_contact()));
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
+        let (consensus, handle) = Consensus::new(now(), cluster);
         let node = Node::new(now(), config.node(directory_key), handle, rand::random());
-        let orders = history::start(node.history(rand::random()), links, &disk, &mut threads)?;
+        let (history, links) = (node.history(rand::random()), driver.open_direct_lane()?);
+        let orders = history::start(history, links, &disk, &mut threads)?;
         threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
-        threads.spawn("consensus", move |shared| turns.run(shared))?;
+        let permit = config.permit.clone();
+        threads.spawn("consensus", |shared| consensus::run(consensus, driver, permit, shared))?;
         threads.spawn("node", move |shared| {
-            ordering::run(node, idler, (workers, pushes, orders), rest, balanced, shared)
+            ordering::run(node, sleeper, (workers, pushes, orders), rest, balanced, shared)
         })?;
-        for server in servers {
+        for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
+            let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
+            gateway.set_push_key(push_key.clone());
+            let server =
+                devices::Server::new(index, gateway, poll, devices_tls.clone(), app.clone());
             threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
         }
         let learned = config.learned_nodes();

@@ -11,10 +11,8 @@ use super::handshake_limiter::{Occupant, Place};
 use super::mailbox::{Mailbox, Slot};
 use crate::consensus::{Commands, Consensus, Report};
 use crate::flow::Class;
-use crate::gateway::FollowedGroups;
 use crate::latency::Latencies;
 use crate::link::{Command, Update};
-use crate::node::open_batches::OpenBatches;
 use crate::queue_quota::Charge;
 pub(super) use crate::round::NodeMail;
 use crate::round::{Backpressure, GatewayLoad};
@@ -37,8 +35,6 @@ pub(super) struct Shared {
     pub(super) is_starting: AtomicBool,
     /// The least time between two of those threads' rounds.
     rest_us: AtomicU64,
-    /// As of the end of the node's last round.
-    open_batches: Mutex<Option<OpenBatches>>,
     history_stats: Mutex<hawser_archive::Stats>,
     /// Set when every thread should return.
     stopped: AtomicBool,
@@ -55,8 +51,6 @@ pub(super) enum GatewayMail {
     Update(Update),
     /// An update that publishes records, and when they were applied.
     Records(Instant, Update),
-    /// Messages that nobody there seemed to follow, which have waited for the gateway to wake.
-    Unfollowed(Update),
     Connection(TcpStream, Place),
     /// A connection, perhaps of another gateway, has lost its place.
     Evict(Occupant),
@@ -65,7 +59,6 @@ pub(super) enum GatewayMail {
 /// How to reach one gateway's thread, and what it says of itself.
 pub(super) struct GatewayPost {
     pub(super) mailbox: Mailbox<GatewayMail>,
-    pub(super) followed: FollowedGroups,
     /// Sockets given to it and not yet closed.
     pub(super) connections: AtomicUsize,
     /// All that it has spent of its budget.
@@ -97,11 +90,10 @@ impl Shared {
     pub(super) fn new(
         node: Mailbox<NodeMail>,
         consensus: Mailbox<ConsensusMail>,
-        gateways: Vec<(Mailbox<GatewayMail>, FollowedGroups)>,
+        gateways: Vec<Mailbox<GatewayMail>>,
     ) -> Self {
-        let post = |(mailbox, followed)| GatewayPost {
+        let post = |mailbox| GatewayPost {
             mailbox,
-            followed,
             connections: 0.into(),
             spent: 0.into(),
             overloaded: false.into(),
@@ -119,7 +111,6 @@ impl Shared {
             commands: Slot::new(),
             is_starting: true.into(),
             rest_us: 0.into(),
-            open_batches: Mutex::default(),
             history_stats: Mutex::default(),
             stopped: false.into(),
         }
@@ -133,15 +124,8 @@ impl Shared {
     ) -> bool {
         if !commands.is_empty() {
             self.backpressure.count(commands);
-            self.node.post_with(|mail| {
-                let open = self.open_batches();
-                let can_wait =
-                    open.is_some_and(|open| commands.iter().all(|(it, _)| open.takes(it)));
-                mail.extend(
-                    commands.drain(..).map(|(it, charge)| NodeMail::Command(it, charge, now)),
-                );
-                !can_wait
-            });
+            self.node
+                .post(commands.drain(..).map(|(it, charge)| NodeMail::Command(it, charge, now)));
         }
         self.backpressure.is_congested()
     }
@@ -174,19 +158,6 @@ impl Shared {
 
     pub(super) fn set_rest(&self, rest: Duration) {
         self.rest_us.store(rest.as_micros() as u64, Ordering::Relaxed);
-    }
-
-    /// Has the node take a report of forwarded posts, by its next pulse at the latest.
-    pub(super) fn announce_posts(&self) {
-        self.node.post_with(|_| self.open_batches().is_none());
-    }
-
-    fn open_batches(&self) -> Option<OpenBatches> {
-        *self.open_batches.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub(super) fn set_open_batches(&self, open: Option<OpenBatches>) {
-        *self.open_batches.lock().unwrap_or_else(PoisonError::into_inner) = open;
     }
 
     pub(super) fn history_stats(&self) -> hawser_archive::Stats {
@@ -250,24 +221,8 @@ impl GatewayPost {
     }
 }
 
-static MASK: AtomicU64 = AtomicU64::new(0);
-static MASKS: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-    std::env::var("X_MASKS")
-        .unwrap_or("0".into())
-        .split(':')
-        .map(|it| it.parse().unwrap())
-        .collect()
-});
-pub(crate) fn x(i: usize) -> bool {
-    MASK.load(Ordering::Relaxed) >> i & 1 == 1
-}
-
 pub(super) fn now() -> Now {
     let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let mask = MASKS[(wall_ms / 500) as usize % MASKS.len()];
-    if MASK.load(Ordering::Relaxed) != mask {
-        MASK.store(mask, Ordering::Relaxed);
-    }
     Now { instant: Instant::now(), wall_ms }
 }
 

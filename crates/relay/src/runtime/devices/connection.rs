@@ -1,6 +1,5 @@
 //! One device's socket, and the TLS and WebSocket on it.
 
-use std::hint::black_box;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
 
@@ -110,14 +109,6 @@ impl Connection {
     /// Whether fragments may be added now.
     pub(super) fn is_writable(&self) -> bool {
         matches!(self.stage, Stage::Open(_) | Stage::Deaf) && !self.channel.wants_write()
-    }
-
-    /// Reads as much as it can reach of what a write will need.
-    pub(super) fn prefetch(&self) {
-        black_box((self.id, matches!(self.stage, Stage::Open(_)), self.channel.wants_write()));
-        if let Channel::Tls(tls) = &self.channel {
-            black_box((tls.is_handshaking(), tls.negotiated_cipher_suite()));
-        }
     }
 
     /// Reads once, and gives the gateway any whole frames. Returns whether there may be more.

@@ -5,7 +5,6 @@
 //! delays a small message by more than a round.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hint::black_box;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -38,7 +37,6 @@ const REST: Duration = Duration::from_micros(500);
 const SAVING: Duration = Duration::from_millis(1);
 /// The most fragments in one write.
 const FRAGMENTS: usize = 4;
-const PREFETCHED_SLOTS: usize = 16;
 /// The most bytes in one read, and in one that takes its turn with live traffic.
 const READ_BYTES: usize = 64 << 10;
 const LIVE_READ_BYTES: usize = 8 << 10;
@@ -154,11 +152,7 @@ impl Server {
             match mail {
                 GatewayMail::Update(update) => self.gateway.handle_update(now, update),
                 GatewayMail::Records(at, update) => {
-                    applied = Some(applied.map_or(at, |earlier| at.min(earlier)));
-                    self.gateway.handle_update(now, update);
-                }
-                GatewayMail::Unfollowed(update) => {
-                    applied.get_or_insert(now.instant);
+                    applied.get_or_insert(at);
                     self.gateway.handle_update(now, update);
                 }
                 GatewayMail::Connection(socket, place) => self.open(now, socket, place),
@@ -211,13 +205,6 @@ impl Server {
         events: &mut Events,
         began: Instant,
     ) -> io::Result<()> {
-        let rest = if crate::runtime::shared::x(6) {
-            4 * REST
-        } else if crate::runtime::shared::x(2) {
-            2 * REST
-        } else {
-            REST
-        };
         let unread = !self.unread.is_empty();
         let lanes = Lane::ALL.into_iter().filter(|lane| self.gateway.waiting(*lane) > 0);
         let arrivals = (!self.arrivals.is_empty()).then(|| self.budget.allows(Class::Handshake));
@@ -225,15 +212,15 @@ impl Server {
         let busy = unread || allowed.peek().is_some();
         if busy && !unread && !allowed.any(|it| it) {
             std::thread::sleep(SAVING);
-        } else if !busy && self.hurried && !crate::runtime::shared::x(3) {
-            std::thread::sleep(rest.saturating_sub(began.elapsed()));
+        } else if !busy && self.hurried {
+            std::thread::sleep(REST.saturating_sub(began.elapsed()));
         }
         let timeout = match !busy && mailbox.may_sleep() {
             true => self.gateway.deadline().saturating_duration_since(Instant::now()),
             false => Duration::ZERO,
         };
         let outcome = self.poll.poll(events, Some(timeout));
-        self.hurried = !events.is_empty() && began.elapsed() < rest + REST / 2;
+        self.hurried = !events.is_empty() && began.elapsed() < REST * 3 / 2;
         match outcome {
             Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
             _ => Ok(()),
@@ -411,14 +398,9 @@ impl Server {
 
     fn write_lane(&mut self, now: Now, lane: Lane, share: Duration) {
         let (began, class) = (Instant::now(), class_of(lane));
-        for count in 0.. {
-            if !self.allows(lane) {
-                break;
-            }
-            if count % PREFETCHED_SLOTS == 0 && crate::runtime::shared::x(4) {
-                self.prefetch(lane);
-            }
-            let Some(id) = self.gateway.poll_session(lane) else { break };
+        while self.allows(lane)
+            && let Some(id) = self.gateway.poll_session(lane)
+        {
             let Some(Slot { connection, place, .. }) = self.slots[id.slot()].as_deref_mut() else {
                 continue;
             };
@@ -439,17 +421,6 @@ impl Server {
             }
             if began.elapsed() > share {
                 break;
-            }
-        }
-    }
-
-    /// Reads the connections that are next in a lane, so that their cache misses overlap.
-    fn prefetch(&self, lane: Lane) {
-        for slot in self.gateway.upcoming(lane).take(PREFETCHED_SLOTS) {
-            if let Some(Slot { connection, place, blocked_since, .. }) = self.slots[slot].as_deref()
-            {
-                black_box((place.is_some(), blocked_since.is_some()));
-                connection.prefetch();
             }
         }
     }

@@ -49,7 +49,6 @@ impl Bench {
             .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
         let site = Site::load(&Web { plain: true, ..Web::default() }).unwrap();
         let (poll, mailbox) = poll().unwrap();
-        let mailbox = (mailbox, gateway.followed_groups());
         let server = Server::new(0, gateway, poll, tls.into(), site.into());
         let shared = Shared::new(Mailbox::new(|| ()), Mailbox::new(|| ()), vec![mailbox]);
         let timeout = now.instant + Duration::from_secs(600);
