@@ -9,6 +9,7 @@ use crossbeam_channel::{Receiver, Sender, select};
 use hawser_archive::{FileDisk, Job};
 use hawser_cluster::{DirectLinks, DirectSender};
 
+use super::job_queue::JobQueue;
 use super::shared::{GatewayMail, NodeMail, Shared};
 use super::threads::Threads;
 use crate::history::{History, Input, Output};
@@ -21,9 +22,9 @@ const ROUND_INPUTS: usize = 256;
 
 struct Ports {
     peers: DirectSender,
-    disk: Sender<Job>,
+    disk: JobQueue<Job>,
     /// Decoding is how a node reads past its own disk, so it must not wait for that.
-    decoding: Sender<Job>,
+    decoding: JobQueue<Job>,
 }
 
 /// Returns the way to the history's thread.
@@ -35,11 +36,11 @@ pub(super) fn start(
 ) -> io::Result<Sender<Input>> {
     let (sender, inputs) = crossbeam_channel::unbounded();
     let mut pool = |name, count| {
-        let (queue, jobs) = crossbeam_channel::unbounded::<Job>();
+        let queue = JobQueue::<Job>::new();
         for _ in 0..count {
-            let (jobs, disk, results) = (jobs.clone(), disk.clone(), sender.clone());
+            let (jobs, disk, results) = (queue.jobs(), disk.clone(), sender.clone());
             threads.spawn(name, move |shared| {
-                let jobs = jobs.iter().take_while(|_| !shared.is_stopped());
+                let jobs = jobs.take_while(|_| !shared.is_stopped());
                 // Here and below, a channel closes only when the relay is stopping.
                 jobs.for_each(|job| drop(results.send(Input::Done(job.run(&*disk)))));
                 Ok(())
@@ -94,8 +95,8 @@ fn run(
             match output {
                 Output::Update(update) => updates.push(update),
                 Output::Send(to, bytes) => datagrams.push((to, bytes)),
-                Output::Job(job) if job.is_decoding() => drop(ports.decoding.send(job)),
-                Output::Job(job) => drop(ports.disk.send(job)),
+                Output::Job(job) if job.is_decoding() => ports.decoding.push(job),
+                Output::Job(job) => ports.disk.push(job),
                 Output::Report(report) => {
                     shared.node.post([NodeMail::Done(Box::new(report.into()))]);
                 }

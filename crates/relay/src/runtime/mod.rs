@@ -16,6 +16,7 @@ pub(crate) mod devices;
 mod error;
 mod handshake_limiter;
 mod history;
+mod job_queue;
 mod kernel;
 mod listener;
 mod mailbox;
