@@ -13,6 +13,7 @@ use hawser_protocol::limits::LEAST_RECORD_BYTES;
 use hawser_protocol::wire::{Follow, Gap, Head, Reason, Subject};
 use hawser_protocol::{About, GroupId};
 
+use super::followed::FollowedGroups;
 use super::pages::{Demand, Pages, Place};
 use super::session::{Progress, Session, Subscription};
 use super::stats::Stats;
@@ -50,6 +51,8 @@ impl Follower {
 #[derive(Debug)]
 pub(super) struct Feed {
     channels: HashMap<GroupId, Channel>,
+    /// The keys of `channels`.
+    pub(super) followed: FollowedGroups,
     pub(super) pages: Pages,
 }
 
@@ -65,7 +68,11 @@ pub(super) enum Outcome {
 
 impl Feed {
     pub(super) fn new(cache_bytes: usize) -> Self {
-        Self { channels: HashMap::default(), pages: Pages::new(cache_bytes) }
+        Self {
+            channels: HashMap::default(),
+            followed: FollowedGroups::new(),
+            pages: Pages::new(cache_bytes),
+        }
     }
 
     pub(super) fn followers(&self, group: GroupId) -> &[Follower] {
@@ -105,6 +112,7 @@ impl Feed {
         followers.swap_remove(place.expect("a located subscription is a follower"));
         if followers.is_empty() {
             self.channels.remove(&group);
+            self.followed.remove(group);
         }
     }
 
@@ -162,6 +170,9 @@ impl Feed {
             session.behind.push_back(group);
         }
         let channel = self.channels.entry(group).or_insert(Channel { head, followers: Vec::new() });
+        if channel.followers.is_empty() {
+            self.followed.insert(group);
+        }
         let hint = session.find(group).expect("it has just been located") as u32;
         channel.followers.push(Follower { slot: session.id.slot() as u32, hint });
     }

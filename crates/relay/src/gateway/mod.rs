@@ -1,6 +1,7 @@
 //! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
 
 mod feed;
+mod followed;
 mod frame;
 mod lanes;
 mod limits;
@@ -28,6 +29,7 @@ use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
 use self::feed::Feed;
+pub(crate) use self::followed::FollowedGroups;
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
 pub use self::limits::Limits;
@@ -161,6 +163,11 @@ impl Gateway {
     /// Gives the VAPID public key, which devices are told as they are greeted.
     pub fn set_push_key(&mut self, key: Bytes) {
         self.push_key = key;
+    }
+
+    /// The groups that its sessions follow, now and later.
+    pub(crate) fn followed_groups(&self) -> FollowedGroups {
+        self.feed.followed.clone()
     }
 
     /// Starts a session, and challenges it.

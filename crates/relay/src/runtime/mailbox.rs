@@ -29,10 +29,18 @@ impl<T> Mailbox<T> {
     }
 
     pub(super) fn post(&self, batch: impl IntoIterator<Item = T>) {
+        self.post_with(|items| {
+            items.extend(batch);
+            true
+        });
+    }
+
+    /// Lets `add` add to what waits, and say whether that is worth a wake-up. It sees all that the
+    /// collector did before going to sleep, and a collector that is awake looks again anyway.
+    pub(super) fn post_with(&self, add: impl FnOnce(&mut Vec<T>) -> bool) {
         let mut state = self.lock();
-        state.items.extend(batch);
         state.has_news = true;
-        if !std::mem::replace(&mut state.alerted, true) {
+        if add(&mut state.items) && !std::mem::replace(&mut state.alerted, true) {
             drop(state);
             (self.wake)();
         }
@@ -98,5 +106,33 @@ impl Sleeper {
             Ok(1..) => self.0.poll(&mut self.1, Some(Duration::ZERO)),
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mail_that_is_not_worth_a_wake_up_keeps_its_order_and_keeps_the_collector_awake() {
+        let (sender, wake_ups) = std::sync::mpsc::channel();
+        let (mailbox, mut mail) = (Mailbox::new(move || sender.send(()).unwrap()), Vec::new());
+        let post_quietly = |item| {
+            mailbox.post_with(|items| {
+                items.push(item);
+                false
+            });
+        };
+        assert!(mailbox.may_sleep());
+        post_quietly(1);
+        assert_eq!(wake_ups.try_iter().count(), 0);
+        mailbox.post([2]);
+        assert_eq!(wake_ups.try_iter().count(), 1);
+        mailbox.collect(&mut mail);
+        assert_eq!(mail, [1, 2]);
+
+        // What it has just collected may make this one matter.
+        post_quietly(3);
+        assert!(!mailbox.may_sleep());
     }
 }

@@ -119,12 +119,19 @@ impl Relay {
         let disk = Arc::new(disk);
         check::note_ports(&config);
 
-        let polls = (0..config.gateways()).map(|_| devices::poll());
-        let (polls, mailboxes): (Vec<_>, _) = polls.collect::<Result<_, _>>()?;
+        let (mut servers, mut posts) = (Vec::new(), Vec::new());
+        for index in 0..config.gateways() {
+            let (poll, mailbox) = devices::poll()?;
+            let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
+            gateway.set_push_key(push_key.clone());
+            posts.push((mailbox, gateway.followed_groups()));
+            let (tls, app) = (devices_tls.clone(), app.clone());
+            servers.push(devices::Server::new(index, gateway, poll, tls, app));
+        }
         let (waker, restart_marker) = (driver.waker(), driver.restart_marker().map(PathBuf::from));
         let (sleeper, node_mailbox) = Sleeper::new()?;
         let consensus_mailbox = Mailbox::new(move || waker.wake());
-        let mut threads = Threads::new(Shared::new(node_mailbox, consensus_mailbox, mailboxes));
+        let mut threads = Threads::new(Shared::new(node_mailbox, consensus_mailbox, posts));
 
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
         let vapid = vapid_key.map(|key| Vapid::new(key, config.push_contact()));
@@ -141,11 +148,7 @@ impl Relay {
         threads.spawn("node", move |shared| {
             ordering::run(node, sleeper, (workers, pushes, orders), rest, balanced, shared)
         })?;
-        for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
-            let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
-            gateway.set_push_key(push_key.clone());
-            let server =
-                devices::Server::new(index, gateway, poll, devices_tls.clone(), app.clone());
+        for server in servers {
             threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
         }
         let learned = config.learned_nodes();

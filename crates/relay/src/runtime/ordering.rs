@@ -10,7 +10,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::error::RelayError;
 use super::kernel::tcp_counters;
 use super::mailbox::Sleeper;
-use super::shared::{GatewayMail, Shared, now};
+use super::shared::{GatewayMail, GatewayPost, Shared, now};
 use super::workers::Workers;
 use crate::flow::TcpCounters;
 use crate::history::Input;
@@ -49,7 +49,7 @@ pub(super) fn run(
     shared: &Shared,
 ) -> Result<(), RelayError> {
     let (mut mail, mut round) = (Vec::new(), Round::new(balanced));
-    let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
+    let mut batches: Vec<Vec<Update>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let (mut began, mut host) = (Instant::now(), Host);
     while !shared.is_stopped() {
         let rest = rest.min(node.batch_interval().saturating_sub(BRISK) / 5);
@@ -74,12 +74,12 @@ pub(super) fn run(
         if shared.commands.put(node.cluster_mut().take_commands(applied)) {
             shared.consensus.wake();
         }
-        if sort_updates(began, &mut node, &mut batches) {
+        if sort_updates(&mut node, &mut batches) {
             node.record_latency(Stage::Apply, applied - began);
         }
         for (gateway, batch) in shared.gateways.iter().zip(&mut batches) {
             if !batch.is_empty() {
-                gateway.mailbox.post(batch.drain(..));
+                post_updates(gateway, began, batch);
             }
         }
         while let Some(order) = node.poll_order() {
@@ -95,7 +95,7 @@ pub(super) fn run(
 }
 
 /// Adds the node's updates to each gateway's batch. Returns whether there were any records.
-fn sort_updates(now: Instant, node: &mut Node, batches: &mut [Vec<GatewayMail>]) -> bool {
+fn sort_updates(node: &mut Node, batches: &mut [Vec<Update>]) -> bool {
     let mut has_records = false;
     loop {
         let Some(update) = node.poll_update() else { return has_records };
@@ -103,16 +103,28 @@ fn sort_updates(now: Instant, node: &mut Node, batches: &mut [Vec<GatewayMail>])
             // An answer to an earlier run of this node may name a gateway that it now lacks.
             Some(index) => {
                 if let Some(batch) = batches.get_mut(usize::from(index)) {
-                    batch.push(GatewayMail::Update(update));
+                    batch.push(update);
                 }
             }
-            None if matches!(update, Update::Publish(_) | Update::Messages(_)) => {
-                has_records = true;
-                batches
-                    .iter_mut()
-                    .for_each(|it| it.push(GatewayMail::Records(now, update.clone())));
+            None => {
+                has_records |= matches!(update, Update::Publish(_) | Update::Messages(_));
+                batches.iter_mut().for_each(|it| it.push(update.clone()));
             }
-            None => batches.iter_mut().for_each(|it| it.push(GatewayMail::Update(update.clone()))),
         }
     }
+}
+
+/// Wakes the gateway, unless all are messages that nobody there follows.
+fn post_updates(gateway: &GatewayPost, applied: Instant, updates: &mut Vec<Update>) {
+    gateway.mailbox.post_with(|mail| {
+        let earlier = mail.len();
+        mail.extend(updates.drain(..).map(|update| match &update {
+            Update::Messages(runs) if !gateway.followed.may_include_any(runs) => {
+                GatewayMail::Unfollowed(update)
+            }
+            Update::Messages(_) | Update::Publish(_) => GatewayMail::Records(applied, update),
+            _ => GatewayMail::Update(update),
+        }));
+        mail[earlier..].iter().any(|it| !matches!(it, GatewayMail::Unfollowed(_)))
+    });
 }

@@ -11,6 +11,7 @@ use super::handshake_limiter::{Occupant, Place};
 use super::mailbox::{Mailbox, Slot};
 use crate::consensus::{Commands, Consensus, Report};
 use crate::flow::Class;
+use crate::gateway::FollowedGroups;
 use crate::latency::Latencies;
 use crate::link::{Command, Update};
 use crate::queue_quota::Charge;
@@ -51,6 +52,8 @@ pub(super) enum GatewayMail {
     Update(Update),
     /// An update that publishes records, and when they were applied.
     Records(Instant, Update),
+    /// Messages that nobody there seemed to follow, which have waited for the gateway to wake.
+    Unfollowed(Update),
     Connection(TcpStream, Place),
     /// A connection, perhaps of another gateway, has lost its place.
     Evict(Occupant),
@@ -59,6 +62,7 @@ pub(super) enum GatewayMail {
 /// How to reach one gateway's thread, and what it says of itself.
 pub(super) struct GatewayPost {
     pub(super) mailbox: Mailbox<GatewayMail>,
+    pub(super) followed: FollowedGroups,
     /// Sockets given to it and not yet closed.
     pub(super) connections: AtomicUsize,
     /// All that it has spent of its budget.
@@ -90,10 +94,11 @@ impl Shared {
     pub(super) fn new(
         node: Mailbox<NodeMail>,
         consensus: Mailbox<ConsensusMail>,
-        gateways: Vec<Mailbox<GatewayMail>>,
+        gateways: Vec<(Mailbox<GatewayMail>, FollowedGroups)>,
     ) -> Self {
-        let post = |mailbox| GatewayPost {
+        let post = |(mailbox, followed)| GatewayPost {
             mailbox,
+            followed,
             connections: 0.into(),
             spent: 0.into(),
             overloaded: false.into(),

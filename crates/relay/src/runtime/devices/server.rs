@@ -152,7 +152,11 @@ impl Server {
             match mail {
                 GatewayMail::Update(update) => self.gateway.handle_update(now, update),
                 GatewayMail::Records(at, update) => {
-                    applied.get_or_insert(at);
+                    applied = Some(applied.map_or(at, |earlier| at.min(earlier)));
+                    self.gateway.handle_update(now, update);
+                }
+                GatewayMail::Unfollowed(update) => {
+                    applied.get_or_insert(now.instant);
                     self.gateway.handle_update(now, update);
                 }
                 GatewayMail::Connection(socket, place) => self.open(now, socket, place),

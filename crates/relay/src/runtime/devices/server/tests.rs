@@ -49,6 +49,7 @@ impl Bench {
             .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
         let site = Site::load(&Web { plain: true, ..Web::default() }).unwrap();
         let (poll, mailbox) = poll().unwrap();
+        let mailbox = (mailbox, gateway.followed_groups());
         let server = Server::new(0, gateway, poll, tls.into(), site.into());
         let shared = Shared::new(Mailbox::new(|| ()), Mailbox::new(|| ()), vec![mailbox]);
         let timeout = now.instant + Duration::from_secs(600);
@@ -298,4 +299,19 @@ fn one_persons_connections_take_one_turn_at_a_gateways_thread() {
     while bench.server.gateway.stats().pings < 80 * PINGS as u64 {
         bench.turn();
     }
+}
+
+#[test]
+fn the_node_sees_a_group_as_followed_until_its_last_follower_has_gone() {
+    let mut bench = Bench::new();
+    let followed = bench.server.gateway.followed_groups();
+    assert!(!followed.may_include(GROUP));
+    for (socket, left) in [(bench.greet("ana", 0, 1), 1), (bench.greet("ben", 1, 1), 0)] {
+        assert!(followed.may_include(GROUP));
+        drop(socket);
+        while bench.server.gateway.stats().sessions > left {
+            bench.turn();
+        }
+    }
+    assert!(!followed.may_include(GROUP));
 }
