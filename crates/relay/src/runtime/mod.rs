@@ -23,6 +23,7 @@ mod mailbox;
 mod members;
 mod ordering;
 mod push;
+mod rest;
 mod shared;
 mod space;
 mod threads;

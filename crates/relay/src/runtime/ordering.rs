@@ -10,6 +10,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::error::RelayError;
 use super::kernel::tcp_counters;
 use super::mailbox::Sleeper;
+use super::rest::Rest;
 use super::shared::{GatewayMail, GatewayPost, Shared, now};
 use super::workers::Workers;
 use crate::flow::TcpCounters;
@@ -18,9 +19,6 @@ use crate::latency::Stage;
 use crate::link::Update;
 use crate::node::Node;
 use crate::round::{Machine, Round};
-
-/// On a pulse this short, waits matter more than wake-ups.
-const BRISK: Duration = Duration::from_millis(5);
 
 /// The real clock and kernel.
 struct Host;
@@ -38,21 +36,21 @@ impl Machine for Host {
 /// Runs the node until the relay stops, or the node fails.
 /// If its devices are `balanced` with other nodes', that is the most that it may have.
 ///
-/// Being woken costs more than most rounds do. So on a longer pulse rounds begin up to `rest`
-/// apart, unless the node itself has something due, and so do the consensus thread's turns.
+/// Rounds begin a [`Rest`] apart, of at most `longest_rest`, unless the node itself has something due.
 pub(super) fn run(
     mut node: Node,
     mut sleeper: Sleeper,
     (workers, pushes, history): (Workers, UnboundedSender<Push>, Sender<Input>),
-    rest: Duration,
+    longest_rest: Duration,
     balanced: Option<usize>,
     shared: &Shared,
 ) -> Result<(), RelayError> {
     let (mut mail, mut round) = (Vec::new(), Round::new(balanced));
     let mut batches: Vec<Vec<Update>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let (mut began, mut host) = (Instant::now(), Host);
+    let mut rests = Rest::new(began, longest_rest);
     while !shared.is_stopped() {
-        let rest = rest.min(node.batch_interval().saturating_sub(BRISK) / 5);
+        let rest = rests.duration(node.batch_interval());
         shared.set_rest(rest);
         let deadline = node.deadline();
         std::thread::sleep((deadline.min(began + rest) - Instant::now()).min(rest));
@@ -67,6 +65,7 @@ pub(super) fn run(
         }
         let (now, load) = (now(), shared.take_load());
         began = now.instant;
+        rests.count_mail(began, mail.len());
         round.run(&mut node, now, mail.drain(..), load, &shared.backpressure, &mut host)?;
         shared.is_starting.fetch_and(node.is_decoding_snapshots(), Relaxed);
 

@@ -31,8 +31,6 @@ use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
 const WAKER: Token = Token(usize::MAX);
 /// The least time in each round for each kind of work that can wait.
 const SHARE: Duration = Duration::from_micros(400);
-/// The least time between rounds, once they come faster than this.
-const REST: Duration = Duration::from_micros(500);
 /// How soon to look again at work that the budget did not cover.
 const SAVING: Duration = Duration::from_millis(1);
 /// The most fragments in one write.
@@ -126,7 +124,7 @@ impl Server {
         let mut events = Events::with_capacity(1024);
         let mut began = Instant::now();
         while !shared.is_stopped() {
-            self.wait(&post.mailbox, &mut events, began)?;
+            self.wait(&post.mailbox, &mut events, began, shared.rest())?;
             let now = now();
             began = now.instant;
             self.round(now, &events, shared);
@@ -208,6 +206,7 @@ impl Server {
         mailbox: &Mailbox<GatewayMail>,
         events: &mut Events,
         began: Instant,
+        rest: Duration,
     ) -> io::Result<()> {
         let unread = !self.unread.is_empty();
         let lanes = Lane::ALL.into_iter().filter(|lane| self.gateway.waiting(*lane) > 0);
@@ -217,14 +216,14 @@ impl Server {
         if busy && !unread && !allowed.any(|it| it) {
             std::thread::sleep(SAVING);
         } else if !busy && self.hurried {
-            std::thread::sleep(REST.saturating_sub(began.elapsed()));
+            std::thread::sleep(rest.saturating_sub(began.elapsed()));
         }
         let timeout = match !busy && mailbox.may_sleep() {
             true => self.gateway.deadline().saturating_duration_since(Instant::now()),
             false => Duration::ZERO,
         };
         let outcome = self.poll.poll(events, Some(timeout));
-        self.hurried = !events.is_empty() && began.elapsed() < REST * 3 / 2;
+        self.hurried = !events.is_empty() && began.elapsed() < rest * 3 / 2;
         match outcome {
             Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
             _ => Ok(()),
