@@ -112,6 +112,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Few leaders and idle followers pay for a pulse half as long](decisions/few-leaders-and-a-short-pulse.md)
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
 - [Consensus has a thread of its own, and the node sees it through a handle](decisions/consensus-has-its-own-thread.md)
+- [Only busy relays rest, and fewer wake-ups save less than we thought](decisions/only-busy-relays-rest.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
 - [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)

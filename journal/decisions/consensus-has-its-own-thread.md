@@ -61,4 +61,4 @@ So at this light load the second thread costs 0.4 to 0.5 cores, or 7 to 10% of t
 On `hawser-load follower`, at 150,000 records a second, the consensus thread took 0.89 and 1.04 µs a record in two runs, and the log's thread 0.82 and 1.14. Our aim for both together was 0.7.
 We had guessed at copies. They were 7% of the one thread and 5% of the other. Fresh pages were 20% of the consensus thread, and decrypting 4%. The log's thread spent 42% in `fdatasync` and 24% in `pwrite`.
 
-One cure for the wake-ups is not built: letting the node's thread take consensus's turns while it is idle, and waking the other only for input that comes during a round. On paper it saves two thirds of the new ones.
+One cure for the wake-ups is letting the node's thread take consensus's turns while it is idle, and waking the other only for input that comes during a round. It was [built later](only-busy-relays-rest.md), and saved too little.
