@@ -60,7 +60,7 @@ Number 8 gains 1% at light load, and nothing once the node rests.
 |---|---|
 | rustls's unbuffered API | In 0.23 its cipher still returns a new buffer for each record. Its kernel API would leave the record layer to us, for at most the 4% that rustls and the allocator take on gateways. |
 | CUBIC for devices | BBR's functions were 0.3% of the samples, and it suits radio links. |
-| Fewer pings | On peak-slice they were 594 of 603,622 requests. At the peak, 700 a second are 1% of a relay's packets, and any longer lull weakens [the bound](only-the-watched-ping-often.md) on noticing a dead relay. |
+| Fewer pings | On peak-slice they were 0.1% of requests in one run, and 3% in another. At the peak, 700 a second are 1% of a relay's packets, and any longer lull weakens [the bound](only-the-watched-ping-often.md) on noticing a dead relay. |
 | An allocator that reuses the block last freed | mimalloc was 4.4% of harbor-day. This and a profile-guided build are the next things to try. |
 
 ## What binds
