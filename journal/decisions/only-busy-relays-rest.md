@@ -47,6 +47,22 @@ Each column is one run. Compare only within it.
 Number 7 removed all the wake-ups that it was meant to, for 1 to 4%. It needs a lock round the cluster, a nested `epoll`, and a watchdog for a turn that hangs on the node's thread, so it went.
 Number 8 gains 1% at light load, and nothing once the node rests.
 
+## Against `a4df72f`
+
+Whole runs, at load averages of 30 to 170. Only `a4df72f` had link-time optimisation. Each row is a pair of neighbouring runs, and every promise held. The CPU is a tie, and our p99 was worse in each pair.
+
+| | Relay CPU-seconds: `a4df72f` | Now | Excess p50 and p99: `a4df72f` | Now |
+|---|---|---|---|---|
+| harbor-day, 8 s | 48.9 | 43.2 | 9.1 and 22 ms | 10.7 and 38 ms |
+| Again | 46.7 | 50.0 | 14.3 and 52 ms | 14.6 and 65 ms |
+| peak-slice, 8 s | 5.55 cores | 5.36 cores | 85 and 278 ms | 76 and 471 ms |
+| peak-slice in full, with its disks in memory | 173 | 177 | 230 and 566 ms | 58 and 765 ms |
+
+Just before these changes, harbor-day took 45.2 CPU-seconds, with 11.7 and 39 ms, in the run after the first pair.
+
+On peak-slice the [write limit](the-write-limit.md) decides both figures, although loopback has room. In the full run it held `a4df72f` to 0.43 writes a delivery, against our 0.92, and our phones were then 0.8 s late at p99.
+In two short runs with the limit ignored, records' wait in gateways was under 20 ms at p99, against 100 to 500 with it. In the quietest run with it, most deliveries were late for the first 7 s of traffic, and none afterwards.
+
 ## Wrong guesses
 
 - **That a wake-up costs 40 µs.** The node's and the consensus thread's time, divided by their wake-ups, is 75 µs. But moving 8,700 of them onto a thread that was awake saved those two 0.12 cores, or 14 µs each.
