@@ -201,6 +201,7 @@ impl Group {
         self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
         self.skipped = Some(next);
         self.restart_at(next);
+        self.lead.ledger.end_before(next, &mut self.outbox, cx);
     }
 
     /// Whether it has met a commit that shows an earlier one to have expired. A message of its own

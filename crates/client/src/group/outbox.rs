@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::alert::alert;
 use super::content::Content;
 use crate::context::Scope;
-use crate::event::{Failure, GroupEvent, MessageId};
+use crate::event::{Acknowledgement, Failure, GroupEvent, MessageId};
 use crate::intent::IntentId;
 use crate::retry_timer::RetryTimer;
 use crate::roster::Roster;
@@ -305,6 +305,27 @@ impl Outbox {
             self.renumber(message.sequence, cx);
         }
         Echo { content: Some(content), sealed_here }
+    }
+
+    /// Ends the first pending message, which the lead found to be in the log. The reader will not
+    /// see its record, and the lead may not have either.
+    pub(super) fn end_logged(&mut self, at: Option<Acknowledgement>, cx: &mut Scope) {
+        let is_copied = self.is_copied();
+        let Some(PendingMessage { id, refused, .. }) = self.pending_messages.pop_front() else {
+            return;
+        };
+        let event = match (at, refused) {
+            (Some(Acknowledgement { epoch, record, time_ms, .. }), _) => {
+                GroupEvent::Saved { id, epoch: Some(epoch), record: Some(record), time_ms }
+            }
+            (None, Some(denial)) => GroupEvent::Failed { id, failure: Failure::Refused(denial) },
+            _ if is_copied => GroupEvent::Failed { id, failure: Failure::Unknown },
+            _ => GroupEvent::Saved { id, epoch: None, record: None, time_ms: cx.device.log_ms() },
+        };
+        report(id, event, cx);
+        self.counters.taken += 1;
+        self.posted = self.posted.saturating_sub(1);
+        cx.touch(Part::Header);
     }
 
     /// Ends the first pending message, which may have been sent, as by another copy of the device.

@@ -425,3 +425,67 @@ fn a_message_sent_ahead_is_saved_once_although_the_backlog_then_expires() {
     assert_eq!(world.phones[READER].heard(group), ["young", "welcome back"]);
     assert_eq!(acknowledged(&world, group), 1);
 }
+
+/// Bug N411.
+#[test]
+fn an_acknowledged_message_ends_as_saved_although_the_reader_never_gets_to_its_record() {
+    for case in ["expired", "restored", "removed", "declined"] {
+        let (mut world, group) = behind(2);
+        stall_backlog(&mut world, |_| ());
+        ["one", "two"].into_iter().for_each(|text| _ = world.send(READER, group, text));
+        open(&mut world, group);
+        release_backlog(&mut world);
+        match case {
+            "restored" => world.restore(READER, world.phones[READER].disk.clone()),
+            "removed" => drop(world.grant(0, group, Intent::Remove(vec![world.id(READER)]))),
+            "declined" => world.phones[READER].device.decline(group, world.now_ms).unwrap(),
+            _ => {}
+        }
+        world.skip_days(40);
+        come_back(&mut world, [READER]);
+        assert_eq!(acknowledged(&world, group), 2, "{case}");
+        if world.view(READER, group).status() != Status::Removed {
+            assert_whole(&mut world, group);
+            assert_eq!(world.phones[0].heard(group), ["one", "two", "thanks"], "{case}");
+        }
+    }
+}
+
+#[test]
+fn any_mix_of_short_visits_kills_and_reboots_reuses_no_key_and_loses_or_doubles_nothing() {
+    let mut early = 0;
+    for seed in 0..16 {
+        let (mut world, group) = behind(3);
+        world.rng.set_stream(seed);
+        for step in 0..60 {
+            match world.below(14) {
+                0 => stall_backlog(&mut world, |_| ()),
+                1 => release_backlog(&mut world),
+                2 => world.crash(READER),
+                3 => world.restore(READER, world.phones[READER].disk.clone()),
+                4 => {
+                    world.go_offline(READER);
+                    chatter(&mut world, group, 20);
+                    stall_backlog(&mut world, |_| ());
+                }
+                5 => _ = world.request_change(0, group, Intent::Rotate),
+                6 => {
+                    let change = [Intent::Add, Intent::Remove][world.below(2)];
+                    world.request_change(0, group, change(vec![world.id(2)]));
+                }
+                7 => world.phones[READER].device.preview(group, world.now_ms),
+                8 => world.relay.fail_over(),
+                9 | 10 => world.go_online(READER),
+                _ => _ = world.send(READER, group, &format!("reply {step}")),
+            }
+            let span_ms = 1 << world.below(12);
+            world.run(span_ms);
+        }
+        release_backlog(&mut world);
+        world.verify(group);
+        assert!(!world.reused_a_key(READER), "seed {seed}");
+        assert_eq!(world.phones[0].heard(group).len(), world.phones[READER].commands.len());
+        early += acknowledged(&world, group);
+    }
+    assert!(early > 0);
+}

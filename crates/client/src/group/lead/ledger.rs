@@ -149,8 +149,23 @@ impl Ledger {
         pending.get(pending.partition_point(|it| it.id <= last)).map(|it| it.id)
     }
 
+    /// Ends the messages that were acknowledged before a record, as the reader has skipped those.
+    pub(in crate::group) fn end_before(
+        &mut self,
+        record: u64,
+        outbox: &mut Outbox,
+        cx: &mut Scope,
+    ) {
+        let passed = self.logged.values().flatten().take_while(|it| it.record < record);
+        let last = passed.last().map(|it| it.id);
+        while let Some(id) = outbox.first().filter(|id| Some(*id) <= last) {
+            outbox.end_logged(self.acknowledgement(id), cx);
+        }
+        self.forget_ended(outbox, cx);
+    }
+
     /// Forgets the messages that have left the outbox.
-    pub(in crate::group) fn forget_ended(&mut self, outbox: &Outbox, cx: &mut Scope) {
+    fn forget_ended(&mut self, outbox: &Outbox, cx: &mut Scope) {
         while let Some(ended) =
             self.logged.first_entry().filter(|it| outbox.pending(*it.key()).is_none())
         {
