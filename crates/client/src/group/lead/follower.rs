@@ -221,7 +221,7 @@ fn acknowledge(
     let acknowledgement =
         Some(acknowledgement).filter(|_| id != AHEAD && content != Content::Blank);
     if ledger.note_logged(id, acknowledgement, cx) {
-        outbox.note_progress();
+        outbox.note_progress(message.sequence);
         acknowledgement.into_iter().for_each(|it| cx.event(GroupEvent::Acknowledged(it)));
     }
     Ok(Some((cx.device.identity.certificate().clone().into(), content)))
