@@ -40,6 +40,9 @@ const FRESHNESS: &str = "freshness";
 const LASTING_MARK: &str = "lasting mark";
 /// The note that is 1 from when that mark is found changed, until every group has caught up.
 pub(super) const RESTORED: &str = "restored";
+/// The note that holds the first position after the migration, and 0 from the next save on. Until then
+/// a process of release 0.1.0 may still run the device, and append entries that it does not index.
+const UNINDEXED: &str = "unindexed";
 /// The note that holds about how much the timeline and the copies of files take.
 const HISTORY_BYTES: &str = "history bytes";
 /// About what one of their rows takes besides its sealed value: its seed, keys and indexes.
@@ -117,8 +120,10 @@ impl Store {
             tx.execute_batch(include_str!("store/schema.sql"))?;
             if self.newest()? > 0 {
                 let pairs = self.pairs()?.into_iter().filter(|(key, _)| key != OPERATIONS);
-                self.index_released(Device::resume(pairs, Config::default(), random())?.person())?;
+                let device = Device::resume(pairs, Config::default(), random())?;
+                self.index_released(0, device.person())?;
             }
+            self.set_note(UNINDEXED, self.newest()? + 1)?;
             tx.pragma_update(None, "user_version", VERSION)?;
         }
         Ok(tx.commit()?)
@@ -190,6 +195,10 @@ impl Store {
                 Some(value) => put(&tx, &key, self.seal.seal(&key, &value))?,
                 None => delete(&tx, &key)?,
             }
+        }
+        if let Some(first @ 1..) = self.note(UNINDEXED)? {
+            self.index_released(first, me)?;
+            self.set_note(UNINDEXED, 0)?;
         }
         let mut editor = TimelineEditor::new(self);
         editor.append(entries, me, clock)?;

@@ -140,12 +140,32 @@ fn a_store_of_release_0_1_0_is_indexed_and_given_timers_by_its_read_marks() {
         store.db.execute("INSERT INTO timeline VALUES (?, ?, ?, ?, ?)", row).unwrap();
     }
     store.set_note(&format!("bookmark/{group}"), 1).unwrap();
-    store.index_released(ME).unwrap();
+    store.index_released(0, ME).unwrap();
 
     let timers = store.messages(|it| it.timers(group)).unwrap();
     let due = |now_ms: u64| Vec::from_iter(timers.iter().map(|it| it.1.is_due(now_ms.into())));
     assert_eq!([due(60_999), due(61_000)], [[false; 3], [true, false, true]]);
     assert_eq!(timeline(&store, group, 3)[0].1.kind, message("eve", 4, Payload::deletion(4)));
+}
+
+/// Bug N412.
+#[test]
+fn what_a_running_release_0_1_0_appends_after_the_migration_is_indexed_by_the_next_save() {
+    let ((_dir, mut store), [group, _]) = (new_store(), GROUPS);
+    store.db.pragma_update(None, "user_version", RELEASED_VERSION).unwrap();
+    store.migrate().unwrap();
+    let said = |record, payload| entry(group, 1000, message("eve", record, payload));
+    for position in [1u64, 2] {
+        let entry = said(position, text("secret".into(), 0));
+        let (seed, sealed) = store.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
+        let row = params![position, group.to_bytes(), seed, sealed];
+        store.db.execute("INSERT INTO timeline VALUES (?, ?, NULL, ?, ?)", row).unwrap();
+    }
+    append(&mut store, vec![said(3, Payload::deletion(1))], 1000);
+    append(&mut store, Vec::new(), 1000);
+    assert_eq!(timeline(&store, group, 0)[0].1, said(1, Payload::deletion(1)));
+    let unread = store.messages(|it| it.unread(group, 0..=9, 1000.into())).unwrap();
+    assert_eq!((indexed(&store, group, 1000).len(), unread.count), (2, 1));
 }
 
 #[test]

@@ -259,13 +259,14 @@ impl Store {
         Ok(())
     }
 
-    /// Makes the index and the timers that release 0.1.0 did not keep. It counted a lifetime from its
-    /// entry's time, and a message that it had marked as read still does.
-    pub(super) fn index_released(&self, me: &str) -> Result<(), Error> {
+    /// Makes the index and the timers that release 0.1.0 did not keep, from a position on. It counted a
+    /// lifetime from its entry's time, and a message that it had marked as read still does.
+    pub(super) fn index_released(&self, first: Position, me: &str) -> Result<(), Error> {
         let sizes = "SELECT coalesce(sum(length(sealed) + ?1), 0) FROM
-            (SELECT sealed FROM timeline UNION ALL SELECT sealed FROM copies)";
-        self.note_growth(self.db.query_one(sizes, [ROW_BYTES], |row| row.get(0))?)?;
-        let mut next = 0;
+            (SELECT sealed FROM timeline WHERE position >= ?2
+             UNION ALL SELECT sealed FROM copies WHERE position >= ?2)";
+        self.note_growth(self.db.query_one(sizes, params![ROW_BYTES, first], |row| row.get(0))?)?;
+        let mut next = first;
         loop {
             let page = self.entries(None, next..Position::MAX, End::Oldest, PAGE)?;
             let Some((last, _)) = page.last() else { return Ok(()) };
