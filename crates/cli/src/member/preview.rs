@@ -1,4 +1,4 @@
-//! `hawser read -n`, for a device that has a long backlog.
+//! `hawser read -n` and `hawser send`, for a device that has a long backlog.
 
 use anyhow::Result;
 use hawser_client::PREVIEW_RECORDS;
@@ -22,6 +22,8 @@ pub(super) async fn print_or_catch_up(
         return Ok(false);
     }
     session.flush().await?;
+    // This comes first, so that it is before any message that is too new for the preview.
+    let position = session.client.newest().await?;
     let entries = session.client.preview(group).await?;
     let lines = entries.iter().flatten().filter_map(|entry| Some((entry, text::entry(entry)?)));
     let lines = Vec::from_iter(lines);
@@ -35,11 +37,19 @@ pub(super) async fn print_or_catch_up(
     eprintln!(
         "hawser: these are the newest of many unread messages, which --new fetches and shows"
     );
-    let position = session.client.newest().await?;
     for (entry, line) in &lines[first..] {
         let mut object = json::entry(position, entry);
         object["preview"] = true.into();
         session.say(object, line)?;
     }
+    read_overdue_backlog(session, group).await;
     Ok(true)
+}
+
+/// Nothing runs between commands, so a backlog that every one of them left would expire unread.
+/// The command's own work is done by now, and a failure here does not change how it ends.
+pub(super) async fn read_overdue_backlog(session: &Session, group: GroupId) {
+    if let Ok(true) = session.client.inspect(move |it| it.is_backlog_overdue(group)).await {
+        drop(session.try_catch_up(CatchUp::Group(group)).await);
+    }
 }

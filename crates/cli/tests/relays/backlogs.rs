@@ -61,6 +61,39 @@ fn the_newest_lines_and_a_reply_come_ahead_of_a_long_backlog_which_is_then_read_
     assert_eq!(all, said(&ada.ok(&["read", "Busy", "--all"])));
 }
 
+/// Bug N410.
+#[test]
+fn a_backlog_does_not_expire_unread_for_somebody_who_only_reads_the_newest_lines_or_sends() {
+    let limits = "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999";
+    let fleet = Fleet::init(1, limits).with_movable_clock().launched();
+    let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Busy", "bram", "chidi"]);
+    for member in [&bram, &chidi] {
+        member.ok(&["accept", "Busy"]);
+    }
+    fill(&ada, "Busy", 40_000, 10);
+    fleet.skip_to(11.0);
+    bram.ok(&["read", "Busy"]);
+    chidi.ok(&["send", "Busy", "here"]);
+    fleet.skip_to(40.0);
+    ada.ok(&["send", "Busy", "later"]);
+    for member in [bram, chidi] {
+        assert_eq!(said(&member.timeline("Busy")).len(), 40_002);
+    }
+}
+
+/// Bug N410. Only the timeline can time a message's words, and the outbox would keep them.
+#[test]
+fn a_command_that_sends_a_disappearing_message_ahead_of_a_backlog_stays_to_read_that() {
+    let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    bram.ok(&["create", "Busy", "ada"]);
+    fill(&ada, "Busy", 40_000, 10);
+    bram.ok(&["send", "Busy", "--disappear=1h", "fleeting"]);
+    let read = bram.plain(&["read", "Busy", "-n1", "--timeout=1ms"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&read.stdout).contains("fleeting"));
+}
+
 #[test]
 fn a_restored_device_has_rejoined_every_group_when_its_first_command_ends() {
     let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
