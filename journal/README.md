@@ -221,6 +221,7 @@ Measurements, soaks and independent checks.
 - [The checks that had been eased were looked at again](runs/the-eased-checks-were-looked-at-again.md)
 - [Orders, expiry and upgrading were tried off loopback](runs/operations-were-tried-off-loopback.md)
 - [Changes behind a backlog were checked independently](runs/changes-behind-a-backlog-were-checked.md)
+- [Catching up was checked independently](runs/catching-up-was-checked.md)
 
 ## Bugs
 
@@ -264,6 +265,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md)
 - [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md)
+- [N410: A backlog that commands only preview can expire unread](bugs/n410-a-previewed-backlog-expires.md)
 
 ### Fixed
 
@@ -363,6 +365,8 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N40: A backup from before a forgotten seat was entered called sent messages unsent](bugs/n40-a-backup-called-sent-messages-unsent.md)
 - [N41: A connected device that missed a departure does not learn that its group is forgotten](bugs/n41-a-connected-device-waits-in-a-forgotten-group.md)
 - [N300: A device at the end of a forgotten group's log waits for ever](bugs/n300-a-cursor-at-the-end-of-a-forgotten-group.md)
+- [N411: A message that was acknowledged ahead of a backlog could end otherwise](bugs/n411-an-acknowledged-message-could-fail.md)
+- [N412: A running 0.1.0 left messages out of the index](bugs/n412-an-old-process-left-messages-unindexed.md)
 - [N42: An expired Welcome is called unreadable if the relay's time lags](bugs/n42-an-expired-welcome-is-called-unreadable.md)
 - [N43: A device that dialled as it expired was told that it had been revoked](bugs/n43-an-expired-device-was-told-it-was-revoked.md)
 - [N45: A device left a relay that had just resumed](bugs/n45-a-device-left-a-relay-that-had-resumed.md)

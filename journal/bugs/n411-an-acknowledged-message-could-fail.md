@@ -1,0 +1,12 @@
+# A message that was acknowledged ahead of a backlog could end otherwise
+
+Bug: N411
+
+Found by: [the check of catching up](../runs/catching-up-was-checked.md).
+
+**Cause.** Such a message stays in the outbox until the reader passes its record. If that record expired first, or the user declined the group, the outbox ended it as if nothing were known of it.
+So it lost its record and time. After a reboot, a removal or a decline it ended as unknown, although `send` had exited with 0. A user who then sent it again would have doubled it.
+
+**Fix.** Whenever the cursor skips records, or the membership ends, the ledger first ends the messages that it knows to be among them, as saved where they were acknowledged ([`ledger.rs`](../../crates/client/src/group/lead/ledger.rs)).
+
+**Test.** `an_acknowledged_message_ends_as_saved_although_the_reader_never_gets_to_its_record`.
