@@ -2,7 +2,7 @@
 
 Somebody who wrote none of it read [the lead](../decisions/the-lead-is-a-copy.md), suspended backlogs, the receive window, [the index](../decisions/messages-have-a-sealed-index.md),
 [the storage limit](../decisions/a-limit-trims-the-oldest.md) and [verifying ahead](../decisions/a-backlog-is-read-ahead.md), and tried them in memory and with the command line on one local relay.
-The machine was shared, so there are no timings. No way was found to reuse a key, to encrypt for a removed member with honest relays, or to lose, double or reorder a send.
+No way was found to reuse a key, to encrypt for a removed member with honest relays, or to lose, double or reorder a send.
 
 **Found.** All were first seen by reading.
 
@@ -17,6 +17,7 @@ The machine was shared, so there are no timings. No way was found to reuse a key
 |---|---|
 | 400 seeds of 60 random steps in memory: short visits, stalled backlogs, kills, reboots, failovers, rotations, and another member's removal and return | 4,005 early acknowledgements, each later saved just so. No key was reused, and all messages came once and in order. The tests keep 16 seeds. |
 | 25 `send --once` behind 160,000 messages, each tried twice under a kill after 10 to 180 ms, and then repeated | Each arrived once, in order. |
+| `read -n1` and `send`, three times each, behind 2,000,000 messages and 4,000 commits | 0.8 to 1.4 s, and 0.9 to 1.1 s, on a shared machine. |
 | `read --follow --all` beside five `send`s at once | The follower, `read --all` and the other member agreed on 160,031 messages. |
 | A home of 0.1.0 with 30,010 entries, whose first command was killed after seven different delays, five of them inside a transaction | `read --all` and `search` printed byte for byte what 0.1.0 does. |
 | `storage --limit` under five kills; a backlog read under a limit of 1 MB | What was left was the end of the history, and `search` agreed with `read`. The reader who had missed messages met a gap. |

@@ -75,7 +75,7 @@ impl Group {
         let epoch = self.roster().map_or(u64::MAX, |roster| roster.epoch());
         let ledger = &mut self.lead.ledger;
         ledger.hand_over(epoch, &mut self.pending_commits, cx);
-        ledger.end_before(self.feed.cursor, &mut self.outbox, cx);
+        ledger.forget_ended(&self.outbox, cx);
         if let Membership::Member(member) = &mut self.membership {
             ledger.skip_used_keys(&mut member.keys, cx);
             ledger.forget_used_keys(&member.keys, &self.outbox, cx);

@@ -429,7 +429,7 @@ fn a_message_sent_ahead_is_saved_once_although_the_backlog_then_expires() {
 /// Bug N411.
 #[test]
 fn an_acknowledged_message_ends_as_saved_although_the_reader_never_gets_to_its_record() {
-    for case in ["expired", "restored", "removed", "declined"] {
+    for case in ["expired", "restored", "rotated", "removed", "declined"] {
         let (mut world, group) = behind(2);
         stall_backlog(&mut world, |_| ());
         ["one", "two"].into_iter().for_each(|text| _ = world.send(READER, group, text));
@@ -437,6 +437,7 @@ fn an_acknowledged_message_ends_as_saved_although_the_reader_never_gets_to_its_r
         release_backlog(&mut world);
         match case {
             "restored" => world.restore(READER, world.phones[READER].disk.clone()),
+            "rotated" => drop(world.grant(0, group, Intent::Rotate)),
             "removed" => drop(world.grant(0, group, Intent::Remove(vec![world.id(READER)]))),
             "declined" => world.phones[READER].device.decline(group, world.now_ms).unwrap(),
             _ => {}
@@ -521,4 +522,24 @@ fn a_backlog_that_was_only_previewed_outlasts_29_days_away() {
     world.skip_days(29);
     come_back(&mut world, [READER]);
     assert_eq!(world.phones[READER].heard(group).len(), 30, "N410");
+}
+
+#[test]
+fn an_acknowledged_message_is_not_saved_by_a_record_that_the_reader_finds_empty() {
+    let (mut world, group) = behind(2);
+    stall_backlog(&mut world, |_| ());
+    world.send(READER, group, "reply");
+    open(&mut world, group);
+    release_backlog(&mut world);
+    let last = world.relay.records(group).pop().unwrap().number;
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Record(record)) = &mut notice.kind {
+            record.body.take_if(|_| record.number == last);
+        }
+        vec![notice]
+    });
+    world.go_online(READER);
+    world.run(2000);
+    assert!(world.view(READER, group).cursor() > last && posts(&world) > 1);
+    assert!(!world.phones[READER].events(group).any(|it| matches!(it, GroupEvent::Saved { .. })));
 }

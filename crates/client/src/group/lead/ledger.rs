@@ -165,7 +165,7 @@ impl Ledger {
     }
 
     /// Forgets the messages that have left the outbox.
-    fn forget_ended(&mut self, outbox: &Outbox, cx: &mut Scope) {
+    pub(in crate::group) fn forget_ended(&mut self, outbox: &Outbox, cx: &mut Scope) {
         while let Some(ended) =
             self.logged.first_entry().filter(|it| outbox.pending(*it.key()).is_none())
         {
