@@ -10,7 +10,8 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::error::RelayError;
 use super::kernel::tcp_counters;
 use super::mailbox::Sleeper;
-use super::shared::{GatewayMail, Shared, now};
+use super::rest::Rest;
+use super::shared::{GatewayMail, GatewayPost, Shared, now};
 use super::workers::Workers;
 use crate::flow::TcpCounters;
 use crate::history::Input;
@@ -18,9 +19,6 @@ use crate::latency::Stage;
 use crate::link::Update;
 use crate::node::Node;
 use crate::round::{Machine, Round};
-
-/// On a pulse this short, waits matter more than wake-ups.
-const BRISK: Duration = Duration::from_millis(5);
 
 /// The real clock and kernel.
 struct Host;
@@ -38,21 +36,21 @@ impl Machine for Host {
 /// Runs the node until the relay stops, or the node fails.
 /// If its devices are `balanced` with other nodes', that is the most that it may have.
 ///
-/// Being woken costs more than most rounds do. So on a longer pulse rounds begin up to `rest`
-/// apart, unless the node itself has something due, and so do the consensus thread's turns.
+/// Rounds begin a [`Rest`] apart, of at most `longest_rest`, unless the node itself has something due.
 pub(super) fn run(
     mut node: Node,
     mut sleeper: Sleeper,
     (workers, pushes, history): (Workers, UnboundedSender<Push>, Sender<Input>),
-    rest: Duration,
+    longest_rest: Duration,
     balanced: Option<usize>,
     shared: &Shared,
 ) -> Result<(), RelayError> {
     let (mut mail, mut round) = (Vec::new(), Round::new(balanced));
-    let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
+    let mut batches: Vec<Vec<Update>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let (mut began, mut host) = (Instant::now(), Host);
+    let mut rests = Rest::new(began, longest_rest);
     while !shared.is_stopped() {
-        let rest = rest.min(node.batch_interval().saturating_sub(BRISK) / 5);
+        let rest = rests.duration(node.batch_interval());
         shared.set_rest(rest);
         let deadline = node.deadline();
         std::thread::sleep((deadline.min(began + rest) - Instant::now()).min(rest));
@@ -67,6 +65,7 @@ pub(super) fn run(
         }
         let (now, load) = (now(), shared.take_load());
         began = now.instant;
+        rests.count_mail(began, mail.len());
         round.run(&mut node, now, mail.drain(..), load, &shared.backpressure, &mut host)?;
         shared.is_starting.fetch_and(node.is_decoding_snapshots(), Relaxed);
 
@@ -74,12 +73,12 @@ pub(super) fn run(
         if shared.commands.put(node.cluster_mut().take_commands(applied)) {
             shared.consensus.wake();
         }
-        if sort_updates(began, &mut node, &mut batches) {
+        if sort_updates(&mut node, &mut batches) {
             node.record_latency(Stage::Apply, applied - began);
         }
         for (gateway, batch) in shared.gateways.iter().zip(&mut batches) {
             if !batch.is_empty() {
-                gateway.mailbox.post(batch.drain(..));
+                post_updates(gateway, began, batch);
             }
         }
         while let Some(order) = node.poll_order() {
@@ -95,7 +94,7 @@ pub(super) fn run(
 }
 
 /// Adds the node's updates to each gateway's batch. Returns whether there were any records.
-fn sort_updates(now: Instant, node: &mut Node, batches: &mut [Vec<GatewayMail>]) -> bool {
+fn sort_updates(node: &mut Node, batches: &mut [Vec<Update>]) -> bool {
     let mut has_records = false;
     loop {
         let Some(update) = node.poll_update() else { return has_records };
@@ -103,16 +102,28 @@ fn sort_updates(now: Instant, node: &mut Node, batches: &mut [Vec<GatewayMail>])
             // An answer to an earlier run of this node may name a gateway that it now lacks.
             Some(index) => {
                 if let Some(batch) = batches.get_mut(usize::from(index)) {
-                    batch.push(GatewayMail::Update(update));
+                    batch.push(update);
                 }
             }
-            None if matches!(update, Update::Publish(_) | Update::Messages(_)) => {
-                has_records = true;
-                batches
-                    .iter_mut()
-                    .for_each(|it| it.push(GatewayMail::Records(now, update.clone())));
+            None => {
+                has_records |= matches!(update, Update::Publish(_) | Update::Messages(_));
+                batches.iter_mut().for_each(|it| it.push(update.clone()));
             }
-            None => batches.iter_mut().for_each(|it| it.push(GatewayMail::Update(update.clone()))),
         }
     }
+}
+
+/// Wakes the gateway, unless all are messages that nobody there follows.
+fn post_updates(gateway: &GatewayPost, applied: Instant, updates: &mut Vec<Update>) {
+    gateway.mailbox.post_with(|mail| {
+        let earlier = mail.len();
+        mail.extend(updates.drain(..).map(|update| match &update {
+            Update::Messages(runs) if !gateway.followed.may_include_any(runs) => {
+                GatewayMail::Unfollowed(update)
+            }
+            Update::Messages(_) | Update::Publish(_) => GatewayMail::Records(applied, update),
+            _ => GatewayMail::Update(update),
+        }));
+        mail[earlier..].iter().any(|it| !matches!(it, GatewayMail::Unfollowed(_)))
+    });
 }
