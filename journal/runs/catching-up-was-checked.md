@@ -16,6 +16,7 @@ No way was found to reuse a key, to encrypt for a removed member with honest rel
 | Trial | Result |
 |---|---|
 | 400 seeds of 60 random steps in memory: short visits, stalled backlogs, kills, reboots, failovers, rotations, and another member's removal and return | 4,005 early acknowledgements, each later saved just so. No key was reused, and all messages came once and in order. The tests keep 16 seeds. |
+| After the fixes, 3,000 seeds of the simulator from 64249623332340, with `HAWSER_HARSH=lead,churn,people,strict,days,backups` | All passed. |
 | 25 `send --once` behind 160,000 messages, each tried twice under a kill after 10 to 180 ms, and then repeated | Each arrived once, in order. |
 | `read -n1` and `send`, three times each, behind 2,000,000 messages and 4,000 commits | 0.8 to 1.4 s, and 0.9 to 1.1 s, on a shared machine. |
 | `read --follow --all` beside five `send`s at once | The follower, `read --all` and the other member agreed on 160,031 messages. |

@@ -445,6 +445,9 @@ fn an_acknowledged_message_ends_as_saved_although_the_reader_never_gets_to_its_r
         world.skip_days(40);
         come_back(&mut world, [READER]);
         assert_eq!(acknowledged(&world, group), 2, "{case}");
+        let events = world.phones[READER].events(group);
+        let late = events.skip_while(|it| !matches!(it, GroupEvent::Removed { .. }));
+        assert_eq!(late.filter(|it| matches!(it, GroupEvent::Saved { .. })).count(), 0, "{case}");
         if world.view(READER, group).status() != Status::Removed {
             assert_whole(&mut world, group);
             assert_eq!(world.phones[0].heard(group), ["one", "two", "thanks"], "{case}");
