@@ -8,7 +8,7 @@ use hawser_cluster::sim::{Backup, Input};
 use hawser_cluster::{Cluster, Completeness, Config, NodeId};
 use hawser_protocol::GroupId;
 use hawser_relay::consensus::{Commands, Consensus, Merge, Report};
-use hawser_relay::gateway::Gateway;
+use hawser_relay::gateway::{Gateway, Limits};
 use hawser_relay::history;
 use hawser_relay::link::{Command, Publication, SessionId, Update};
 use hawser_relay::node::{Class, Node, NodeError, Settings};
@@ -36,6 +36,10 @@ pub(crate) struct Server {
     pub(crate) job_time: Duration,
     /// What each request takes of the node's thread.
     pub(crate) request_time: Duration,
+    /// The same for each record that it applies.
+    pub(crate) record_time: Duration,
+    /// What each round takes besides.
+    pub(crate) round_time: Duration,
     /// What a job of the reading or the storing pool waits besides.
     pub(crate) archive_time: Duration,
     /// Counts starts and ends, so that what was meant for one process does not reach the next.
@@ -146,6 +150,8 @@ impl Server {
             clock_ms: dice.between(0, 2 * shape.skew_ms as usize) as i64 - shape.skew_ms as i64,
             job_time: shape.job_time,
             request_time: REQUEST_TIME,
+            record_time: Duration::ZERO,
+            round_time: Duration::ZERO,
             archive_time: Duration::ZERO,
             run: 0,
             thaws: Instant::now(),
@@ -221,6 +227,12 @@ impl World {
             gateways: shape.gateways,
             snapshot_bytes: shape.snapshot_bytes,
             uncommitted_bytes: shape.uncommitted_bytes,
+            flight_time: ms(Limits::default().flight_ms.into()),
+            // A relay with no room for a cache has little for messages either, so that it drops some.
+            flight_messages: match shape.page_cache_mib {
+                0 if shape.subscriptions.is_none() => 1,
+                _ => Limits::default().flight_messages,
+            },
             archive: shape.archive.clone(),
         };
         self.log_disk(server).skips_sync = self.shape.plant == Some(Plant::AckBeforeSync);
@@ -234,7 +246,7 @@ impl World {
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
-        let round = Round::new(Some(hawser_relay::gateway::Limits::default().connections));
+        let round = Round::new(Some(Limits::default().connections));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let (consensus_alarm, commands, report) = Default::default();
         let machine = &mut self.servers[server];
@@ -476,7 +488,8 @@ impl World {
             return Ok(());
         }
         let (now, latest_ms) = (self.clock(server), self.latest_ms());
-        let (true_now, request_time) = (self.now(), self.servers[server].request_time);
+        let (true_now, &Server { request_time, record_time, round_time, .. }) =
+            (self.now(), &self.servers[server]);
         let Process { report, node, porters, backpressure, round, mail, busy_until, .. } =
             self.process(server);
         if let Some(report) = report.take() {
@@ -489,8 +502,12 @@ impl World {
             load.worst_lag = load.worst_lag.max(std::mem::take(&mut porter.worst_lag));
         }
         let mut clock = RequestClock { last: None, began: now.instant, request_time };
+        let records = node.stats().records;
         match round.run(node, now, mail.drain(..), load, backpressure, &mut clock) {
-            Ok(()) => *busy_until = true_now + (clock.end_of_round() - clock.began),
+            Ok(()) => {
+                let applying = round_time + record_time * (node.stats().records - records) as u32;
+                *busy_until = true_now + applying + (clock.end_of_round() - clock.began);
+            }
             Err(NodeError::ClockWentBack(_)) => {
                 self.exit_for_clock(server);
                 return Ok(());
