@@ -136,6 +136,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](decisions/conversations-are-folds.md)
 - [A native device's messages have a sealed index, and are erased when saved](decisions/messages-have-a-sealed-index.md)
 - [A storage limit trims the oldest entries, and leaves a gap](decisions/a-limit-trims-the-oldest.md)
+- [A backlog is decrypted ahead, and verified in batches on other threads](decisions/a-backlog-is-read-ahead.md)
 - [A disappearing message's lifetime starts when it is shown](decisions/lifetimes-start-when-shown.md)
 - [A message waits for the additions that were asked for before it](decisions/messages-wait-for-additions.md)
 - [A file keeps its place among its sender's messages](decisions/a-file-keeps-its-place.md)
@@ -262,6 +263,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md)
 - [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md)
+- [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md)
 
 ### Fixed
 

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hawser_protocol::wire::{CommitBody, Entry, Refusal, Request, Retention};
+use hawser_mls::Unverified;
+use hawser_protocol::wire::{CommitBody, Entry, MessageBody, Refusal, Request, Retention};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, Identity, Trust};
 
+use crate::checked::CheckedAhead;
 use crate::config::Config;
 use crate::event::{Event, GroupEvent, RelayMisbehaviour};
 use crate::output::DurableOutput;
@@ -47,6 +49,8 @@ pub(crate) struct Context {
     /// When each person's token bucket for requests of missed epochs will be full again. It is one for
     /// all groups, as the answers count against one daily quota. This is not saved.
     pub(crate) rations: BTreeMap<AccountId, u64>,
+    /// Set while a [`FrameQueue`](crate::FrameQueue) delivers a frame.
+    pub(crate) checked: Option<Box<CheckedAhead>>,
 }
 
 /// Counters that show whether the device has lost touch with the relays between two moments.
@@ -121,6 +125,15 @@ impl Scope<'_> {
         self.device.output.event(Event::Group(self.group, event));
     }
 
+    /// This record's message, if it has been decrypted ahead and its signature is valid.
+    pub(crate) fn take_verified(
+        &mut self,
+        record: u64,
+        message: &MessageBody,
+    ) -> Option<Box<Unverified>> {
+        self.device.checked.as_mut()?.take_verified(self.group, record, &message.ciphertext)
+    }
+
     /// [`Roster::judge`], shared if the device shares.
     pub(crate) fn judge(
         &self,
@@ -128,6 +141,11 @@ impl Scope<'_> {
         body: &CommitBody,
         time_ms: u64,
     ) -> Result<Arc<Verdict>, Denial> {
+        if let Some(verdict) =
+            self.device.checked.as_ref().and_then(|it| it.verdict(roster, body, time_ms))
+        {
+            return Ok(verdict);
+        }
         let trust = &self.device.trust;
         match &self.device.config.shared {
             Some(shared) => shared.judge(self.group, roster, body, time_ms, trust),

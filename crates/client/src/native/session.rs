@@ -1,6 +1,6 @@
 //! One process's spell of running the device, from loading it to letting go.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use hawser_protocol::wire::Invitation;
@@ -8,9 +8,10 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+use super::arrivals::Arrivals;
 use super::catch_up::{Backlogs, CatchUp};
 use super::clock::BootClock;
-use super::links::{Bell, Links, News};
+use super::links::{Bell, Links};
 use super::seal::random;
 use super::store::{Notes, OPERATIONS, Store};
 use super::{Error, State};
@@ -24,6 +25,13 @@ use crate::{
 const REGION: &str = "region";
 /// The note that is 1 from when a display name is refused, with nobody waiting, until that is told.
 pub(super) const REFUSED_NAME: &str = "refused name";
+/// Credit returns after a frame has been verified, handled and saved, and then takes a round trip. This
+/// covers a third of a second at 60,000 messages a second.
+const CREDIT_BYTES: u64 = 8 << 20;
+/// The longest that frames are handled before a save begins.
+const ROUND: Duration = Duration::from_millis(30);
+/// The longest that the device stays ahead of its store. Callers hear that it has caught up only after that.
+const AHEAD: Duration = Duration::from_millis(300);
 /// A shorter backlog is read in order within about half a second.
 const LEAD_AFTER_RECORDS: u64 = 10_000;
 /// How long unanswered questions may keep the device from another process.
@@ -52,6 +60,11 @@ pub(super) struct DeviceSession {
     timeline_writer: TimelineWriter,
     backlogs: Backlogs,
     links: Links,
+    arrivals: Arrivals,
+    /// Whether the device went on during the last save, so that it may know more than the store does.
+    is_ahead: bool,
+    /// When it last was not.
+    level: Instant,
     clock: BootClock,
     /// What goes into the next transaction, and who is told once it is durable.
     notes: Notes,
@@ -91,6 +104,7 @@ impl DeviceSession {
         let config = Config {
             any_relay: true,
             reads_pages: true,
+            credit_bytes: CREDIT_BYTES,
             lead_after_records: LEAD_AFTER_RECORDS,
             awaits_intents,
             ..Config::watchful(region)
@@ -105,8 +119,11 @@ impl DeviceSession {
             operations,
             timeline_writer: TimelineWriter::new(&device),
             backlogs: Backlogs::load(store)?,
+            arrivals: Arrivals::new(runtime.clone(), bell.clone()),
             links: Links::new(device.federation(), runtime, bell),
             device,
+            is_ahead: false,
+            level: Instant::now(),
             clock: BootClock::start(),
             questions: Vec::new(),
             notes: Notes::new(),
@@ -123,7 +140,7 @@ impl DeviceSession {
 
     /// How long the device can be left alone.
     pub(super) fn slack(&self) -> Duration {
-        if self.device.poll_read().is_some() {
+        if self.device.poll_read().is_some() || self.is_ahead || self.arrivals.queue.is_ready() {
             return Duration::ZERO;
         }
         let wake_ms = self.device.poll_timeout().unwrap_or(u64::MAX);
@@ -170,8 +187,14 @@ impl DeviceSession {
         Ok(())
     }
 
-    /// Saves what the device has changed, and only then acts for it.
-    pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
+    /// Saves what the device has changed, and only then acts for it. If it `listens`, it may read on meanwhile.
+    pub(super) fn turn(
+        &mut self,
+        store: &mut Store,
+        state: &mut State,
+        listens: bool,
+    ) -> Result<(), Error> {
+        self.is_ahead = false;
         state.clock_skew_ms = self.device.clock_skew_ms(self.now_ms()).or(state.clock_skew_ms);
         while let Some(mut batch) = self.device.poll_batch() {
             let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -189,12 +212,22 @@ impl DeviceSession {
             self.backlogs.update(&self.device, &entries, &mut self.notes);
             let clock = Clock { now_ms: wall_ms, skew_ms: state.clock_skew_ms };
             let notes = std::mem::take(&mut self.notes);
-            store.save(batch.changes, entries, self.device.person(), &notes, clock)?;
+            let me = self.device.person().to_owned();
+            let save = || store.save(batch.changes, entries, &me, &notes, clock);
+            self.is_ahead =
+                listens && !self.arrivals.queue.is_empty() && self.level.elapsed() < AHEAD;
+            if self.is_ahead { self.listen_during(save) } else { save() }?;
             self.device.handle_saved();
+            if self.is_ahead {
+                break;
+            }
         }
-        let mut ended = Notes::new();
-        self.backlogs.update(&self.device, &[], &mut ended);
-        ended.iter().try_for_each(|(name, number)| store.set_note(name, *number))?;
+        if !self.is_ahead {
+            self.level = Instant::now();
+            let mut ended = Notes::new();
+            self.backlogs.update(&self.device, &[], &mut ended);
+            ended.iter().try_for_each(|(name, number)| store.set_note(name, *number))?;
+        }
         while let Some(action) = self.device.poll_action() {
             self.links.act(action);
         }
@@ -214,18 +247,32 @@ impl DeviceSession {
     /// Gives the device what has arrived, and the time.
     pub(super) fn listen(&mut self) {
         self.device.reseed(random());
-        for (link, news) in self.links.take_news() {
-            match news {
-                News::Frame(frame, _) => self.device.handle_frame(link, frame, self.now_ms()),
-                News::Oversized => self.device.handle_oversized(link, self.now_ms()),
-                News::Closed => self.device.handle_closed(link, self.now_ms()),
-            }
+        self.links.take_news().into_iter().for_each(|(link, news)| self.arrivals.push(link, news));
+        let began = Instant::now();
+        while self.arrivals.step(&mut self.device, self.clock.now_ms()) && began.elapsed() < ROUND {
         }
         let now_ms = self.now_ms();
         self.links.take_active().for_each(|link| self.device.handle_activity(link, now_ms));
-        if self.slack().is_zero() {
+        if self.device.poll_timeout().is_some_and(|due_ms| due_ms <= now_ms) {
             self.device.handle_timeout(now_ms);
         }
+    }
+
+    /// Goes on with a backlog while another thread saves what came before.
+    fn listen_during<T: Send>(&mut self, save: impl FnOnce() -> T + Send) -> T {
+        std::thread::scope(|scope| {
+            let saving = scope.spawn(save);
+            while !saving.is_finished() {
+                self.links
+                    .take_news()
+                    .into_iter()
+                    .for_each(|(link, news)| self.arrivals.push(link, news));
+                if !self.arrivals.step(&mut self.device, self.clock.now_ms()) {
+                    std::thread::sleep(Duration::from_micros(250));
+                }
+            }
+            saving.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 
     fn notice(&mut self, event: Event, state: &mut State) {
@@ -288,7 +335,7 @@ impl DeviceSession {
             self.questions
                 .drain(..)
                 .for_each(|it| it.conclude(Err(Error::Rejected(denial.clone()))));
-        } else {
+        } else if !self.is_ahead {
             let answered =
                 |it: &mut _| matches!(it, Question::CaughtUp(on, _) if on.is_done(&self.device));
             self.questions.extract_if(.., answered).for_each(|it| it.conclude(Ok(())));
