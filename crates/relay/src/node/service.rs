@@ -21,9 +21,9 @@ use crate::link::{BEHIND, Update};
 pub const PARTING: Duration = Duration::from_secs(3);
 /// How long a stall that every node shares goes unmentioned. Most are over by then.
 const HUSH: Duration = Duration::from_secs(2);
-/// The same for any stall of a node whose link is full, and the pace of its devices' dials after
-/// that. Its neighbours are probably as full, and would be stalled in turn by a quicker one.
-const FULL_HUSH: Duration = Duration::from_secs(3);
+/// The same for a node whose link is full, if it is cut off and if not, and the pace of its devices'
+/// dials after that. Its neighbours are probably as full, and a quicker pace would stall them in turn.
+const FULL_HUSH: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(10)];
 const FULL_DIAL_EVERY_MS: u32 = 30_000;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -115,7 +115,10 @@ impl Node {
         let is_hushed = |time| told.is_none() && self.now.instant < since + time;
         let dial_every_ms = match self.cluster.stall() {
             None => return Service::Closed,
-            Some(_) if self.link_is_full && is_hushed(FULL_HUSH) => {
+            Some(stall)
+                if self.link_is_full
+                    && is_hushed(FULL_HUSH[usize::from(stall != Stall::CutOff)]) =>
+            {
                 return Service::Stalled(since, None);
             }
             Some(_) if self.link_is_full => FULL_DIAL_EVERY_MS,
