@@ -38,12 +38,13 @@ impl Default for Flight {
 }
 
 impl Flight {
-    /// How many of the messages with these numbers may now be in flight.
-    pub(super) fn size(&mut self, unlogged: Range<u64>, now_ms: u64) -> usize {
+    /// How many of the messages with these numbers may now be in flight. The relay has said that it
+    /// may hold a record for `busy_ms`, which fewer messages from this device would not shorten.
+    pub(super) fn size(&mut self, unlogged: Range<u64>, now_ms: u64, busy_ms: u64) -> usize {
         self.timed.take_if(|(sequence, _)| !unlogged.contains(sequence));
         match self.timed {
             _ if self.queued.is_some() => 0,
-            Some((_, at_ms)) if at_ms + OVERDUE_MS < now_ms => {
+            Some((_, at_ms)) if at_ms + OVERDUE_MS + busy_ms < now_ms => {
                 self.size.min(QUEUED_PENDING_MESSAGES)
             }
             _ => self.size,

@@ -185,7 +185,7 @@ impl Outbox {
             self.pending_messages.iter().take(self.posted).skip(logged).map(size).sum();
         let number = |index: usize| self.counters.taken.saturating_add(1 + index as u64);
         let unlogged = number(logged)..number(self.pending_messages.len());
-        let most = logged + self.flight.size(unlogged, cx.device.now_ms);
+        let most = logged + self.flight.size(unlogged, cx.device.now_ms, cx.device.busy_ms);
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(pending) = self.pending_messages.get_mut(self.posted) else { break };
             if pending.id != AHEAD && held_by.is_some_and(|intent| intent <= pending.after) {

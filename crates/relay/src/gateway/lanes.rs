@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     /// Sessions that have not yet been told where their groups stand. Each write answers the last,
-    /// so nothing would gather while one waited.
+    /// so nothing would gather while one waited. Also those that have been given a turn to commit.
     Greeting,
     /// Sessions with a few fresh bytes to send.
     Live,

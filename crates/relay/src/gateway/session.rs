@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Busy, Follow, Hello, Notice};
+use hawser_protocol::wire::{Busy, Follow, Hello, Notice, notice};
 use hawser_protocol::{DeviceId, GroupId};
 
 use super::lanes::{Lane, Lanes};
@@ -18,6 +18,9 @@ use crate::queue_quota::{Payer, Pool};
 
 /// A session with more than this to send waits behind those with less.
 const LIVE_BYTES: usize = 12 << 10;
+/// Live records of up to the first size do not count towards that, up to the second in all. They
+/// gather while a write is held, and their session must not lose its place for having waited.
+const GATHERED_BYTES: (usize, usize) = (4 << 10, 128 << 10);
 /// A session with this much unsent takes no more live records, and falls behind.
 const BACKED_UP_BYTES: usize = 1 << 20;
 /// History is queued only up to this much, so that it holds up little else.
@@ -104,6 +107,10 @@ pub(super) struct Session {
     busy_ms: u32,
     /// The outbox holds something other than history.
     fresh: bool,
+    /// The weight of the small live records that have come since the last write.
+    gathered: usize,
+    /// The outbox holds a Turn. Its lease is running, and its group may be halted until it is used.
+    has_turn: bool,
     /// It has not been lent out since it was open, with every cursor located.
     new: bool,
 }
@@ -133,6 +140,8 @@ impl Session {
             credit: 0,
             busy_ms: 0,
             fresh: false,
+            gathered: 0,
+            has_turn: false,
             new: true,
         }
     }
@@ -221,12 +230,18 @@ impl Session {
 
     pub(super) fn push_notice(&mut self, notice: impl Into<Notice>) {
         self.fresh = true;
-        self.credit -= self.outbox.push_notice(notice.into()) as i64;
+        let notice = notice.into();
+        self.has_turn |= matches!(notice.kind, Some(notice::Kind::Turn(_)));
+        self.credit -= self.outbox.push_notice(notice) as i64;
     }
 
     pub(super) fn push_live(&mut self, record: &Bytes) {
         self.fresh = true;
+        let before = self.outbox.weight();
         self.credit -= self.outbox.push_record(record.clone()) as i64;
+        if record.len() <= GATHERED_BYTES.0 {
+            self.gathered = GATHERED_BYTES.1.min(self.gathered + self.outbox.weight() - before);
+        }
     }
 
     pub(super) fn push_history(&mut self, record: &Bytes) {
@@ -244,7 +259,7 @@ impl Session {
     pub(super) fn lend(&mut self) {
         let locating = |it: &Subscription| it.progress == Progress::Locating;
         self.new = self.new && (!self.is_open() || self.subscriptions.iter().any(locating));
-        self.held = true;
+        (self.held, self.gathered, self.has_turn) = (true, 0, false);
     }
 
     /// The lane in which the session should next be served, if it needs to be.
@@ -253,8 +268,8 @@ impl Session {
             (true, ..) => None,
             (_, true, _) => self.wants_history().then_some(Lane::Backlog),
             (_, _, false) => Some(Lane::Backlog),
-            _ if self.outbox.weight() > LIVE_BYTES => Some(Lane::Bulk),
-            _ if self.new => Some(Lane::Greeting),
+            _ if self.outbox.weight() > LIVE_BYTES + self.gathered => Some(Lane::Bulk),
+            _ if self.new || self.has_turn => Some(Lane::Greeting),
             _ => Some(Lane::Live),
         }
     }
