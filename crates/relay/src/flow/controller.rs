@@ -9,12 +9,9 @@
 
 use std::time::{Duration, Instant};
 
-/// The mean delays to aim at, for a node that holds no record back, and at most.
-const EGRESS_TARGET: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(10)];
-const REGIONAL_TARGET: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(120)];
-/// Holding records for this long doubles the targets. Neighbours see each other's queues, so with
-/// equal targets those with the weakest links would yield everything, and the others nothing.
-const DOUBLING_LAG: Duration = Duration::from_millis(250);
+/// The mean delays to aim at. They leave room for the log's own bursts.
+const EGRESS_TARGET: Duration = Duration::from_millis(6);
+const REGIONAL_TARGET: Duration = Duration::from_millis(50);
 /// How often the limit is reconsidered, which is as often as heartbeats are sent.
 const REVIEW: Duration = Duration::from_millis(100);
 /// Delay alone leaves each connection this many writes a second, and the node that many.
@@ -26,7 +23,7 @@ const STANDING: u32 = 3;
 /// A standing queue is overflowing if this share of segments is retransmitted, and at least so many.
 const LOSS: (f64, u64) = (0.05, 10);
 /// The growth in a review that finds no delay.
-const GAIN: f64 = 0.015;
+const GAIN: f64 = 0.02;
 /// After this many reviews without a standing queue, each adds so much more growth than the last.
 const HASTE: (u32, f64) = (30, 0.002);
 /// The steepest cut and the fastest growth in a review.
@@ -41,8 +38,6 @@ pub struct Signals {
     pub egress_delay: Duration,
     /// That of round trips inside its region, which carry most of the log.
     pub regional_delay: Duration,
-    /// The longest that a record has waited in a gateway since the last signals.
-    pub lag: Duration,
     /// The node is out of touch with its peers, so that delay is unknown.
     pub is_stalled: bool,
     /// All that the gateways' budgets have ever spent.
@@ -70,8 +65,6 @@ pub struct Controller {
     last: Option<(Instant, u64)>,
     /// The recent rate of spending. It falls slowly, as dropped packets make it dip.
     rate: f64,
-    /// The recent peak of the gateways' lag.
-    lag: Duration,
     /// Reviews since a queue last stood.
     clear: u32,
     /// How many in a row have found a queue, and the counters at the last of them.
@@ -96,20 +89,16 @@ impl Controller {
         read_tcp: impl FnOnce() -> TcpCounters,
     ) -> Option<f64> {
         let (then, before) = *self.last.get_or_insert((now, signals.spent));
-        self.lag = self.lag.max(signals.lag);
         if now < then + REVIEW {
             return self.limit;
         }
         self.last = Some((now, signals.spent));
         let rate = (signals.spent - before) as f64 / (now - then).as_secs_f64();
         self.rate += (rate - self.rate) * if rate > self.rate { 0.5 } else { 0.1 };
-        let stretch = 1.0 + self.lag.div_duration_f64(DOUBLING_LAG);
-        let target = |[least, most]: [Duration; 2]| least.mul_f64(stretch).min(most);
         let delay = f64::max(
-            signals.egress_delay.div_duration_f64(target(EGRESS_TARGET)),
-            signals.regional_delay.div_duration_f64(target(REGIONAL_TARGET)),
+            signals.egress_delay.div_duration_f64(EGRESS_TARGET),
+            signals.regional_delay.div_duration_f64(REGIONAL_TARGET),
         );
-        self.lag -= self.lag / 20;
         let has_queue = delay > 1.0;
         // A link that is too full for heartbeats must not look like an idle one.
         if signals.is_stalled && !has_queue {
@@ -235,7 +224,7 @@ mod tests {
         let (mut controller, start) = (Controller::default(), Instant::now());
         let limits = Vec::from_iter((0..900).map(|review| {
             let (is_stalled, spent) = (review >= 10, 2000 * u64::from(review));
-            let egress_delay = if is_stalled { Duration::ZERO } else { EGRESS_TARGET[1] };
+            let egress_delay = if is_stalled { Duration::ZERO } else { 2 * EGRESS_TARGET };
             let signals = Signals { egress_delay, is_stalled, spent, ..Signals::default() };
             controller.review(start + REVIEW * review, signals, TcpCounters::default)
         }));
@@ -252,28 +241,6 @@ mod tests {
             controller.review(start + REVIEW * review, signals, TcpCounters::default)
         }));
         assert!(limits[11].is_some_and(|it| it < 20_000.0), "{limits:?}");
-    }
-
-    /// Both see one queue, of what they write beyond 80,000 a second, and one sees 15 ms more.
-    #[test]
-    fn a_node_that_sees_a_little_more_delay_than_its_neighbour_is_not_starved_by_it() {
-        let (mut nodes, start) = ([0, 15].map(|it| (Controller::default(), it, 0)), Instant::now());
-        let mut rates = [60_000.0; 2];
-        for review in 0..1200 {
-            let queue_ms = (rates.iter().sum::<f64>() - 80_000.0).max(0.0) as u64 / 200;
-            for ((controller, extra_ms, spent), rate) in nodes.iter_mut().zip(&mut rates) {
-                *spent += *rate as u64 / 10;
-                let signals = Signals {
-                    regional_delay: Duration::from_millis(queue_ms + *extra_ms),
-                    lag: Duration::from_secs_f64(15_000.0 / *rate - 0.2),
-                    spent: *spent,
-                    ..Signals::default()
-                };
-                let limit = controller.review(start + REVIEW * review, signals, <_>::default);
-                *rate = limit.unwrap_or(f64::MAX).min(74_000.0);
-            }
-        }
-        assert!(rates[1] > 25_000.0, "{rates:?}");
     }
 
     #[test]

@@ -144,14 +144,7 @@ impl Round {
         let egress_delay = node.cluster().egress_delay();
         let is_stalled = node.cluster().stall().is_some();
         let regional_delay = node.cluster().regional_delay();
-        let signals = Signals {
-            is_stalled,
-            egress_delay,
-            regional_delay,
-            lag: worst_lag,
-            spent,
-            connections,
-        };
+        let signals = Signals { is_stalled, egress_delay, regional_delay, spent, connections };
         let limit = self.controller.review(now, signals, || machine.tcp_counters());
         backpressure.set_write_limit(limit);
         node.set_link_full(self.controller.is_near_limit());
