@@ -46,6 +46,7 @@ mod cluster;
 mod codec;
 mod completeness;
 mod config;
+mod congestion;
 mod context;
 mod driver;
 mod egress;
