@@ -93,3 +93,17 @@ impl Flight {
         self.queued = None;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_is_overdue_only_after_the_time_for_which_its_relay_may_hold_it() {
+        let mut flight = Flight::default();
+        flight.note_posted(1, 0);
+        assert_eq!(flight.size(1..100, 2000, 0), QUEUED_PENDING_MESSAGES);
+        assert_eq!(flight.size(1..100, 2000, 2048), FLIGHT_PENDING_MESSAGES);
+        assert_eq!(flight.size(1..100, 3000, 2048), QUEUED_PENDING_MESSAGES);
+    }
+}

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_protocol::wire::{
-    Credit, Follow, Gap, Head, Message, Reason, Seat, Subject, notice::Kind,
+    Credit, Follow, Gap, Head, Message, Reason, Seat, Subject, Turn, notice::Kind,
 };
 use hawser_protocol::{AccountId, GroupId, Identity};
 use hawser_relay::gateway::{Lane, Limits};
-use hawser_relay::link::{Command, Content, Page, SessionId, Update};
+use hawser_relay::link::{Caller, Command, Content, Page, SessionId, Update};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -239,6 +239,27 @@ fn small_live_records_do_not_wait_behind_large_ones_or_history() {
     rig.deliver(2);
     assert_eq!(rig.write(Lane::Live, usize::MAX), [small]);
     assert_eq!(rig.write(Lane::Bulk, 20), large.repeat(2), "large writes take turns");
+}
+
+#[test]
+fn a_session_keeps_its_place_while_small_records_gather_and_loses_it_only_to_a_turn() {
+    let (mut rig, members) = group_of(3);
+    let ids = Vec::from_iter(members.iter().map(|who| rig.follow(who, 1, PLENTY)));
+    rig.settle();
+    rig.chatter(100, 400);
+    rig.deliver(100);
+    let caller = Caller {
+        gateway: 0,
+        session: ids[2],
+        device: members[2].device(),
+        person: members[2].account(),
+    };
+    rig.gateway.handle_update(
+        rig.now,
+        Update::Notice(caller, Turn { group: GROUP, ..Turn::default() }.into()),
+    );
+    assert_eq!(rig.write(Lane::Greeting, usize::MAX), ids[2..]);
+    assert_eq!(rig.write(Lane::Live, usize::MAX), ids[..2]);
 }
 
 #[test]
