@@ -47,6 +47,7 @@ mod codec;
 mod completeness;
 mod config;
 mod congestion;
+mod connectivity;
 mod context;
 mod driver;
 mod egress;
