@@ -26,6 +26,8 @@ const LOSS: (f64, u64) = (0.05, 10);
 const GAIN: f64 = 0.02;
 /// After this many reviews without a standing queue, each adds so much more growth than the last.
 const HASTE: (u32, f64) = (30, 0.002);
+/// After this many reviews in a row with at most that share of the target, it grows at the fastest.
+const EMPTY: (u32, f64) = (5, 0.2);
 /// The steepest cut and the fastest growth in a review.
 const STEP: (f64, f64) = (-0.15, 0.1);
 /// A limit is lifted once it is this many times what is being written.
@@ -67,6 +69,8 @@ pub struct Controller {
     rate: f64,
     /// Reviews since a queue last stood.
     clear: u32,
+    /// How many in a row have found next to no delay.
+    empty: u32,
     /// How many in a row have found a queue, and the counters at the last of them.
     queued: u32,
     tcp: Option<TcpCounters>,
@@ -107,6 +111,7 @@ impl Controller {
         self.queued = if has_queue { self.queued.saturating_add(1) } else { 0 };
         let is_standing = self.queued >= STANDING;
         self.clear = if is_standing { 0 } else { self.clear.saturating_add(1) };
+        self.empty = if delay <= EMPTY.1 { self.empty.saturating_add(1) } else { 0 };
         let earlier = std::mem::replace(&mut self.tcp, has_queue.then(read_tcp));
         let loss = earlier.zip(self.tcp).filter(|_| is_standing).map_or(0.0, overflow);
 
@@ -117,7 +122,10 @@ impl Controller {
             true => self.limit.map_or(demand, |limit| limit.min(1.25 * demand)),
             false => self.limit?,
         };
-        let haste = HASTE.1 * f64::from(self.clear.saturating_sub(HASTE.0));
+        let haste = match self.empty >= EMPTY.0 {
+            true => STEP.1,
+            false => HASTE.1 * f64::from(self.clear.saturating_sub(HASTE.0)),
+        };
         let change = (GAIN * (1.0 - delay) + haste - loss).clamp(STEP.0, STEP.1);
         let least = floor(if loss > 0.0 || self.has_overflowed { OVERFLOW_FLOOR } else { FLOOR });
         let limit = least.max(from * (1.0 + change));
@@ -208,6 +216,12 @@ mod tests {
     fn delay_does_not_take_the_limit_below_the_floor_even_if_phones_lose_packets() {
         assert_eq!(least(&limits(|_| 80, |_| 0.0)), FLOOR.1);
         assert_eq!(least(&limits(|_| 80, |_| 0.03)), FLOOR.1);
+    }
+
+    #[test]
+    fn the_limit_recovers_in_three_seconds_once_a_longer_route_is_known_for_what_it_is() {
+        let limits = limits(|review| if review < 30 { 35 } else { 1 }, |_| 0.0);
+        assert!(least(&limits) < 20_000.0 && least(&limits[60..]) >= 60_000.0);
     }
 
     /// The jitter is that of a VM whose link had room. It once held the limit near 5,000 for 20 s.

@@ -248,16 +248,9 @@ fn a_session_keeps_its_place_while_small_records_gather_and_loses_it_only_to_a_t
     rig.settle();
     rig.chatter(100, 400);
     rig.deliver(100);
-    let caller = Caller {
-        gateway: 0,
-        session: ids[2],
-        device: members[2].device(),
-        person: members[2].account(),
-    };
-    rig.gateway.handle_update(
-        rig.now,
-        Update::Notice(caller, Turn { group: GROUP, ..Turn::default() }.into()),
-    );
+    let caller = Caller { session: ids[2], device: members[2].device() };
+    let turn = Box::new(Turn { group: GROUP, ..Turn::default() }.into());
+    rig.gateway.handle_update(rig.now, Update::Notify(caller, turn));
     assert_eq!(rig.write(Lane::Greeting, usize::MAX), ids[2..]);
     assert_eq!(rig.write(Lane::Live, usize::MAX), ids[..2]);
 }
