@@ -17,7 +17,7 @@ use super::alert::alert;
 use super::content::Content;
 use super::flight::{FLIGHT_PENDING_MESSAGES, Flight};
 use crate::context::Scope;
-use crate::event::{Failure, GroupEvent, MessageId};
+use crate::event::{Acknowledgement, Failure, GroupEvent, MessageId};
 use crate::intent::IntentId;
 use crate::retry_timer::RetryTimer;
 use crate::roster::Roster;
@@ -185,7 +185,7 @@ impl Outbox {
             self.pending_messages.iter().take(self.posted).skip(logged).map(size).sum();
         let number = |index: usize| self.counters.taken.saturating_add(1 + index as u64);
         let unlogged = number(logged)..number(self.pending_messages.len());
-        let most = logged + self.flight.size(unlogged, cx.device.now_ms);
+        let most = logged + self.flight.size(unlogged, cx.device.now_ms, cx.device.busy_ms);
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(pending) = self.pending_messages.get_mut(self.posted) else { break };
             if pending.id != AHEAD && held_by.is_some_and(|intent| intent <= pending.after) {
@@ -320,6 +320,27 @@ impl Outbox {
             self.renumber(message.sequence, cx);
         }
         Echo { content: Some(content), sealed_here }
+    }
+
+    /// Ends the first pending message, which the lead found to be in the log. The reader will not
+    /// see its record, and the lead may not have either.
+    pub(super) fn end_logged(&mut self, at: Option<Acknowledgement>, cx: &mut Scope) {
+        let is_copied = self.is_copied();
+        let Some(PendingMessage { id, refused, .. }) = self.pending_messages.pop_front() else {
+            return;
+        };
+        let event = match (at, refused) {
+            (Some(Acknowledgement { epoch, record, time_ms, .. }), _) => {
+                GroupEvent::Saved { id, epoch: Some(epoch), record: Some(record), time_ms }
+            }
+            (None, Some(denial)) => GroupEvent::Failed { id, failure: Failure::Refused(denial) },
+            _ if is_copied => GroupEvent::Failed { id, failure: Failure::Unknown },
+            _ => GroupEvent::Saved { id, epoch: None, record: None, time_ms: cx.device.log_ms() },
+        };
+        report(id, event, cx);
+        self.counters.taken += 1;
+        self.posted = self.posted.saturating_sub(1);
+        cx.touch(Part::Header);
     }
 
     /// Ends the first pending message, which may have been sent, as by another copy of the device.
