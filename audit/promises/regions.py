@@ -143,7 +143,7 @@ def cut_links(make):
         time.sleep(10)
         if not RELEASED:
             crossings = scene.total("wide_area_sent_bytes_total") * len(REGIONS) / scene.total("log_bytes_total")
-            expect("D143", "the log crosses to two regions, and not to their ten relays", crossings < 6, f"{crossings:.1f} times")
+            expect("D148", "the log crosses to two regions, and not to their ten relays", crossings < 6, f"{crossings:.1f} times")
         for fault, is_cut in kinds.items():
             drop([(i, j) for i in draw.sample(everyone, 6) for j in everyone if i != j and is_cut(i, j)])
             time.sleep(FAULT_S)
@@ -210,16 +210,16 @@ def keepers(make):
     for node in scene.nodes:
         node.kill()
     scene.world.start()
-    expect("D145", "keepers' copies outlast a restart", within(10, lambda: scene.total("archive_keeper_bytes") >= kept > 0), kept)
+    expect("D150", "keepers' copies outlast a restart", within(10, lambda: scene.total("archive_keeper_bytes") >= kept > 0), kept)
     stream = scene.streams.pop()
     is_read = stream.reader.texts(stream.group) == stream.sent
-    expect("D145", "a backlog is read from them", is_read and scene.total("archive_keeper_fetches_total") > 0)
+    expect("D150", "a backlog is read from them", is_read and scene.total("archive_keeper_fetches_total") > 0)
     files = list(scene.world.federation.glob("nodes/*/data/**/kept/*"))
     for path in files:
         with suppress(FileNotFoundError), open(path, "r+b") as file:
             file.seek(scene.draw.randrange(path.stat().st_size))
             file.write(b"damage")
-    expect("D145", "every copy is now damaged", files, len(files))
+    expect("D150", "every copy is now damaged", files, len(files))
     scene.judge()
 
 
