@@ -222,6 +222,7 @@ Measurements, soaks and independent checks.
 - [The checks that had been eased were looked at again](runs/the-eased-checks-were-looked-at-again.md)
 - [Orders, expiry and upgrading were tried off loopback](runs/operations-were-tried-off-loopback.md)
 - [Changes behind a backlog were checked independently](runs/changes-behind-a-backlog-were-checked.md)
+- [The relay's redesigns were checked independently](runs/the-relays-redesigns-were-checked.md)
 - [Catching up was checked independently](runs/catching-up-was-checked.md)
 
 ## Bugs
@@ -367,6 +368,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N40: A backup from before a forgotten seat was entered called sent messages unsent](bugs/n40-a-backup-called-sent-messages-unsent.md)
 - [N41: A connected device that missed a departure does not learn that its group is forgotten](bugs/n41-a-connected-device-waits-in-a-forgotten-group.md)
 - [N300: A device at the end of a forgotten group's log waits for ever](bugs/n300-a-cursor-at-the-end-of-a-forgotten-group.md)
+- [N381: A sender stayed paused for a queued message that had been refused](bugs/n381-a-refusal-did-not-end-a-pause.md)
 - [N411: A message that was acknowledged ahead of a backlog could end otherwise](bugs/n411-an-acknowledged-message-could-fail.md)
 - [N412: A running 0.1.0 left messages out of the index](bugs/n412-an-old-process-left-messages-unindexed.md)
 - [N42: An expired Welcome is called unreadable if the relay's time lags](bugs/n42-an-expired-welcome-is-called-unreadable.md)

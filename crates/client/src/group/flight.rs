@@ -76,6 +76,11 @@ impl Flight {
         self.queued.take_if(|it| it.sequence <= sequence).is_some()
     }
 
+    /// If the leader has refused a message that it held, the record that ends the pause will not come.
+    pub(super) fn note_refusal(&mut self, sequence: u64) {
+        self.queued.take_if(|it| sequence <= it.sequence);
+    }
+
     /// A relay is overloaded, and has refused so many earlier tries.
     pub(super) fn note_overload(&mut self, tries: u8) {
         let halvings = u32::from(tries).min(CAUTIOUS_PENDING_MESSAGES.ilog2());
@@ -97,6 +102,16 @@ impl Flight {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_refusal_of_a_queued_message_ends_the_pause_and_that_of_a_later_one_does_not() {
+        let mut flight = Flight::default();
+        flight.note_queued(7, 4, 3000);
+        flight.note_refusal(8);
+        assert_eq!(flight.queued_until_ms(), Some(3000));
+        flight.note_refusal(7);
+        assert_eq!(flight.queued_until_ms(), None);
+    }
 
     #[test]
     fn a_record_is_overdue_only_after_the_time_for_which_its_relay_may_hold_it() {

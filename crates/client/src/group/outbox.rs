@@ -400,6 +400,7 @@ impl Outbox {
         let Some(pending) = posted.and_then(|index| self.pending_messages.get_mut(index)) else {
             return;
         };
+        self.flight.note_refusal(refusal.number);
         match refusal.reason() {
             Reason::WrongEpoch if pending.epoch() < Some(epoch) => self.rewind(),
             // The commit that explains these is on its way, and the timer is there if it is not.
