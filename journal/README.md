@@ -369,6 +369,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N41: A connected device that missed a departure does not learn that its group is forgotten](bugs/n41-a-connected-device-waits-in-a-forgotten-group.md)
 - [N300: A device at the end of a forgotten group's log waits for ever](bugs/n300-a-cursor-at-the-end-of-a-forgotten-group.md)
 - [N381: A sender stayed paused for a queued message that had been refused](bugs/n381-a-refusal-did-not-end-a-pause.md)
+- [N382: A second lead reused message keys](bugs/n382-a-second-lead-reused-message-keys.md)
 - [N411: A message that was acknowledged ahead of a backlog could end otherwise](bugs/n411-an-acknowledged-message-could-fail.md)
 - [N412: A running 0.1.0 left messages out of the index](bugs/n412-an-old-process-left-messages-unindexed.md)
 - [N42: An expired Welcome is called unreadable if the relay's time lags](bugs/n42-an-expired-welcome-is-called-unreadable.md)

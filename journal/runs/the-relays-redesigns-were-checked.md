@@ -3,18 +3,19 @@
 A model that wrote none of them read five changes: forwarding inside regions, the consensus thread, applying in runs, the leader's queue, and keepers. It then ran real relays and the simulator on fresh seeds.
 The machine was shared, with 40 to 550 runnable threads on 32 cores.
 
-**No message was lost, repeated, reordered or forked, and no removed device read anything.** Three kinds of stall were traced:
+**The relays lost, repeated, reordered and forked nothing, and no removed device read anything.** The simulator found one loss in the client, [N382](../bugs/n382-a-second-lead-reused-message-keys.md), which is fixed. Three kinds of stall were traced:
 [N300](../bugs/n300-a-cursor-at-the-end-of-a-forgotten-group.md), [N380](../bugs/n380-leaders-with-cut-links-left-out-every-node.md) and [N381](../bugs/n381-a-refusal-did-not-end-a-pause.md). Only the last came with a redesign.
 
 | Check | From `6ea65c63` to `cd97a606` | At `26ff0034` |
 |---|---|---|
-| Simulator | 3,740 seeds in twelve modes passed | 1,050 with backups and 140 with changes of nodes passed. One of 280 plain seeds failed: N381 |
-| `make audit` | Eight scenes held, and it was then stopped | Eight scenes had held when this was written |
+| Simulator | 3,740 seeds in twelve modes passed | 2,616 of 2,618 passed. The others are N381 and N382 |
+| `make audit` | Eight scenes held, and it was then stopped | 19 of 20 held. `readiness` did not finish, as "repair was over before any vote was needed" |
 | `regions.py cut_links` | One run of two stalled for 26 s: N380. The log crossed regions 2.9 times | Held with that seed; longest wait 9.4 s |
-| `regions.py stuck_threads` | Held; 3.6 s | |
+| `regions.py stuck_threads` | Held; 3.6 s | Held |
 | `regions.py old_disks`, on data that 0.1.0 wrote | Held; 16.8 s | Held; 9.4 s |
-| `regions.py queued_posts` | Held; 15.7 s | |
-| `regions.py keepers`; `backlogs.py sealed_commits`; `load.sh far-behind deposed` | Held | |
+| `regions.py queued_posts` | Held; 15.7 s | Held |
+| `regions.py keepers`; `backlogs.py sealed_commits` | Held | Held |
+| `load.sh far-behind deposed` | Held | |
 
 ## Stalls that came from a starved machine
 

@@ -116,6 +116,35 @@ fn the_newest_messages_show_and_a_reply_goes_before_any_of_the_backlog_is_read()
 }
 
 #[test]
+fn a_second_lead_reuses_no_key_once_the_reader_has_passed_what_the_first_sent() {
+    let (mut world, group) = behind(3);
+    stall_backlog(&mut world, |_| ());
+    open(&mut world, group);
+    world.send(READER, group, "one");
+    world.run(500);
+    let record = world.phones[READER].events(group).find_map(|it| match it {
+        GroupEvent::Acknowledged(it) => Some(it.record),
+        _ => None,
+    });
+    chatter(&mut world, group, 2);
+    world.go_offline(READER);
+    world.crash(READER);
+    open(&mut world, group);
+    world.go_offline(READER);
+    world.tamper = Box::new(move |phone, notice| match &notice.kind {
+        Some(notice::Kind::Record(it)) if phone == READER && Some(it.number) > record => vec![],
+        _ => vec![notice],
+    });
+    open(&mut world, group);
+    assert_eq!(world.phones[READER].heard(group).len(), 30);
+    world.send(READER, group, "two");
+    world.run(500);
+    assert_eq!(world.phones[2].heard(group)[33..], ["two"]);
+    release_backlog(&mut world);
+    world.verify(group);
+}
+
+#[test]
 fn a_senders_keys_are_skipped_far_beyond_the_usual_gap_and_progress_only_rises() {
     let (mut world, group) = behind(3);
     chatter(&mut world, group, 1500);

@@ -88,6 +88,10 @@ impl Sending {
         };
         let member = &mut follower.member;
         ledger.skip_used_keys(&mut member.keys, cx);
+        // The ledger forgets those that the reader has skipped.
+        if reader.member.roster.epoch() == epoch {
+            member.keys.skip_own_generations(reader.member.keys.own_generation());
+        }
         let generation = member.keys.own_generation();
         reader.outbox.is_draining = false;
         let has_posted = member.post(reader.outbox, logged, held_by, false, cx);
