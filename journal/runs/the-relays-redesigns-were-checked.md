@@ -9,7 +9,7 @@ The machine was shared, with 40 to 550 runnable threads on 32 cores.
 | Check | From `6ea65c63` to `cd97a606` | At `26ff0034` |
 |---|---|---|
 | Simulator | 3,740 seeds in twelve modes passed | 2,616 of 2,618 passed. The others are N381 and N382 |
-| `make audit` | Eight scenes held, and it was then stopped | 19 of 20 held. `readiness` did not finish, as "repair was over before any vote was needed" |
+| `make audit` | Eight scenes held, and it was then stopped | 19 of 20 held. `readiness` did not finish, as "repair was over before any vote was needed". Alone it held with that seed, as `949ed16` did. Why it failed is not established |
 | `regions.py cut_links` | One run of two stalled for 26 s: N380. The log crossed regions 2.9 times | Held with that seed; longest wait 9.4 s |
 | `regions.py stuck_threads` | Held; 3.6 s | Held |
 | `regions.py old_disks`, on data that 0.1.0 wrote | Held; 16.8 s | Held; 9.4 s |
