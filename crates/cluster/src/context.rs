@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use crate::completeness::Completeness;
 use crate::config::Config;
-use crate::congestion::Congestion;
 use crate::connectivity::Connectivity;
 use crate::event::Event;
 use crate::expiry::ListExpiry;
@@ -59,7 +58,6 @@ pub(crate) struct Context {
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
     pub(crate) sync_times: SyncTimes,
-    pub(crate) congestion: Congestion,
     /// The application's own work on the disk is overdue.
     pub(crate) storage_is_slow: bool,
     /// How far behind the application is with the events that it has polled.
@@ -101,7 +99,6 @@ impl Context {
             leaving: false,
             disk_is_slow: false,
             sync_times: SyncTimes::default(),
-            congestion: Congestion::default(),
             storage_is_slow: false,
             application_lag: Duration::ZERO,
             disk_is_full: false,
@@ -205,7 +202,7 @@ impl Context {
 
     /// Whether this node should hand over the shards that it leads.
     pub(crate) fn should_hand_over(&self) -> bool {
-        let is_slow = self.is_congested() || self.disk_is_slow && !self.is_quorum_slow();
+        let is_slow = self.disk_is_slow && !self.is_quorum_slow();
         self.cannot_lead() || ((is_slow || self.is_application_slow()) && !self.is_starved())
     }
 
@@ -213,10 +210,6 @@ impl Context {
     /// no other leader would commit any sooner.
     pub(crate) fn is_quorum_slow(&self) -> bool {
         self.sync_times.quorum() > self.config.timing.election_timeout
-    }
-
-    pub(crate) fn is_congested(&self) -> bool {
-        self.congestion.is_congested(self.awake)
     }
 
     pub(crate) fn is_application_slow(&self) -> bool {

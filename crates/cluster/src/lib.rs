@@ -46,7 +46,6 @@ mod cluster;
 mod codec;
 mod completeness;
 mod config;
-mod congestion;
 mod connectivity;
 mod context;
 mod driver;

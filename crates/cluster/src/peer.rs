@@ -132,11 +132,9 @@ impl Peer {
     }
 
     /// How long it may well take to answer: its recent peak round trip, and however long its next
-    /// node heartbeat is overdue. One that says that it is unfit counts as much later.
+    /// node heartbeat is overdue.
     pub(crate) fn lateness(&self, now: Instant, timing: &Timing) -> Duration {
-        let is_unfit = self.node_heartbeat().is_some_and(|it| !it.fit);
-        let overdue = self.held(now).saturating_sub(timing.heartbeat);
-        self.peak_round_trip + overdue + timing.election_timeout * u32::from(is_unfit)
+        self.peak_round_trip + self.held(now).saturating_sub(timing.heartbeat)
     }
 
     /// How long ago its latest node heartbeat came.

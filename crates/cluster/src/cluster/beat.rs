@@ -52,7 +52,6 @@ impl Cluster {
         }
         context.sync_times.review(writing_for);
         self.review_quorum_sync_time();
-        self.review_congestion();
 
         self.forward_requests();
         for shard in &mut self.shards {
@@ -64,16 +63,6 @@ impl Cluster {
         self.judge_self();
         self.review_clocks(self.context.now);
         self.send_node_heartbeats();
-    }
-
-    fn review_congestion(&mut self) {
-        let (delay, context) = (self.regional_delay(), &mut self.context);
-        let own = context.regions.iter().find(|it| it.nodes.contains(&context.config.id));
-        let (nodes, was_congested) = (own.map_or(0, |it| it.nodes.len()), context.is_congested());
-        context.congestion.review(delay, nodes, context.awake);
-        if context.is_congested() && !was_congested {
-            tracing::info!("this node's link is congested, so others will lead and forward");
-        }
     }
 
     fn review_quorum_sync_time(&mut self) {
@@ -279,7 +268,6 @@ impl Cluster {
             clock: self.clock.tell(context.now),
             current: self.current && !context.leaving,
             fit: context.serving
-                && !context.is_congested()
                 && is_active
                 && !context.disk_is_slow
                 && !context.connectivity.is_poor()
