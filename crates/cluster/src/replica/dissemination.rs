@@ -23,7 +23,7 @@ use crate::peer::Peer;
 use crate::wire::{Item, ShardItem};
 
 /// An append that leaves later than this goes whole, as its receiver may have dropped the payload.
-pub(super) const REFERENCE_LIFETIME: Duration = Duration::from_secs(1);
+pub(super) const REFERENCE_LIFETIME: Duration = Duration::from_secs(4);
 /// No payload is queued for a peer behind this much.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 
@@ -41,6 +41,11 @@ struct Sent {
 }
 
 impl Dissemination {
+    /// The first entry that an append may still name by reference.
+    pub(super) fn first_index(&self) -> Option<u64> {
+        self.0.front().map(|sent| sent.index)
+    }
+
     /// Sends a new entry's payload to each region in which enough followers `keep_up`.
     pub(super) fn send(
         &mut self,

@@ -86,8 +86,10 @@ impl Replica {
         let index = self.append(Entry { data: data.clone(), ..Entry::default() });
         if let Some(Leadership { term, followers, dissemination, .. }) = &mut self.leadership {
             let id = PayloadId { leader: self.node.id(), term: *term, index };
-            let keeps_up =
-                |node| followers.get(&node).is_some_and(|it| it.awaits_new_entries(&self.node));
+            let recent = dissemination.first_index();
+            let keeps_up = |node| {
+                followers.get(&node).is_some_and(|it| it.awaits_new_entries(&self.node, recent))
+            };
             dissemination.send(self.shard, id, &data, keeps_up, context);
         }
         Ok(index)

@@ -67,10 +67,13 @@ impl Follower {
         context.awake < self.heard + timing.election_timeout + 2 * timing.heartbeat
     }
 
-    /// Whether it will soon be sent an entry that is proposed now.
-    pub(super) fn awaits_new_entries(&self, raft: &RaftNode) -> bool {
+    /// Whether it will soon be sent an entry that is proposed now. One that lacks nothing before
+    /// `recent` counts, as feeding it straight would add the whole shard to a link that is already late.
+    pub(super) fn awaits_new_entries(&self, raft: &RaftNode, recent: Option<u64>) -> bool {
         raft.progress(self.id).is_some_and(|it| {
-            let is_level = self.keeping_up || it.next_idx > raft.committed();
+            let is_level = self.keeping_up
+                || it.next_idx > raft.committed()
+                || recent.is_some_and(|index| it.next_idx >= index);
             is_level && it.state == ProgressState::Replicate && !it.is_paused()
         })
     }
