@@ -267,7 +267,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md)
 - [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md)
-- [N410: A backlog that commands only preview can expire unread](bugs/n410-a-previewed-backlog-expires.md)
 
 ### Fixed
 
@@ -547,3 +546,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [X5: A member kept others out of a reseat by copying their public keys](bugs/x5-a-copied-key-kept-a-member-out.md)
 - [X6: Nobody was told who had made a poisoned commit](bugs/x6-nobody-was-told-who-poisoned.md)
 - [N224: A group that 0.1.0 opened to removals lost its last admin when she left](bugs/n224-an-old-open-group-can-lose-its-last-admin.md)
+- [N410: A backlog that commands only previewed expired unread](bugs/n410-a-previewed-backlog-expires.md)

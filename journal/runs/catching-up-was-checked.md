@@ -6,7 +6,7 @@ No way was found to reuse a key, to encrypt for a removed member with honest rel
 
 **Found.** All were first seen by reading.
 
-- [N410](../bugs/n410-a-previewed-backlog-expires.md): a backlog that was only previewed expired. It is narrowed, and still open.
+- [N410](../bugs/n410-a-previewed-backlog-expires.md): a backlog that was only previewed expired. It was narrowed, and then fixed.
 - [N411](../bugs/n411-an-acknowledged-message-could-fail.md): an acknowledged message could end as unknown.
 - [N412](../bugs/n412-an-old-process-left-messages-unindexed.md): messages that an old process saved during an upgrade were not indexed.
 - A preview's `position` was read after its messages, so it could pass a message that had come in between. It is now read first. That race was not reproduced, and has no test.

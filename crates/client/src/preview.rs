@@ -2,8 +2,6 @@
 
 use std::collections::VecDeque;
 
-use hawser_protocol::wire::{Payload, payload};
-
 use crate::event::Received;
 
 /// How many of the last records of a backlog are read ahead of it.
@@ -29,10 +27,4 @@ impl<'a> Preview<'a> {
     pub fn is_current(&self) -> bool {
         self.is_current
     }
-}
-
-/// Whether a payload is a disappearing message, which only the timeline can time.
-pub(crate) fn disappears(payload: &[u8]) -> bool {
-    let kind = Payload::parse(payload).and_then(|it| it.kind);
-    matches!(kind, Some(payload::Kind::Text(text)) if text.lifetime_s > 0)
 }

@@ -34,22 +34,20 @@ pub(super) async fn print_or_catch_up(
         return Ok(false);
     };
     session.warn(group).await?;
-    eprintln!(
-        "hawser: these are the newest of many unread messages, which --new fetches and shows"
-    );
+    eprintln!("hawser: these are the newest of many unread messages, which --new shows");
     for (entry, line) in &lines[first..] {
         let mut object = json::entry(position, entry);
         object["preview"] = true.into();
         session.say(object, line)?;
     }
-    read_overdue_backlog(session, group).await;
+    read_backlog(session, group).await;
     Ok(true)
 }
 
 /// Nothing runs between commands, so a backlog that every one of them left would expire unread.
 /// The command's own work is done by now, and a failure here does not change how it ends.
-pub(super) async fn read_overdue_backlog(session: &Session, group: GroupId) {
-    if let Ok(true) = session.client.inspect(move |it| it.is_backlog_overdue(group)).await {
+pub(super) async fn read_backlog(session: &Session, group: GroupId) {
+    if let Ok(false) = session.view(group, |it| it.is_caught_up()).await {
         drop(session.try_catch_up(CatchUp::Group(group)).await);
     }
 }

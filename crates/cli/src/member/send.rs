@@ -130,7 +130,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         failure.get_or_insert(error);
     }
     if total > 0 && !args.manner.no_wait {
-        super::preview::read_overdue_backlog(session, group).await;
+        super::preview::read_backlog(session, group).await;
     }
     failure.map_or(Ok(()), Err)
 }

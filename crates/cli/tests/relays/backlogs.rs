@@ -35,28 +35,34 @@ fn a_command_ends_without_another_groups_backlog_and_a_timeout_ends_the_wait_for
 #[test]
 fn the_newest_lines_and_a_reply_come_ahead_of_a_long_backlog_which_is_then_read_in_order() {
     let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
-    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
-    bram.ok(&["create", "Busy", "ada"]);
-    fill(&ada, "Busy", 40_000, 10);
+    // A command stays for the backlog, so each needs a member who has yet to read it.
+    let members =
+        ["ada", "bram", "chidi", "dana", "eli", "fay"].map(|name| Member::enrol(&fleet, name, 0));
+    let [ada, bram, chidi, dana, eli, fay] = &members;
+    ada.ok(&["create", "Busy", "bram", "chidi", "dana", "eli", "fay"]);
+    for member in &members[1..] {
+        member.ok(&["accept", "Busy"]);
+    }
+    fill(ada, "Busy", 40_000, 10);
     ada.ok(&["rotate", "Busy"]);
     ada.ok(&["send", "Busy", "taken back"]);
-    let newest = || {
-        let read = bram.plain(&["read", "Busy", "-n3"]).output().unwrap();
+    let newest = |member: &Member| {
+        let read = member.plain(&["read", "Busy", "-n3"]).output().unwrap();
         assert!(String::from_utf8_lossy(&read.stderr).contains("newest of many unread"));
         String::from_utf8(read.stdout).unwrap()
     };
-    let last = bram.plain(&["--json", "read", "Busy", "-n1"]).output().unwrap();
+    let last = chidi.plain(&["--json", "read", "Busy", "-n1"]).output().unwrap();
     let last: serde_json::Value = serde_json::from_slice(&last.stdout).unwrap();
     assert_eq!((&last["text"], &last["preview"]), (&"taken back".into(), &true.into()));
     ada.ok(&["delete", "Busy", &last["record"].to_string()]);
-    assert!(!newest().contains("taken back"));
+    assert!(!newest(dana).contains("taken back"));
 
     bram.ok(&["send", "Busy", "here"]);
     assert_eq!(said(&ada.ok(&["read", "Busy", "-n1"])), ["bram: here"]);
-    assert!(newest().contains("here"));
+    assert!(newest(eli).contains("here"));
     // Only the timeline can time a disappearing message.
     ada.ok(&["send", "Busy", "--disappear=1h", "fleeting"]);
-    assert_eq!(said(&bram.ok(&["read", "Busy", "-n1"])), ["ada: fleeting"]);
+    assert_eq!(said(&fay.ok(&["read", "Busy", "-n1"])), ["ada: fleeting"]);
     let all = said(&bram.ok(&["read", "Busy", "--new"]));
     assert_eq!(all, said(&ada.ok(&["read", "Busy", "--all"])));
 }
@@ -72,10 +78,10 @@ fn a_backlog_does_not_expire_unread_for_somebody_who_only_reads_the_newest_lines
         member.ok(&["accept", "Busy"]);
     }
     fill(&ada, "Busy", 40_000, 10);
-    fleet.skip_to(11.0);
+    fleet.skip_to(9.0);
     bram.ok(&["read", "Busy"]);
     chidi.ok(&["send", "Busy", "here"]);
-    fleet.skip_to(40.0);
+    fleet.skip_to(38.0);
     ada.ok(&["send", "Busy", "later"]);
     for member in [bram, chidi] {
         assert_eq!(said(&member.timeline("Busy")).len(), 40_002);

@@ -5,17 +5,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_protocol::wire::{Payload, Text};
+use hawser_protocol::wire::{Payload, Text, payload};
 use hawser_protocol::{DeviceId, GroupId};
 
 use super::{Conversation, DISAPPEARING, amended_record};
-use crate::preview::{Preview, disappears};
+use crate::event::Received;
+use crate::preview::Preview;
 use crate::timeline::{Entry, Kind, LATEST_MS, Operation, message};
 
 impl Preview<'_> {
     /// The records of its disappearing messages.
     pub(crate) fn disappearing(&self) -> impl Iterator<Item = u64> {
-        self.messages().filter(|it| disappears(&it.payload)).map(|it| it.record)
+        let disappears = |it: &&Received| {
+            let kind = Payload::parse(&it.payload).and_then(|it| it.kind);
+            matches!(kind, Some(payload::Kind::Text(text)) if text.lifetime_s > 0)
+        };
+        self.messages().filter(disappears).map(|it| it.record)
     }
 
     /// Its entries by record, without the words that have been deleted. Those of the device `me` end

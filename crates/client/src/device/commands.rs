@@ -125,13 +125,6 @@ impl Device {
         self.settle();
     }
 
-    /// Whether a program that would exit should first catch up on this group. That is so once the
-    /// device has been behind there for a third of the time that relays keep records, or has sent a
-    /// disappearing message or very many messages ahead of the backlog.
-    pub fn is_backlog_overdue(&self, group: GroupId) -> bool {
-        self.groups.get(&group).is_some_and(|it| it.is_backlog_overdue(&self.cx))
-    }
-
     /// Asks the relay whether these people are members, if the device has a backlog in the group.
     /// The answers come to [`GroupView::has_found`].
     pub fn look_for_members(

@@ -1,31 +1,13 @@
 //! How a group's reader and its [lead](super::lead) share a backlog.
 
 use super::lead::Reader;
-use super::{Content, Group, Membership};
-use crate::context::{Context, Scope};
+use super::{Group, Membership};
+use crate::context::Scope;
 use crate::event::{MessageId, RelayMisbehaviour};
-use crate::preview::{PREVIEW_RECORDS, disappears};
+use crate::preview::PREVIEW_RECORDS;
 use crate::shelf::Shelf;
 
-/// So many messages may wait in the outbox for the reader to pass them. Every start loads them all.
-const MOST_SENT_AHEAD: usize = 1024;
-
 impl Group {
-    /// See [`Device::is_backlog_overdue`](crate::Device::is_backlog_overdue).
-    pub(crate) fn is_backlog_overdue(&self, cx: &Context) -> bool {
-        let behind_since_ms = if self.current_ms == 0 { self.read_ms } else { self.current_ms };
-        let allowed_ms = cx.retention.presented.kept_ms(cx.now_ms) / 3;
-        let last_logged = self.lead.ledger.last_logged();
-        let pending = self.outbox.pending_messages.iter();
-        let mut sent_ahead = pending.take_while(|it| Some(it.id) <= last_logged);
-        self.roster().is_some()
-            && self.may_have_backlog()
-            && (cx.now_ms.saturating_sub(behind_since_ms) > allowed_ms
-                || sent_ahead.clone().count() > MOST_SENT_AHEAD
-                || sent_ahead
-                    .any(|it| matches!(&it.content, Content::Payload(it) if disappears(it))))
-    }
-
     pub(crate) fn want_preview(&mut self) {
         self.lead.is_preview_wanted = true;
     }

@@ -494,39 +494,6 @@ fn any_mix_of_short_visits_kills_and_reboots_reuses_no_key_and_loses_or_doubles_
     assert!(early > 0);
 }
 
-/// Bug N410.
-#[test]
-fn a_backlog_is_overdue_after_ten_days_or_a_thousand_messages_sent_ahead() {
-    for (days, messages, is_overdue) in [(9, 1, false), (11, 1, true), (0, 1025, true)] {
-        let (mut world, group) = behind(2);
-        world.skip_days(days);
-        stall_backlog(&mut world, |_| ());
-        (0..messages).for_each(|_| _ = world.send(READER, group, "reply"));
-        open(&mut world, group);
-        world.run(10_000);
-        assert_eq!(world.phones[READER].device.is_backlog_overdue(group), is_overdue);
-        release_backlog(&mut world);
-        world.verify(group);
-        assert!(!world.phones[READER].device.is_backlog_overdue(group));
-    }
-}
-
-/// The device stays only for a backlog that is overdue, as the command line does.
-#[test]
-#[should_panic(expected = "N410")]
-fn a_backlog_that_was_only_previewed_outlasts_29_days_away() {
-    let (mut world, group) = behind(2);
-    world.skip_days(9);
-    stall_backlog(&mut world, |_| ());
-    open(&mut world, group);
-    let is_overdue = world.phones[READER].device.is_backlog_overdue(group);
-    release_backlog(&mut world);
-    come_back(&mut world, is_overdue.then_some(READER));
-    world.skip_days(29);
-    come_back(&mut world, [READER]);
-    assert_eq!(world.phones[READER].heard(group).len(), 30, "N410");
-}
-
 #[test]
 fn an_acknowledged_message_is_not_saved_by_a_record_that_the_reader_finds_empty() {
     let (mut world, group) = behind(2);
