@@ -26,8 +26,9 @@ const LOSS: (f64, u64) = (0.05, 10);
 const GAIN: f64 = 0.02;
 /// After this many reviews without a standing queue, each adds so much more growth than the last.
 const HASTE: (u32, f64) = (30, 0.002);
-/// After this many reviews in a row with at most that share of the target, it grows at the fastest.
-const EMPTY: (u32, f64) = (5, 0.2);
+/// After this many reviews in a row with at most that share of the target, it grows at the fastest,
+/// up to the third figure's share of where it was before the last queue stood.
+const EMPTY: (u32, f64, f64) = (5, 0.2, 0.8);
 /// The steepest cut and the fastest growth in a review.
 const STEP: (f64, f64) = (-0.15, 0.1);
 /// A limit is lifted once it is this many times what is being written.
@@ -71,6 +72,8 @@ pub struct Controller {
     clear: u32,
     /// How many in a row have found next to no delay.
     empty: u32,
+    /// The limit when the last queue began to stand, or zero if that lost packets.
+    before_queue: f64,
     /// How many in a row have found a queue, and the counters at the last of them.
     queued: u32,
     tcp: Option<TcpCounters>,
@@ -122,7 +125,12 @@ impl Controller {
             true => self.limit.map_or(demand, |limit| limit.min(1.25 * demand)),
             false => self.limit?,
         };
-        let haste = match self.empty >= EMPTY.0 {
+        if loss > 0.0 {
+            self.before_queue = 0.0;
+        } else if self.queued == STANDING {
+            self.before_queue = self.limit.unwrap_or(f64::INFINITY);
+        }
+        let haste = match self.empty >= EMPTY.0 && from < EMPTY.2 * self.before_queue {
             true => STEP.1,
             false => HASTE.1 * f64::from(self.clear.saturating_sub(HASTE.0)),
         };
