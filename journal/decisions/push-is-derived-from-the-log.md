@@ -60,3 +60,8 @@ Encryption is a few calls to `aws-lc-rs`, which was already linked, and reproduc
 ## Not measured
 
 The processor time under a realistic load, and any real push service. [The wait was checked later](../runs/checking-push-under-load.md).
+
+## What it costs a relay
+
+One pair of runs on an idle machine, with 20,000 devices and 1,500 sends a second, took 137.7 relay CPU-seconds without push and 155.2 with it. That is 13% more, against a goal of 5%, and has not been traced.
+The first push left within 149 ms at p99.

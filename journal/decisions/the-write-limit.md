@@ -53,3 +53,10 @@ Slow start, the gap between cuts and the reading of the thread's wait for a proc
 - **That the way in fills unseen.** A slow relay fell behind with no outward delay, so we measured both ways. The least inward delay over a relay's peers was 2 ms at the median and under 10 at p99, on every relay.
   The queue was on one *pair* of VMs, which carried both the ring and a leader's log. So the ring overstated that pair's load, and replication should spread its bytes over pairs.
 - **That a tunnel at 80% is nearly full.** It was 67% busy at 26,000 packets a second, and on another VM 94% at 160,000. It batches as it fills.
+
+## Later
+
+[Forty machines](../runs/the-peak-after-the-redesigns.md) showed that the one slow pair above was no accident, and that the outward delay alone is blind to it. The limit now has a second signal, and other targets and floors.
+
+On three relays, switching the distances on looks like a queue for 3 s, and most deliveries were then late for 7 s. After five readings of next to no delay, the limit now grows at its fastest,
+up to four fifths of what it was. Without that bound, the model of a full link overshot, and its test failed.

@@ -5,7 +5,7 @@ chosen to flatter them.
 
 **The decision.** It is `dabe268`, the commit that added `hawser-load`, and so the first at which
 `harbor-day.toml` could run at all. It ran with no violation. All figures were measured, once each, on a
-32-core VM; [docs/performance.md](../../docs/performance.md#the-baseline) has the table.
+32-core VM; [another entry](performance-up-to-0-1-0.md#the-baseline) has the table.
 
 | Workload | Excess p99 | Deliveries per relay CPU-second | Goals |
 |---|---|---|---|

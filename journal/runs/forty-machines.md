@@ -3,7 +3,7 @@
 **Problem.** `peak.toml` has 2 million devices, and a process on our VMs may hold 20,000 descriptors. Lowering `online` fits the measured
 time, but set-up and the drain connect everybody: 50,000 to a relay. And a part's devices sit in most of its region's groups, so each part
 deals most of the trees whatever its size. All figures here were measured; the results are in
-[performance.md](../../docs/performance.md#on-separate-machines).
+[another entry](performance-up-to-0-1-0.md#on-separate-machines).
 
 **Options for the split.** Dividing devices so that groups fall within parts was not built: a device has three seats drawn at random, so at most one
 of them can be made local. Dealing everything in few parts costs 45-120 s on eight cores, for 31,000 devices or for 250,000 (100-146 s,
