@@ -16,7 +16,7 @@ A was `peak-short.toml` with 30 s at a third of its rate first, and a drain of 2
 |---|---|---|---|---|---|---|---|
 | A | `6ea65c63` | Forwarding, the consensus thread, batched applying, the first write limit | 2.2 s | 53 s | Never | 216 | None: behind when the drain ended |
 | B | `29bccd64` | Queues at leaders, the regional signal, quieter stalls, Busy under any limit | 0.98 s | 38 s | 25 s | 66 | Every promise held |
-| C | `d9ae482c` | Targets of delay that grow with a relay's lag | | | | 86 in about 100 s | Stopped |
+| C | `d9ae482c` | Targets of delay that grow with a relay's lag, and 10 s of quiet for one that is behind, not 3 | | | | 91 in about 100 s | Stopped |
 | D | `97c91bf3` | Not C's targets. Three fixes for held writes. Congested relays stop leading | | | | About 115 | Stopped |
 | E | `d0c79e31` | Not D's last change. Forwarding to followers up to 4 s behind | 1.13 s | **22 s** | 12 s | 78 | Every promise held |
 
