@@ -37,7 +37,7 @@ harbor-day cut to 10 or 12 s, one run each, on 32-core AMD VMs that ran nothing 
 † Syncs stalled for 20 to 35 ms, we think behind the snapshot or segment of a shard three times as large. So we gathered leaders, and kept the shards.
 
 The wait comes first, so we took 5 ms, where a further 1.7 ms at p99 costs a fifth more CPU. **That spends the saving:** `pulse_ms = 10` took half
-the baseline's CPU here, and 5 ms two thirds. These short runs flatter both: [in full](../../docs/performance.md#the-main-job-on-one-machine) they took 0.62 and 0.72.
+the baseline's CPU here, and 5 ms two thirds. These short runs flatter both: [in full](../runs/performance-up-to-0-1-0.md#the-main-job-on-one-machine) they took 0.62 and 0.72.
 
 ## Tried, and left out
 

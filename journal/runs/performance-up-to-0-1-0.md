@@ -2,6 +2,51 @@
 
 These stood in the guide until [the redesigns](the-peak-after-the-redesigns.md).
 
+## The main job, on one machine
+
+`harbor-day.toml` in full, on a 32-core AMD VM that ran nothing else. Three rounds each ran the baseline (`dabe268`), `9af7a94`, and `9af7a94` as it was built before,
+with thin link-time optimisation. Figures are medians, with the range. No run broke a promise. The host took 38 CPU-seconds from the baseline's
+first run, and at most 4 from any other.
+
+```
+cargo build --release
+target/release/hawser-load run workloads/harbor-day.toml --out /tmp/harbor-day
+```
+
+| | Goal | Baseline | Now | | Built as before |
+|---|---|---|---|---|---|
+| Excess p50 | | 13.2 ms (13.2–13.4) | 7.2 ms (7.2–7.4) | | 7.4 ms (7.4–7.5) |
+| **Excess p99** | 40 ms | 24.7 ms (24.6–24.8) | **14.6 ms** (14.5–15.1) | met | 15.2 ms (14.5–15.2) |
+| in groups of up to 100 | 100 ms | 23.3 ms (23.3–23.5) | 13.6 ms (13.4–14.0) | met | 13.6 ms (13.6–14.0) |
+| of 101 to 1,000 | 100 ms | 23.9 ms (22.9–24.3) | 13.9 ms (13.8–14.4) | met | 14.2 ms (13.7–14.4) |
+| of over 1,000 | 100 ms | 28.8 ms (28.4–42.6) | 16.8 ms (16.4–17.4) | met | 17.2 ms (16.7–18.3) |
+| Removal wait p99 | 1 s | 475 ms (473–478) | 461 ms (461–463) | met | 462 ms (462–463) |
+| Relay CPU-seconds | half | 362 (361–365) | 246 (241–254) | **missed**: 0.68 | 254 (252–257) |
+| **Deliveries per relay CPU-second** | | 23,100 | **34,000** | | 32,900 |
+| Largest relay's memory | | 866 MB | 866 MB | | 868 MB |
+| Clients' CPU-seconds | | 453 (450–458) | 361 (352–371) | | 367 (364–372) |
+
+Three earlier rounds, at `4bbfe5d` and on a busier host, gave 15.9 ms (14.9–20.6) against the baseline's 24.0 (24.0–41.7), and 0.72 of its CPU.
+Nothing but the build has been tuned since, so the rest of that difference is probably the host's. [Sharing threads](../decisions/threads-keep-their-tasks.md)
+saved a further 4 to 9%, but lengthened the wait on full cores, and was taken out.
+
+**We spent CPU on the wait.** An earlier commit (`a94c23c`), on another such VM, had a p99 of 21.8 ms for 0.67 of the baseline's CPU.
+[Fewer leaders made a pulse cheaper, and we then halved it](../decisions/few-leaders-and-a-short-pulse.md). With `pulse_ms = 10`, `4bbfe5d` had a p99 of
+26.0 ms (21.5–27.1) for 0.62 of the baseline's CPU, and 0.58 in the quietest round, so that misses half too.
+
+Each commit ran with its own `hawser-load`, and **not all of the saving is the relay's**. On loopback a relay pays to wake
+the phone that it writes to, and phones' loops are now woken less. Local relays also get two gateways, where they had four.
+The old relay cannot read the new configuration, so we could not cross them. Short runs on separate VMs suggested that the
+relay's own code accounted for a little under half of the saving at `a94c23c`. The cut in the wait since then came from the relay: the phones' loops
+and gateways are the same.
+
+What limits the CPU is one socket write for nearly every delivery: gateways take 55% of the time, over 20 µs a write
+here, two thirds of it in the kernel. Node threads take 35%, and syncing 10%.
+
+**A starved machine does far worse.** In a 10 s run from which the host took 267 CPU-seconds, p99 was 147 ms. The write governor
+took the delay for a full link on five relays, which it did in none of the runs above. It now
+[asks for more proof on a starved machine](../decisions/govern-the-way-out.md#a-starved-processor), but we have not repeated this run.
+
 ## The baseline
 
 The baseline, `dabe268`, is the first commit at which `harbor-day.toml` ran with no violation. Nothing
