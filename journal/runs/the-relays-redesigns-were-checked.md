@@ -21,7 +21,7 @@ The machine was shared, with 40 to 550 runnable threads on 32 cores.
 
 `load.sh pile-up` stalled for 30 s with seed 825347440, while its phones ran 2.7 s late. The same seed and binary held when given priority over the machine's other work.
 
-`workloads/wide-regions.toml` stalled for 25 to 55 s in all five runs at ordinary priority, one of them of `949ed16`. Restarted and emptied relays took up to 51 s to be ready, so later faults left fewer than a majority.
+`audit/promises/workloads/wide-regions.toml` stalled for 25 to 55 s in all five runs at ordinary priority, one of them of `949ed16`. Restarted and emptied relays took up to 51 s to be ready, so later faults left fewer than a majority.
 It was then run with priority and without its `past_days`, to shorten the set-up, both versions side by side. That is one run each:
 
 | | Longest stall | Slowest return of a relay | Relays' CPU |
