@@ -209,6 +209,7 @@ Measurements, soaks and independent checks.
 - [Simulate the cluster with few kinds of fault a run, and demand that it recovers](runs/what-the-cluster-simulator-found.md)
 - [The audit's last read raced a key rotation that it had set off itself](runs/the-audit-raced-a-rotation.md)
 - [The baseline, and runs on separate machines up to release 0.1.0](runs/performance-up-to-0-1-0.md)
+- [Faults under load, up to release 0.1.0](runs/faults-under-load-up-to-0-1-0.md)
 - [The peak, after the redesigns](runs/the-peak-after-the-redesigns.md)
 - [Real relays go through 35 days by steps of an hour, and their costs level off](runs/thirty-five-days-on-real-relays.md)
 - [Checking the promises again, after accounts, full disks and flow control](runs/checking-the-promises-again.md)

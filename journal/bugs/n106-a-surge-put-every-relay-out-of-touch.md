@@ -7,7 +7,7 @@ Found by: a run of `workloads/flood-tide.toml` on forty relays; by whom is not r
 ## How it showed
 
 In [`flood-tide.toml`](../../workloads/flood-tide.toml), forty relays on links of 20 Mbit/s were offered four times what they can log. Within 12 s, and before any fault, shards began to lose their leaders. Hardly a relay was ready again for
-over three minutes, so returning devices were turned away, and half of the removals took over 23 s. Nothing was lost. [The runs](../../docs/reliability.md#forty-relays-on-thin-links) are with the others.
+over three minutes, so returning devices were turned away, and half of the removals took over 23 s. Nothing was lost. [The runs](../runs/faults-under-load-up-to-0-1-0.md#forty-relays-on-thin-links) are with the others.
 
 ## The cause
 

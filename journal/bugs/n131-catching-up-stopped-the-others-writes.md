@@ -6,7 +6,7 @@ Found by: a run of `workloads/flood-tide.toml` on forty relays; by whom is not r
 
 Open: When several relays come back after an outage and the links between relays are thin, feeding them can put the healthy relays out of touch, so that messages wait and new connections are refused for minutes; nothing is lost, but in one simulated run the backlog had not cleared five minutes after traffic ended.
 
-**How it showed.** In [`flood-tide.toml`](../../docs/reliability.md#forty-relays-on-thin-links) most of forty real relays were out of touch for about two minutes after a region came back. In one run none was ready for about a minute, and the cluster
+**How it showed.** In [`flood-tide.toml`](../runs/faults-under-load-up-to-0-1-0.md#forty-relays-on-thin-links) most of forty real relays were out of touch for about two minutes after a region came back. In one run none was ready for about a minute, and the cluster
 logged as few as 63 records a second, of the 280 that its links carry. That run had a surge too, and its cores were nearly full.
 
 The simulator shows it with neither. Nine nodes have links of 500 KB a second, and 20 messages a second would take half of the leader's. With three nodes down for a minute, writes keep pace. When those come back, writes fell to

@@ -4,7 +4,7 @@ Bug: N141
 
 Found by: a run of `workloads/flood-tide.toml` on forty relays; by whom is not recorded.
 
-**How it showed.** In [`flood-tide.toml`](../../docs/reliability.md#forty-relays-on-thin-links), on a release build of `ee4eeaf`, the checker failed P9. A device that was added in epoch 3 read a sender's messages 24 and 25, which were
+**How it showed.** In [`flood-tide.toml`](../runs/faults-under-load-up-to-0-1-0.md#forty-relays-on-thin-links), on a release build of `ee4eeaf`, the checker failed P9. A device that was added in epoch 3 read a sender's messages 24 and 25, which were
 of that epoch. Messages 26 and 27 were of epoch 2, and it showed them as undecryptable. It read 28 and the rest.
 
 **Cause.** A sender that repeats its messages after a commit seals them again for the new epoch. The gate took any ciphertext that had the next number and an epoch in the window, and an addition does not close the window.

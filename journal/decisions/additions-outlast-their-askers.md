@@ -52,7 +52,7 @@ Each was shown by a test before it was mended.
 
 ## Measured
 
-That seed now stalls for 2.6 s. [reliability.md](../../docs/reliability.md#under-load-on-one-machine) has the other runs.
+That seed now stalls for 2.6 s. [reliability.md](../runs/faults-under-load-up-to-0-1-0.md#under-load-on-one-machine) has the other runs.
 
 ## What remains
 

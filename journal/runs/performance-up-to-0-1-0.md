@@ -106,7 +106,7 @@ These shared the machine at equal priority with three to six times as many runna
 
 **The peak is missed.** Forty relays carried 168,000 sends and 4.1 million deliveries a second for six seconds, and every promise held. But that was
 with a fifth of the peak's devices, and four deliveries in five were over 100 ms late. With all 2 million they have
-[carried 45,000 a second through every fault](../../docs/reliability.md#forty-relays), with 1.5-2.2% late before the first.
+[carried 45,000 a second through every fault](../runs/faults-under-load-up-to-0-1-0.md#forty-relays), with 1.5-2.2% late before the first.
 **Capacity did not triple from 9 relays to 40:** the best runs gave at least 37,800, and 40,000. A run on 1,000 machines has not been made, as we could not get them.
 
 Each relay had a VM of its own, in three regions with round trips of 70, 80 and 150 ms made by the network. Phones ran on
@@ -270,3 +270,60 @@ This is one run of `peak.toml` on release 0.1.0 (`a4df72f`) with default setting
 
 Waits are the median over a step's intervals, and the last row leaves out its first 10 s. Every promise held, all 10.5 million sends were acknowledged, and the backlog had cleared about two minutes after the load ended.
 **But excess p99 was 45.6 s.** At p99, removals took 40 s and catching up 66 s. This is open bug [N231](../bugs/n231-forty-relays-fall-behind-at-the-peak.md).
+
+## Capacity on one machine
+
+The highest `traffic.rate` with excess p99 within 100 ms, with all nine relays on four cores, which are the limit. One run each.
+
+```
+target/release/hawser-load run workloads/harbor-day.toml --out /tmp/capacity --relay-cores 0-3 --client-cores 4-31 \
+  --set duration_s=12 --set warmup_s=3 --set drain_s=30 --set traffic.rate=5261
+```
+
+| | Rate, and excess p99 | Capacity |
+|---|---|---|
+| Baseline | 2,300: 147 ms · 2,800: 146 ms | under 2,300 |
+| Baseline, on another such VM | 2,307: 52 ms · 2,629: 100 ms · 3,000: 175 ms | about 2,600 |
+| Now (`4bbfe5d`), on the first | 5,600: 68 ms · 6,800: 140 ms | 5,600 to 6,800, so at least twice either |
+
+Runs of 10 s on other such VMs gave 116 ms at 7,500 and 136 ms at 10,000, where a fixed pulse of 10 ms had given 164 ms at 7,500 and
+342 ms at 11,000. On a busy host, 7,500 gave 137 to 322 ms. Shortly before `9af7a94`, 7,000 gave 90 and 103 ms, 7,500 gave 96, and 6,000 gave **182**.
+
+## Other shapes
+
+Each cut to 10 s (`--set duration_s=10 --set warmup_s=2 --set drain_s=15`), one run each, on the quiet VM, with the code of
+`fe3387a`. None broke a promise. The baseline was not run on these.
+
+| Workload | Excess p50 | p99 | Catch-up p99 | Relay cores | Deliveries a CPU-second |
+|---|---|---|---|---|---|
+| `huge-groups` | 8.5 ms | 19.2 ms | 180 ms | 2.0 | 69,000 |
+| `tiny-groups` | 11.9 ms | 18.5 ms | 174 ms | 3.9 | 5,400 |
+| `short-connections` | 8.8 ms | 16.2 ms | **5.3 s**, against 1 s | 3.3 | 12,700 |
+
+Shortly before `9af7a94`, on other such VMs, `huge-groups` had a p99 of **53 ms** at 63,700 deliveries a CPU-second, and
+`tiny-groups` 11.6 and 11.8 ms at **4,100**. Those runs had 3 s of warm-up. The 53 ms was [a bug in timing commits](../decisions/few-leaders-and-a-short-pulse.md#a-bug-that-only-sparse-traffic-showed),
+and mending it took one machine from 47 ms to 12. On that machine `tiny-groups` made 5,050 deliveries a CPU-second, as `6dcc5b5` did.
+
+At `6989915`, `short-connections` gave 6.8 ms, 19.5 ms and 11,600, and catch-up p99 was 6.1 s. That wait included time offline, and the miss comes from devices that soon leave again,
+and so finish on their next visit: about 3% of visits are shorter than the 170 ms that connecting takes. Counting only the 6,927 visits of 12,452 that
+last 5 s, the same run had a p99 of 170 ms, and a longest of 252 ms. [A round trip less would not mend it.](../decisions/threads-keep-their-tasks.md#not-built-a-round-trip-less-in-connecting)
+
+**An idle connection** costs 11.7 KB of the relay's resident memory, against a goal of 24, after it has been sent a 50 KB
+message. That leaves out the kernel's socket. `cargo test -p hawser-cli --test relays -- --nocapture an_idle_conn` prints it.
+
+**The whole log on one node.** With three relays and 100,000 sends/s in groups of three, each node thread took 0.39 cores (the arithmetic below allows 0.5) and
+its log 0.10. Excess p99 was 347 ms, of which the overloaded phones' own lag was 321.
+
+[Forwarding inside regions, and five replicas](../decisions/leaders-send-to-everyone.md) are measured in the journal.
+
+## Worse runs of storms, decay and catching up
+
+| Run | What happened |
+|---|---|
+| catch-up at `d92fdf4` | The phones were 1.6 s late. Returning devices' p99 was 76 s, and the other groups' excess p99 363 ms. |
+| catch-up at `333e386` | In the run above, removal wait p99 was 1.5 s, and rotation wait p99 4.4 s. Some askers were still catching up, we think. |
+| storm at `443d9d0` | Removal wait p99 was 1.03 s. |
+| storm with 1,000 rotations and 30 removals, led from region 1 | Rotation wait p99 7.7 s, removal wait p99 1.13 s, excess p99 116 ms. |
+| Two such storms, before and after [folds kept their size](../decisions/fold-by-subtree.md#where-it-ends) | Rotation wait p99 8.2 s, and then 5.3 and 4.4 s. Removal wait p99 1.26 s, and then **1.57 and 1.37 s**. |
+| fresh-tree at `3ed817e` | The other groups' excess p99 was 352 ms, against 23 ms in the run above. We did not find out why. |
+| decay, every run | One leave took 131 s. Its timing fits a tiny group with nobody else online to commit it. |

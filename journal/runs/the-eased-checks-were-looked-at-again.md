@@ -15,9 +15,9 @@ Nineteen checks were eased after they had failed. This is where each stands. The
 | `2141037` | `hawser-checker`'s excuse for a poisoned gap | **Restored** for messages. Only the epochs may be skipped. |
 | `8a6a161` | `disks.rs`, revoking on full disks | **Restored** with [N49](../bugs/n49-a-leave-waited-for-a-long-visit.md). |
 | `2f012bd` | The drain in shifts | **Restored** likewise. |
-| `2bb84ee` | The generator tells a joiner's device that its user waits | **Restored.** It no longer does. An idle joiner on a dead node waits for its next ping, as [the guide](../../docs/reliability.md#under-load-on-one-machine) says, and that counts in a fault's stall again. No stall has been measured since. |
+| `2bb84ee` | The generator tells a joiner's device that its user waits | **Restored.** It no longer does. An idle joiner on a dead node waits for its next ping, as [the guide](../runs/faults-under-load-up-to-0-1-0.md#under-load-on-one-machine) says, and that counts in a fault's stall again. No stall has been measured since. |
 | `159ed38` | `overload.toml` | **Restored** to 4,000 devices and 1,000 groups. In one run, at a load of 40, every promise held and no dial lacked a descriptor. Removals took 1.4 s at p99. The backlog was gone about 20 s after the surge, which [still misses](../../SECURITY.md#limits) the goal of 10. |
-| `335d6c4`, `09df671` | The shifts of the run with faults on forty machines | **Not run again,** as we have no such machines. No limit changed, but larger shifts do make the drain easier to finish. [`flood-tide.toml`](../../docs/reliability.md#forty-relays-on-thin-links) has forty relays and no shifts, at a far smaller size. |
+| `335d6c4`, `09df671` | The shifts of the run with faults on forty machines | **Not run again,** as we have no such machines. No limit changed, but larger shifts do make the drain easier to finish. [`flood-tide.toml`](../runs/faults-under-load-up-to-0-1-0.md#forty-relays-on-thin-links) has forty relays and no shifts, at a far smaller size. |
 | `b634c5c` | The generator's users confirm groups | **Narrowed.** They confirm only a group that they were removed from and added to again, where the protocol may need that. Any other question fails the run. |
 | `40cdc69` | `disks.spec.ts` | **As strict,** by reading. The relays now have an almost empty volume of their own, so 1.5 times the free space is more than the whole disk, which the test first used. `one_disk_that_something_else_fills_stops_nothing_even_across_a_restart` restarts a relay with no room at all. |
 | `963ab9e` | The test of referrals | **Not restored.** Referrals were slowed on purpose, so it settles by step 80. The range that it must settle in is unchanged. |

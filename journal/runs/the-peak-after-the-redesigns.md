@@ -63,3 +63,18 @@ Processors do not bind: a relay used 2.2 of its eight cores, 0.38 on the node's 
 What is left to try: serving the shards that are current while one is behind; slow relays turning newcomers away; feeding a late follower from its neighbours; every node leading; and a transport that needs no acknowledgement for each delivery.
 
 Enrolling two million devices also had relays report their node's thread as stuck, about 25 times in each of D and E. We did not look into it.
+
+## On one quiet machine
+
+`a4df72f` and `7e3d0772` ran alternately. These are all the redesigns together, and each one's own entry has what was measured of it alone.
+
+| | `a4df72f` | `7e3d0772` |
+|---|---|---|
+| harbor-day, 30 s: excess p99, ms | 23.7, 15.6, 19.4 | 37.7, 19.2, 16.7 |
+| Its relay CPU-seconds | 141, 131, 133 | 156, 146, 145 |
+| peak-slice: excess p99, ms | 221, 184, 124 | 34, 47, 71 |
+| Its relay CPU-seconds | 202, 196, 199 | 153, 162, 153 |
+| Its largest relay, MB | 1,527, 1,524, 1,546 | 1,725, 1,722, 1,692 |
+| A follower's µs a record | 7.6, 6.5, 6.4 | 4.5, 4.3, 4.0 |
+| In the second run: node, consensus, storing, gateways, log | 3.42, none, 1.53, 0.89, 0.58 | 1.29, 1.17, 0.60, 0.57, 0.60 |
+| Thousands of records a second from a backlog | 522, 490, 546 | 1,021, 750, 1,223 |
