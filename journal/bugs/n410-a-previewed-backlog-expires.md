@@ -19,3 +19,5 @@ a message with a lifetime of one second was printed 20 seconds later.
 
 **Tests.** `a_backlog_does_not_expire_unread_for_somebody_who_only_reads_the_newest_lines_or_sends`, whose commands now run on day 9, and `a_command_that_sends_a_disappearing_message_ahead_of_a_backlog_stays_to_read_that`.
 The test of previews now uses a new member for each.
+
+**A closed pipe.** An independent check found that `read | head -1` could still end before the backlog, and lose all of it. The command now stays even if printing fails. That case has no test yet.

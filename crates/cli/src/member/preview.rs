@@ -35,12 +35,14 @@ pub(super) async fn print_or_catch_up(
     };
     session.warn(group).await?;
     eprintln!("hawser: these are the newest of many unread messages, which --new shows");
-    for (entry, line) in &lines[first..] {
+    let printed = lines[first..].iter().try_for_each(|(entry, line)| {
         let mut object = json::entry(position, entry);
         object["preview"] = true.into();
-        session.say(object, line)?;
-    }
+        session.say(object, line)
+    });
+    // A closed pipe must not leave the backlog to expire.
     read_backlog(session, group).await;
+    printed?;
     Ok(true)
 }
 
