@@ -1,10 +1,12 @@
-//! Making and accepting TCP connections, for devices, nodes and operators alike.
+//! Making and accepting connections, for devices, nodes and operators alike.
 //!
 //! A host's addresses are raced as in Happy Eyeballs (RFC 8305), so a silent one hides no other.
 //! A [`Route`] also honours the proxy that the environment names. TLS is left to the caller.
+//! All of that is TCP. Native devices prefer [`quic`].
 
 mod failure;
 mod listener;
+pub mod quic;
 mod racing;
 mod route;
 

@@ -147,6 +147,7 @@ impl Crowd {
             }),
             siege: siege.transpose()?,
             directory: Directory::new(&keys.federation)?,
+            transport: casting.script.transport,
             counters: Counters::new(&plan),
             shift: casting.shift.map(|size| size.div_ceil(switchboards)),
             measured: OnceLock::new(),

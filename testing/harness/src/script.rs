@@ -4,10 +4,29 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use hawser_workload::{ChangeKind, Plan, Time, Workload};
+use hawser_workload::{ChangeKind, DeviceId, Plan, Time, Workload};
 use serde::{Deserialize, Serialize};
 
-/// All that fixes a plan.
+/// How phones reach their relays.
+#[derive(Clone, Copy, clap::ValueEnum, Serialize, Deserialize)]
+pub(crate) enum Transport {
+    Quic,
+    Websocket,
+    /// Every other phone by each
+    Both,
+}
+
+impl Transport {
+    pub(crate) fn is_quic(self, device: DeviceId) -> bool {
+        match self {
+            Self::Quic => true,
+            Self::Websocket => false,
+            Self::Both => device.index().is_multiple_of(2),
+        }
+    }
+}
+
+/// All that fixes a plan, and how it is carried.
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub(crate) struct Script {
     /// The workload file
@@ -18,6 +37,9 @@ pub(crate) struct Script {
     /// Override one key, as in traffic.rate=8000
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// How phones reach their relays
+    #[arg(long, value_enum, default_value = "quic")]
+    pub(crate) transport: Transport,
 }
 
 impl Script {

@@ -120,6 +120,7 @@ impl Relay {
         let disk = Arc::new(disk);
         check::note_ports(&config);
 
+        let places = Arc::new(devices::Places::new(sockets, config.file.limits.handshakes));
         let (mut servers, mut posts) = (Vec::new(), Vec::new());
         for index in 0..config.gateways() {
             let (poll, mailbox) = devices::poll()?;
@@ -127,7 +128,18 @@ impl Relay {
             gateway.set_push_key(push_key.clone());
             posts.push((mailbox, gateway.followed_groups()));
             let (tls, app) = (devices_tls.clone(), app.clone());
-            servers.push(devices::Server::new(index, gateway, poll, tls, app));
+            let udp = certificate
+                .listen_for_quic(listen.devices)
+                .map_err(|error| RelayError::Listen("devices", listen.devices, error))?;
+            servers.push(devices::Server::new(
+                index,
+                gateway,
+                poll,
+                tls,
+                app,
+                udp,
+                places.clone(),
+            )?);
         }
         let (waker, restart_marker) = (driver.waker(), driver.restart_marker().map(PathBuf::from));
         let (sleeper, node_mailbox) = Sleeper::new()?;
@@ -157,9 +169,8 @@ impl Relay {
             members::watch(&learned, shared);
             Ok(())
         })?;
-        let handshakes = config.file.limits.handshakes;
         threads.spawn("acceptor", move |shared| {
-            devices::accept(devices, sockets, handshakes, shared);
+            devices::accept(devices, &places, shared);
             Ok(())
         })?;
         let (name, gateways) = (&config.file.name, config.gateways());

@@ -87,6 +87,7 @@ pub(super) struct Figures {
     pub(super) admitted: u64,
     pub(super) abandoned: u64,
     pub(super) queued: u64,
+    pub(super) quic: hawser_net::quic::Counts,
     pub(super) latencies: Latencies,
 }
 

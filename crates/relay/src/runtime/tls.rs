@@ -4,9 +4,11 @@
 //! Browsers do not know the federation's root, so a node may have a second certificate for them.
 //! It is shown to whoever asks for another name than the node's, and does not offer [`ALPN`].
 
-use std::fmt;
+use std::net::SocketAddr;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+use std::{fmt, io};
 
+use hawser_net::quic;
 use hawser_protocol::ALPN;
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -62,6 +64,13 @@ impl Certificate {
 
     pub(super) fn for_devices(self: &Arc<Self>) -> Arc<ServerConfig> {
         self.server(WebPkiClientVerifier::no_client_auth())
+    }
+
+    /// One gateway's share of the devices' UDP port.
+    pub(super) fn listen_for_quic(self: &Arc<Self>, at: SocketAddr) -> io::Result<quic::Listener> {
+        let mut tls = Arc::unwrap_or_clone(self.for_devices());
+        tls.alpn_protocols = vec![ALPN.into()];
+        quic::Listener::bind(at, tls, self.current().key.secret_der())
     }
 
     /// This lets in any certificate from the root, so the caller must still check its name.

@@ -1,15 +1,18 @@
-//! One real WebSocket-over-TLS connection to a relay, without blocking.
+//! One real connection to a relay, by QUIC or by WebSocket over TLS, without blocking.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, Once};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hawser_net::quic;
 use hawser_protocol::wire::{Federation, Relay};
-use hawser_protocol::{PATH, limits};
+use hawser_protocol::{ALPN, PATH, limits};
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
 use rustls::pki_types::ServerName;
@@ -27,6 +30,7 @@ type Progress = Result<WebSocket<Stream>, HandshakeError<ClientHandshake<Stream>
 /// The relays, as phones dial them.
 pub(crate) struct Directory {
     tls: Arc<ClientConfig>,
+    quic: quic::Dialer,
     /// Where those that the run began with are, by name.
     addresses: BTreeMap<String, SocketAddr>,
 }
@@ -35,7 +39,10 @@ impl Directory {
     pub(crate) fn new(federation: &Federation) -> anyhow::Result<Self> {
         let tls = tls::trusting(&federation.tls_root)?;
         let addresses = federation.relays.iter().map(|it| Ok((it.name.clone(), resolve(it)?)));
-        Ok(Self { tls, addresses: addresses.collect::<io::Result<_>>()? })
+        let mut for_quic = ClientConfig::clone(&tls);
+        for_quic.alpn_protocols = vec![ALPN.into()];
+        let quic = quic::Dialer::new(for_quic)?;
+        Ok(Self { tls, quic, addresses: addresses.collect::<io::Result<_>>()? })
     }
 
     fn address(&self, relay: &Relay) -> io::Result<SocketAddr> {
@@ -57,6 +64,8 @@ pub(crate) enum Link {
     Down,
     Opening(Box<MidHandshake<ClientHandshake<Stream>>>),
     Open(Box<WebSocket<Stream>>),
+    /// And whether any frame has come.
+    Quic(Box<quic::Client>, bool),
 }
 
 impl Link {
@@ -69,13 +78,7 @@ impl Link {
     ) -> io::Result<Self> {
         let name = ServerName::try_from(relay.name.clone()).map_err(io::Error::other)?;
         let mut socket = match TcpStream::connect(directory.address(relay)?) {
-            Err(error) if is_the_networks_fault(&error) => return Ok(Self::Down),
-            // When relays falter, every phone races several dials. One that is lost is tried again.
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
-                static WARN: Once = Once::new();
-                WARN.call_once(|| eprintln!("Out of descriptors: some of the phones' dials fail."));
-                return Ok(Self::Down);
-            }
+            Err(error) if is_passing(&error) => return Ok(Self::Down),
             socket => socket?,
         };
         socket.set_nodelay(true)?;
@@ -91,6 +94,26 @@ impl Link {
         let url = format!("wss://{}{PATH}", name.to_str());
         let opened = tungstenite::client::client_with_config(url, stream, Some(config));
         Ok(Self::after(opened.map(|(socket, _)| socket)))
+    }
+
+    /// The same by QUIC. It never falls back, so that a run measures what it says it does.
+    pub(crate) fn dial_quic(
+        directory: &Directory,
+        relay: &Relay,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let client = match directory.quic.dial(directory.address(relay)?, &relay.name) {
+            Err(error) if is_passing(&error) => return Ok(Self::Down),
+            client => client?,
+        };
+        registry.register(&mut SourceFd(&client.as_raw_fd()), token, Interest::READABLE)?;
+        Ok(Self::Quic(client.into(), false))
+    }
+
+    /// When it must be pumped, even if nothing arrives. Pumping and sending may move that.
+    pub(crate) fn deadline(&mut self) -> Option<Instant> {
+        if let Self::Quic(client, _) = self { client.deadline() } else { None }
     }
 
     fn after(progress: Progress) -> Self {
@@ -116,6 +139,13 @@ impl Link {
             Self::Down => return Err(Broken),
             Self::Opening(_) => return Ok(false),
             Self::Open(socket) => socket,
+            Self::Quic(client, is_open) => {
+                let arrived = |frame| {
+                    *is_open = true;
+                    arrived(frame);
+                };
+                return client.receive(limits::FRAME_BYTES * 2, arrived).map_err(|_| Broken);
+            }
         };
         socket.get_mut().sock.begin(thirst);
         let flushed = unless_blocked(socket.flush());
@@ -133,13 +163,19 @@ impl Link {
 
     /// Whether the relay has sent some of its handshake, but not all.
     pub(super) fn is_partly_answered(&self) -> bool {
-        matches!(self, Self::Opening(it) if it.get_ref().get_ref().sock.has_read)
+        match self {
+            Self::Opening(it) => it.get_ref().get_ref().sock.has_read,
+            Self::Quic(client, is_open) => !is_open && client.heard().is_some(),
+            Self::Down | Self::Open(_) => false,
+        }
     }
 
     /// Queues whatever the socket has no room for. A failure shows at the next [`Link::pump`].
     pub(crate) fn send(&mut self, frame: Bytes) {
-        if let Self::Open(socket) = self {
-            let _ = socket.send(Message::Binary(frame));
+        match self {
+            Self::Open(socket) => _ = socket.send(Message::Binary(frame)),
+            Self::Quic(client, _) => client.send(&frame),
+            Self::Down | Self::Opening(_) => {}
         }
     }
 }
@@ -151,7 +187,14 @@ fn unless_blocked(result: tungstenite::Result<()>) -> Result<(), Broken> {
     }
 }
 
-fn is_the_networks_fault(error: &io::Error) -> bool {
+/// Whether a dial that failed so is just lost, and will be tried again.
+fn is_passing(error: &io::Error) -> bool {
     use ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
+    // When relays falter, every phone races several dials.
+    if Errno::from_io_error(error) == Some(Errno::MFILE) {
+        static WARN: Once = Once::new();
+        WARN.call_once(|| eprintln!("Out of descriptors: some of the phones' dials fail."));
+        return true;
+    }
     matches!(error.kind(), ConnectionRefused | HostUnreachable | NetworkUnreachable)
 }

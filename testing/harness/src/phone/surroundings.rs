@@ -16,11 +16,13 @@ use super::pool::Pool;
 use super::siege::Siege;
 use crate::cast::Names;
 use crate::lag::Lag;
+use crate::script::Transport;
 
 pub(crate) struct Surroundings {
     pub(crate) plan: Arc<Plan>,
     pub(crate) names: Names,
     pub(crate) directory: Directory,
+    pub(crate) transport: Transport,
     pub(crate) clock: Clock,
     pub(crate) counters: Counters,
     /// Whether links have their length yet. Set-up does without.

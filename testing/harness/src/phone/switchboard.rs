@@ -65,6 +65,8 @@ enum Due {
     Dial(LinkId, Box<Relay>),
     Upload(LinkId, Bytes),
     Download(LinkId, Input),
+    /// A link's own deadline.
+    Pump(LinkId),
     Wake,
     ChangeShifts,
 }
@@ -75,6 +77,8 @@ struct Line {
     link: Link,
     /// It is in [`Switchboard::brimming`].
     brimming: bool,
+    /// The earliest [`Due::Pump`] that is set for it.
+    pump_at: Option<Instant>,
 }
 
 struct Station {
@@ -86,6 +90,7 @@ struct Station {
     /// When it came online, until it has caught up.
     returned: Option<Instant>,
     region: Region,
+    is_quic: bool,
     lines: Vec<Line>,
     inbox: Vec<Input>,
     /// That of the inbox.
@@ -124,6 +129,7 @@ impl Switchboard {
             Handle { orders: sender, waker: Arc::new(Waker::new(poll.registry(), ORDERS)?) };
         let station = |phone: Phone| Station {
             region: around.plan.devices()[phone.number().index()].region,
+            is_quic: around.transport.is_quic(phone.number()),
             phone: Some(Box::new(phone)),
             lines: Vec::new(),
             inbox: Vec::new(),
@@ -245,15 +251,24 @@ impl Switchboard {
         match due {
             Due::Act(action) => self.act(place, action),
             Due::Dial(id, relay) => {
-                let Some(line) = station.line(id) else { return Ok(()) };
                 let token = Token(place << 32 | id.0 as usize);
-                line.link =
-                    Link::dial(&self.around.directory, &relay, self.poll.registry(), token)?;
+                let dial = if station.is_quic { Link::dial_quic } else { Link::dial };
+                let Some(line) = station.line(id) else { return Ok(()) };
+                line.link = dial(&self.around.directory, &relay, self.poll.registry(), token)?;
                 self.pump(place, id, Thirst::Sip);
             }
             Due::Upload(id, frame) => station.line(id).into_iter().for_each(|line| {
                 line.link.send(frame.clone());
+                line.set_timer(place, &mut self.timers);
             }),
+            Due::Pump(id) => {
+                let Some(line) = station.line(id) else { return Ok(()) };
+                line.pump_at.take_if(|set| *set == at);
+                match line.link.deadline().is_some_and(|due| due <= Instant::now()) {
+                    true => self.pump(place, id, Thirst::Sip),
+                    false => line.set_timer(place, &mut self.timers),
+                }
+            }
             Due::Download(id, input) if station.line(id).is_some() => {
                 if matches!(input, Input::Closed(_)) {
                     station.lines.retain(|line| line.id != id);
@@ -345,6 +360,7 @@ impl Switchboard {
                 arrive(Input::Closed(id));
             }
         }
+        line.set_timer(place, &mut self.timers);
     }
 
     fn give(&mut self, place: usize, input: Input) {
@@ -394,9 +410,13 @@ impl Switchboard {
             match action {
                 Action::Dial { link: id, to: relay, .. } => {
                     let (region, relay) = (Region(relay.region as u8), Box::new(relay));
-                    station.lines.push(Line { id, region, link: Link::Down, brimming: false });
-                    // A round trip for TCP, one for TLS, and the upgrade request on its way.
-                    self.timers.set(at + round_trip(region) * 5 / 2, (place, Due::Dial(id, relay)));
+                    let link = Link::Down;
+                    station.lines.push(Line { id, region, link, brimming: false, pump_at: None });
+                    // A round trip for the Retry, and the ClientHello on its way. Or else one for
+                    // TCP, one for TLS, and the upgrade request on its way.
+                    let crossings = if station.is_quic { 3 } else { 5 };
+                    let due = at + round_trip(region) * crossings / 2;
+                    self.timers.set(due, (place, Due::Dial(id, relay)));
                 }
                 Action::Send { link: id, frame } => {
                     let Some(line) = station.line(id) else { continue };
@@ -416,6 +436,17 @@ impl Switchboard {
         station.returned.take_if(|_| phone.is_settled());
         station.expectant = phone.has_operations();
         (station.phone, station.loan) = (Some(phone), None);
+    }
+}
+
+impl Line {
+    fn set_timer(&mut self, place: usize, timers: &mut Timers<(usize, Due)>) {
+        if let Some(at) = self.link.deadline()
+            && self.pump_at.is_none_or(|set| at < set)
+        {
+            self.pump_at = Some(at);
+            timers.set(at, (place, Due::Pump(self.id)));
+        }
     }
 }
 

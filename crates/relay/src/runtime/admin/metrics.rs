@@ -159,6 +159,10 @@ const GATEWAYS: &[Metric<Figures>] = &[
     ("handshakes_total", "Connections that were admitted to begin their handshakes.", |it| it.admitted),
     ("abandoned_dials_total", "Connections that devices closed before they were admitted.", |it| it.abandoned),
     ("queued_handshakes", "Connections that are waiting to be admitted.", |it| it.queued),
+    ("quic_connections", "Connections that are over QUIC. The rest are WebSockets.", |it| it.quic.connections),
+    ("quic_sent_packets_total", "UDP datagrams sent to devices.", |it| it.quic.sent),
+    ("quic_received_packets_total", "UDP datagrams received from them.", |it| it.quic.received),
+    ("quic_probes_total", "Times that a device's prompt acknowledgement was overdue.", |it| it.quic.probes),
 ];
 
 const SHARDS: &[Metric<ShardStatus>] = &[

@@ -1,9 +1,12 @@
-//! Devices' sockets: WebSocket over TLS, on one thread for each gateway.
+//! Devices' sockets: QUIC, and WebSocket over TLS, on one thread for each gateway.
 
 mod channel;
 mod connection;
+mod places;
+mod quic;
 mod server;
 mod site;
+mod tcp;
 mod unread;
 pub(crate) mod upgrade;
 pub(crate) mod websocket;
@@ -14,9 +17,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+pub(super) use self::places::Places;
 pub(super) use self::server::{Server, poll};
 pub(crate) use self::site::Site;
-use super::handshake_limiter::{HandshakeLimiter, Occupant};
 use super::listener::Listener;
 use super::shared::{GatewayMail, Shared};
 
@@ -45,24 +48,12 @@ pub(super) fn make_room(connections: &mut usize) -> usize {
     *connections + DOORSTEP.min(descriptors / 8)
 }
 
-/// Gives each new connection to the gateway that has fewest, until the relay stops.
-pub(super) fn accept(mut listener: Listener, sockets: usize, handshakes: usize, shared: &Shared) {
-    let handshake_limiter = HandshakeLimiter::new(handshakes);
+/// Gives each new TCP connection to the gateway that has fewest, until the relay stops.
+pub(super) fn accept(mut listener: Listener, places: &Places, shared: &Shared) {
     while !shared.is_stopped() {
         let Some(socket) = listener.accept() else { continue };
-        let open: usize = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
         let Ok(peer) = socket.peer_addr() else { continue };
-        let evict = |occupant: Occupant| {
-            shared
-                .gateways
-                .iter()
-                .for_each(|it| it.mailbox.post([GatewayMail::Evict(occupant.clone())]));
-        };
-        let Some(place) = handshake_limiter.enter(peer.ip(), sockets.saturating_sub(open), evict)
-        else {
-            shared.shut_out.fetch_add(1, Relaxed);
-            continue;
-        };
+        let Some(place) = places.enter(peer.ip(), shared) else { continue };
         let emptiest = shared.gateways.iter().min_by_key(|it| it.connections.load(Relaxed));
         if let Some(gateway) = emptiest.filter(|_| prepare(&socket).is_ok()) {
             gateway.connections.fetch_add(1, Relaxed);

@@ -6,18 +6,24 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use hawser_net::quic::{Event, Incoming, Listener};
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::Reason;
 use hawser_sequencer::Now;
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustls::{ServerConfig, ServerConnection};
 
-use super::connection::Connection;
+use super::connection::{Connection, Transport};
+use super::places::Places;
+use super::quic::{Quic, Write};
 use super::site::Site;
+use super::tcp::Tcp;
 use super::unread::{Intake, Unread};
 use crate::flow::{Budget, Class, LIMITED_BOUND_MS, Lag};
 use crate::gateway::{Gateway, Lane};
@@ -29,12 +35,13 @@ use crate::runtime::mailbox::Mailbox;
 use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
 
 const WAKER: Token = Token(usize::MAX);
+const UDP: Token = Token(usize::MAX - 1);
 /// The least time in each round for each kind of work that can wait.
 const SHARE: Duration = Duration::from_micros(400);
 /// How soon to look again at work that the budget did not cover.
 const SAVING: Duration = Duration::from_millis(1);
-/// The most fragments in one write.
-const FRAGMENTS: usize = 4;
+/// A long run of writes pauses this often to receive, or its acknowledgements would overflow the socket.
+const WRITES_UNHEARD: usize = 128;
 /// The most bytes in one read, and in one that takes its turn with live traffic.
 const READ_BYTES: usize = 64 << 10;
 const LIVE_READ_BYTES: usize = 8 << 10;
@@ -65,6 +72,8 @@ pub(in crate::runtime) struct Server {
     poll: Poll,
     tls: Arc<ServerConfig>,
     site: Arc<Site>,
+    udp: Listener,
+    places: Arc<Places>,
     /// The last wait was so short that the next round should gather more.
     hurried: bool,
     budget: Budget,
@@ -92,15 +101,20 @@ impl Server {
         poll: Poll,
         tls: Arc<ServerConfig>,
         site: Arc<Site>,
-    ) -> Self {
+        udp: Listener,
+        places: Arc<Places>,
+    ) -> io::Result<Self> {
+        poll.registry().register(&mut SourceFd(&udp.as_raw_fd()), UDP, Interest::READABLE)?;
         let (slots, unread, partial_bytes, closed, commands, output, figures) = Default::default();
         let (index, input) = (index.into(), vec![0; READ_BYTES]);
-        Self {
+        Ok(Self {
             index,
             gateway,
             poll,
             tls,
             site,
+            udp,
+            places,
             hurried: false,
             budget: Budget::default(),
             lag: Lag::default(),
@@ -115,7 +129,7 @@ impl Server {
             input,
             output,
             figures,
-        }
+        })
     }
 
     /// Serves devices until the relay stops.
@@ -137,9 +151,14 @@ impl Server {
         let limit = shared.write_limit().map(|all| all / shared.gateways.len() as f64);
         self.budget.refill(now.instant, limit);
 
-        for event in events.iter().filter(|event| event.token() != WAKER) {
+        for event in events.iter().filter(|event| event.token() < UDP) {
             self.handle_event(now, event);
         }
+        let is_due = self.udp.deadline().is_some_and(|at| at <= began);
+        if is_due || events.iter().any(|event| event.token() == UDP) {
+            self.udp.receive();
+        }
+        self.handle_udp_events(now, shared);
         self.read_queued(now, Intake::Live, Duration::MAX);
         self.send_commands(now, shared);
 
@@ -168,6 +187,7 @@ impl Server {
         let waiting = self.gateway.waiting(Lane::Live);
         applied.inspect(|at| self.lag.queued(*at, waiting));
         self.write_lane(now, Lane::Live, Duration::MAX);
+        self.udp.flush();
         let left = self.gateway.waiting(Lane::Live);
         let lag = self.lag.wrote(Instant::now(), waiting.saturating_sub(left), left);
         if !lag.is_zero() && !self.lag.is_timing() {
@@ -185,6 +205,7 @@ impl Server {
         self.write_lane(now, Lane::Backlog, share);
         self.read_queued(now, Intake::Strangers, share);
         self.admit(now, share);
+        self.handle_udp_events(now, shared);
         post.spent.store(self.budget.spent(), Relaxed);
 
         while let Some(id) = self.gateway.poll_abandoned() {
@@ -193,10 +214,12 @@ impl Server {
         if self.gateway.deadline() <= now.instant {
             self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
             self.figures.queued = self.arrivals.len() as u64;
+            self.figures.quic = self.udp.counts();
             post.set_figures(Figures { gateway: self.gateway.stats(), ..self.figures });
             post.overloaded.store(self.gateway.is_overloaded(now), Relaxed);
         }
         self.send_commands(now, shared);
+        self.udp.flush();
         post.connections.fetch_sub(std::mem::take(&mut self.closed), Relaxed);
     }
 
@@ -218,8 +241,10 @@ impl Server {
         } else if !busy && self.hurried {
             std::thread::sleep(rest.saturating_sub(began.elapsed()));
         }
+        let tick = self.gateway.deadline();
+        let deadline = self.udp.deadline().map_or(tick, |at| at.min(tick));
         let timeout = match !busy && mailbox.may_sleep() {
-            true => self.gateway.deadline().saturating_duration_since(Instant::now()),
+            true => deadline.saturating_duration_since(Instant::now()),
             false => Duration::ZERO,
         };
         let outcome = self.poll.poll(events, Some(timeout));
@@ -245,11 +270,25 @@ impl Server {
             self.closed += 1;
             return self.gateway.close(id);
         };
+        self.insert(id, Transport::Tcp(Tcp::new(id, socket, tls).into()), place);
+    }
+
+    fn open_quic(&mut self, now: Now, incoming: Incoming, shared: &Shared) {
+        let Some(place) = self.places.enter(incoming.address().ip(), shared) else {
+            return self.udp.refuse(incoming);
+        };
+        shared.gateways[self.index].connections.fetch_add(1, Relaxed);
+        let id = self.gateway.open(now);
+        self.insert(id, Transport::Quic(Quic::new(incoming)), place);
+        self.queue_arrival(now, id);
+    }
+
+    fn insert(&mut self, id: SessionId, transport: Transport, place: Place) {
         if self.slots.len() <= id.slot() {
             self.slots.resize_with(id.slot() + 1, || None);
         }
         place.occupant.get_or_init(|| id);
-        let connection = Connection::new(id, socket, tls);
+        let connection = Connection::new(id, transport);
         self.slots[id.slot()] = Some(Box::new(Slot {
             connection,
             counted: (false, 0),
@@ -267,9 +306,10 @@ impl Server {
     }
 
     fn close(&mut self, slot: usize) {
-        if let Some(Slot { connection, counted, .. }) = self.slots[slot].take().as_deref() {
+        if let Some(Slot { connection, counted, .. }) = self.slots[slot].take().map(|it| *it) {
             self.partial_bytes[usize::from(counted.0)] -= counted.1;
             self.gateway.close(connection.id);
+            connection.close(&mut self.udp);
             self.closed += 1;
         }
     }
@@ -284,9 +324,8 @@ impl Server {
                 return self.close(slot);
             }
             if event.is_readable() && !std::mem::replace(&mut connection.unread, true) {
-                self.gateway.set_queued(now, connection.id, true);
-                self.arrivals.push_back(connection.id);
-                self.untold += 1;
+                let id = connection.id;
+                self.queue_arrival(now, id);
             }
         } else if event.is_readable() || connection.hung_up {
             self.queue_read(slot, Intake::Live);
@@ -294,6 +333,23 @@ impl Server {
         if event.is_writable() {
             self.flush(now, slot);
         }
+    }
+
+    /// An event may be for an earlier connection in its slot, which does no harm.
+    fn handle_udp_events(&mut self, now: Now, shared: &Shared) {
+        while let Some(event) = self.udp.poll_event() {
+            match event {
+                Event::Incoming(incoming) => self.open_quic(now, incoming, shared),
+                Event::Readable(slot) => self.queue_read(slot, Intake::Live),
+                Event::Writable(slot) => self.flush(now, slot),
+            }
+        }
+    }
+
+    fn queue_arrival(&mut self, now: Now, id: SessionId) {
+        self.gateway.set_queued(now, id, true);
+        self.arrivals.push_back(id);
+        self.untold += 1;
     }
 
     /// Begins the handshakes that the budget and the time cover. The rest are told that they are
@@ -304,8 +360,8 @@ impl Server {
             && began.elapsed() <= share
             && let Some(id) = self.arrivals.pop_front()
         {
-            if let Some(connection) = self.connection(id) {
-                connection.admit();
+            if let Some(connection) = connection(&mut self.slots, id) {
+                connection.admit(&mut self.udp);
                 self.gateway.set_queued(now, id, false);
                 self.budget.spend_on_handshake();
                 self.figures.admitted += 1;
@@ -314,13 +370,9 @@ impl Server {
         }
         let told = self.arrivals.len().saturating_sub(std::mem::take(&mut self.untold));
         for place in told..self.arrivals.len() {
-            self.connection(self.arrivals[place]).into_iter().for_each(Connection::show_life);
+            let waiting = connection(&mut self.slots, self.arrivals[place]);
+            waiting.into_iter().for_each(Connection::show_life);
         }
-    }
-
-    fn connection(&mut self, id: SessionId) -> Option<&mut Connection> {
-        let connection = &mut self.slots[id.slot()].as_deref_mut()?.connection;
-        (connection.id == id).then_some(connection)
     }
 
     /// Greetings are not held, as their connections were paid for when they were admitted.
@@ -355,8 +407,8 @@ impl Server {
         let admitted = self.slots[slot].as_deref_mut().filter(|it| !it.connection.is_waiting());
         let Some(Slot { connection, counted, .. }) = admitted else { return };
         connection.unread = false;
-        let Ok(more) =
-            connection.read(now, &mut self.gateway, &self.site, &mut self.input[..bytes])
+        let buffer = &mut self.input[..bytes];
+        let Ok(more) = connection.read(now, &mut self.udp, &mut self.gateway, &self.site, buffer)
         else {
             return self.close(slot);
         };
@@ -401,16 +453,24 @@ impl Server {
 
     fn write_lane(&mut self, now: Now, lane: Lane, share: Duration) {
         let (began, class) = (Instant::now(), class_of(lane));
+        let write = match lane {
+            Lane::Live if self.budget.is_limited() => Write::Limited,
+            Lane::Live => Write::Live(now.instant),
+            _ => Write::Other,
+        };
+        let mut writes = 0usize;
         while self.allows(lane)
             && let Some(id) = self.gateway.poll_session(lane)
         {
             let Some(Slot { connection, place, .. }) = self.slots[id.slot()].as_deref_mut() else {
                 continue;
             };
-            place.take_if(|_| self.gateway.is_open(id));
+            if place.take_if(|_| self.gateway.is_open(id)).is_some() {
+                connection.greeted(&mut self.udp);
+            }
             connection.lent = true;
             if connection.is_writable() {
-                match connection.fill(&mut self.gateway, FRAGMENTS, &mut self.output) {
+                match connection.fill(&mut self.udp, &mut self.gateway, write, &mut self.output) {
                     Ok(bytes) => {
                         self.figures.written_bytes[class as usize] += bytes as u64;
                         if class != Class::Handshake {
@@ -421,6 +481,10 @@ impl Server {
                 }
                 self.figures.writes[class as usize] += 1;
                 self.flush(now, id.slot());
+                writes += 1;
+                if writes.is_multiple_of(WRITES_UNHEARD) {
+                    self.udp.receive();
+                }
             }
             if began.elapsed() > share {
                 break;
@@ -433,7 +497,7 @@ impl Server {
         let Some(Slot { connection, blocked_since, .. }) = self.slots[slot].as_deref_mut() else {
             return;
         };
-        let mut outcome = connection.flush();
+        let mut outcome = connection.flush(&mut self.udp);
         if connection.is_blocked() {
             blocked_since.get_or_insert(now.instant);
         } else if let Some(since) = blocked_since.take() {
@@ -444,12 +508,17 @@ impl Server {
             && std::mem::take(&mut connection.lent)
             && !self.gateway.release(now, connection.id)
         {
-            outcome = connection.end();
+            outcome = connection.end(&mut self.udp);
         }
         if outcome.is_err() {
             self.close(slot);
         }
     }
+}
+
+fn connection(slots: &mut [Option<Box<Slot>>], id: SessionId) -> Option<&mut Connection> {
+    let connection = &mut slots[id.slot()].as_deref_mut()?.connection;
+    (connection.id == id).then_some(connection)
 }
 
 fn class_of(lane: Lane) -> Class {

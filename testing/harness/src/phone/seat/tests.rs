@@ -28,6 +28,7 @@ fn scene() -> (Device, Surroundings) {
     let federation = Federation { authority_key, tls_root, ..Federation::default() };
     let around = Surroundings {
         names: Default::default(),
+        transport: crate::script::Transport::Quic,
         directory: Directory::new(&federation).unwrap(),
         clock: Clock::new(Duration::ZERO),
         counters: Counters::new(&plan),

@@ -14,7 +14,7 @@ use rustls::server::ResolvesServerCertUsingSni;
 use tungstenite::handshake::HandshakeError;
 use tungstenite::{Error, WebSocket};
 
-use super::super::connection::TLS_HANDSHAKE;
+use super::super::tcp::TLS_HANDSHAKE;
 use super::*;
 use crate::config::Web;
 use crate::gateway::{Limits, Settings};
@@ -50,7 +50,9 @@ impl Bench {
         let site = Site::load(&Web { plain: true, ..Web::default() }).unwrap();
         let (poll, mailbox) = poll().unwrap();
         let mailbox = (mailbox, gateway.followed_groups());
-        let server = Server::new(0, gateway, poll, tls.into(), site.into());
+        let udp = Listener::bind(([127, 0, 0, 1], 0).into(), tls.clone(), b"secret").unwrap();
+        let places = Places::new(1000, 1000).into();
+        let server = Server::new(0, gateway, poll, tls.into(), site.into(), udp, places).unwrap();
         let shared = Shared::new(Mailbox::new(|| ()), Mailbox::new(|| ()), vec![mailbox]);
         let timeout = now.instant + Duration::from_secs(600);
         Self { server, shared, now, authority, commits: 0, timeout }

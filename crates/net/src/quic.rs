@@ -1,0 +1,26 @@
+//! Frames between a relay and a native device, on one QUIC stream (RFC 9000), by `quinn-proto`.
+//!
+//! Over TCP every delivery costs the relay's link a second packet, which is its acknowledgement.
+//! Here the relay lets a busy device [delay that](Ack) for a second.
+//!
+//! Nothing here blocks or starts a thread. The caller polls each socket, and keeps each deadline.
+//! There is no keep-alive, idle timeout or migration: the protocol above has its own pings and time
+//! limits, and a device whose address changes dials again, as it does over TCP.
+
+mod acks;
+mod client;
+mod config;
+mod congestion;
+mod framing;
+mod listener;
+mod socket;
+mod stream;
+mod timers;
+
+pub use self::acks::Ack;
+pub use self::client::{Client, Dialer};
+pub use self::framing::{Reassembler, TooLarge, put_chunk};
+pub use self::listener::{Counts, Event, Incoming, Key, Listener};
+
+/// The most in one UDP datagram. Every path that carries QUIC at all must carry this much.
+pub const PACKET_BYTES: usize = 1200;

@@ -1,0 +1,95 @@
+//! When a device acknowledges, and when a relay stops waiting for that.
+//!
+//! A device declares a `max_ack_delay` of a second, and uses it only where the relay has said so.
+//! A lost packet then shows when the next one arrives, which on a busy connection is soon.
+//! QUIC's own probe timeout includes that second. So wherever the relay has asked for a prompt
+//! acknowledgement, it sends a tail loss probe of its own (as in RFC 8985).
+
+use std::time::{Duration, Instant};
+
+/// The longest that a device delays an acknowledgement.
+pub(super) const DELAY: Duration = Duration::from_secs(1);
+/// What it declares, which allows for a late timer.
+pub(super) const DECLARED_DELAY: Duration = Duration::from_millis(1100);
+/// The most bytes of packets that it leaves unacknowledged meanwhile.
+pub(super) const DELAYED_BYTES: usize = 6 << 10;
+/// A connection is busy while the mean gap between its writes is under this. The next write then
+/// reveals a loss no later, at the median, than TCP's retransmission timer would.
+const BUSY_GAP: Duration = Duration::from_millis(300);
+/// A longer gap counts as this, so that a few writes make a connection busy after any pause.
+const LONGEST_GAP: Duration = Duration::from_secs(1);
+/// What a probe allows besides the round trip: the 25 ms of a prompt acknowledgement, and jitter.
+const PROBE_MARGIN: Duration = Duration::from_millis(75);
+/// After this many, QUIC's own probe timeout is near.
+const PROBES: u32 = 3;
+
+/// When the relay wants to hear that a chunk has arrived.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Ack {
+    /// As usual in QUIC: after two packets or 25 ms.
+    #[default]
+    Prompt,
+    /// Within a second, or at once if anything is missing.
+    Delayed,
+}
+
+/// A device's acknowledgement that is being held back.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Held {
+    pub(super) until: Instant,
+    bytes: usize,
+}
+
+impl Held {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { until: now + DELAY, bytes: 0 }
+    }
+
+    /// Covers one more packet, unless that is too much.
+    pub(super) fn and(self, bytes: usize) -> Option<Self> {
+        Some(Self { bytes: self.bytes + bytes, ..self }).filter(|it| it.bytes < DELAYED_BYTES)
+    }
+}
+
+/// How often a relay writes live records to one connection, as a moving average.
+#[derive(Debug)]
+pub(super) struct WriteRate {
+    last: Instant,
+    mean_gap: Duration,
+}
+
+impl WriteRate {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { last: now, mean_gap: BUSY_GAP }
+    }
+
+    /// Counts a write, and returns whether the connection is busy.
+    pub(super) fn count(&mut self, now: Instant) -> bool {
+        let gap = now.saturating_duration_since(std::mem::replace(&mut self.last, now));
+        self.mean_gap = (7 * self.mean_gap + gap.min(LONGEST_GAP)) / 8;
+        self.mean_gap < BUSY_GAP
+    }
+}
+
+/// The timer of a relay's tail loss probe.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Probe {
+    pub(super) due: Instant,
+    sent: u32,
+}
+
+impl Probe {
+    pub(super) fn new(now: Instant, round_trip: Duration) -> Self {
+        Self { due: now, sent: 0 }.restarted(now, round_trip)
+    }
+
+    pub(super) fn restarted(self, now: Instant, round_trip: Duration) -> Self {
+        Self { due: now + (round_trip * 5 / 4 + PROBE_MARGIN) * (1 << self.sent), ..self }
+    }
+
+    /// The timer of the one after this, if there is to be another.
+    pub(super) fn next(self, now: Instant, round_trip: Duration) -> Option<Self> {
+        let sent = self.sent + 1;
+        (sent < PROBES).then(|| Self { sent, ..self }.restarted(now, round_trip))
+    }
+}

@@ -1,0 +1,204 @@
+//! A device's end: one connection, on a socket of its own.
+//!
+//! The socket is connected, so the kernel reports a closed port as it does for TCP, and the relay's
+//! packets need no connection ID.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::{Bytes, BytesMut};
+use quinn_proto::{
+    ClientConfig, DatagramEvent, Endpoint, EndpointConfig, RandomConnectionIdGenerator,
+};
+use rustls::pki_types::CertificateDer;
+
+use super::acks::{Ack, Held};
+use super::config::{self, FROM_RELAY_BYTES};
+use super::framing::{self, Reassembler};
+use super::socket::Socket;
+use super::stream::Stream;
+
+/// What all of a device's connections share.
+#[derive(Clone)]
+pub struct Dialer {
+    endpoint: Arc<EndpointConfig>,
+    client: ClientConfig,
+}
+
+impl Dialer {
+    /// Fails if `tls` lacks the cipher suite with which QUIC begins.
+    pub fn new(tls: rustls::ClientConfig) -> io::Result<Self> {
+        let mut endpoint = EndpointConfig::default();
+        endpoint.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
+        Ok(Self { endpoint: endpoint.into(), client: config::client(tls)? })
+    }
+
+    /// Sends the first packet of a handshake with the server of this name.
+    pub fn dial(&self, address: SocketAddr, name: &str) -> io::Result<Client> {
+        let any: IpAddr = match address {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        let udp = UdpSocket::bind((any, 0))?;
+        udp.connect(address)?;
+        let (socket, now) = (Socket::new(udp, FROM_RELAY_BYTES as usize)?, Instant::now());
+        let mut endpoint = Endpoint::new(self.endpoint.clone(), None, false, None);
+        let connected = endpoint.connect(now, self.client.clone(), address, name);
+        let stream = Stream::new(connected.map_err(io::Error::other)?);
+        let (reassembler, held, heard, failure) = Default::default();
+        let state = State { endpoint, stream, reassembler, held, heard, failure };
+        let mut client = Client { socket, state };
+        client.transmit(now);
+        Ok(client)
+    }
+}
+
+/// One connection to a relay. Dropping it tells the relay.
+///
+/// Call [`receive`](Self::receive) whenever the socket is readable or has an error, and at the
+/// [`deadline`](Self::deadline), which any call may move.
+pub struct Client {
+    socket: Socket,
+    state: State,
+}
+
+struct State {
+    endpoint: Endpoint,
+    stream: Stream,
+    reassembler: Reassembler,
+    /// While this is set, the connection is not asked for packets, as it would only acknowledge.
+    held: Option<Held>,
+    heard: Option<Instant>,
+    failure: Option<io::Error>,
+}
+
+impl Client {
+    /// Hands over the frames in one batch of packets, each of at most `limit` bytes, and does
+    /// whatever is due. Returns whether more packets may be waiting. An error is final.
+    pub fn receive(&mut self, limit: usize, mut arrived: impl FnMut(Bytes)) -> io::Result<bool> {
+        let (state, now) = (&mut self.state, Instant::now());
+        let take = |_: &_, packet| state.handle_packet(now, packet, limit, &mut arrived);
+        let has_more = self.socket.receive(take).unwrap_or_else(|error| {
+            // The kernel reports an error ahead of earlier packets, which may hold a refusal.
+            state.failure.replace(error).is_none()
+        });
+        if has_more {
+            self.transmit(now);
+            return Ok(true);
+        }
+        if self.deadline().is_some_and(|at| at <= now) {
+            self.state.held = None;
+            self.state.stream.connection.handle_timeout(now);
+            self.state.stream.handle_events(&mut self.state.endpoint);
+        }
+        self.transmit(now);
+        self.state.failure.take().map_or(Ok(false), Err)
+    }
+
+    /// Sends a frame, and queues whatever must wait. A failure shows at the deadline.
+    pub fn send(&mut self, frame: &[u8]) {
+        self.state.held = None;
+        self.state.stream.write(framing::chunks(frame).into());
+        self.transmit(Instant::now());
+    }
+
+    /// When [`receive`](Self::receive) is next due, even if nothing arrives.
+    pub fn deadline(&mut self) -> Option<Instant> {
+        match self.state.held {
+            _ if self.state.failure.is_some() => Some(Instant::now()),
+            Some(held) => Some(held.until),
+            None => self.state.stream.connection.poll_timeout(),
+        }
+    }
+
+    /// When a packet last came from the relay's address, if one has.
+    pub fn heard(&self) -> Option<Instant> {
+        self.state.heard
+    }
+
+    /// The smoothed round trip.
+    pub fn round_trip(&self) -> Duration {
+        self.state.stream.connection.rtt()
+    }
+
+    /// The relay's own certificate. It has been verified if any frame has come.
+    pub fn certificate(&self) -> Option<CertificateDer<'static>> {
+        let chain = self.state.stream.connection.crypto_session().peer_identity()?;
+        chain.downcast::<Vec<CertificateDer>>().ok()?.into_iter().next()
+    }
+
+    /// Tells the relay that the connection is over, in one packet that is not sent again.
+    pub fn close(&mut self) {
+        let now = Instant::now();
+        self.state.held = None;
+        self.state.stream.connection.close(now, 0u8.into(), Bytes::new());
+        self.transmit(now);
+    }
+
+    fn transmit(&mut self, now: Instant) {
+        let (State { stream, held, failure, .. }, mut packet) = (&mut self.state, Vec::new());
+        while held.is_none() && stream.connection.poll_transmit(now, 1, &mut packet).is_some() {
+            // A packet that the kernel has no room for counts as lost on the way.
+            if let Err(error) = self.socket.udp.send(&packet)
+                && error.kind() != io::ErrorKind::WouldBlock
+                && rustix::io::Errno::from_io_error(&error) != Some(rustix::io::Errno::NOBUFS)
+            {
+                failure.get_or_insert(error);
+            }
+            packet.clear();
+        }
+    }
+}
+
+impl State {
+    fn handle_packet(
+        &mut self,
+        now: Instant,
+        packet: BytesMut,
+        limit: usize,
+        arrived: &mut impl FnMut(Bytes),
+    ) {
+        let connection = &mut self.stream.connection;
+        // Only a connection that has no timer, and so nothing in flight, can be left alone.
+        let held =
+            self.held.or_else(|| connection.poll_timeout().is_none().then(|| Held::new(now)));
+        let (from, len) = (connection.remote_address(), packet.len());
+        let event = self.endpoint.handle(now, from, None, None, packet, &mut Vec::new());
+        let Some(DatagramEvent::ConnectionEvent(_, event)) = event else { return };
+        connection.handle_event(event);
+        self.heard = Some(now);
+        let has_advanced =
+            self.stream.handle_events(&mut self.endpoint) && self.read(limit, arrived);
+        // Any other packet follows a gap, or is a probe.
+        let may_wait = has_advanced && self.reassembler.ack() == Ack::Delayed;
+        self.held = held.filter(|_| may_wait).and_then(|held| held.and(len));
+    }
+
+    /// Returns whether there was anything to read.
+    fn read(&mut self, limit: usize, arrived: &mut impl FnMut(Bytes)) -> bool {
+        let outcome = self.stream.read(usize::MAX, |mut input| {
+            while !input.is_empty() {
+                match self.reassembler.read(&mut input, limit) {
+                    Ok(frame) => frame.into_iter().for_each(|it| arrived(it.into())),
+                    Err(error) => return self.failure = Some(io::Error::other(error)),
+                }
+            }
+        });
+        outcome.map_err(|error| _ = self.failure.get_or_insert(error)).is_ok_and(|len| len > 0)
+    }
+}
+
+impl AsRawFd for Client {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.udp.as_raw_fd()
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

@@ -1,0 +1,85 @@
+//! The transport parameters of each end.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn_proto::coding::Codec;
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::transport_parameters::TransportParameters;
+use quinn_proto::{
+    ClientConfig, ConnectError, ServerConfig, Side, TransportConfig, VarInt, crypto,
+};
+
+use super::acks::DECLARED_DELAY;
+use super::congestion;
+
+/// The flow control windows, and so the most that each kind of sender can make the other end hold.
+pub(super) const FROM_RELAY_BYTES: u32 = 2 << 20;
+pub(super) const FROM_DEVICE_BYTES: u32 = 512 << 10;
+const FROM_STRANGER_BYTES: u32 = 32 << 10;
+/// A first packet is sent again after three times this.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(150);
+/// Packets kept for a handshake that waits to be admitted, beyond its first.
+const WAITING_BYTES: u64 = 4 << 10;
+/// The identifier of a transport parameter (RFC 9000, section 18.2).
+const MAX_ACK_DELAY: VarInt = VarInt::from_u32(0x0b);
+
+fn transport() -> TransportConfig {
+    let mut transport = TransportConfig::default();
+    transport
+        .max_concurrent_bidi_streams(0u8.into())
+        .max_concurrent_uni_streams(0u8.into())
+        .datagram_receive_buffer_size(None)
+        .max_idle_timeout(None)
+        .initial_rtt(INITIAL_ROUND_TRIP)
+        // Its probes would cost each connection more packets than most could ever save.
+        .mtu_discovery_config(None);
+    transport
+}
+
+pub(super) fn server(tls: rustls::ServerConfig) -> io::Result<ServerConfig> {
+    let mut transport = transport();
+    transport
+        .stream_receive_window(FROM_DEVICE_BYTES.into())
+        .receive_window(FROM_STRANGER_BYTES.into())
+        .congestion_controller_factory(Arc::new(congestion::Factory::default()));
+    let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
+    let mut config = ServerConfig::with_crypto(Arc::new(tls));
+    config.transport_config(transport.into()).migration(false).incoming_buffer_size(WAITING_BYTES);
+    Ok(config)
+}
+
+pub(super) fn client(tls: rustls::ClientConfig) -> io::Result<ClientConfig> {
+    let mut transport = transport();
+    transport
+        .max_concurrent_bidi_streams(1u8.into())
+        .stream_receive_window(FROM_RELAY_BYTES.into());
+    let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
+    let mut config = ClientConfig::new(Arc::new(DeclaringDelay(tls.into())));
+    config.transport_config(transport.into());
+    Ok(config)
+}
+
+/// Adds our `max_ack_delay` to a client's transport parameters, as `quinn-proto` has no setting
+/// for it. The library leaves its own value out, since that is the default.
+struct DeclaringDelay(Arc<QuicClientConfig>);
+
+impl crypto::ClientConfig for DeclaringDelay {
+    fn start_session(
+        self: Arc<Self>,
+        version: u32,
+        name: &str,
+        parameters: &TransportParameters,
+    ) -> Result<Box<dyn crypto::Session>, ConnectError> {
+        let (mut encoded, mut value) = (Vec::new(), Vec::new());
+        parameters.write(&mut encoded);
+        VarInt::from_u32(DECLARED_DELAY.as_millis() as u32).encode(&mut value);
+        MAX_ACK_DELAY.encode(&mut encoded);
+        VarInt::from_u32(value.len() as u32).encode(&mut encoded);
+        encoded.extend(value);
+        let parameters = TransportParameters::read(Side::Server, &mut &encoded[..])
+            .expect("the library has declared no delay of its own");
+        self.0.clone().start_session(version, name, &parameters)
+    }
+}

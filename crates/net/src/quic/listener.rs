@@ -1,0 +1,315 @@
+//! A relay's end: one thread's share of a UDP port, and all the connections on it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use aws_lc_rs::hmac;
+use bytes::{Bytes, BytesMut};
+use quinn_proto::{DatagramEvent, Endpoint, EndpointConfig, EndpointEvent};
+use quinn_udp::RecvMeta;
+
+use super::acks::{Ack, Probe, WriteRate};
+use super::config::{self, FROM_DEVICE_BYTES, FROM_RELAY_BYTES};
+use super::socket::{SendQueue, Socket};
+use super::stream::Stream;
+use super::timers::Timers;
+
+/// What it asks of the kernel, for each direction. That holds about 10,000 small packets.
+const BUFFER_BYTES: usize = 4 << 20;
+/// What a connection may hold beyond its congestion window. More would only hide that it is slow.
+const UNSENT_BYTES: u64 = 64 << 10;
+/// The most batches that one call receives, so that a flood leaves time for other work.
+const BATCHES: usize = 32;
+/// How soon to try again if the kernel has had no room.
+const FULL_WAIT: Duration = Duration::from_millis(1);
+
+/// Names a connection, from [`Listener::accept`] until [`Listener::close`].
+#[derive(Debug)]
+pub struct Key(usize);
+
+/// A handshake that has proved its address, and has cost no signature yet.
+/// It must be [accepted](Listener::accept) or [refused](Listener::refuse).
+pub struct Incoming(Box<quinn_proto::Incoming>);
+
+impl Incoming {
+    /// Where it is from.
+    pub fn address(&self) -> SocketAddr {
+        self.0.remote_address()
+    }
+}
+
+/// What a [`Listener`] has to report. A connection is named by the token that it was accepted with.
+pub enum Event {
+    /// Somebody is dialling.
+    Incoming(Incoming),
+    /// A read may find bytes, or the connection's end.
+    Readable(usize),
+    /// The connection is no longer [blocked](Listener::is_blocked).
+    Writable(usize),
+}
+
+/// A [`Listener`]'s figures.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Counts {
+    /// Connections that are open.
+    pub connections: u64,
+    /// All the datagrams that it has sent.
+    pub sent: u64,
+    /// All that it has received.
+    pub received: u64,
+    /// How many times a prompt acknowledgement was overdue.
+    pub probes: u64,
+}
+
+/// Several listeners may share a port. The kernel then divides the devices by their addresses.
+///
+/// # Calling contract
+///
+/// Call [`receive`](Self::receive) when the socket is readable and at the
+/// [`deadline`](Self::deadline), and then take its [events](Self::poll_event).
+/// Call [`flush`](Self::flush) before waiting, as packets are sent in batches.
+pub struct Listener {
+    socket: Socket,
+    peers: Peers,
+    /// When the socket needs attention that no poll will ask for.
+    receive_at: Option<Instant>,
+    flush_at: Option<Instant>,
+}
+
+struct Peers {
+    endpoint: Endpoint,
+    /// By the endpoint's handle.
+    all: Vec<Option<Box<Peer>>>,
+    timers: Timers,
+    queue: SendQueue,
+    events: VecDeque<Event>,
+    counts: Counts,
+}
+
+struct Peer {
+    token: usize,
+    stream: Stream,
+    rate: WriteRate,
+    probe: Option<Probe>,
+}
+
+impl Listener {
+    /// Listens as [`listen`](crate::listen) does. A later process that has the same `secret` can
+    /// reset this one's connections.
+    pub fn bind(address: SocketAddr, tls: rustls::ServerConfig, secret: &[u8]) -> io::Result<Self> {
+        let (udp, address) = crate::listener::open(address, socket2::Type::DGRAM)?;
+        udp.set_reuse_port(true)?;
+        udp.bind(&address.into())?;
+        let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, b"hawser stateless reset"), secret);
+        let mut config =
+            EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, key.as_ref())));
+        // Every device of a restarted relay needs one, and each is smaller than what it answers.
+        config.min_reset_interval(Duration::ZERO);
+        let endpoint = Endpoint::new(config.into(), Some(config::server(tls)?.into()), false, None);
+        let (all, timers, queue, events, counts) = Default::default();
+        Ok(Self {
+            socket: Socket::new(udp.into(), BUFFER_BYTES)?,
+            peers: Peers { endpoint, all, timers, queue, events, counts },
+            receive_at: None,
+            flush_at: None,
+        })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.udp.local_addr()
+    }
+
+    /// Takes in a bounded number of packets, and does whatever is due.
+    pub fn receive(&mut self) {
+        let (Self { socket, peers, .. }, now) = (&mut *self, Instant::now());
+        let mut batch = || socket.receive(|meta, it| peers.handle_packet(socket, now, meta, it));
+        let has_more = (0..BATCHES).all(|_| batch().unwrap_or(true));
+        while let Some(index) = peers.timers.pop(now) {
+            peers.handle_timeout(socket, now, index);
+        }
+        self.receive_at = has_more.then_some(now);
+    }
+
+    /// The next thing that has happened.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.peers.events.pop_front()
+    }
+
+    /// Sends the packets that are waiting for their batch to fill.
+    pub fn flush(&mut self) {
+        self.flush_at = (!self.peers.queue.flush(&self.socket)).then(|| Instant::now() + FULL_WAIT);
+    }
+
+    /// When it next has something to do, even if nothing arrives.
+    pub fn deadline(&self) -> Option<Instant> {
+        [self.receive_at, self.flush_at, self.peers.timers.next()].into_iter().flatten().min()
+    }
+
+    /// Answers a handshake. What is written at once goes out with the answer.
+    pub fn accept(&mut self, incoming: Incoming, token: usize) -> io::Result<Key> {
+        let (peers, now, mut accepted) = (&mut self.peers, Instant::now(), None);
+        peers.queue.push(&self.socket, |_, out| {
+            let outcome = peers.endpoint.accept(*incoming.0, now, out, None);
+            outcome.map(|it| accepted = Some(it)).err()?.response
+        });
+        let mut stream = Stream::new(accepted.ok_or(io::ErrorKind::InvalidData)?);
+        stream.handle_events(&mut peers.endpoint);
+        let index = stream.handle.0;
+        if peers.all.len() <= index {
+            peers.all.resize_with(index + 1, || None);
+        }
+        let peer = Peer { token, stream, rate: WriteRate::new(now), probe: None };
+        peers.all[index] = Some(peer.into());
+        peers.timers.set(index, now);
+        Ok(Key(index))
+    }
+
+    /// Turns a handshake away, in one packet.
+    pub fn refuse(&mut self, incoming: Incoming) {
+        let Peers { queue, endpoint, .. } = &mut self.peers;
+        queue.push(&self.socket, |_, out| Some(endpoint.refuse(*incoming.0, out)));
+    }
+
+    /// Lets a device that has proved itself have more in flight than a stranger may.
+    pub fn widen(&mut self, key: &Key) {
+        self.peers.get(key).stream.connection.set_receive_window(FROM_DEVICE_BYTES.into());
+    }
+
+    /// Hands over up to `most` bytes, and returns how many. An error is final.
+    pub fn read(&mut self, key: &Key, most: usize, take: impl FnMut(&[u8])) -> io::Result<usize> {
+        let len = self.peers.get(key).stream.read(most, take)?;
+        self.peers.transmit(&self.socket, Instant::now(), key.0);
+        Ok(len)
+    }
+
+    /// Counts a write of live records, and returns whether the connection has many of those.
+    pub fn count_live_write(&mut self, key: &Key, now: Instant) -> bool {
+        self.peers.get(key).rate.count(now)
+    }
+
+    /// Sends [chunks](super::put_chunk) that ask for this acknowledgement, or queues them.
+    pub fn write(&mut self, key: &Key, chunks: &[u8], ack: Ack) {
+        let (Peer { stream, probe, .. }, now) = (self.peers.get(key), Instant::now());
+        let window = stream.connection.congestion_state().window() + UNSENT_BYTES;
+        stream.connection.set_send_window(window.min(FROM_RELAY_BYTES.into()));
+        stream.write(Bytes::copy_from_slice(chunks));
+        *probe = (ack == Ack::Prompt).then(|| Probe::new(now, stream.connection.rtt()));
+        self.peers.transmit(&self.socket, now, key.0);
+    }
+
+    /// Whether the connection holds all that it should. If so, write no more until it is writable.
+    pub fn is_blocked(&mut self, key: &Key) -> bool {
+        self.peers.get(key).stream.is_blocked()
+    }
+
+    /// Tells the device that nothing follows. The connection must not be blocked.
+    pub fn finish(&mut self, key: &Key) {
+        self.peers.get(key).stream.finish();
+        self.peers.transmit(&self.socket, Instant::now(), key.0);
+    }
+
+    /// Forgets a connection, and says so once. Any later packet of its is answered with a reset.
+    pub fn close(&mut self, key: Key) {
+        let (Peer { stream, .. }, now) = (self.peers.get(&key), Instant::now());
+        let handle = stream.handle;
+        stream.connection.close(now, 0u8.into(), Bytes::new());
+        self.peers.transmit(&self.socket, now, key.0);
+        self.peers.endpoint.handle_event(handle, EndpointEvent::drained());
+        self.peers.all[key.0] = None;
+    }
+
+    /// Its figures.
+    pub fn counts(&self) -> Counts {
+        let Peers { endpoint, queue, counts, .. } = &self.peers;
+        Counts { connections: endpoint.open_connections() as u64, sent: queue.total, ..*counts }
+    }
+}
+
+impl Peers {
+    fn get(&mut self, key: &Key) -> &mut Peer {
+        self.all[key.0].as_mut().expect("only closing, which takes the key, removes a connection")
+    }
+
+    fn handle_packet(&mut self, socket: &Socket, now: Instant, meta: &RecvMeta, packet: BytesMut) {
+        self.counts.received += 1;
+        let mut routed = None;
+        self.queue.push(socket, |_, out| {
+            match self.endpoint.handle(now, meta.addr, meta.dst_ip, None, packet, out)? {
+                DatagramEvent::ConnectionEvent(handle, event) => routed = Some((handle.0, event)),
+                DatagramEvent::NewConnection(it) if it.remote_address_validated() => {
+                    self.events.push_back(Event::Incoming(Incoming(it.into())));
+                }
+                // As with a SYN cookie, a forged address gets no state. The Retry also shows the
+                // device that this process is running, however long its handshake must then wait.
+                DatagramEvent::NewConnection(it) => return self.endpoint.retry(it, out).ok(),
+                DatagramEvent::Response(response) => return Some(response),
+            }
+            None
+        });
+        let Some((index, event)) = routed else { return };
+        let Some(Peer { stream, probe, .. }) = self.all[index].as_deref_mut() else { return };
+        stream.connection.handle_event(event);
+        *probe = probe.map(|it| it.restarted(now, stream.connection.rtt()));
+        self.report(index);
+        self.transmit(socket, now, index);
+    }
+
+    fn handle_timeout(&mut self, socket: &Socket, now: Instant, index: usize) {
+        let Some(Peer { stream, probe, .. }) = self.all[index].as_deref_mut() else { return };
+        if let Some(overdue) = probe.take_if(|it| it.due <= now) {
+            self.counts.probes += 1;
+            stream.connection.ping();
+            *probe = overdue.next(now, stream.connection.rtt());
+        }
+        if stream.connection.poll_timeout().is_some_and(|at| at <= now) {
+            stream.connection.handle_timeout(now);
+            self.report(index);
+        }
+        self.transmit(socket, now, index);
+    }
+
+    fn report(&mut self, index: usize) {
+        let Some(Peer { stream, token, .. }) = self.all[index].as_deref_mut() else { return };
+        let was_blocked = stream.is_blocked();
+        if stream.handle_events(&mut self.endpoint) {
+            self.events.push_back(Event::Readable(*token));
+        }
+        if was_blocked && !stream.is_blocked() {
+            self.events.push_back(Event::Writable(*token));
+        }
+    }
+
+    /// Queues all the packets that a connection has, and sets its timer.
+    fn transmit(&mut self, socket: &Socket, now: Instant, index: usize) {
+        let Some(Peer { stream, probe, .. }) = self.all[index].as_deref_mut() else { return };
+        while self.queue.push(socket, |most, out| stream.connection.poll_transmit(now, most, out)) {
+        }
+        match stream.connection.poll_timeout() {
+            Some(at) => self.timers.set(index, probe.map_or(at, |it| it.due.min(at))),
+            // Nothing is in flight.
+            None => *probe = None,
+        }
+    }
+}
+
+impl AsRawFd for Listener {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.udp.as_raw_fd()
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        for index in 0..self.peers.all.len() {
+            if self.peers.all[index].is_some() {
+                self.close(Key(index));
+            }
+        }
+        self.peers.queue.flush_patiently(&self.socket);
+    }
+}
