@@ -42,6 +42,9 @@ enum Command {
     Init(init::Args),
     Invite(invite::Args),
     Relay(relay::Args),
+    /// Wait for the relay that started this process to end, and then reset its QUIC connections
+    #[command(hide = true)]
+    ResetConnections,
     Size(size::Args),
     /// Print a script that completes hawser's commands in a shell
     #[command(after_help = "Example:\n  source <(hawser completions bash)")]
@@ -75,6 +78,7 @@ fn run(command: Command, options: member::Options) -> Result<()> {
         Command::Init(args) => init::run(args, options.json),
         Command::Invite(args) => invite::run(args, options.json),
         Command::Relay(args) => relay::run(args, options.json),
+        Command::ResetConnections => relay::resets::run(),
         Command::Size(args) => size::run(args, options.json),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -1,6 +1,7 @@
 //! `hawser relay`.
 
 mod logging;
+pub(crate) mod resets;
 
 use std::path::PathBuf;
 
@@ -59,6 +60,9 @@ fn serve(config: &Config) -> Result<()> {
         logging::finish(101);
         std::process::exit(101);
     }));
+    let _resets = resets::start(&relay).inspect_err(|error| {
+        tracing::warn!(%error, "if this process dies, its idle QUIC devices will be slow to notice");
+    });
     let remote = relay.remote();
     std::thread::spawn(move || {
         for signal in signals.forever() {

@@ -13,14 +13,14 @@ mod config;
 mod congestion;
 mod framing;
 mod listener;
+mod resets;
 mod socket;
 mod stream;
 mod timers;
 
 pub use self::acks::Ack;
-pub use self::client::{Client, Dialer};
+pub use self::client::{Client, Dialer, is_refusal};
+pub use self::config::PACKET_BYTES;
 pub use self::framing::{Reassembler, TooLarge, put_chunk};
 pub use self::listener::{Counts, Event, Incoming, Key, Listener};
-
-/// The most in one UDP datagram. Every path that carries QUIC at all must carry this much.
-pub const PACKET_BYTES: usize = 1200;
+pub use self::resets::{ResetTable, send_resets};

@@ -42,6 +42,8 @@ pub mod round;
 mod runtime;
 pub mod sizing;
 
+pub use hawser_net::quic::send_resets;
+
 pub use config::Config;
 pub use file::FileError;
 pub use hawser_sequencer::{DAILY_BYTES, GROUP_BYTES_PER_S, Layout, Now, StampKey};

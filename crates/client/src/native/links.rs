@@ -1,35 +1,35 @@
-//! The device's links: a task for each WebSocket, which carries frames and reads only the Challenge.
+//! The device's links: a task for each, which carries frames and reads only the Challenge.
+
+mod quic;
+mod transport;
+mod websocket;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
+use hawser_net::quic::TooLarge;
 use hawser_net::{Route, explain};
-use hawser_protocol::PATH;
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::{Federation, Relay};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
-use tokio_rustls::TlsConnector;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_tungstenite::tungstenite::{self, Message};
 
+use self::quic::Quic;
+use self::transport::{Closer, Opened, Transports};
+use self::websocket::{Broken, WebSocket};
 use super::dial_failures::{Dial, DialFailures};
 use super::tls;
 use crate::{Action, LinkId};
 
 /// What a frame is charged besides its length, so that empty ones are bounded too.
 const FRAME_OVERHEAD: usize = 256;
-
-type Broken = Box<dyn std::error::Error + Send + Sync>;
 
 /// Tells the driver's thread that there is something to do.
 pub(super) type Bell = Arc<dyn Fn() + Send + Sync>;
@@ -45,7 +45,7 @@ pub(super) enum News {
 
 pub(super) struct Links {
     runtime: Handle,
-    tls: TlsConnector,
+    transports: Transports,
     open: BTreeMap<LinkId, Link>,
     reports: mpsc::UnboundedSender<(LinkId, News)>,
     news: mpsc::UnboundedReceiver<(LinkId, News)>,
@@ -57,6 +57,7 @@ struct Link {
     task: AbortHandle,
     frames: mpsc::UnboundedSender<Bytes>,
     moved: Arc<AtomicBool>,
+    _closer: Closer,
 }
 
 impl Drop for Link {
@@ -67,11 +68,10 @@ impl Drop for Link {
 
 impl Links {
     pub(super) fn new(federation: &Federation, runtime: Handle, bell: Bell) -> Self {
-        let config = tls::config(federation);
-        let (tls, (reports, news)) = (Arc::new(config).into(), mpsc::unbounded_channel());
+        let (reports, news) = mpsc::unbounded_channel();
         Self {
             runtime,
-            tls,
+            transports: Transports::new(federation),
             open: BTreeMap::new(),
             reports,
             news,
@@ -110,7 +110,8 @@ impl Links {
 
     fn dial(&mut self, link: LinkId, relay: Relay) {
         let ((frames, outgoing), moved) = (mpsc::unbounded_channel(), Arc::default());
-        let (tls, flag, failures) = (self.tls.clone(), Arc::clone(&moved), self.failures.clone());
+        let (transports, (closer, attempt)) = (self.transports.clone(), self.transports.closer());
+        let (flag, failures) = (Arc::clone(&moved), self.failures.clone());
         let (reports, bell) = (self.reports.clone(), Arc::clone(&self.bell));
         let report = move |news| {
             drop(reports.send((link, news)));
@@ -118,58 +119,96 @@ impl Links {
         };
         let task = self.runtime.spawn(async move {
             let mut dial = failures.begin(&relay.address);
-            if let Err(error) = carry(&relay, tls, flag, outgoing, &mut dial, &report).await {
+            let carrying = async {
+                let route = Route::to(&relay.address)?;
+                if let Some(proxy) = route.proxy() {
+                    dial.goes_through(&proxy);
+                }
+                let opened = transports.open(&relay.address, &route, &attempt, &flag).await?;
+                let room = Arc::new(Semaphore::new(FRAME_BYTES + FRAME_OVERHEAD));
+                let inbound = Inbound { dial: &mut dial, report: &report, room, challenged: false };
+                match opened {
+                    Opened::Quic(quic, first, end) => {
+                        carry_quic(&quic, first, end, outgoing, inbound).await
+                    }
+                    Opened::WebSocket(socket) => carry_websocket(*socket, outgoing, inbound).await,
+                }
+            };
+            if let Err(error) = carrying.await {
                 dial.failed(explain(&*error));
                 tracing::debug!(relay = relay.name, %error, "a link broke");
-                if let Some(tungstenite::Error::Capacity(_)) = error.downcast_ref() {
+                if is_oversized(&error) {
                     report(News::Oversized);
                 }
             }
             report(News::Closed);
         });
-        self.open.insert(link, Link { task: task.abort_handle(), frames, moved });
+        self.open.insert(link, Link { task: task.abort_handle(), frames, moved, _closer: closer });
     }
 }
 
-async fn carry(
-    relay: &Relay,
-    tls: TlsConnector,
-    moved: Arc<AtomicBool>,
-    mut outgoing: mpsc::UnboundedReceiver<Bytes>,
-    dial: &mut Dial,
-    report: &impl Fn(News),
-) -> Result<(), Broken> {
-    let route = Route::to(&relay.address)?;
-    if let Some(proxy) = route.proxy() {
-        dial.goes_through(&proxy);
-    }
-    let watched = Watched { tcp: route.connect().await?, moved, blocked: false };
-    // A balancer routes by the host's name, as it does for browsers. An IP address is not sent.
-    let stream = tls.connect(route.host().to_owned().try_into()?, watched).await?;
-    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-    let (certificate, mut challenged) = (chain.first().ok_or("no certificate")?.clone(), false);
-    let limit = Some(FRAME_BYTES);
-    let config = WebSocketConfig::default().max_frame_size(limit).max_message_size(limit);
-    let url = format!("wss://{}{PATH}", relay.address);
-    let (socket, _) =
-        tokio_tungstenite::client_async_with_config(url, stream, Some(config)).await?;
-    let (mut sink, mut source) = socket.split();
+/// Where one link's frames go.
+struct Inbound<'a> {
+    dial: &'a mut Dial,
+    report: &'a (dyn Fn(News) + Sync),
+    room: Arc<Semaphore>,
+    challenged: bool,
+}
 
+impl Inbound<'_> {
+    async fn take(&mut self, frame: Bytes, from: &CertificateDer<'_>) -> Result<(), Broken> {
+        // The device answers only the first Challenge.
+        self.challenged = self.challenged || tls::check_challenges(&frame, from)?;
+        self.dial.succeeded();
+        let cost = u32::try_from(frame.len() + FRAME_OVERHEAD)?;
+        (self.report)(News::Frame(frame, Arc::clone(&self.room).acquire_many_owned(cost).await?));
+        Ok(())
+    }
+}
+
+async fn carry_quic(
+    quic: &Quic,
+    mut frames: Vec<Bytes>,
+    mut outcome: io::Result<()>,
+    mut outgoing: mpsc::UnboundedReceiver<Bytes>,
+    mut inbound: Inbound<'_>,
+) -> Result<(), Broken> {
+    let certificate = quic.certificate().ok_or("no certificate")?;
+    let writing = async {
+        while let Some(frame) = outgoing.recv().await {
+            quic.send(&frame);
+        }
+        Ok(())
+    };
+    let reading = async {
+        loop {
+            for frame in frames.drain(..) {
+                inbound.take(frame, &certificate).await?;
+            }
+            outcome?;
+            tokio::task::coop::consume_budget().await;
+            outcome = quic.receive(&mut frames).await;
+        }
+    };
+    tokio::select! { biased; ended = writing => ended, ended = reading => ended }
+}
+
+async fn carry_websocket(
+    WebSocket { socket, certificate }: WebSocket,
+    mut outgoing: mpsc::UnboundedReceiver<Bytes>,
+    mut inbound: Inbound<'_>,
+) -> Result<(), Broken> {
+    let (mut sink, mut source) = socket.split();
     let writing = async {
         while let Some(frame) = outgoing.recv().await {
             sink.send(Message::Binary(frame)).await?;
         }
         Ok(())
     };
-    let room = Arc::new(Semaphore::new(FRAME_BYTES + FRAME_OVERHEAD));
     let reading = async {
         while let Some(message) = source.next().await {
             if let Message::Binary(frame) = message? {
-                // The device answers only the first Challenge.
-                challenged = challenged || tls::check_challenges(&frame, &certificate)?;
-                dial.succeeded();
-                let cost = u32::try_from(frame.len() + FRAME_OVERHEAD)?;
-                report(News::Frame(frame, Arc::clone(&room).acquire_many_owned(cost).await?));
+                inbound.take(frame, &certificate).await?;
             }
         }
         Ok(())
@@ -178,44 +217,8 @@ async fn carry(
     tokio::select! { biased; ended = reading => ended, ended = writing => ended }
 }
 
-/// A socket that notes signs of life at the other end, so that a long frame on a slow line does
-/// not look like silence.
-struct Watched {
-    tcp: TcpStream,
-    moved: Arc<AtomicBool>,
-    blocked: bool,
-}
-
-impl AsyncRead for Watched {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let poll = Pin::new(&mut self.tcp).poll_read(cx, buffer);
-        self.moved.fetch_or(poll.is_ready(), Ordering::Relaxed);
-        poll
-    }
-}
-
-impl AsyncWrite for Watched {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        let poll = Pin::new(&mut self.tcp).poll_write(cx, bytes);
-        // Only a write that had to wait for room shows that the other end is reading.
-        let waited = std::mem::replace(&mut self.blocked, poll.is_pending());
-        self.moved.fetch_or(waited && poll.is_ready(), Ordering::Relaxed);
-        poll
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_shutdown(cx)
-    }
+fn is_oversized(error: &Broken) -> bool {
+    let cause = error.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
+    matches!(error.downcast_ref(), Some(tungstenite::Error::Capacity(_)))
+        || cause.is_some_and(|it| it.is::<TooLarge>())
 }

@@ -5,18 +5,18 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{
-    ClientConfig, DatagramEvent, Endpoint, EndpointConfig, RandomConnectionIdGenerator,
+    ClientConfig, ConnectionError, DatagramEvent, Endpoint, EndpointConfig,
+    RandomConnectionIdGenerator, TransportErrorCode,
 };
 use rustls::pki_types::CertificateDer;
 
 use super::acks::{Ack, Held};
-use super::config::{self, FROM_RELAY_BYTES};
+use super::config::{self, FROM_RELAY_BYTES, PACKET_BYTES};
 use super::framing::{self, Reassembler};
 use super::socket::Socket;
 use super::stream::Stream;
@@ -48,8 +48,8 @@ impl Dialer {
         let mut endpoint = Endpoint::new(self.endpoint.clone(), None, false, None);
         let connected = endpoint.connect(now, self.client.clone(), address, name);
         let stream = Stream::new(connected.map_err(io::Error::other)?);
-        let (reassembler, held, heard, failure) = Default::default();
-        let state = State { endpoint, stream, reassembler, held, heard, failure };
+        let (reassembler, held, heard, progress, failure) = Default::default();
+        let state = State { endpoint, stream, reassembler, held, heard, progress, failure };
         let mut client = Client { socket, state };
         client.transmit(now);
         Ok(client)
@@ -72,6 +72,7 @@ struct State {
     /// While this is set, the connection is not asked for packets, as it would only acknowledge.
     held: Option<Held>,
     heard: Option<Instant>,
+    progress: u64,
     failure: Option<io::Error>,
 }
 
@@ -85,16 +86,17 @@ impl Client {
             // The kernel reports an error ahead of earlier packets, which may hold a refusal.
             state.failure.replace(error).is_none()
         });
+        // Data that only now has room to go shows that earlier data has arrived.
+        self.state.progress += u64::from(self.transmit(now) > PACKET_BYTES / 2);
         if has_more {
-            self.transmit(now);
             return Ok(true);
         }
         if self.deadline().is_some_and(|at| at <= now) {
             self.state.held = None;
             self.state.stream.connection.handle_timeout(now);
             self.state.stream.handle_events(&mut self.state.endpoint);
+            self.transmit(now);
         }
-        self.transmit(now);
         self.state.failure.take().map_or(Ok(false), Err)
     }
 
@@ -119,6 +121,17 @@ impl Client {
         self.state.heard
     }
 
+    /// A count that grows when the relay first answers, when more of its stream arrives, and when
+    /// it takes more of a long upload. A bare acknowledgement does not show that it is serving.
+    pub fn progress(&self) -> u64 {
+        self.state.progress
+    }
+
+    /// Its socket, only to wait on.
+    pub fn socket(&self) -> &UdpSocket {
+        &self.socket.udp
+    }
+
     /// The smoothed round trip.
     pub fn round_trip(&self) -> Duration {
         self.state.stream.connection.rtt()
@@ -138,7 +151,9 @@ impl Client {
         self.transmit(now);
     }
 
-    fn transmit(&mut self, now: Instant) {
+    /// Returns the size of the largest packet.
+    fn transmit(&mut self, now: Instant) -> usize {
+        let mut largest = 0;
         let (State { stream, held, failure, .. }, mut packet) = (&mut self.state, Vec::new());
         while held.is_none() && stream.connection.poll_transmit(now, 1, &mut packet).is_some() {
             // A packet that the kernel has no room for counts as lost on the way.
@@ -148,8 +163,10 @@ impl Client {
             {
                 failure.get_or_insert(error);
             }
+            largest = largest.max(packet.len());
             packet.clear();
         }
+        largest
     }
 }
 
@@ -169,9 +186,10 @@ impl State {
         let event = self.endpoint.handle(now, from, None, None, packet, &mut Vec::new());
         let Some(DatagramEvent::ConnectionEvent(_, event)) = event else { return };
         connection.handle_event(event);
-        self.heard = Some(now);
+        let is_first = self.heard.replace(now).is_none();
         let has_advanced =
             self.stream.handle_events(&mut self.endpoint) && self.read(limit, arrived);
+        self.progress += u64::from(is_first || has_advanced);
         // Any other packet follows a gap, or is a probe.
         let may_wait = has_advanced && self.reassembler.ack() == Ack::Delayed;
         self.held = held.filter(|_| may_wait).and_then(|held| held.and(len));
@@ -191,10 +209,11 @@ impl State {
     }
 }
 
-impl AsRawFd for Client {
-    fn as_raw_fd(&self) -> RawFd {
-        self.socket.udp.as_raw_fd()
-    }
+/// Whether a dial failed because the relay turned it away.
+pub fn is_refusal(error: &(dyn std::error::Error + 'static)) -> bool {
+    let cause = error.downcast_ref::<io::Error>().and_then(|it| it.get_ref()?.downcast_ref());
+    matches!(cause, Some(ConnectionError::ConnectionClosed(close))
+        if close.error_code == TransportErrorCode::CONNECTION_REFUSED)
 }
 
 impl Drop for Client {

@@ -14,6 +14,8 @@ use quinn_proto::{
 use super::acks::DECLARED_DELAY;
 use super::congestion;
 
+/// The most in one UDP datagram. Every path that carries QUIC at all must carry this much.
+pub const PACKET_BYTES: usize = 1200;
 /// The flow control windows, and so the most that each kind of sender can make the other end hold.
 pub(super) const FROM_RELAY_BYTES: u32 = 2 << 20;
 pub(super) const FROM_DEVICE_BYTES: u32 = 512 << 10;

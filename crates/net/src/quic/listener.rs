@@ -7,14 +7,14 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use aws_lc_rs::hmac;
 use bytes::{Bytes, BytesMut};
-use quinn_proto::{DatagramEvent, Endpoint, EndpointConfig, EndpointEvent};
+use quinn_proto::{DatagramEvent, Endpoint, EndpointEvent};
 use quinn_udp::RecvMeta;
 
 use super::acks::{Ack, Probe, WriteRate};
 use super::config::{self, FROM_DEVICE_BYTES, FROM_RELAY_BYTES};
-use super::socket::{SendQueue, Socket};
+use super::resets::{ResetTable, Resets, Row};
+use super::socket::{self, SendQueue, Socket};
 use super::stream::Stream;
 use super::timers::Timers;
 
@@ -73,7 +73,9 @@ pub struct Counts {
 /// [`deadline`](Self::deadline), and then take its [events](Self::poll_event).
 /// Call [`flush`](Self::flush) before waiting, as packets are sent in batches.
 pub struct Listener {
+    address: SocketAddr,
     socket: Socket,
+    resets: Resets,
     peers: Peers,
     /// When the socket needs attention that no poll will ask for.
     receive_at: Option<Instant>,
@@ -95,24 +97,20 @@ struct Peer {
     stream: Stream,
     rate: WriteRate,
     probe: Option<Probe>,
+    _reset: Option<Row>,
 }
 
 impl Listener {
     /// Listens as [`listen`](crate::listen) does. A later process that has the same `secret` can
     /// reset this one's connections.
     pub fn bind(address: SocketAddr, tls: rustls::ServerConfig, secret: &[u8]) -> io::Result<Self> {
-        let (udp, address) = crate::listener::open(address, socket2::Type::DGRAM)?;
-        udp.set_reuse_port(true)?;
-        udp.bind(&address.into())?;
-        let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, b"hawser stateless reset"), secret);
-        let mut config =
-            EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, key.as_ref())));
-        // Every device of a restarted relay needs one, and each is smaller than what it answers.
-        config.min_reset_interval(Duration::ZERO);
+        let (udp, (resets, config)) = (socket::bind_shared(address)?, Resets::new(secret));
         let endpoint = Endpoint::new(config.into(), Some(config::server(tls)?.into()), false, None);
         let (all, timers, queue, events, counts) = Default::default();
         Ok(Self {
-            socket: Socket::new(udp.into(), BUFFER_BYTES)?,
+            address: udp.local_addr()?,
+            resets,
+            socket: Socket::new(udp, BUFFER_BYTES)?,
             peers: Peers { endpoint, all, timers, queue, events, counts },
             receive_at: None,
             flush_at: None,
@@ -120,8 +118,13 @@ impl Listener {
     }
 
     /// Where it listens.
-    pub fn address(&self) -> io::Result<SocketAddr> {
-        self.socket.udp.local_addr()
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Lists its connections in this table from now on.
+    pub fn set_reset_table(&mut self, table: Option<Arc<ResetTable>>) {
+        self.resets.table = table;
     }
 
     /// Takes in a bounded number of packets, and does whatever is due.
@@ -158,12 +161,17 @@ impl Listener {
             outcome.map(|it| accepted = Some(it)).err()?.response
         });
         let mut stream = Stream::new(accepted.ok_or(io::ErrorKind::InvalidData)?);
-        stream.handle_events(&mut peers.endpoint);
+        let local =
+            (stream.connection.local_ip().unwrap_or(self.address.ip()), self.address.port());
+        let _reset = self.resets.add_row(local.into(), stream.connection.remote_address());
+        if stream.handle_events(&mut peers.endpoint) {
+            peers.events.push_back(Event::Readable(token));
+        }
         let index = stream.handle.0;
         if peers.all.len() <= index {
             peers.all.resize_with(index + 1, || None);
         }
-        let peer = Peer { token, stream, rate: WriteRate::new(now), probe: None };
+        let peer = Peer { token, stream, rate: WriteRate::new(now), probe: None, _reset };
         peers.all[index] = Some(peer.into());
         peers.timers.set(index, now);
         Ok(Key(index))
@@ -217,8 +225,10 @@ impl Listener {
     pub fn close(&mut self, key: Key) {
         let (Peer { stream, .. }, now) = (self.peers.get(&key), Instant::now());
         let handle = stream.handle;
-        stream.connection.close(now, 0u8.into(), Bytes::new());
-        self.peers.transmit(&self.socket, now, key.0);
+        if !stream.connection.is_closed() {
+            stream.connection.close(now, 0u8.into(), Bytes::new());
+            self.peers.transmit(&self.socket, now, key.0);
+        }
         self.peers.endpoint.handle_event(handle, EndpointEvent::drained());
         self.peers.all[key.0] = None;
     }
@@ -287,6 +297,10 @@ impl Peers {
     /// Queues all the packets that a connection has, and sets its timer.
     fn transmit(&mut self, socket: &Socket, now: Instant, index: usize) {
         let Some(Peer { stream, probe, .. }) = self.all[index].as_deref_mut() else { return };
+        // Its socket has gone, so an answer would only draw an ICMP error.
+        if stream.is_closed_by_peer() {
+            return;
+        }
         while self.queue.push(socket, |most, out| stream.connection.poll_transmit(now, most, out)) {
         }
         match stream.connection.poll_timeout() {

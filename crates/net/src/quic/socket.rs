@@ -20,6 +20,14 @@ const SEND_BATCH: usize = 32;
 /// How much may wait for room in the kernel. More is dropped, which QUIC takes for congestion.
 const QUEUE_BYTES: usize = 4 << 20;
 
+/// Binds a port that this user's other sockets may share.
+pub(super) fn bind_shared(address: SocketAddr) -> io::Result<UdpSocket> {
+    let (socket, address) = crate::listener::open(address, socket2::Type::DGRAM)?;
+    socket.set_reuse_port(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}
+
 pub(super) struct Socket {
     pub(super) udp: UdpSocket,
     state: UdpSocketState,

@@ -59,6 +59,10 @@ impl Stream {
         is_readable
     }
 
+    pub(super) fn is_closed_by_peer(&self) -> bool {
+        matches!(self.failure, Some(ConnectionError::ApplicationClosed(_)))
+    }
+
     pub(super) fn is_blocked(&self) -> bool {
         !self.unsent.is_empty()
     }

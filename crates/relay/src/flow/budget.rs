@@ -89,6 +89,11 @@ impl Budget {
         self.spend(class, 1 + (bytes / BYTES) as u64);
     }
 
+    /// Pays for a write over QUIC, where nothing joins its packets into larger ones on the way.
+    pub fn spend_on_packets(&mut self, class: Class, packets: usize) {
+        self.spend(class, packets as u64);
+    }
+
     /// Pays for a new connection.
     pub fn spend_on_handshake(&mut self) {
         self.spend(Class::Handshake, HANDSHAKE_COST);

@@ -37,6 +37,7 @@ use std::time::Duration;
 
 use hawser_archive::FileDisk;
 use hawser_cluster::{DiskError, Driver, DriverError, Site};
+use hawser_net::quic::ResetTable;
 
 pub use self::check::check;
 pub use self::error::RelayError;
@@ -59,6 +60,7 @@ pub struct Relay {
     threads: Threads,
     certificate: Arc<Certificate>,
     restart_marker: Option<PathBuf>,
+    resets: Option<Arc<ResetTable>>,
 }
 
 /// Controls a [`Relay`] from any thread.
@@ -121,6 +123,7 @@ impl Relay {
         check::note_ports(&config);
 
         let places = Arc::new(devices::Places::new(sockets, config.file.limits.handshakes));
+        let resets = devices::reset_table();
         let (mut servers, mut posts) = (Vec::new(), Vec::new());
         for index in 0..config.gateways() {
             let (poll, mailbox) = devices::poll()?;
@@ -128,9 +131,10 @@ impl Relay {
             gateway.set_push_key(push_key.clone());
             posts.push((mailbox, gateway.followed_groups()));
             let (tls, app) = (devices_tls.clone(), app.clone());
-            let udp = certificate
+            let mut udp = certificate
                 .listen_for_quic(listen.devices)
                 .map_err(|error| RelayError::Listen("devices", listen.devices, error))?;
+            udp.set_reset_table(resets.clone());
             servers.push(devices::Server::new(
                 index,
                 gateway,
@@ -180,12 +184,18 @@ impl Relay {
             port.serve(admin, shared);
             Ok(())
         })?;
-        Ok(Self { threads, certificate, restart_marker })
+        Ok(Self { threads, certificate, restart_marker, resets })
     }
 
     /// The file that a panic hook [must delete](Driver::restart_marker) if it ends the process.
     pub fn restart_marker(&self) -> Option<PathBuf> {
         self.restart_marker.clone()
+    }
+
+    /// The file from which another process can [reset](crate::send_resets) this one's QUIC
+    /// connections, should it die. Only Linux has one.
+    pub fn reset_table(&self) -> std::io::Result<std::fs::File> {
+        self.resets.as_ref().ok_or(std::io::ErrorKind::Unsupported)?.file()
     }
 
     /// A handle by which to control it.

@@ -107,7 +107,11 @@ impl Link {
             Err(error) if is_passing(&error) => return Ok(Self::Down),
             client => client?,
         };
-        registry.register(&mut SourceFd(&client.as_raw_fd()), token, Interest::READABLE)?;
+        registry.register(
+            &mut SourceFd(&client.socket().as_raw_fd()),
+            token,
+            Interest::READABLE,
+        )?;
         Ok(Self::Quic(client.into(), false))
     }
 

@@ -36,6 +36,10 @@ impl Connection {
         Self { id, lent: false, unread: false, hung_up: false, transport }
     }
 
+    pub(super) fn is_quic(&self) -> bool {
+        matches!(self.transport, Transport::Quic(_))
+    }
+
     /// Whether its handshake has yet to be admitted.
     pub(super) fn is_waiting(&self) -> bool {
         match &self.transport {

@@ -13,8 +13,10 @@ pub(crate) mod websocket;
 
 use std::io;
 use std::net::TcpStream;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use hawser_net::quic::ResetTable;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub(super) use self::places::Places;
@@ -46,6 +48,14 @@ pub(super) fn make_room(connections: &mut usize) -> usize {
         *connections = room;
     }
     *connections + DOORSTEP.min(descriptors / 8)
+}
+
+pub(super) fn reset_table() -> Option<Arc<ResetTable>> {
+    #[cfg(target_os = "linux")]
+    if let Ok(file) = rustix::fs::memfd_create("resets", rustix::fs::MemfdFlags::CLOEXEC) {
+        return Some(ResetTable::new(file.into()));
+    }
+    None
 }
 
 /// Gives each new TCP connection to the gateway that has fewest, until the relay stops.
