@@ -28,6 +28,7 @@ pub fn decode(data: &[u8]) {
     }
     push(data);
     assert_eq!(messages(data, 1 + data.len() % 17), messages(data, usize::MAX));
+    assert_eq!(frames(data, 1 + data.len() % 17), frames(data, usize::MAX));
 }
 
 /// Reads the bytes as a push endpoint, a `Retry-After` and a key. Nothing is resolved or dialled.
@@ -54,6 +55,19 @@ fn messages(data: &[u8], piece: usize) -> Vec<websocket::Received> {
         assert!(reader.held_bytes() <= LIMIT);
     }
     messages
+}
+
+/// The same for the frames on a QUIC stream.
+fn frames(data: &[u8], piece: usize) -> Vec<Vec<u8>> {
+    let (mut reassembler, mut frames) = (hawser_net::quic::Reassembler::default(), Vec::new());
+    for mut piece in data.chunks(piece) {
+        while let Some(received) = reassembler.read(&mut piece, LIMIT).transpose() {
+            let Ok(frame) = received else { return frames };
+            frames.push(frame);
+        }
+        assert!(reassembler.held_bytes() <= LIMIT);
+    }
+    frames
 }
 
 /// Reads the bytes as a request to the administrative port, and as an answer from it.

@@ -38,7 +38,7 @@ pub(crate) struct Script {
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
     /// How phones reach their relays
-    #[arg(long, value_enum, default_value = "quic")]
+    #[arg(long, value_enum, env = "HAWSER_TRANSPORT", default_value = "quic")]
     pub(crate) transport: Transport,
 }
 

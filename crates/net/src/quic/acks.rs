@@ -93,3 +93,21 @@ impl Probe {
         (sent < PROBES).then(|| Self { sent, ..self }.restarted(now, round_trip))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_is_busy_only_while_its_writes_are_frequent() {
+        let mut now = Instant::now();
+        let mut rate = WriteRate::new(now);
+        let busy = [100, 60_000, 100, 500].map(|gap_ms| {
+            (0..12).fold(false, |_, _| {
+                now += Duration::from_millis(gap_ms);
+                rate.count(now)
+            })
+        });
+        assert_eq!(busy, [true, false, true, false]);
+    }
+}

@@ -40,12 +40,15 @@ fn transport() -> TransportConfig {
     transport
 }
 
-pub(super) fn server(tls: rustls::ServerConfig) -> io::Result<ServerConfig> {
+pub(super) fn server(
+    tls: rustls::ServerConfig,
+    congestion: Arc<congestion::Factory>,
+) -> io::Result<ServerConfig> {
     let mut transport = transport();
     transport
         .stream_receive_window(FROM_DEVICE_BYTES.into())
         .receive_window(FROM_STRANGER_BYTES.into())
-        .congestion_controller_factory(Arc::new(congestion::Factory::default()));
+        .congestion_controller_factory(congestion);
     let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
     let mut config = ServerConfig::with_crypto(Arc::new(tls));
     config.transport_config(transport.into()).migration(false).incoming_buffer_size(WAITING_BYTES);

@@ -5,6 +5,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use quinn_proto::RttEstimator;
@@ -13,16 +14,20 @@ use quinn_proto::congestion::{Controller, ControllerFactory, Cubic, CubicConfig}
 use super::acks::DELAYED_BYTES;
 
 #[derive(Default)]
-pub(super) struct Factory(Arc<CubicConfig>);
+pub(super) struct Factory {
+    cubic: Arc<CubicConfig>,
+    /// How often any of its connections has found packets lost.
+    pub(super) losses: AtomicU64,
+}
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        Box::new(Widened(Cubic::new(self.0.clone(), now, mtu)))
+        Box::new(Widened(Cubic::new(self.cubic.clone(), now, mtu), self))
     }
 }
 
 #[derive(Clone)]
-struct Widened(Cubic);
+struct Widened(Cubic, Arc<Factory>);
 
 impl Controller for Widened {
     fn window(&self) -> u64 {
@@ -38,6 +43,7 @@ impl Controller for Widened {
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, persistent: bool, lost: u64) {
+        self.1.losses.fetch_add(1, Ordering::Relaxed);
         self.0.on_congestion_event(now, sent, persistent, lost);
     }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -13,6 +14,7 @@ use quinn_udp::RecvMeta;
 
 use super::acks::{Ack, Probe, WriteRate};
 use super::config::{self, FROM_DEVICE_BYTES, FROM_RELAY_BYTES};
+use super::congestion;
 use super::resets::{ResetTable, Resets, Row};
 use super::socket::{self, SendQueue, Socket};
 use super::stream::Stream;
@@ -63,6 +65,8 @@ pub struct Counts {
     pub received: u64,
     /// How many times a prompt acknowledgement was overdue.
     pub probes: u64,
+    /// How many times a connection has found one or more of its packets lost.
+    pub losses: u64,
 }
 
 /// Several listeners may share a port. The kernel then divides the devices by their addresses.
@@ -76,6 +80,7 @@ pub struct Listener {
     address: SocketAddr,
     socket: Socket,
     resets: Resets,
+    congestion: Arc<congestion::Factory>,
     peers: Peers,
     /// When the socket needs attention that no poll will ask for.
     receive_at: Option<Instant>,
@@ -105,11 +110,14 @@ impl Listener {
     /// reset this one's connections.
     pub fn bind(address: SocketAddr, tls: rustls::ServerConfig, secret: &[u8]) -> io::Result<Self> {
         let (udp, (resets, config)) = (socket::bind_shared(address)?, Resets::new(secret));
-        let endpoint = Endpoint::new(config.into(), Some(config::server(tls)?.into()), false, None);
+        let congestion = Arc::<congestion::Factory>::default();
+        let server = config::server(tls, congestion.clone())?;
+        let endpoint = Endpoint::new(config.into(), Some(server.into()), false, None);
         let (all, timers, queue, events, counts) = Default::default();
         Ok(Self {
             address: udp.local_addr()?,
             resets,
+            congestion,
             socket: Socket::new(udp, BUFFER_BYTES)?,
             peers: Peers { endpoint, all, timers, queue, events, counts },
             receive_at: None,
@@ -236,7 +244,12 @@ impl Listener {
     /// Its figures.
     pub fn counts(&self) -> Counts {
         let Peers { endpoint, queue, counts, .. } = &self.peers;
-        Counts { connections: endpoint.open_connections() as u64, sent: queue.total, ..*counts }
+        Counts {
+            connections: endpoint.open_connections() as u64,
+            sent: queue.total,
+            losses: self.congestion.losses.load(Relaxed),
+            ..*counts
+        }
     }
 }
 

@@ -142,3 +142,16 @@ fn parse(row: &[u8]) -> Option<(SocketAddr, SocketAddr, u128)> {
     };
     Some((address()?, address()?, u128::from_str_radix(words.next()?, 16).ok()?))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn a_full_relays_connection_ids_do_not_repeat() {
+        let mut ids = Ids(Arc::default());
+        assert_eq!((0..100_000).map(|_| ids.generate_cid()).collect::<HashSet<_>>().len(), 100_000);
+    }
+}

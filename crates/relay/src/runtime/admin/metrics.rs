@@ -163,6 +163,7 @@ const GATEWAYS: &[Metric<Figures>] = &[
     ("quic_sent_packets_total", "UDP datagrams sent to devices.", |it| it.quic.sent),
     ("quic_received_packets_total", "UDP datagrams received from them.", |it| it.quic.received),
     ("quic_probes_total", "Times that a device's prompt acknowledgement was overdue.", |it| it.quic.probes),
+    ("quic_losses_total", "Times that a connection found one or more of its packets lost.", |it| it.quic.losses),
 ];
 
 const SHARDS: &[Metric<ShardStatus>] = &[

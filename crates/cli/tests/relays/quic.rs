@@ -1,0 +1,132 @@
+//! QUIC between real relays and devices, and networks that will not carry it.
+
+use std::net::{Shutdown, TcpListener, TcpStream, UdpSocket};
+use std::{fs, io, thread};
+
+use hawser_net::quic::{Client, Dialer, is_refusal};
+use hawser_protocol::ALPN;
+use hawser_protocol::wire::{DeviceFrame, Message, Reason, RelayFrame, notice::Kind};
+
+use crate::fleet::{Fleet, eventually};
+use crate::line::hello;
+use crate::member::Member;
+use crate::phone::identity;
+
+fn dial(fleet: &Fleet) -> Client {
+    let mut tls = rustls::ClientConfig::clone(&fleet.tls);
+    tls.alpn_protocols = vec![ALPN.into()];
+    let name = &fleet.federation.nodes[0].name;
+    Dialer::new(tls).unwrap().dial(fleet.address(0).parse().unwrap(), name).unwrap()
+}
+
+/// The first notice of the next frame, or else why there will be none.
+fn next(client: &mut Client) -> io::Result<Kind> {
+    eventually("a frame or the end", || {
+        let mut first = None;
+        let outcome = client.receive(1 << 20, |frame| _ = first.get_or_insert(frame));
+        let notice = |frame| RelayFrame::decode(frame).unwrap().notices.remove(0).kind.map(Ok);
+        first.and_then(notice).or(outcome.err().map(Err))
+    })
+}
+
+/// One relay behind a firewall, which passes TCP. Of each UDP flow it passes all that the device
+/// sends, and the relay's packets until it has passed this many that have a short header.
+fn behind_a_firewall(short_packets: usize) -> Fleet {
+    let fleet = Fleet::init(1, "");
+    let (public, config) = (fleet.address(0), fleet.path(0, "relay.toml"));
+    let (tcp, udp) = (TcpListener::bind(&public).unwrap(), UdpSocket::bind(&public).unwrap());
+    let mut private = udp.local_addr().unwrap();
+    private.set_port(6999);
+    let text = fs::read_to_string(&config).unwrap();
+    fs::write(config, text.replace(&public, &private.to_string())).unwrap();
+    let join = move |near: TcpStream| -> io::Result<()> {
+        let far = TcpStream::connect(private)?;
+        for (mut from, mut to) in [(near.try_clone()?, far.try_clone()?), (far, near)] {
+            thread::spawn(move || {
+                // QUIC is to win the race wherever its handshake gets through.
+                thread::sleep(std::time::Duration::from_millis(300));
+                (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Write))
+            });
+        }
+        Ok(())
+    };
+    thread::spawn(move || tcp.incoming().for_each(|near| drop(near.and_then(&join))));
+    thread::spawn(move || {
+        let (mut flows, mut packet) = (std::collections::HashMap::new(), [0; 1500]);
+        while let Ok((len, device)) = udp.recv_from(&mut packet) {
+            let far = flows.entry(device).or_insert_with(|| {
+                let far = UdpSocket::bind((private.ip(), 0)).unwrap();
+                let (from, to) = (far.try_clone().unwrap(), udp.try_clone().unwrap());
+                thread::spawn(move || {
+                    let (mut left, mut packet) = (short_packets, [0; 1500]);
+                    while left > 0
+                        && let Ok(len) = from.recv(&mut packet)
+                    {
+                        left -= usize::from(packet[0] < 0x80);
+                        _ = to.send_to(&packet[..len], device);
+                    }
+                });
+                far
+            });
+            _ = far.send_to(&packet[..len], private);
+        }
+    });
+    fleet.launched()
+}
+
+#[test]
+fn the_command_line_uses_quic_and_leaves_no_connection_behind() {
+    let fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    // On a busy machine the relay may be too slow for QUIC's head start.
+    eventually("a command to use QUIC", || {
+        let before = fleet.metric(0, "quic_sent_packets_total");
+        ada.ok(&["create", "quay"]);
+        (fleet.metric(0, "quic_sent_packets_total") > before + 4).then_some(())
+    });
+    eventually("no connection", || (fleet.metric(0, "quic_connections") == 0).then_some(()));
+}
+
+#[test]
+fn a_device_falls_back_where_udp_is_dropped() {
+    let fleet = behind_a_firewall(0);
+    Member::enrol(&fleet, "ada", 0).ok(&["create", "quay"]);
+    eventually("a try", || (fleet.metric(0, "quic_received_packets_total") > 0).then_some(()));
+}
+
+#[test]
+fn a_device_falls_back_where_udp_is_cut_after_the_handshake() {
+    let fleet = behind_a_firewall(1);
+    Member::enrol(&fleet, "ada", 0);
+    eventually("a try", || (fleet.metric(0, "quic_received_packets_total") > 0).then_some(()));
+}
+
+#[test]
+fn a_killed_relays_idle_device_is_told_without_asking() {
+    let mut fleet = Fleet::start(1, "");
+    let (ada, mut client) = (identity(&fleet.invite(&["ada"])), dial(&fleet));
+    let Ok(Kind::Challenge(challenge)) = next(&mut client) else { panic!("no Challenge") };
+    client.send(&DeviceFrame { requests: vec![hello(&ada, &challenge).into()] }.encode_to_vec());
+    assert!(matches!(next(&mut client), Ok(Kind::Ready(_))));
+    eventually("quiet", || {
+        client.receive(1 << 20, drop).unwrap();
+        client.deadline().is_none().then_some(())
+    });
+    fleet.end(0, "KILL");
+    while next(&mut client).is_ok() {}
+}
+
+#[test]
+fn strangers_have_the_same_limits_as_over_tcp() {
+    let fleet = Fleet::start(1, "[limits]\nhandshakes = 16\nhandshake_s = 300");
+    let mut clients = Vec::from_iter((0..8).map(|_| dial(&fleet)));
+    assert!(clients.iter_mut().all(|it| matches!(next(it), Ok(Kind::Challenge(_)))));
+    assert!(is_refusal(&next(&mut dial(&fleet)).unwrap_err()));
+    assert!(crate::line::Line::dial(&fleet, 0).is_none(), "both transports share the room");
+
+    clients[0].send(&vec![0; 300 << 10]);
+    let refusal = next(&mut clients[0]);
+    assert!(matches!(refusal, Ok(Kind::Refusal(it)) if it.reason() == Reason::TooLarge));
+    drop(clients);
+    eventually("room", || next(&mut dial(&fleet)).ok());
+}
