@@ -11,6 +11,6 @@ and the removal's target succeeded her. Where anyone may remove anyone but an ad
 
 **Fix.** Such a commit is refused, as one that removes the asker already was, and the next turn carries both removals ([`removals.rs`](../../crates/sequencer/src/scheduler/removals.rs)).
 
-**What is left.** If the warrants do not fit one turn, the next turn would be the same, so the commit is still taken. That case is read from the code, and has no test.
+**What is left.** If the warrants do not fit one turn, the next turn would be the same, so the commit is still taken. `a_halt_ends_although_the_last_admins_successor_is_among_more_removals_than_fit_one_commit` is expected to fail.
 
 **Test.** `a_member_whose_removal_is_logged_does_not_succeed_the_last_admin`.

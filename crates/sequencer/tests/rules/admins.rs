@@ -1,12 +1,16 @@
 //! An admin's rights end with her membership, whatever the committer would like.
 
+use std::time::Duration;
+
 use hawser_mls::{CommitRequest, NO_PROPOSALS, Proposal};
+use hawser_protocol::limits::SPARE_TARGETS;
 use hawser_protocol::rules::{judge_commit, unix_time};
 use hawser_protocol::wire::{
     Ask, LabelDigests, Message, Need, Policy, Reason, Turn, Warrants, Who,
 };
 
 use crate::dock::Dock;
+use crate::padding::padded;
 use crate::phone::{GROUP, Phone, upload};
 
 fn policy(dock: &Dock, admins: &[usize]) -> Policy {
@@ -39,7 +43,7 @@ fn answer(dock: &mut Dock, turn: &Turn, own: Vec<Proposal>) -> Option<Reason> {
 
 fn turn_for_phone_3(dock: &mut Dock) -> Turn {
     dock.ask(3, Need::Turn);
-    dock.node.wait(std::time::Duration::from_secs(2));
+    dock.node.wait(Duration::from_secs(2));
     dock.turns().into_iter().rfind(|(phone, _)| *phone == 3).expect("a turn").1
 }
 
@@ -181,26 +185,64 @@ fn only_an_admin_renames_and_a_successor_keeps_the_name() {
 /// Only an admin could then remove the successor, so no member could end the halt.
 #[test]
 fn a_member_whose_removal_is_logged_does_not_succeed_the_last_admin() {
-    let mut dock = Dock::open(5);
+    assert_eq!(succession_behind_a_logged_removal(0).1, Some(Reason::Halted));
+}
+
+/// Bug N310.
+#[test]
+#[should_panic(expected = "the group is still halted")]
+fn a_halt_ends_although_the_last_admins_successor_is_among_more_removals_than_fit_one_commit() {
+    assert_eq!(post_after_succession(0), None, "the control has failed");
+    assert_eq!(post_after_succession(14), None, "the group is still halted");
+}
+
+/// Has a member take every turn that it is given for 30 seconds, and then post.
+fn post_after_succession(people: usize) -> Option<Reason> {
+    let (mut dock, _, committer) = succession_behind_a_logged_removal(people);
+    dock.node.online = vec![dock.id(committer)];
+    for _ in 0..100 {
+        dock.follow();
+        dock.node.wait(Duration::from_millis(300));
+        if let Some((_, turn)) = dock.turns().into_iter().rfind(|it| it.0 == committer) {
+            let commit = dock.phones[committer].commit(vec![], &turn, dock.node.host.now.wall_ms);
+            dock.node.request(dock.id(committer), commit);
+        }
+    }
+    dock.post(committer, 1)
+}
+
+/// Commits the last admin's leave after her successor's removal has been logged, along with those of
+/// 63 devices of each of so many other people. Returns the relay's refusal, and the committer.
+fn succession_behind_a_logged_removal(people: usize) -> (Dock, Option<Reason>, usize) {
+    let mut dock = Dock::open(5 + people);
+    let mut others = Vec::from_iter(1..5 + people);
+    others.sort_by_key(|phone| dock.phones[*phone].identity.account());
+    let [heir, committer, asker, _, ref owners @ ..] = others[..] else { unreachable!() };
+    let siblings = Vec::from_iter(owners.iter().map(|&it| (it, dock.add_siblings(it..it + 1, 63))));
     let sparing = |dock: &Dock, admin| Policy {
         remove: Who::AnyoneSparingAdmins.into(),
         ..policy(dock, &[admin])
     };
+    let earlier = dock.phones[0].mls().epoch().0;
     dock.commit(0, vec![setting(&sparing(&dock, 0))]);
-    let mut others = [1, 2, 3, 4];
-    others.sort_by_key(|phone| dock.phones[*phone].identity.account());
-    let [heir, committer, asker, _] = others;
-    dock.node.wait(std::time::Duration::from_secs(10));
+    dock.node.wait(Duration::from_secs(10));
     dock.node.online = vec![dock.id(committer)];
     dock.ask_to_remove(0, 0);
     let (_, turn) = dock.only_turn();
 
-    // The turn lapses, and both removals are logged, before its commit comes.
+    // The turn lapses, and all the removals are logged, before its commit comes.
     dock.ask_to_remove(asker, heir);
+    for (owner, devices) in siblings {
+        for device in devices {
+            let ask = padded(&dock, owner, earlier, &[device], SPARE_TARGETS as u64);
+            dock.node.request(dock.id(owner), ask);
+        }
+    }
     dock.node.online.clear();
-    dock.node.wait(std::time::Duration::from_secs(3));
+    dock.node.wait(Duration::from_secs(3));
     assert_eq!(dock.post(asker, 1), Some(Reason::Halted));
     let own = vec![setting(&sparing(&dock, heir))];
     let commit = dock.phones[committer].commit(own, &turn, dock.node.host.now.wall_ms);
-    assert_eq!(dock.refusal(committer, commit), Some(Reason::Halted));
+    let refusal = dock.refusal(committer, commit);
+    (dock, refusal, committer)
 }

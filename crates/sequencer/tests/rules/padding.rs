@@ -13,7 +13,13 @@ use crate::phone::{GROUP, Phone, upload};
 use crate::stalling::offer_slowly;
 
 /// A request that names these phones, and this many devices that do not exist.
-fn padded(dock: &Dock, asker: usize, epoch: u64, phones: &[usize], invented: u64) -> Ask {
+pub(crate) fn padded(
+    dock: &Dock,
+    asker: usize,
+    epoch: u64,
+    phones: &[usize],
+    invented: u64,
+) -> Ask {
     let invented = (0..invented).map(|n| DeviceId { high: u64::MAX, low: u64::MAX - n });
     let targets = phones.iter().map(|phone| dock.id(*phone)).chain(invented).collect();
     let removals = vec![dock.phones[asker].identity.removal(GROUP, epoch, targets)];
