@@ -20,4 +20,10 @@ a message with a lifetime of one second was printed 20 seconds later.
 **Tests.** `a_backlog_does_not_expire_unread_for_somebody_who_only_reads_the_newest_lines_or_sends`, whose commands now run on day 9, and `a_command_that_sends_a_disappearing_message_ahead_of_a_backlog_stays_to_read_that`.
 The test of previews now uses a new member for each.
 
-**A closed pipe.** An independent check found that `read | head -1` could still end before the backlog, and lose all of it. The command now stays even if printing fails. That case has no test yet.
+**A closed pipe.** An independent check found that `read | head -1` could still end before the backlog, and lose all of it. Each command had its own call to stay, which any early return skipped.
+A `send` whose output could not be written did so, a closed standard error made any command panic, and `remove` and `leave` never stayed at all.
+
+Now a command only notes where it has gone ahead, and the one exit that all commands share stays for those groups, unless the command has given up on the relays. So a script now waits for the backlog after a `remove` too,
+though the removal is in force, and reported, as soon as before. The test is `a_command_that_goes_ahead_of_a_backlog_stays_for_it_even_if_it_cannot_print`.
+
+Once `send` stayed, no test showed that it went ahead. `a_message_goes_out_from_a_device_that_cannot_store_the_backlog_before_it` does, with no clock: the process may write files of 8 MiB, and the backlog is 20 MB.

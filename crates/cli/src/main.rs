@@ -1,5 +1,9 @@
 //! The `hawser` command.
 
+// The standard one panics on a closed pipe, which would end a command before its work is done.
+#[macro_use(eprintln)]
+extern crate anstream;
+
 mod admin;
 mod exit;
 mod init;

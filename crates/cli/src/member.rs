@@ -30,7 +30,7 @@ use anyhow::Result;
 pub(crate) use options::Options;
 use session::Session;
 
-use crate::exit::{Stop, if_unsaved};
+use crate::exit::{Stop, if_unsaved, is_queued};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -128,6 +128,10 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                     outcome = dispatch(command, &session) => outcome,
                     never = offline::watch(&session.client, warn), if session.options.only_prints => match never {},
                 };
+                // A command that leaves its work queued has given up on the relays already.
+                if !outcome.as_ref().is_err_and(is_queued) {
+                    session.stay_for_backlogs().await;
+                }
                 if outcome.is_ok() {
                     drop(restored::catch_up(&session).await);
                 }

@@ -1,4 +1,4 @@
-//! `hawser read -n` and `hawser send`, for a device that has a long backlog.
+//! `hawser read -n`, for a device that has a long backlog.
 
 use anyhow::Result;
 use hawser_client::PREVIEW_RECORDS;
@@ -21,6 +21,7 @@ pub(super) async fn print_or_catch_up(
     if !session.try_catch_up(CatchUp::Newest(Some(group))).await? {
         return Ok(false);
     }
+    session.goes_ahead_in(group);
     session.flush().await?;
     // This comes first, so that it is before any message that is too new for the preview.
     let position = session.client.newest().await?;
@@ -35,21 +36,10 @@ pub(super) async fn print_or_catch_up(
     };
     session.warn(group).await?;
     eprintln!("hawser: these are the newest of many unread messages, which --new shows");
-    let printed = lines[first..].iter().try_for_each(|(entry, line)| {
+    for (entry, line) in &lines[first..] {
         let mut object = json::entry(position, entry);
         object["preview"] = true.into();
-        session.say(object, line)
-    });
-    // A closed pipe must not leave the backlog to expire.
-    read_backlog(session, group).await;
-    printed?;
-    Ok(true)
-}
-
-/// Nothing runs between commands, so a backlog that every one of them left would expire unread.
-/// The command's own work is done by now, and a failure here does not change how it ends.
-pub(super) async fn read_backlog(session: &Session, group: GroupId) {
-    if let Ok(false) = session.view(group, |it| it.is_caught_up()).await {
-        drop(session.try_catch_up(CatchUp::Group(group)).await);
+        session.say(object, line)?;
     }
+    Ok(true)
 }

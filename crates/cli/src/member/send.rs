@@ -129,9 +129,6 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         session.say(json!({ "group": group, "refused": reason }), text.unwrap_or_default())?;
         failure.get_or_insert(error);
     }
-    if total > 0 && !args.manner.no_wait {
-        super::preview::read_backlog(session, group).await;
-    }
     failure.map_or(Ok(()), Err)
 }
 

@@ -1,7 +1,7 @@
 //! An open device, and waiting for the relays on a person's behalf.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -36,6 +36,8 @@ pub(super) struct Session {
     failed: RefCell<HashSet<Ticket>>,
     /// The group that the command names, which is the only one that it waits for.
     pub(super) named: Cell<Option<GroupId>>,
+    /// The groups in which the command may have done its work ahead of a backlog.
+    ahead: RefCell<BTreeSet<GroupId>>,
     /// How much of `--timeout` has gone since the relays last answered a request of the user's.
     waited: Cell<Duration>,
 }
@@ -48,8 +50,8 @@ impl Session {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
-        let (failed, named, waited) = Default::default();
-        let session = Self { client: client?, options, failed, named, waited };
+        let (failed, named, ahead, waited) = Default::default();
+        let session = Self { client: client?, options, failed, named, ahead, waited };
         // Another process may have the device, and a person should see why nothing happens.
         if session.wait(TIMEOUT, session.client.inspect(|_| ())).await.transpose()?.is_none() {
             session.client.inspect(|_| ()).await?;
@@ -106,10 +108,27 @@ impl Session {
 
     /// How one of this command's own requests ends.
     pub(super) async fn outcome(&self, ticket: Ticket) -> Result<Entry, Error> {
+        self.goes_ahead_in(ticket.group);
         self.client
             .outcome(ticket)
             .await
             .inspect_err(|_| _ = self.failed.borrow_mut().insert(ticket))
+    }
+
+    /// Has the command [stay](Self::stay_for_backlogs) for this group's backlog, however it ends.
+    pub(super) fn goes_ahead_in(&self, group: GroupId) {
+        self.ahead.borrow_mut().insert(group);
+    }
+
+    /// Nothing runs between commands, so a backlog that every one of them left would expire unread.
+    /// The command's own work is over by now, and a failure here does not change how it ends.
+    pub(super) async fn stay_for_backlogs(&self) {
+        for group in self.ahead.take() {
+            if let Ok(false) = self.view(group, |it| it.is_caught_up()).await {
+                self.named.set(Some(group));
+                drop(self.try_catch_up(CatchUp::Group(group)).await);
+            }
+        }
     }
 
     /// Waits for a change to a group, and says `done`, or `moot` if there was nothing to do.
@@ -201,6 +220,7 @@ impl Session {
                 Some(Err(error)) => return Err(error.into()),
                 None => return Ok(()),
             }
+            self.goes_ahead_in(ticket.group);
         }
         // What the device sends of its own accord has no ticket.
         let is_posting = move |it: GroupView| {

@@ -1,7 +1,7 @@
 //! What a command waits for, when one of its device's groups is far behind.
 
 use std::fs::{self, File};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use crate::fleet::Fleet;
 use crate::member::{Member, said};
@@ -86,6 +86,60 @@ fn a_backlog_does_not_expire_unread_for_somebody_who_only_reads_the_newest_lines
     for member in [bram, chidi] {
         assert_eq!(said(&member.timeline("Busy")).len(), 40_002);
     }
+}
+
+/// Bug N410.
+#[test]
+fn a_command_that_goes_ahead_of_a_backlog_stays_for_it_even_if_it_cannot_print() {
+    let mut fleet =
+        Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
+    let closed = || Stdio::from(std::io::pipe().unwrap().1);
+    let full = || Stdio::from(File::create("/dev/full").unwrap());
+    let file = fleet.dir.path().join("federation.toml");
+    let cases: [(_, &[&str], _, _); 6] = [
+        ("bram", &["read", "Busy"], closed(), Stdio::null()),
+        ("chidi", &["read", "Busy"], closed(), closed()),
+        ("dana", &["read", "Busy"], full(), Stdio::null()),
+        ("eli", &["send", "Busy", "here"], full(), Stdio::null()),
+        ("fay", &["attach", "Busy", file.to_str().unwrap()], full(), Stdio::null()),
+        ("gus", &["leave", "Busy"], full(), Stdio::null()),
+    ];
+    let ada = Member::enrol(&fleet, "ada", 0);
+    let members = cases.each_ref().map(|(name, ..)| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Busy", "bram", "chidi", "dana", "eli", "fay", "gus"]);
+    for member in &members {
+        member.ok(&["accept", "Busy"]);
+    }
+    fill(&ada, "Busy", 40_000, 10);
+    ada.ok(&["send", "Busy", "the end"]);
+    for (member, (_, args, stdout, stderr)) in members.iter().zip(cases) {
+        member.command(args).stdout(stdout).stderr(stderr).status().unwrap();
+    }
+
+    fleet.end(0, "KILL");
+    let is_behind = |member: &&Member| {
+        !said(&member.ok(&["read", "Busy", "--timeout=1ms"])).contains(&"ada: the end".into())
+    };
+    let behind = Vec::from_iter(members.iter().filter(is_behind).map(|it| &it.home));
+    assert!(behind.is_empty(), "{behind:?}");
+}
+
+/// A device saves all that it has read before it sends, and this one's files cannot grow that much.
+#[test]
+fn a_message_goes_out_from_a_device_that_cannot_store_the_backlog_before_it() {
+    let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    bram.ok(&["create", "Busy", "ada"]);
+    fill(&ada, "Busy", 20_000, 1000);
+
+    let send = bram.command(&["send", "Busy", "here"]);
+    let mut limited = Command::new("bash");
+    limited.args(["-c", r#"trap "" XFSZ; ulimit -f 8192; exec "$0" "$@""#]);
+    limited.arg(send.get_program()).args(send.get_args());
+    limited.envs(send.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let sent = limited.output().unwrap();
+    assert_eq!(said(&ada.ok(&["read", "Busy", "-n1"])), ["bram: here"], "{sent:?}");
+    assert_eq!(said(&bram.timeline("Busy")), said(&ada.timeline("Busy")));
 }
 
 /// Bug N410. Only the timeline can time a message's words, and the outbox would keep them.
