@@ -29,15 +29,9 @@ pub(crate) enum Silence {
 
 impl Line {
     pub(crate) fn dial(fleet: &Fleet, node: usize) -> Option<Self> {
-        let (member, mut roots) = (&fleet.federation.nodes[node], RootCertStore::empty());
-        roots.add(fleet.federation.root()).unwrap();
-        let config = ClientConfig::builder_with_provider(
-            rustls::crypto::aws_lc_rs::default_provider().into(),
-        );
-        let config =
-            config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+        let member = &fleet.federation.nodes[node];
         let name = member.name.clone().try_into().unwrap();
-        let tls = ClientConnection::new(config.with_no_client_auth().into(), name).unwrap();
+        let tls = ClientConnection::new(tls(fleet).into(), name).unwrap();
         let tcp = TcpStream::connect(&member.address).ok()?;
         tcp.set_nodelay(true).unwrap();
         tcp.set_read_timeout(Some(TIMEOUT)).unwrap();
@@ -115,6 +109,15 @@ impl Line {
             other => panic!("closed after {other:?}"),
         }
     }
+}
+
+pub(crate) fn tls(fleet: &Fleet) -> ClientConfig {
+    let mut roots = RootCertStore::empty();
+    roots.add(fleet.federation.root()).unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let config =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    config.unwrap().with_root_certificates(roots).with_no_client_auth()
 }
 
 pub(crate) fn hello(who: &Identity, challenge: &Challenge) -> Hello {

@@ -8,12 +8,12 @@ use hawser_protocol::ALPN;
 use hawser_protocol::wire::{DeviceFrame, Message, Reason, RelayFrame, notice::Kind};
 
 use crate::fleet::{Fleet, eventually};
-use crate::line::hello;
+use crate::line::{Line, hello, tls};
 use crate::member::Member;
 use crate::phone::identity;
 
 fn dial(fleet: &Fleet) -> Client {
-    let mut tls = rustls::ClientConfig::clone(&fleet.tls);
+    let mut tls = tls(fleet);
     tls.alpn_protocols = vec![ALPN.into()];
     let name = &fleet.federation.nodes[0].name;
     Dialer::new(tls).unwrap().dial(fleet.address(0).parse().unwrap(), name).unwrap()
@@ -122,7 +122,7 @@ fn strangers_have_the_same_limits_as_over_tcp() {
     let mut clients = Vec::from_iter((0..8).map(|_| dial(&fleet)));
     assert!(clients.iter_mut().all(|it| matches!(next(it), Ok(Kind::Challenge(_)))));
     assert!(is_refusal(&next(&mut dial(&fleet)).unwrap_err()));
-    assert!(crate::line::Line::dial(&fleet, 0).is_none(), "both transports share the room");
+    assert!(Line::dial(&fleet, 0).is_none(), "both transports share the room");
 
     clients[0].send(&vec![0; 300 << 10]);
     let refusal = next(&mut clients[0]);

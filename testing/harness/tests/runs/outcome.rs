@@ -6,8 +6,11 @@ use std::process::{Command, Output};
 use serde_json::Value;
 use tempfile::TempDir;
 
+/// Half of its phones use each transport, so that both meet every fault.
 pub(crate) fn load() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_hawser-load"))
+    let mut command = Command::new(env!("CARGO_BIN_EXE_hawser-load"));
+    command.env("HAWSER_TRANSPORT", "both");
+    command
 }
 
 /// `path` starts from the top of the repository.
