@@ -88,6 +88,22 @@ fn the_command_line_uses_quic_and_leaves_no_connection_behind() {
 }
 
 #[test]
+fn an_idle_device_sleeps() {
+    let mut fleet = Fleet::start(1, "");
+    fleet.environment.push(("HAWSER_TRANSPORT", "quic".into()));
+    let ada = Member::enrol(&fleet, "ada", 0);
+    ada.ok(&["create", "quay"]);
+    ada.ok(&["send", "quay", "hello"]);
+    let reader = ada.spawn(&["read", "quay", "--follow"]);
+    reader.next_messages(1);
+    let (stat, mut asleep) = (format!("/proc/{}/stat", reader.child.id()), 0);
+    eventually("its runtime's thread to stay asleep", || {
+        asleep = if fs::read_to_string(&stat).unwrap().contains(") S ") { asleep + 1 } else { 0 };
+        (asleep > 10 && fleet.metric(0, "quic_connections") == 1).then_some(())
+    });
+}
+
+#[test]
 fn a_device_falls_back_where_udp_is_dropped() {
     let fleet = behind_a_firewall(0);
     Member::enrol(&fleet, "ada", 0).ok(&["create", "quay"]);

@@ -186,7 +186,6 @@ async fn carry_quic(
                 inbound.take(frame, &certificate).await?;
             }
             outcome?;
-            tokio::task::coop::consume_budget().await;
             outcome = quic.receive(&mut frames).await;
         }
     };

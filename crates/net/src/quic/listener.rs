@@ -181,7 +181,7 @@ impl Listener {
         }
         let peer = Peer { token, stream, rate: WriteRate::new(now), probe: None, _reset };
         peers.all[index] = Some(peer.into());
-        peers.timers.set(index, now);
+        peers.timers.set(now, index, now);
         Ok(Key(index))
     }
 
@@ -317,7 +317,7 @@ impl Peers {
         while self.queue.push(socket, |most, out| stream.connection.poll_transmit(now, most, out)) {
         }
         match stream.connection.poll_timeout() {
-            Some(at) => self.timers.set(index, probe.map_or(at, |it| it.due.min(at))),
+            Some(at) => self.timers.set(now, index, probe.map_or(at, |it| it.due.min(at))),
             // Nothing is in flight.
             None => *probe = None,
         }

@@ -2,25 +2,33 @@
 //!
 //! Nearly every packet moves its connection's deadline later. That leaves its entry in place, so
 //! an entry may fall due early, and the caller then sets the true deadline again.
+//! Each entry is also rounded up, by at most an eighth of its wait, so that many share a wake-up.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 #[derive(Default)]
 pub(super) struct Timers {
     heap: BinaryHeap<Reverse<(Instant, usize)>>,
     /// For each index, the one of its entries that counts.
     armed: Vec<Option<Instant>>,
+    /// What entries are rounded from.
+    origin: Option<Instant>,
 }
 
 impl Timers {
-    /// Has an index fall due by this time.
-    pub(super) fn set(&mut self, index: usize, at: Instant) {
+    /// Has an index fall due by about this time.
+    pub(super) fn set(&mut self, now: Instant, index: usize, at: Instant) {
         if self.armed.len() <= index {
             self.armed.resize(index + 1, None);
         }
-        if self.armed[index].is_none_or(|armed| at < armed) {
+        let slack = at.saturating_duration_since(now) / 8;
+        if self.armed[index].is_none_or(|armed| at + slack < armed) {
+            let origin = *self.origin.get_or_insert(now);
+            let grain_us = 1 << slack.as_micros().max(1).ilog2();
+            let at_us = at.saturating_duration_since(origin).as_micros() as u64;
+            let at = origin + Duration::from_micros(at_us.next_multiple_of(grain_us));
             self.armed[index] = Some(at);
             self.heap.push(Reverse((at, index)));
         }
@@ -48,19 +56,17 @@ impl Timers {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
     fn an_index_falls_due_once_at_its_earliest_deadline_and_the_heap_stays_small() {
         let (mut timers, start) = (Timers::default(), Instant::now());
         let at = |ms| start + Duration::from_millis(ms);
-        (20..1000).for_each(|ms| timers.set(0, at(ms)));
+        (20..1000).for_each(|ms| timers.set(start, 0, at(ms)));
         assert_eq!(timers.heap.len(), 1);
-        (10..1000).rev().for_each(|ms| timers.set(1, at(ms)));
+        (10..1000).rev().for_each(|ms| timers.set(start, 1, at(ms)));
         assert!(timers.heap.len() <= 16);
-        let due = [9, 11, 11, 2000, 2000].map(|ms| timers.pop(at(ms)));
+        let due = [9, 12, 12, 2000, 2000].map(|ms| timers.pop(at(ms)));
         assert_eq!(due, [None, Some(1), None, Some(0), None]);
     }
 }

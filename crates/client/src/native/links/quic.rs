@@ -51,6 +51,7 @@ impl Quic {
 
     /// Waits for packets or a timer, and adds any frames to `frames`, even if it then fails.
     pub(super) async fn receive(&self, frames: &mut Vec<Bytes>) -> io::Result<()> {
+        tokio::task::coop::consume_budget().await;
         let (has_more, deadline) = {
             let mut state = self.lock();
             (state.has_more, state.client.deadline())
@@ -63,8 +64,10 @@ impl Quic {
                 () = self.sent.notified() => return Ok(()),
             }
         }
-        // This clears the readiness. Whatever arrives from now on sets it again.
-        let _ = self.readiness.try_io(INTEREST, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        // This clears the readiness, which tokio does for only one interest at a time.
+        for interest in [Interest::READABLE, Interest::ERROR] {
+            let _ = self.readiness.try_io::<()>(interest, || Err(io::ErrorKind::WouldBlock.into()));
+        }
         let State { client, unanswered, has_more } = &mut *self.lock();
         let (heard, progress) = (client.heard(), client.progress());
         let outcome = client.receive(FRAME_BYTES, |frame| frames.push(frame));
