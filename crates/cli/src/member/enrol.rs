@@ -3,10 +3,7 @@
 use std::io::{IsTerminal, stdin};
 
 use anyhow::{Context, Result};
-use hawser_client::native::{Client, Secret};
-use hawser_protocol::LockedInvitation;
-use hawser_protocol::text::fold;
-use hawser_protocol::wire::Invitation;
+use hawser_client::native::{Client, Enrolment, InvitationError, Secret};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 
@@ -35,21 +32,17 @@ pub(crate) struct Args {
 
 pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     let code = args.code.map_or_else(|| paste("Invitation"), Ok)?;
-    // A link to the web app has the code after its `#`.
-    let code = code.rsplit('#').next().unwrap_or_default();
-    let invitation: Invitation = match code.parse::<LockedInvitation>() {
-        Ok(locked) => {
-            let passcode = paste("Passcode")?;
-            locked
-                .unlock(passcode.trim_start_matches("Passcode:"))
-                .map_err(|why| usage(format!("{why}")))?
+    let parse = |passcode: Option<&str>| Enrolment::parse(&code, passcode, args.region.as_deref());
+    let enrolment = match parse(None) {
+        Err(InvitationError::NeedsPasscode) => {
+            parse(Some(paste("Passcode")?.trim_start_matches("Passcode:")))
         }
-        Err(_) => code.parse().map_err(|why| usage(format!("{why}")))?,
+        parsed => parsed,
     };
-    let regions = &invitation.federation.regions;
-    let region =
-        args.region.map_or(Some(0), |name| regions.iter().position(|it| fold(it) == fold(&name)));
-    let region = region.ok_or_else(|| usage(format!("the regions are {}", names(regions))))?;
+    let Enrolment { invitation, region } = enrolment.map_err(|why| match why {
+        InvitationError::Region(regions) => usage(format!("the regions are {}", names(&regions))),
+        why => usage(why.to_string()),
+    })?;
     let (home, key_file) = (options.home()?, options.key_file()?);
     let (secret, sealed) = match args.passphrase {
         true => (passphrase(true)?, "your passphrase".into()),
@@ -60,8 +53,7 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     spinner.set_message("Enrolling");
     spinner.enable_steady_tick(std::time::Duration::from_millis(100));
     let (_, mut state) = tokio::sync::watch::channel(Default::default());
-    let enrolling =
-        Client::enrol_watched(&home, secret, &invitation, region.try_into()?, |it| state = it);
+    let enrolling = Client::enrol_watched(&home, secret, &invitation, region, |it| state = it);
     let client = tokio::time::timeout(options.timeout.unwrap_or(TIMEOUT), enrolling).await;
     drop(spinner);
     let client = client.map_err(|_| super::offline::explained(Stop::Offline, &state.borrow()));

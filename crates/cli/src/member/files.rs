@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use hawser_client::Task;
-use hawser_client::native::{Error, Ticket};
+use hawser_client::native::{Error, Ticket, describe_file};
 use hawser_client::timeline::Operation;
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::FILE_BYTES;
-use hawser_protocol::wire::{Attachment, Text};
+use hawser_protocol::wire::Text;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
@@ -44,7 +44,7 @@ pub(super) async fn attach(args: Attach, session: &Session) -> Result<()> {
     if bytes.len() > FILE_BYTES {
         return Err(usage(format!("{} is larger than {} MiB", path.display(), FILE_BYTES >> 20)));
     }
-    let (body, file) = (args.caption.join(" "), Some(describe(path, &bytes)));
+    let (body, file) = (args.caption.join(" "), Some(describe_file(path, &bytes)));
     let text = Text { body, file, ..args.manner.blank(group, session).await? };
     let key = args.manner.once.as_ref().map(|key| format!("{key}/1"));
     let ticket = session.client.send_file(group, key.as_deref(), text, bytes.into()).await?;
@@ -131,15 +131,6 @@ pub(super) async fn cancel(group: GroupId, session: &Session) -> Result<()> {
     let why = format!("it is too late to give up {late}, which the relays may have");
     let error = Error::Refused(why).into();
     Err(if cancelled > 0 { in_part(error) } else { error })
-}
-
-/// Only the last part of the path is told to the group.
-fn describe(path: &Path, bytes: &[u8]) -> Attachment {
-    let size = imagesize::blob_size(bytes).ok();
-    let [width, height] = size.map_or([0; 2], |it| [it.width, it.height].map(|it| it as u32));
-    let media_type = mime_guess::from_path(path).first_or_octet_stream().to_string();
-    let name = path.file_name().unwrap_or_default().to_string_lossy().into();
-    Attachment { name, media_type, width, height, ..Attachment::default() }
 }
 
 /// Saves under a name, or if that is taken, under the first that is free of `name-2.ext` and so on.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hawser_client::native::{CatchUp, Client, Error, Secret, State, Ticket};
 use hawser_client::timeline::{Entry, Kind, Operation};
-use hawser_client::{CommandError, Device, GroupView, Status};
+use hawser_client::{Device, GroupView, Status};
 use hawser_protocol::GroupId;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::{Value, json};
@@ -69,8 +69,7 @@ impl Session {
         group: GroupId,
         look: impl FnOnce(GroupView) -> T + Send + 'static,
     ) -> Result<T> {
-        let seen = self.client.inspect(move |device| device.group(group).map(look)).await?;
-        Ok(seen.ok_or(Error::Command(CommandError::UnknownGroup))?)
+        Ok(self.client.inspect_group(group, look).await?)
     }
 
     /// Waits for an answer from the relays.

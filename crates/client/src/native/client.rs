@@ -11,10 +11,12 @@ use super::driver::Opening;
 use super::handle::Handle;
 use super::session::{DeviceSession, Question, REFUSED_NAME};
 use super::store::{End, RESTORED, Store};
-use super::{Alerts, CatchUp, Error, Preference, Reader, Secret, State, preferences, reader};
+use super::{
+    Alerts, CatchUp, Enrolment, Error, Preference, Reader, Secret, State, preferences, reader,
+};
 use crate::preferences::GroupPreferences;
 use crate::timeline::{Entry, Kind, Operation, Position};
-use crate::{Announcement, CommandError, Device, Intent, Listing};
+use crate::{Announcement, CommandError, Device, GroupView, Intent, Listing};
 
 /// How many entries are read at once, so that a long timeline does not hold up the device.
 pub(super) const PAGE: usize = 1000;
@@ -57,11 +59,23 @@ impl Client {
         region: u32,
         watch: impl FnOnce(watch::Receiver<State>),
     ) -> Result<Self, Error> {
+        let enrolment = Enrolment { invitation: invitation.clone(), region };
+        Self::enrol_for(dir, secret, enrolment, true, watch).await
+    }
+
+    /// The same, for a caller that does or does not [await its
+    /// intents](crate::Config::awaits_intents).
+    pub async fn enrol_for(
+        dir: impl AsRef<Path>,
+        secret: Secret,
+        Enrolment { invitation, region }: Enrolment,
+        awaits_intents: bool,
+        watch: impl FnOnce(watch::Receiver<State>),
+    ) -> Result<Self, Error> {
         let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
-        let opening = Opening { dir: dir.into(), secret, enrol, awaits_intents: true };
+        let opening = Opening { dir: dir.into(), secret, enrol, awaits_intents };
         let client = Self { handle: Handle::start(opening).await? };
         watch(client.state());
-        let invitation = invitation.clone();
         let look =
             move |it: &Device| (it.identity().is_from(&invitation), it.groups().next().is_none());
         let (is_ours, unused) = client.inspect(look).await?;
@@ -109,6 +123,16 @@ impl Client {
         look: impl FnOnce(&Device) -> T + Send + 'static,
     ) -> Result<T, Error> {
         self.handle.command(|session, _| Ok(look(&session.device))).await
+    }
+
+    /// Looks at one of its groups.
+    pub async fn inspect_group<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        look: impl FnOnce(GroupView) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let seen = self.inspect(move |device| device.group(group).map(look)).await?;
+        Ok(seen.ok_or(CommandError::UnknownGroup)?)
     }
 
     /// Waits until the device has joined and read all that its relay held when it connected.

@@ -3,9 +3,11 @@
 //! A file is fetched a part at a time, and each part is kept in the database beside its message.
 //! So a fetch that is cut short goes on from there, and erasing the message erases the copy.
 
+use std::path::Path;
+
 use bytes::Bytes;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::Text;
+use hawser_protocol::wire::{Attachment, Text};
 
 use super::session::Question;
 use super::{Client, Error, Ticket};
@@ -75,4 +77,14 @@ impl Client {
         }
         Ok(bytes)
     }
+}
+
+/// What a message is to say of a file: its name, its type by that name, and a picture's size.
+/// Only the last part of the path is told to the group.
+pub fn describe_file(path: &Path, bytes: &[u8]) -> Attachment {
+    let size = imagesize::blob_size(bytes).ok();
+    let [width, height] = size.map_or([0; 2], |it| [it.width, it.height].map(|it| it as u32));
+    let media_type = mime_guess::from_path(path).first_or_octet_stream().to_string();
+    let name = path.file_name().unwrap_or_default().to_string_lossy().into();
+    Attachment { name, media_type, width, height, ..Attachment::default() }
 }
