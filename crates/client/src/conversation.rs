@@ -455,7 +455,7 @@ impl Item {
 }
 
 /// The record of the message that this entry changes, if it adds no item of its own.
-pub(crate) fn amended_record(entry: &Entry) -> Option<u64> {
+pub fn amended_record(entry: &Entry) -> Option<u64> {
     let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else { return None };
     match Payload::parse(&message.payload)?.kind? {
         payload::Kind::Text(_) => None,

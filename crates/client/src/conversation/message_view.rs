@@ -95,7 +95,8 @@ impl MessageView {
         self.sender.account == peer.account && peer.account != AccountId::default()
     }
 
-    pub(crate) fn is_from_this_device(&self) -> bool {
+    /// Whether this device sent it.
+    pub fn is_from_this_device(&self) -> bool {
         self.sources[0].ends.is_some()
     }
 

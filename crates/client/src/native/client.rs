@@ -1,5 +1,6 @@
 //! The API.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -339,6 +340,32 @@ impl Client {
     /// Follows the timeline of one group, or of all, from just after a position.
     pub fn follow(&self, group: Option<GroupId>, after: Position) -> Reader {
         Reader::new(self.handle.clone(), group, after)
+    }
+
+    /// What a [`Reader`] at a position would yield next: at least one entry, and at most a few
+    /// hundred. The caller keeps the position, so it loses nothing by dropping an answer. Messages
+    /// whose time is up are erased first.
+    pub async fn next_entries(
+        &self,
+        group: Option<GroupId>,
+        mut after: Position,
+    ) -> Result<Vec<(Position, Entry)>, Error> {
+        loop {
+            let end = self.caught_up_past(group, after).await?;
+            let mut page = reader::page(&self.handle, group, after, end).await?;
+            let timed = page.iter().filter(|(_, entry)| entry.has_lifetime());
+            let timed = BTreeSet::from_iter(timed.map(|(_, entry)| entry.group));
+            for &group in &timed {
+                self.erase_expired_in(group).await?;
+            }
+            if !timed.is_empty() {
+                page = reader::page(&self.handle, group, after, end).await?;
+            }
+            if !page.is_empty() {
+                return Ok(page);
+            }
+            after = end;
+        }
     }
 
     /// The timeline's last position.

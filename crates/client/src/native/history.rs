@@ -25,6 +25,13 @@ pub struct Search {
 }
 
 impl Search {
+    /// Leaves out the messages at this position and later, to go on from an earlier search.
+    pub fn before(mut self, position: Position) -> Self {
+        self.before = self.before.min(position);
+        self.hits.retain(|item| item.position < position);
+        self
+    }
+
     /// The next message that matches, as it now reads. Dropping the future loses none.
     pub async fn next(&mut self) -> Result<Option<Item>, Error> {
         while self.hits.is_empty() && self.before > 0 {
