@@ -1,9 +1,10 @@
-.PHONY: demo web test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit promises
+.PHONY: demo web bindings test-bindings bench-bot test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit promises
 
 # Where scripts/setup puts Node.js, promtool and Rust, if it has to.
 export PATH := $(CURDIR)/target/tools/node_modules/.bin:$(CURDIR)/target/tools/bin:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-HAWSER := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/hawser
+TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+HAWSER := $(TARGET)/debug/hawser
 BROWSER_TESTS := scripts/setup browser && cd web && npm run -s lint && HAWSER=$(HAWSER) npm -s test
 
 ## demo: three relays and a few dockworkers, left running for you to join (ONCE=1 exits instead)
@@ -16,15 +17,20 @@ demo: setup
 web: setup
 	scripts/build-web
 
+## bindings: the client library for Kotlin and Python, into target/release/bindings
+bindings: setup
+	cargo build --release --locked -p hawser-ffi
+	scripts/build-bindings $(TARGET)/release
+
 ## setup: installs a C compiler and Rust, if they are missing
 setup:
 	@scripts/setup
 
 # Tests of real processes mostly wait, so a large machine runs the rest beside them, at a priority
 # that cannot starve them. A small one takes the lanes in turn.
-LANES ?= $(shell [ "$$(nproc 2>/dev/null || echo 1)" -ge 16 ] && echo 6 || echo 1)
-TEST_LANES := lane-runs lane-relays lane-cluster lane-rest lane-browser lane-lint lane-alerts
-.PHONY: test-build $(TEST_LANES)
+LANES ?= $(shell [ "$$(nproc 2>/dev/null || echo 1)" -ge 16 ] && echo 7 || echo 1)
+TEST_LANES := lane-runs lane-relays lane-cluster lane-rest lane-bindings lane-browser lane-lint lane-alerts
+.PHONY: test-build setup-bindings $(TEST_LANES)
 # Every lane selects all crates, as fewer would be built again with other features. Cargo must not
 # take the number of lanes for its own limit.
 CARGO_TEST := MAKEFLAGS= cargo test --workspace --locked --features planted-bugs
@@ -37,7 +43,7 @@ test: setup
 
 test-build:
 	$(CARGO_TEST) --no-run --lib --bins --tests --examples
-	MAKEFLAGS= cargo build --workspace --locked --features planted-bugs --example crowd
+	MAKEFLAGS= cargo build --workspace --locked --features planted-bugs --lib --example crowd
 
 lane-runs lane-relays: lane-%: test-build
 	$(CARGO_TEST) --test $*
@@ -49,7 +55,14 @@ lane-rest: test-build
 	nice -n 19 env $(CARGO_TEST) --lib --bins $(addprefix --test=,$(filter-out runs relays cluster,$(SUITES)))
 	nice -n 19 env $(CARGO_TEST) --doc
 
-lane-browser: web lane-relays
+lane-bindings: test-build setup-bindings
+	scripts/test-bindings $(TARGET)/debug
+
+# Building the web app may run the package manager too.
+setup-bindings: web
+	@nice -n 19 scripts/setup kotlin
+
+lane-browser: web lane-relays setup-bindings
 	@$(BROWSER_TESTS)
 
 # Clippy locks the build directory, so it lets the other lanes start first.
@@ -70,6 +83,17 @@ test-alerts:
 test-web: web
 	cargo build --locked -p hawser-cli --bin hawser --example crowd
 	@$(BROWSER_TESTS)
+
+## test-bindings: only the Kotlin and Python bindings' tests, against real relays
+test-bindings: setup
+	cargo build --locked -p hawser-cli -p hawser-ffi
+	scripts/test-bindings $(TARGET)/debug
+
+## bench-bot: how many messages a second the Python bot answers (RATE=N offers so many)
+bench-bot: bindings
+	cargo build --release --locked -p hawser-cli
+	HAWSER=$(TARGET)/release/hawser PYTHONPATH=$(TARGET)/release/bindings \
+		python3 -B crates/ffi/tests/bot_speed.py 20000 $(RATE)
 
 ## bench: a minute of the main job, on 32 cores; the report goes to target/bench
 bench: setup

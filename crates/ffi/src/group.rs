@@ -1,0 +1,72 @@
+//! A group, as this device knows it.
+
+use hawser_client::{GroupView, Peer, Status as GroupStatus, UnverifiedRejoin, agreement_code};
+use hawser_protocol::GroupId;
+
+/// A group, as this device knew it when asked.
+#[derive(uniffi::Record)]
+pub struct Group {
+    /// Its id.
+    pub id: GroupId,
+    /// Its name, which need not be unique. Empty while the device cannot vouch for one.
+    pub name: String,
+    /// What it is for. It may be empty.
+    pub topic: String,
+    /// Where the device stands.
+    pub status: GroupStatus,
+    /// How many devices are members.
+    pub devices: u64,
+    /// How many of this device's messages the relays have yet to save.
+    pub unsent: u64,
+    /// Who added the device, if that was a stranger and the user has yet to accept or decline.
+    pub requested_by: Option<Peer>,
+    /// What the user is to confirm, while the group is unconfirmed.
+    pub unverified_rejoin: Option<UnverifiedRejoin>,
+    /// The current epoch.
+    pub epoch: Option<u64>,
+    /// The digits that members compare to see that they hold the same keys in that epoch.
+    pub verification_code: Option<String>,
+}
+
+/// Where a device stands in a group.
+#[uniffi::remote(Enum)]
+pub enum GroupStatus {
+    /// It has made the group, and the relays have not saved that yet.
+    Creating,
+    /// It has been added, and is fetching its keys.
+    Joining,
+    /// It holds the keys.
+    Member,
+    /// It is getting new keys.
+    Rejoining,
+    /// It sends nothing until a member that it knew has vouched for the group, or the user confirms.
+    Unconfirmed,
+    /// It has left, or been removed.
+    Removed,
+}
+
+/// A group to which the device has come back, and for which nobody that it knew has vouched.
+#[uniffi::remote(Record)]
+pub struct UnverifiedRejoin {
+    /// What to confirm it with.
+    pub number: u32,
+    /// The members that the device did not know there. They would read what it sends.
+    pub strangers: Vec<Peer>,
+}
+
+impl From<GroupView<'_>> for Group {
+    fn from(group: GroupView) -> Self {
+        Self {
+            id: group.id(),
+            name: group.name().into(),
+            topic: group.topic().into(),
+            status: group.status(),
+            devices: group.member_count() as u64,
+            unsent: group.unsent().count() as u64,
+            requested_by: group.request().map(|it| it.adder),
+            unverified_rejoin: group.unverified_rejoin(),
+            epoch: group.epoch(),
+            verification_code: group.agreement().as_ref().map(agreement_code),
+        }
+    }
+}
