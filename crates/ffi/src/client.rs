@@ -10,6 +10,7 @@ use crate::event::{Event, Outcome};
 use crate::group::Group;
 use crate::message::Message;
 use crate::status::Connection;
+use crate::wakeups::call;
 
 type Result<T> = std::result::Result<T, HawserError>;
 
@@ -61,16 +62,15 @@ impl Client {
         region: Option<String>,
     ) -> Result<Self> {
         let enrolment = Enrolment::parse(&invitation, passcode.as_deref(), region.as_deref())?;
-        Ok(Self(
-            native::Client::enrol_for(folder, secret.into(), enrolment, AWAITS_INTENTS, drop)
-                .await?,
-        ))
+        let enrolling =
+            native::Client::enrol_for(folder, secret.into(), enrolment, AWAITS_INTENTS, drop);
+        Ok(Self(call(enrolling).await?))
     }
 
     /// Opens the device in a folder, and starts connecting. It needs no network.
     #[uniffi::constructor]
     pub async fn open(folder: String, secret: Secret) -> Result<Self> {
-        Ok(Self(native::Client::open_for(folder, secret.into(), AWAITS_INTENTS).await?))
+        Ok(Self(call(native::Client::open_for(folder, secret.into(), AWAITS_INTENTS)).await?))
     }
 }
 
@@ -79,45 +79,49 @@ impl Client {
 impl Client {
     /// Disconnects, and returns once the folder is free. What is queued goes out after the next open.
     pub async fn stop(&self) {
-        self.0.clone().close().await;
+        let closing = async {
+            self.0.clone().close().await;
+            Ok(())
+        };
+        drop(call(closing).await);
     }
 
     /// This device.
     pub async fn me(&self) -> Result<Peer> {
-        Ok(self.0.inspect(|device| device.identity().certificate().clone().into()).await?)
+        call(self.0.inspect(|device| device.identity().certificate().clone().into())).await
     }
 
     /// How the client stands. Given an earlier answer, it waits until there is another.
     #[uniffi::method(default(previous = None))]
     pub async fn connection(&self, previous: Option<Connection>) -> Result<Connection> {
         let mut state = self.0.state();
-        let changed = state.wait_for(|it| Some(it.into()) != previous).await;
-        Ok((&*changed.map_err(|_| Error::Stopped)?).into())
+        let changed = state.wait_for(|it| Some(it.into()) != previous);
+        call(async { Ok((&*changed.await.map_err(|_| Error::Stopped)?).into()) }).await
     }
 
     /// Waits until the device has joined and read all that its relay held when it connected.
     pub async fn catch_up(&self) -> Result<()> {
-        Ok(self.0.catch_up().await?)
+        call(self.0.catch_up()).await
     }
 
     /// What the user has yet to be told about their account.
     pub async fn announcements(&self) -> Result<Vec<Announcement>> {
-        Ok(self.0.inspect(Device::announcements).await?)
+        call(self.0.inspect(Device::announcements)).await
     }
 
     /// The user has seen these.
     pub async fn dismiss_announcements(&self, shown: Vec<Announcement>) -> Result<()> {
-        Ok(self.0.dismiss_announcements(shown).await?)
+        call(self.0.dismiss_announcements(shown)).await
     }
 
     /// Ends one of the user's devices for good, and waits until the relays have saved that.
     pub async fn revoke(&self, device: DeviceId) -> Result<()> {
-        Ok(self.0.revoke(device).await?)
+        call(self.0.revoke(device)).await
     }
 
     /// Waits until the relays have saved a request. It is carried out whether or not anyone waits.
     pub async fn outcome(&self, ticket: Ticket) -> Result<Outcome> {
-        Ok(self.0.outcome(ticket).await?.into())
+        Ok(call(self.0.outcome(ticket)).await?.into())
     }
 }
 
@@ -126,55 +130,55 @@ impl Client {
 impl Client {
     /// Every group that the device knows, requests and those that it has left included.
     pub async fn groups(&self) -> Result<Vec<Group>> {
-        Ok(self.0.inspect(|device| device.groups().map(Group::from).collect()).await?)
+        call(self.0.inspect(|device| device.groups().map(Group::from).collect())).await
     }
 
     /// Every device in a group.
     pub async fn members(&self, group: GroupId) -> Result<Vec<Peer>> {
-        Ok(self.0.inspect_group(group, |group| group.members()).await?)
+        call(self.0.inspect_group(group, |group| group.members())).await
     }
 
     /// Makes a group, which can be used at once: its id is in the ticket. The user is its admin.
     /// Anyone in it may add and post, and only admins may remove.
     pub async fn create_group(&self, name: String) -> Result<Ticket> {
-        Ok(self.0.create_group(&name, Policy::default()).await?)
+        call(self.0.create_group(&name, Policy::default())).await
     }
 
     /// Adds people by their handles, with all their devices. They can read what is sent after this.
     pub async fn add(&self, group: GroupId, people: Vec<String>) -> Result<Ticket> {
-        Ok(self.0.request_change(group, Intent::AddPeople(people)).await?)
+        call(self.0.request_change(group, Intent::AddPeople(people))).await
     }
 
     /// Removes these members, with all their owners' other devices, but never this device.
     /// They cannot read what is sent after this: if it fails, so do those messages.
     pub async fn remove(&self, group: GroupId, members: Vec<Peer>) -> Result<Ticket> {
         let people = members.into_iter().map(|member| member.person).collect();
-        Ok(self.0.request_change(group, Intent::RemovePeople(people)).await?)
+        call(self.0.request_change(group, Intent::RemovePeople(people))).await
     }
 
     /// Lets messages go again, once the user has been told that a removal has failed.
     pub async fn dismiss_failed_removal(&self, group: GroupId) -> Result<()> {
-        Ok(self.0.dismiss_failed_removal(group).await?)
+        call(self.0.dismiss_failed_removal(group)).await
     }
 
     /// Takes this device out of a group, once its messages are saved.
     pub async fn leave(&self, group: GroupId) -> Result<Ticket> {
-        Ok(self.0.request_change(group, Intent::Leave).await?)
+        call(self.0.request_change(group, Intent::Leave)).await
     }
 
     /// Accepts a group to which a stranger has added the device. Sending there does the same.
     pub async fn accept(&self, group: GroupId) -> Result<()> {
-        Ok(self.0.accept(group).await?)
+        call(self.0.accept(group)).await
     }
 
     /// Leaves such a group, and erases what was stored of it.
     pub async fn decline(&self, group: GroupId) -> Result<()> {
-        Ok(self.0.decline(group).await?)
+        call(self.0.decline(group)).await
     }
 
     /// The user has seen the strangers of the unverified rejoin with this number, and trusts them.
     pub async fn confirm(&self, group: GroupId, number: u32) -> Result<()> {
-        Ok(self.0.confirm(group, number).await?)
+        call(self.0.confirm(group, number)).await
     }
 }
 
@@ -196,10 +200,10 @@ impl Client {
         once: Option<String>,
     ) -> Result<Ticket> {
         let payload = draft(text, reply_to, lifetime_s).into();
-        Ok(match once {
-            Some(key) => self.0.send_once(group, &key, &payload).await?,
-            None => self.0.send(group, &payload).await?,
-        })
+        match once {
+            Some(key) => call(self.0.send_once(group, &key, &payload)).await,
+            None => call(self.0.send(group, &payload)).await,
+        }
     }
 
     /// Queues a message with a file. Later messages to the group wait behind it.
@@ -217,34 +221,34 @@ impl Client {
     ) -> Result<Ticket> {
         let file = Some(describe_file(name.as_ref(), &content));
         let text = Text { file, ..draft(caption, reply_to, lifetime_s) };
-        Ok(self.0.send_file(group, once.as_deref(), text, content.into()).await?)
+        call(self.0.send_file(group, once.as_deref(), text, content.into())).await
     }
 
     /// The file of the message at this position, from the device's copy or else from the relays.
     pub async fn fetch_file(&self, position: u64) -> Result<Vec<u8>> {
-        Ok(self.0.file(position).await?)
+        call(self.0.file(position)).await
     }
 
     /// Waits until there are events after a position, in one group or in any, and returns the first
     /// few hundred in order. They are stored, so a slow reader holds nothing up and misses nothing.
     #[uniffi::method(default(group = None))]
     pub async fn events(&self, after: u64, group: Option<GroupId>) -> Result<Vec<Event>> {
-        Ok(self.0.next_entries(group, after).await?.into_iter().map(Event::from).collect())
+        Ok(call(self.0.next_entries(group, after)).await?.into_iter().map(Event::from).collect())
     }
 
     /// The position of the last event.
     pub async fn newest(&self) -> Result<u64> {
-        Ok(self.0.newest().await?)
+        call(self.0.newest()).await
     }
 
     /// Where the bookmark of this name was last set, or 0.
     pub async fn bookmark(&self, name: String) -> Result<u64> {
-        Ok(self.0.bookmark(&name).await?)
+        call(self.0.bookmark(&name)).await
     }
 
     /// Saves how far a reader of events has come.
     pub async fn set_bookmark(&self, name: String, position: u64) -> Result<()> {
-        Ok(self.0.set_bookmark(&name, position).await?)
+        call(self.0.set_bookmark(&name, position)).await
     }
 
     /// A group's messages before a position as they now read, newest first: those that hold these
@@ -260,7 +264,7 @@ impl Client {
         let mut search = self.0.search(group, words.as_deref()).before(before.unwrap_or(u64::MAX));
         let mut messages = Vec::new();
         while messages.len() < limit as usize
-            && let Some(item) = search.next().await?
+            && let Some(item) = call(search.next()).await?
         {
             messages.extend(Message::of(&item));
         }
@@ -269,22 +273,22 @@ impl Client {
 
     /// The message in this record as it now reads, unless the device lacks it or it has disappeared.
     pub async fn message(&self, group: GroupId, record: u64) -> Result<Option<Message>> {
-        Ok(self.0.message(group, record).await?.as_ref().and_then(Message::of))
+        Ok(call(self.0.message(group, record)).await?.as_ref().and_then(Message::of))
     }
 
     /// How many of other people's messages wait to be read.
     pub async fn unread(&self, group: GroupId) -> Result<u64> {
-        Ok(self.0.unread(group).await?.count as u64)
+        Ok(call(self.0.unread(group)).await?.count as u64)
     }
 
     /// The user has read all up to this position, which starts disappearing messages' lifetimes.
     pub async fn mark_read(&self, group: GroupId, position: u64) -> Result<()> {
-        Ok(self.0.set_preference(group, Preference::Read(position)).await?)
+        call(self.0.set_preference(group, Preference::Read(position))).await
     }
 
     /// Erases the messages that have disappeared from the disk. No call returns them meanwhile.
     pub async fn erase_expired(&self) -> Result<()> {
-        Ok(self.0.erase_expired().await?)
+        call(self.0.erase_expired()).await
     }
 }
 

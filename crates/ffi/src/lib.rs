@@ -10,6 +10,7 @@ mod group;
 mod ids;
 mod message;
 mod status;
+mod wakeups;
 
 pub use client::{Client, Secret};
 pub use error::HawserError;
