@@ -9,9 +9,10 @@
 //! - [`Lag`] measures that wait, and devices are told of it so that they do not mistake it for a failure.
 
 mod budget;
+mod ceiling;
 mod controller;
 mod lag;
 
 pub use budget::{Budget, Class};
-pub use controller::{Controller, Signals, TcpCounters};
+pub use controller::{Controller, PacketCounters, Signals};
 pub use lag::{LIMITED_BOUND_MS, Lag};

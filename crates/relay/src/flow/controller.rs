@@ -5,9 +5,12 @@
 //! to any excess. So the *mean* delay settles at the target, and one late heartbeat costs little.
 //!
 //! A starved processor or a longer route delays heartbeats too. So the limit falls below a floor
-//! only if the queue also loses packets. journal/decisions/the-write-limit.md has the measurements.
+//! only if the queue also loses packets. Packets that the machine itself drops cut the limit at once,
+//! and set a [`Ceiling`] on it. journal/decisions/the-write-limit.md has the measurements.
 
 use std::time::{Duration, Instant};
+
+use super::ceiling::Ceiling;
 
 /// The mean delays to aim at. They leave room for the log's own bursts.
 const EGRESS_TARGET: Duration = Duration::from_millis(6);
@@ -31,6 +34,8 @@ const HASTE: (u32, f64) = (30, 0.002);
 const EMPTY: (u32, f64, f64) = (5, 0.2, 0.8);
 /// The steepest cut and the fastest growth in a review.
 const STEP: (f64, f64) = (-0.15, 0.1);
+/// The share of writes that the machine dropped is cut besides, up to this.
+const MOST_SHED: f64 = 0.5;
 /// A limit is lifted once it is this many times what is being written.
 const SLACK: f64 = 4.0;
 
@@ -49,15 +54,17 @@ pub struct Signals {
     pub connections: usize,
 }
 
-/// The machine's totals of TCP segments.
+/// The machine's totals of packets.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct TcpCounters {
-    /// Those received.
+pub struct PacketCounters {
+    /// TCP segments received.
     pub received: u64,
     /// Those sent for the first time.
     pub sent: u64,
     /// Those sent again.
     pub retransmitted: u64,
+    /// Packets of any kind that its interfaces dropped on the way out.
+    pub dropped: u64,
 }
 
 /// Decides how many small writes a second the node's gateways may make together.
@@ -74,9 +81,11 @@ pub struct Controller {
     empty: u32,
     /// The limit when the last queue began to stand, or zero if that lost packets.
     before_queue: f64,
-    /// How many in a row have found a queue, and the counters at the last of them.
+    /// How many in a row have found a queue.
     queued: u32,
-    tcp: Option<TcpCounters>,
+    /// Those at the last review, if it read them.
+    counters: Option<PacketCounters>,
+    ceiling: Ceiling,
     /// Whether loss has taken the limit below the floor, and it is still there.
     has_overflowed: bool,
 }
@@ -88,12 +97,12 @@ impl Controller {
     }
 
     /// Takes the latest signals, and returns the limit if there is one. It may be called at any rate.
-    /// `read_tcp` is used only while there is a queue.
+    /// `read_counters` is used only while there is a queue, or writes are above the floor.
     pub fn review(
         &mut self,
         now: Instant,
         signals: Signals,
-        read_tcp: impl FnOnce() -> TcpCounters,
+        read_counters: impl FnOnce() -> PacketCounters,
     ) -> Option<f64> {
         let (then, before) = *self.last.get_or_insert((now, signals.spent));
         if now < then + REVIEW {
@@ -107,22 +116,27 @@ impl Controller {
             signals.regional_delay.div_duration_f64(REGIONAL_TARGET),
         );
         let has_queue = delay > 1.0;
+        let floor = |(each, all): (f64, f64)| all.max(each * signals.connections as f64);
+        let counters = (has_queue || self.rate > floor(FLOOR)).then(read_counters);
+        let readings = std::mem::replace(&mut self.counters, counters).zip(counters);
+        let dropped = readings.map_or(0, |(old, new)| new.dropped.saturating_sub(old.dropped));
         // A link that is too full for heartbeats must not look like an idle one.
-        if signals.is_stalled && !has_queue {
+        if signals.is_stalled && !has_queue && dropped == 0 {
             return self.limit;
         }
         self.queued = if has_queue { self.queued.saturating_add(1) } else { 0 };
         let is_standing = self.queued >= STANDING;
         self.clear = if is_standing { 0 } else { self.clear.saturating_add(1) };
         self.empty = if delay <= EMPTY.1 { self.empty.saturating_add(1) } else { 0 };
-        let earlier = std::mem::replace(&mut self.tcp, has_queue.then(read_tcp));
-        let loss = earlier.zip(self.tcp).filter(|_| is_standing).map_or(0.0, overflow);
+        let loss = readings.filter(|_| is_standing).map_or(0.0, overflow);
 
-        let floor = |(each, all): (f64, f64)| all.max(each * signals.connections as f64);
         let demand = self.rate.max(floor(FLOOR));
+        let ceiling = self.ceiling.review(demand, dropped);
+        let shed = dropped as f64 / (demand * (now - then).as_secs_f64());
         let from = match is_standing {
             // To cut a limit that does not bind would change nothing.
             true => self.limit.map_or(demand, |limit| limit.min(1.25 * demand)),
+            false if dropped > 0 => self.limit.unwrap_or(ceiling).min(ceiling),
             false => self.limit?,
         };
         if loss > 0.0 {
@@ -136,7 +150,7 @@ impl Controller {
         };
         let change = (GAIN * (1.0 - delay) + haste - loss).clamp(STEP.0, STEP.1);
         let least = floor(if loss > 0.0 || self.has_overflowed { OVERFLOW_FLOOR } else { FLOOR });
-        let limit = least.max(from * (1.0 + change));
+        let limit = least.max(ceiling.min(from * (1.0 + change - shed.min(MOST_SHED))));
         self.has_overflowed = limit < floor(FLOOR);
         self.limit = (limit < SLACK * demand).then_some(limit);
         self.limit
@@ -144,7 +158,7 @@ impl Controller {
 }
 
 /// The share of segments that were sent again between two readings, if phones' own links do not explain it.
-fn overflow((earlier, later): (TcpCounters, TcpCounters)) -> f64 {
+fn overflow((earlier, later): (PacketCounters, PacketCounters)) -> f64 {
     let lost = later.retransmitted.saturating_sub(earlier.retransmitted);
     let share = lost as f64 / later.sent.saturating_sub(earlier.sent).max(1) as f64;
     if lost >= LOSS.1 && share >= LOSS.0 { share } else { 0.0 }
@@ -161,7 +175,8 @@ mod tests {
         let (mut spent, mut lost, mut queued, mut limit) = (0.0, 0.0, 0.0, None::<f64>);
         let step = |review| {
             let egress_delay = Duration::from_secs_f64(queued / capacity);
-            let tcp = TcpCounters { received: 0, sent: spent as u64, retransmitted: lost as u64 };
+            let tcp =
+                PacketCounters { sent: spent as u64, retransmitted: lost as u64, ..<_>::default() };
             let sent = limit.map_or(demand(review), |it| it.min(demand(review))) / 10.0;
             let excess = queued + sent - capacity / 10.0;
             queued = excess.clamp(0.0, capacity / 50.0);
@@ -196,7 +211,7 @@ mod tests {
     /// review and a share of segments that are sent again.
     fn limits(delay_ms: impl Fn(u32) -> u64, loss: impl Fn(u32) -> f64) -> Vec<f64> {
         let (mut controller, start) = (Controller::default(), Instant::now());
-        let (mut limit, mut tcp) = (f64::INFINITY, TcpCounters::default());
+        let (mut limit, mut tcp) = (f64::INFINITY, PacketCounters::default());
         Vec::from_iter((0..600).map(|review| {
             let sent = limit.min(60_000.0) / 10.0;
             tcp.sent += sent as u64;
@@ -248,7 +263,7 @@ mod tests {
             let (is_stalled, spent) = (review >= 10, 2000 * u64::from(review));
             let egress_delay = if is_stalled { Duration::ZERO } else { 2 * EGRESS_TARGET };
             let signals = Signals { egress_delay, is_stalled, spent, ..Signals::default() };
-            controller.review(start + REVIEW * review, signals, TcpCounters::default)
+            controller.review(start + REVIEW * review, signals, PacketCounters::default)
         }));
         assert!(limits[9].is_some() && limits[9] == limits[899]);
     }
@@ -260,9 +275,42 @@ mod tests {
         let limits = Vec::from_iter((0..12).map(|review| {
             let spent = 4000 * u64::from(review);
             let signals = Signals { regional_delay, spent, connections: 19_000, ..<_>::default() };
-            controller.review(start + REVIEW * review, signals, TcpCounters::default)
+            controller.review(start + REVIEW * review, signals, PacketCounters::default)
         }));
         assert!(limits[11].is_some_and(|it| it < 20_000.0), "{limits:?}");
+    }
+
+    /// The link is a VM's, whose heartbeats showed no queue until it had overflowed for a second.
+    #[test]
+    fn the_limit_stays_below_a_rate_that_overflows_without_warning() {
+        for cliff in [18_000.0, 48_000.0] {
+            let (mut controller, start) = (Controller::default(), Instant::now());
+            let (mut limit, mut counters, mut overflowing) = (None, PacketCounters::default(), 0);
+            let totals = Vec::from_iter((0..3100).map(|review| {
+                let sent = limit.unwrap_or(f64::INFINITY).min(75_000.0) / 10.0;
+                overflowing = if sent > cliff / 10.0 { overflowing + 1 } else { 0 };
+                counters.sent += sent as u64;
+                counters.dropped += if overflowing > 0 { sent as u64 / 3 } else { 0 };
+                let egress_delay = Duration::from_millis(if overflowing > 10 { 40 } else { 1 });
+                let signals = Signals { egress_delay, spent: counters.sent, ..<_>::default() };
+                limit = controller.review(start + REVIEW * review, signals, || counters);
+                (counters.sent as f64, counters.dropped as f64)
+            }));
+            let (sent, dropped) = (totals[3099].0 - totals[99].0, totals[3099].1 - totals[99].1);
+            assert!(sent > 0.8 * cliff * 300.0 && dropped < 0.002 * sent, "{sent}, {dropped}");
+        }
+    }
+
+    #[test]
+    fn a_limit_that_one_overflow_set_goes_within_three_minutes() {
+        let (mut controller, start) = (Controller::default(), Instant::now());
+        let limits = Vec::from_iter((0..1800).map(|review| {
+            let signals = Signals { spent: 3000 * u64::from(review), ..<_>::default() };
+            let dropped = if review < 20 { 0 } else { 500 };
+            let counters = PacketCounters { dropped, ..<_>::default() };
+            controller.review(start + REVIEW * review, signals, || counters)
+        }));
+        assert!(limits[20].is_some() && limits[1799].is_none());
     }
 
     #[test]

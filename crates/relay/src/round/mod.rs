@@ -15,7 +15,7 @@ use hawser_sequencer::{Now, Push, PushOutcome};
 use self::backlog::Backlog;
 pub use self::backpressure::Backpressure;
 pub use self::lockstep::Lockstep;
-use crate::flow::{Controller, Signals, TcpCounters};
+use crate::flow::{Controller, PacketCounters, Signals};
 use crate::link::Command;
 use crate::node::{Done, Load, Node, NodeError};
 use crate::queue_quota::Charge;
@@ -47,9 +47,9 @@ pub trait Machine {
         self.instant()
     }
 
-    /// The machine's totals of TCP segments.
-    fn tcp_counters(&mut self) -> TcpCounters {
-        TcpCounters::default()
+    /// The machine's totals of packets.
+    fn packet_counters(&mut self) -> PacketCounters {
+        PacketCounters::default()
     }
 }
 
@@ -145,7 +145,7 @@ impl Round {
         let is_stalled = node.cluster().stall().is_some();
         let regional_delay = node.cluster().regional_delay();
         let signals = Signals { is_stalled, egress_delay, regional_delay, spent, connections };
-        let limit = self.controller.review(now, signals, || machine.tcp_counters());
+        let limit = self.controller.review(now, signals, || machine.packet_counters());
         backpressure.set_write_limit(limit);
         node.set_link_full(self.controller.is_near_limit());
         if let Some(limit) = self.balanced {

@@ -8,12 +8,12 @@ use hawser_sequencer::Push;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::error::RelayError;
-use super::kernel::tcp_counters;
+use super::kernel::packet_counters;
 use super::mailbox::Sleeper;
 use super::rest::Rest;
 use super::shared::{GatewayMail, GatewayPost, Shared, now};
 use super::workers::Workers;
-use crate::flow::TcpCounters;
+use crate::flow::PacketCounters;
 use crate::history::Input;
 use crate::latency::Stage;
 use crate::link::Update;
@@ -28,8 +28,8 @@ impl Machine for Host {
         Instant::now()
     }
 
-    fn tcp_counters(&mut self) -> TcpCounters {
-        tcp_counters()
+    fn packet_counters(&mut self) -> PacketCounters {
+        packet_counters()
     }
 }
 

@@ -13,9 +13,9 @@ use rustls::pki_types::UnixTime;
 use crate::admin::{ArchiveStatus, HaltCounts, NodeStatus, Rollback, ShardStatus, Status};
 use crate::config::Config;
 use crate::federation::Member;
-use crate::flow::TcpCounters;
+use crate::flow::PacketCounters;
 use crate::node::{self, Node};
-use crate::runtime::kernel::tcp_counters;
+use crate::runtime::kernel::packet_counters;
 use crate::runtime::shared::{Figures, Shared};
 use crate::runtime::tls::Certificate;
 
@@ -37,7 +37,7 @@ pub(super) struct Report {
 /// What the operating system says. Whatever it will not say is zero.
 pub(super) struct Machine {
     pub(super) resident_bytes: u64,
-    pub(super) tcp: TcpCounters,
+    pub(super) tcp: PacketCounters,
 }
 
 /// What only the node's thread can see.
@@ -296,6 +296,6 @@ impl Machine {
         let process = fs::read_to_string("/proc/self/status").unwrap_or_default();
         let resident = process.lines().find_map(|line| line.strip_prefix("VmRSS:"));
         let kib = resident.and_then(|it| it.trim_end_matches("kB").trim().parse().ok());
-        Self { resident_bytes: kib.unwrap_or(0u64) << 10, tcp: tcp_counters() }
+        Self { resident_bytes: kib.unwrap_or(0u64) << 10, tcp: packet_counters() }
     }
 }
