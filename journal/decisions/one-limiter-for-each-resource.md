@@ -113,6 +113,25 @@ So where processors are short, short queues cost throughput, probably as batches
 - **Even so, the surge's test failed for a seed in 64 once entries were forwarded.** Forwarders take turns, and their queues absorb a burst at up to eight times the rate that lasts.
   So for 5 s after a late commit, the rate is held to one and a half times the throughput.
 
+## The window shut under uneven delay
+
+[At the peak](../runs/following-the-bottleneck.md), commits took 220 ms on average, for a distance of 70, because writes to devices keep a short queue on every hop. Two leaders' windows let through about a third of their load, for over a minute.
+The simulator's lag had been steady. A unit test whose commits take a random time, drawn afresh every 400 ms, showed it at once. The cells are the most seconds of load that were held in a minute, over four seeds.
+
+| Change | Commits take 150-300 ms | 150-450 | 300-600 | 100-800 | `links 3`: goodput, removal |
+|---|---|---|---|---|---|
+| None | 8.7 | 58 | 12 | 59 | 94%, 0.9 s |
+| Believe a low rate only after 4 s | 8.7 | 32 | 12 | 59 | |
+| Probe only when there is lag | 7.2 | 53 | 12 | 59 | |
+| Never assume less than the throughput | 8.6 | 56 | 12 | 59 | |
+| **Count lag of under 150 ms too** | 0 | 15 | 12 | 59 | 98%, 1.0 s |
+| That, and allow 300 ms for queueing | 0 | 0.3 | 4.1 | 57 | 96%, 1.5 s |
+| 400 ms | 0 | 0 | 1.9 | 25 | 87%, and 1 s out of touch |
+| **500 ms** | 0 | 0 | 0 | 3.8 | 91%, and 1 s out of touch |
+
+Our first three guesses blamed the estimate of the rate, and gained little. No one allowance suits both a log that fills its link and one that shares it.
+So it is 500 ms while the leader writes to devices 7,500 times a second or more, as those writes should give way first, and 200 ms otherwise.
+
 ## What it does not do
 
 - Under a window that has just met a new lag, messages wait for a few seconds while it is learned and the window grows.

@@ -60,3 +60,12 @@ Slow start, the gap between cuts and the reading of the thread's wait for a proc
 
 On three relays, switching the distances on looks like a queue for 3 s, and most deliveries were then late for 7 s. After five readings of next to no delay, the limit now grows at its fastest,
 up to four fifths of what it was. Without that bound, the model of a full link overshot, and its test failed.
+
+## A ceiling, from the machine's own drops
+
+Means over ten seconds hid a cycle that samples of one second show. On a fast relay the limit grew from 14,000 to 70,000 in five seconds, as heartbeats were only 1 to 3 ms late. The interface then dropped 17,000 to 28,000 packets within a second,
+and the cycle began again. Its peers took it for slow, and moved its forwarding to others. Those sent 90 to 100 MB/s, and fell to the floor. So the relays that [we had called weak](../runs/the-peak-after-the-redesigns.md) were partly the victims of the strong.
+
+The controller now reads the count of packets that the machine's interfaces dropped, which no phone's loss can raise. Drops cut the limit at once, and set a ceiling up to a quarter below the rate at which they began. That grows by 0.5% a second, and faster after a minute.
+
+By itself, [on forty VMs](../runs/following-the-bottleneck.md), it cut a relay's drops in the first 30 s from 380-720 a second to 36-57, and retransmissions from about 1,200 to 390. It cost about a seventh of the writes. The two runs had different VMs.

@@ -96,6 +96,11 @@ impl Controller {
         self.limit.is_some_and(|limit| 2.0 * self.rate >= limit)
     }
 
+    /// Whether writes are near the floor or above it, with or without a limit.
+    pub fn is_busy(&self) -> bool {
+        self.rate >= 0.75 * FLOOR.1
+    }
+
     /// Takes the latest signals, and returns the limit if there is one. It may be called at any rate.
     /// `read_counters` is used only while there is a queue, or writes are above the floor.
     pub fn review(

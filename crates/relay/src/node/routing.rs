@@ -147,7 +147,7 @@ impl Node {
             return;
         }
         let (now, base) = (self.now, self.base_delay.get() + self.batch_interval());
-        let queueing = self.settings.flight_time * 2 / 5;
+        let queueing = self.base_delay.queueing(self.settings.flight_time);
         self.traffic(shard).window.finish_samples(now, base, queueing);
         while self.has_room_for_post(shard)
             && let Some((origin, request)) = self.traffic(shard).posts.pop()
@@ -177,6 +177,11 @@ impl Node {
         let peers = self.cluster.members().map(|it| it.id).filter(|it| *it != self.cluster.id());
         let round_trip = |it| self.cluster.round_trip_to(it).filter(|_| self.cluster.is_live(it));
         self.base_delay.review(peers.map(|it| (it, round_trip(it))));
+    }
+
+    /// Says whether the gateways are writing to devices so often that it may delay the log.
+    pub(crate) fn set_link_shared(&mut self, is_shared: bool) {
+        self.base_delay.is_shared = is_shared;
     }
 
     /// When to look for room again, if any message is waiting for it.

@@ -142,6 +142,7 @@ impl Round {
         machine: &mut impl Machine,
     ) {
         let egress_delay = node.cluster().egress_delay();
+        node.set_link_shared(self.controller.is_busy());
         let is_stalled = node.cluster().stall().is_some();
         let regional_delay = node.cluster().regional_delay();
         let signals = Signals { is_stalled, egress_delay, regional_delay, spent, connections };

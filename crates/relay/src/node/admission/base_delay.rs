@@ -15,11 +15,19 @@ pub(in crate::node) struct BaseDelay {
     /// That to the farthest of the nearest majority.
     majority: Duration,
     sync_time: Duration,
+    /// Whether the log shares this node's link with many writes to devices.
+    pub(in crate::node) is_shared: bool,
 }
 
 impl BaseDelay {
     pub(in crate::node) fn get(&self) -> Duration {
         self.majority + SYNCS * self.sync_time
+    }
+
+    /// How much longer than this a commit may take before a window shrinks. Writes to devices
+    /// keep queues of their own on every hop, and must give way before the log does.
+    pub(in crate::node) fn queueing(&self, flight_time: Duration) -> Duration {
+        if self.is_shared { flight_time } else { flight_time * 2 / 5 }
     }
 
     /// Takes the sync time of the slow disk that every majority needs, or zero.

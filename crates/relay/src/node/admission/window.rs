@@ -26,6 +26,8 @@ const PACING_GAIN: f64 = 2.0;
 /// take a burst far faster than it can go on, as other nodes' queues absorb it.
 const CAUTION: Duration = Duration::from_secs(5);
 const CAUTIOUS_GAIN: f64 = 1.5;
+/// A probe lasts this much longer than the queue takes to drain.
+const PROBE: Duration = Duration::from_millis(200);
 /// A window that has been full for this long may be keeping a queue standing.
 const LASTING: Duration = Duration::from_secs(1);
 
@@ -120,11 +122,11 @@ impl Window {
             let is_standing = self.prompt_at.is_none_or(|at| at + target < now);
             self.rate = if is_standing { rate } else { self.rate.max(rate) };
         }
-        let lag = self.lag(queueing);
+        let lag = self.lag.get();
         let is_full = self.full_since.is_some_and(|since| since + LASTING <= now);
         let was_late = self.late_at.is_some_and(|at| now < at + CAUTION);
         let is_probing = (is_full && was_late || !lag.is_zero() && self.lag.has_grown())
-            && self.lag.is_probing(lag * 3 / 4 + 2 * queueing);
+            && self.lag.is_probing(lag * 3 / 4 + queueing + PROBE);
         let span = if is_probing { base + lag / 2 } else { self.target(base, queueing) };
         if was_late {
             self.rate = self.rate.min(CAUTIOUS_GAIN * self.throughput);
@@ -155,12 +157,7 @@ impl Window {
 
     /// Lag varies, so a quarter more is allowed than its least.
     fn target(&self, base: Duration, queueing: Duration) -> Duration {
-        base + self.lag(queueing) * 5 / 4 + queueing
-    }
-
-    /// A little lag comes out of the allowance for queueing, and needs no probes.
-    fn lag(&self, queueing: Duration) -> Duration {
-        Some(self.lag.get()).filter(|lag| *lag > queueing * 3 / 4).unwrap_or_default()
+        base + self.lag.get() * 5 / 4 + queueing
     }
 }
 
@@ -211,5 +208,49 @@ mod tests {
     fn a_load_that_fits_is_held_back_only_at_its_start_and_around_a_pause() {
         let run = play(1500, |time_ms| if (5000..5800).contains(&time_ms) { 0 } else { 20_000 });
         assert!(run[500..5000].iter().chain(&run[6300..]).all(|(held, _)| *held == 0));
+    }
+
+    /// A log with room for any load, whose commits go on a pulse and then take a time that other
+    /// traffic decides. Returns the most milliseconds' worth of load that was held after the start.
+    fn held_ms([least_ms, spread_ms, queueing_ms]: [u64; 3], mut seed: u64) -> usize {
+        const PULSE_MS: u64 = 40;
+        let (start, mut window, mut batches) = (Instant::now(), Window::default(), VecDeque::new());
+        let (mut held, mut unsent, mut uncommitted, mut takes_ms) = (0, 0, 0, least_ms);
+        let base = Duration::from_millis(70 + PULSE_MS);
+        let run = Vec::from_iter((0..60_000).map(|wall_ms| {
+            let instant = start + Duration::from_millis(wall_ms);
+            if wall_ms % 400 == 0 {
+                seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                takes_ms = least_ms + (seed >> 33) % spread_ms;
+            }
+            if wall_ms % PULSE_MS == 0 {
+                batches.push_back((wall_ms + takes_ms, std::mem::take(&mut unsent)));
+            }
+            while let Some((_, applied)) = batches.pop_front_if(|(due_ms, _)| *due_ms <= wall_ms) {
+                window.note_applied(applied);
+                uncommitted -= applied;
+            }
+            window.watch(instant, true);
+            window.finish_samples(
+                Now { instant, wall_ms },
+                base,
+                Duration::from_millis(queueing_ms),
+            );
+            held += 4000;
+            while held > 0 && window.has_room() {
+                window.note_admitted(400);
+                (held, unsent, uncommitted) = (held - 400, unsent + 400, uncommitted + 400);
+            }
+            window.start_sample(instant, uncommitted);
+            held / 4000
+        }));
+        run[8000..].iter().copied().max().unwrap_or_default()
+    }
+
+    #[test]
+    fn a_load_that_fits_is_not_held_back_for_delay_that_other_traffic_causes() {
+        for delays in [[150, 150, 200], [170, 180, 200], [150, 300, 500], [300, 300, 500]] {
+            assert_eq!([1, 2, 3, 4].map(|seed| held_ms(delays, seed)), [0; 4], "{delays:?}");
+        }
     }
 }
