@@ -211,6 +211,8 @@ Measurements, soaks and independent checks.
 - [The baseline, and runs on separate machines up to release 0.1.0](runs/performance-up-to-0-1-0.md)
 - [Faults under load, up to release 0.1.0](runs/faults-under-load-up-to-0-1-0.md)
 - [The peak, after the redesigns](runs/the-peak-after-the-redesigns.md)
+- [What the machines carry](runs/what-the-machines-carry.md)
+- [Following the bottleneck at the peak](runs/following-the-bottleneck.md)
 - [Real relays go through 35 days by steps of an hour, and their costs level off](runs/thirty-five-days-on-real-relays.md)
 - [Checking the promises again, after accounts, full disks and flow control](runs/checking-the-promises-again.md)
 - [Earlier checks of the promises](runs/earlier-checks-of-the-promises.md)
