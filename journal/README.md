@@ -133,6 +133,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Each group is caught up by itself, and the store says when](decisions/catching-up-is-per-group.md)
 - [A device that is far behind saves commits before it reads messages](decisions/commits-are-fetched-first.md)
 - [An unsaved copy of the keys reads and sends ahead of a backlog](decisions/the-lead-is-a-copy.md)
+- [The bindings only convert types](decisions/bindings-only-convert-types.md)
 - [A device holds a relay to the retention that it presents](decisions/retention-is-what-a-relay-presents.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](decisions/conversations-are-folds.md)
 - [A native device's messages have a sealed index, and are erased when saved](decisions/messages-have-a-sealed-index.md)
