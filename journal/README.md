@@ -159,6 +159,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A device reseats only on evidence that the committer signed](decisions/reseats-need-evidence.md)
 - [A group's name travels with an admin's signature](decisions/names-are-signed.md)
 - [A suspension doubles with each accuser](decisions/suspensions-grow-with-accusers.md)
+- [A device drops an admin's deletion that no admin sent](decisions/admins-delete-messages.md)
 - [A stranger's groups get a quota until the user accepts them](decisions/strangers-get-a-quota.md)
 - [Each group has a circuit breaker on the device](decisions/a-breaker-for-each-group.md)
 - [Every store is a copy until proved otherwise](decisions/copies-change-keys-first.md)

@@ -139,6 +139,8 @@ export interface Message extends Placed {
   file: Enclosure | null;
   progress: Progress;
   deleted: boolean;
+  /** Whether it was an admin who deleted it. */
+  byAdmin: boolean;
   edited: boolean;
   /** Whether it shows an edit, deletion or reaction of the user's that is still queued. */
   changing: boolean;

@@ -31,3 +31,24 @@ test("a stranger's group is a request, which can be accepted or declined", async
   await bram.page.getByRole("searchbox", { name: "Search" }).fill("badge");
   await bram.sees("Nothing found");
 });
+
+test("an admin deletes another's message, and a member cannot", async ({ harbor, phone }) => {
+  const bram = await (await phone()).join(await harbor.invite("bram"));
+  const [ada, eve] = [await harbor.member("ada"), await harbor.member("eve")];
+  await ada(["create", "Quay", "bram", "eve"]);
+  const [rules] = await ada(["send", "Quay", "House rules"]);
+  const [spam] = await eve(["send", "Quay", "Buy watches"]);
+  await eve(["send", "Quay", "Buy pills"]);
+  await expect(eve(["delete", "Quay", `${rules.record}`])).rejects.toThrow("not an admin");
+  await ada(["delete", "Quay", `${spam.record}`]);
+  await bram.visit("Quay");
+  await bram.sees("This message was deleted by an admin");
+  await bram.act("Buy pills");
+  await bram.sees("Reply");
+  await expect(bram.page.getByText("Delete for everyone")).toHaveCount(0);
+
+  await ada(["policy", "Quay", "--promote", "bram"]);
+  await bram.tap("Delete for everyone");
+  await bram.tap("Yes, delete it");
+  await expect.poll(() => eve(["search", "Quay", "Buy"])).toEqual([]);
+});

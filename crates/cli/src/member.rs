@@ -70,7 +70,7 @@ pub(crate) enum Enrolled {
     Search(messages::Search),
     React(messages::React),
     Edit(messages::Edit),
-    /// Take back one of your messages, and have every member erase it
+    /// Take back one of your messages, or as an admin anybody's, and have every member erase it
     Delete(messages::Target),
     Disappear(preferences::Disappear),
     Storage(storage::Args),

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use hawser_protocol::GroupId;
 pub use hawser_protocol::limits::EMOJI_BYTES;
 use hawser_protocol::text::search_key;
-use hawser_protocol::wire::{Attachment, Payload, Text, payload};
+use hawser_protocol::wire::{Attachment, Deletion, Payload, Text, payload};
 use serde::{Deserialize, Serialize};
 
 use crate::event::Peer;
@@ -235,7 +235,7 @@ impl Conversation {
     /// Other people's messages after a position.
     pub fn unread(&self, position: Position, me: &str) -> impl Iterator<Item = &MessageView> {
         let said = self.after(position).iter().filter_map(Item::said);
-        said.filter(move |said| said.sender.person != me && said.words != Words::Deleted)
+        said.filter(move |said| said.sender.person != me && !said.words.is_deleted())
     }
 
     /// The messages that hold every one of these words, in any case, with or without accents and
@@ -263,7 +263,7 @@ impl Conversation {
             }
             // This is what an erasure leaves of a deleted message.
             Some(payload::Kind::Deletion(it)) if it.record == message.record.unwrap_or(0) => {
-                said.words = Words::Deleted;
+                said.words = Words::left_by(it);
             }
             Some(change) => {
                 self.amend(source, &message, change, not_mentioned);
@@ -335,25 +335,30 @@ impl Conversation {
                     self.erase(source, BLANK);
                 }
             }
-            payload::Kind::Deletion(it) if is_earlier(it.record) => self.delete(it.record, by),
+            payload::Kind::Deletion(it) if is_earlier(it.record) => self.delete(it, by),
             payload::Kind::Deletion(_) => {}
         }
     }
 
-    fn delete(&mut self, record: u64, by: &Peer) {
-        let Some(said) = self.text_in(record).filter(|it| it.is_by(by)) else {
+    fn delete(&mut self, deletion: Deletion, by: &Peer) {
+        let Deletion { record, as_admin } = deletion;
+        let Some(said) = self.text_in(record).filter(|it| as_admin || it.is_by(by)) else {
             return;
         };
         let (first, edits) = (said.sources[0], said.sources.split_off(1));
-        let payload = Payload::deletion(record).to_bytes();
+        let payload =
+            if as_admin { Payload::admin_deletion(record) } else { Payload::deletion(record) };
         let left = Message {
             sender: said.sender.clone(),
             record: said.record,
             epoch: said.epoch,
-            payload,
+            payload: payload.to_bytes(),
         };
         let timer = said.timer();
-        *said = MessageView { words: Words::Deleted, ..MessageView::unreadable(first, &left) };
+        *said = MessageView {
+            words: Words::left_by(deletion),
+            ..MessageView::unreadable(first, &left)
+        };
         self.unschedule(first.position, timer);
         self.erase(first, Kind::Message(left));
         edits.into_iter().for_each(|edit| self.erase(edit, BLANK));

@@ -76,7 +76,7 @@ impl GroupPreferences {
             let said = item.said().filter(|it| it.sender.person != me)?;
             let mention = said.mentions(me);
             let text = match (&said.words, said.expires_ms) {
-                (Words::Deleted, _) => return None,
+                (Words::Deleted | Words::DeletedByAdmin, _) => return None,
                 _ if self.muted && !mention => return None,
                 (_, Some(_)) => DISAPPEARING.into(),
                 _ => said.excerpt()?,

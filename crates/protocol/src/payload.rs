@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 
+use crate::fields::fields;
 use crate::wire::{Attachment, Deletion, Edit, Message, Payload, Reaction, Text, payload::Kind};
 
 const VERSION: u32 = 1;
+const DELETION_FIELD: u64 = 5;
 
 impl Payload {
     /// A message of plain text.
@@ -24,7 +26,20 @@ impl Payload {
 
     /// Asks every member to erase one's own message.
     pub fn deletion(record: u64) -> Self {
-        Self::of(Kind::Deletion(Deletion { record }))
+        Self::of(Kind::Deletion(Deletion { record, as_admin: false }))
+    }
+
+    /// Asks every member to erase anybody's message. Only an admin may.
+    pub fn admin_deletion(record: u64) -> Self {
+        Self::of(Kind::Deletion(Deletion { record, as_admin: true }))
+    }
+
+    /// Whether these bytes are an [admin's deletion](Self::admin_deletion). Other kinds are not decoded.
+    pub fn needs_admin(bytes: &[u8]) -> bool {
+        let may_delete =
+            fields(bytes).any(|it| !it.is_ok_and(|(key, _)| key >> 3 != DELETION_FIELD));
+        let kind = || Self::parse(bytes)?.kind;
+        may_delete && matches!(kind(), Some(Kind::Deletion(Deletion { as_admin: true, .. })))
     }
 
     /// What a member sent, or `None` if this version cannot read it.

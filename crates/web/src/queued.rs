@@ -48,8 +48,8 @@ impl<'a> Queued<'a> {
                 Kind::Reaction(it) if it.emoji.is_empty() => _ = said.reactions.remove(self.me),
                 Kind::Reaction(it) => _ = said.reactions.insert(self.me.into(), it.emoji.clone()),
                 Kind::Edit(it) => said.words = Words::Text(it.body.clone()),
-                Kind::Deletion(_) => {
-                    (said.words, said.file, said.reply_to) = (Words::Deleted, None, None);
+                Kind::Deletion(it) => {
+                    (said.words, said.file, said.reply_to) = (Words::left_by(*it), None, None);
                     said.reactions.clear();
                 }
             }

@@ -331,7 +331,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             amend(phone, &group, Payload::edit(record, text), replaces, "edit a message")?
         }
         Request::Delete { group, record } => {
-            amend(phone, &group, Payload::deletion(record), None, "delete a message")?
+            let said = phone.history.message(group.parse()?, record)?.and_then(|it| it.said());
+            let is_own = said.is_none_or(|it| it.sender.account == phone.device.account());
+            let deletion = if is_own { Payload::deletion } else { Payload::admin_deletion };
+            amend(phone, &group, deletion(record), None, "delete a message")?
         }
         Request::Cancel { group, id } => {
             phone.cancel_file(group.parse()?, id, now_ms);

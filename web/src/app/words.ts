@@ -127,6 +127,7 @@ export function notice(row: Notice): string {
 
 export function preview(row: Row): string {
   if (row.kind !== "message") return notice(row);
+  if (row.byAdmin) return "An admin deleted a message";
   const text = gist(row)?.slice(0, 200) ?? (row.deleted ? "Deleted a message" : "Sent something");
   return `${row.mine ? "You" : row.from}: ${text}`;
 }

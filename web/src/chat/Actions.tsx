@@ -19,12 +19,14 @@ interface Props {
   group: string;
   message: Message;
   posting: boolean;
+  /** Whether the user is an admin, who may delete anybody's message. */
+  admin: boolean;
   onIntent: (intent: Intent) => void;
   onClose: () => void;
 }
 
 /** What can be done with one message. */
-export function Actions({ group, message, posting, onIntent, onClose }: Props) {
+export function Actions({ group, message, posting, admin, onIntent, onClose }: Props) {
   const [sure, setSure] = useState(false);
   const record = posting ? message.record : null;
   const reactors = useQuery("reactors", { group, position: message.position });
@@ -71,11 +73,10 @@ export function Actions({ group, message, posting, onIntent, onClose }: Props) {
           </button>
         )}
         {record && message.mine && (
-          <>
             <button className="item" onClick={closing(() => onIntent({ to: "edit", message }))}>
               <Pencil /> Edit
-            </button>
-            {sure ? (
+            </button>)}
+            {record && (message.mine || admin) && (sure ? (
               <Deliberate
                 autoFocus
                 className="item danger"
@@ -87,9 +88,7 @@ export function Actions({ group, message, posting, onIntent, onClose }: Props) {
               <button className="item danger" onClick={() => setSure(true)}>
                 <Trash2 /> Delete for everyone
               </button>
-            )}
-          </>
-        )}
+))}
       </div>
     </Sheet>
   );

@@ -11,7 +11,7 @@ import { useEffect, useState } from "react";
 import { call } from "../app/device";
 import { hasKeyboard, useArrival } from "../app/focus";
 import { useClearing } from "../app/notifications";
-import { isIn, isLeaveQueued, may } from "../app/rights";
+import { isAdmin, isIn, isLeaveQueued, may } from "../app/rights";
 import { count, LEAVING, title } from "../app/words";
 import type { Group, Message, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
@@ -122,6 +122,7 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
         <Actions
           group={group.id}
           message={chosen}
+          admin={isAdmin(me, group)}
           posting={posting}
           onIntent={begin}
           onClose={() => setChosen(null)}

@@ -93,7 +93,7 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
               {message.deleted
                 ? message.changing
                   ? "This message will be deleted"
-                  : "This message was deleted"
+                  : `This message was deleted${message.byAdmin ? " by an admin" : ""}`
                 : "This version cannot show this message"}
             </em>
           ) : (

@@ -113,7 +113,9 @@ fn payload(bytes: &[u8]) -> Value {
             json!({ "kind": "reaction", "of": it.record, "emoji": it.emoji })
         }
         Some(Says::Edit(it)) => json!({ "kind": "edit", "of": it.record, "text": it.body }),
-        Some(Says::Deletion(it)) => json!({ "kind": "deletion", "of": it.record }),
+        Some(Says::Deletion(it)) => {
+            json!({ "kind": "deletion", "of": it.record, "by_admin": it.as_admin })
+        }
         None => json!({ "kind": "message", "text": null }),
     }
 }

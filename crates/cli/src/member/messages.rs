@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
+use hawser_client::Device;
 use hawser_client::conversation::{EMOJI_BYTES, Item};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
@@ -113,7 +114,8 @@ pub(crate) struct Target {
 
 impl Target {
     /// Members would silently ignore a change to the wrong message, so it is refused here.
-    async fn check(&self, own: bool, session: &Session) -> Result<GroupId> {
+    /// Returns its group, and whether it is the user's own.
+    async fn check(&self, session: &Session) -> Result<(GroupId, bool)> {
         let (group, client) = (self.which.find(session).await?, &session.client);
         session.freshen().await?;
         let me = client.inspect(|device| device.person().to_owned()).await?;
@@ -121,10 +123,7 @@ impl Target {
         let (item, number) = (client.message(group, self.number).await?, self.number);
         match item.as_ref().and_then(Item::said).filter(|it| it.text().is_some()) {
             None => Err(usage(format!("there is no message #{number} on this device"))),
-            Some(said) if own && said.sender.person != me => {
-                Err(usage(format!("message #{number} is not yours")))
-            }
-            Some(_) => Ok(group),
+            Some(said) => Ok((group, said.sender.person == me)),
         }
     }
 }
@@ -142,7 +141,7 @@ pub(super) async fn react(React { target, emoji }: React, session: &Session) -> 
     if emoji.len() > EMOJI_BYTES {
         return Err(usage(format!("a reaction is at most {EMOJI_BYTES} bytes")));
     }
-    let group = target.check(false, session).await?;
+    let (group, _) = target.check(session).await?;
     post(group, Payload::reaction(target.number, emoji), session).await
 }
 
@@ -157,13 +156,22 @@ pub(crate) struct Edit {
 }
 
 pub(super) async fn edit(Edit { target, text }: Edit, session: &Session) -> Result<()> {
-    let group = target.check(true, session).await?;
+    let (group, true) = target.check(session).await? else {
+        return Err(usage(format!("message #{} is not yours", target.number)));
+    };
     post(group, Payload::edit(target.number, text.join(" ")), session).await
 }
 
 pub(super) async fn delete(target: Target, session: &Session) -> Result<()> {
-    let group = target.check(true, session).await?;
-    post(group, Payload::deletion(target.number), session).await
+    let ((group, is_own), number) = (target.check(session).await?, target.number);
+    if is_own {
+        return post(group, Payload::deletion(number), session).await;
+    }
+    let me = session.client.inspect(Device::account).await?;
+    if !session.view(group, move |it| it.policy().is_some_and(|it| it.is_admin(me))).await? {
+        return Err(usage(format!("message #{number} is not yours, and you are not an admin")));
+    }
+    post(group, Payload::admin_deletion(number), session).await
 }
 
 async fn post(group: GroupId, payload: Payload, session: &Session) -> Result<()> {

@@ -152,6 +152,9 @@ pub(super) fn payload(bytes: &[u8]) -> String {
         }
         Some(Says::Edit(edit)) => format!("[edits #{}] {}", edit.record, lines(&edit.body)),
         Some(Says::Reaction(it)) => format!("[reacts to #{}] {}", it.record, line(&it.emoji)),
+        Some(Says::Deletion(it)) if it.as_admin => {
+            format!("[#{} is deleted by an admin]", it.record)
+        }
         Some(Says::Deletion(it)) => format!("[deletes #{}]", it.record),
         None => UNREADABLE.into(),
     }
@@ -162,6 +165,7 @@ pub(super) fn said(time_ms: u64, said: &MessageView) -> String {
     let words = match &said.words {
         Words::Text(text) => captioned(said.file.as_deref(), text),
         Words::Deleted => "[deleted]".into(),
+        Words::DeletedByAdmin => "[deleted by an admin]".into(),
         Words::Unreadable => UNREADABLE.into(),
     };
     let notes = said.reply_to.map(|record| format!("to #{record}")).into_iter();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hawser_protocol::AccountId;
 use hawser_protocol::text::{mentions, search_key};
-use hawser_protocol::wire::Attachment;
+use hawser_protocol::wire::{Attachment, Deletion};
 use serde::{Deserialize, Serialize};
 
 use super::{DISAPPEARING, Timer};
@@ -59,6 +59,20 @@ pub enum Words {
     Deleted,
     /// It is of a kind that this version does not know.
     Unreadable,
+    /// An admin has deleted it.
+    DeletedByAdmin,
+}
+
+impl Words {
+    /// What a deletion leaves.
+    pub fn left_by(deletion: Deletion) -> Self {
+        if deletion.as_admin { Self::DeletedByAdmin } else { Self::Deleted }
+    }
+
+    /// Whether its sender or an admin has deleted it.
+    pub fn is_deleted(&self) -> bool {
+        matches!(self, Self::Deleted | Self::DeletedByAdmin)
+    }
 }
 
 /// An entry that holds some of a message's words.
@@ -117,7 +131,7 @@ impl MessageView {
     pub fn text(&self) -> Option<&str> {
         match &self.words {
             Words::Text(text) => Some(text),
-            Words::Deleted | Words::Unreadable => None,
+            Words::Deleted | Words::DeletedByAdmin | Words::Unreadable => None,
         }
     }
 

@@ -152,7 +152,7 @@ impl Group {
         } else if purpose == Purpose::Message
             || (purpose == Purpose::Want && self.escrow.owes(sender))
         {
-            let unread = Unread::new(&message.ciphertext, member, roster.may_rename(sender));
+            let unread = Unread::new(&message.ciphertext, member, &roster);
             self.delayed.hold(at, unread, roster.public().member_count(), cx);
             self.release([sender], false, cx);
         } else {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hawser_mls::epoch_recovery::Past;
 use hawser_mls::{LeafIndex, Limits, Member, SignaturePublicKey, hash};
 use hawser_protocol::limits::{EMOJI_BYTES, GROUP_MEMBERS};
-use hawser_protocol::wire::{Payload, payload};
+use hawser_protocol::wire::{Certificate, Payload, payload};
 use hawser_protocol::{DeviceId, Purpose};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ use super::content::Content;
 use super::outbox::REORDERING;
 use super::skips::Skips;
 use crate::peer::Peer;
+use crate::roster::Roster;
 
 /// What a message or an epoch counts for besides its length.
 pub(super) const OVERHEAD_BYTES: usize = 256;
@@ -53,16 +54,30 @@ pub(super) struct Unread {
     is_left: bool,
     leaf: u32,
     signature_key: [u8; 32],
-    pub(super) may_rename: bool,
+    pub(super) role: Role,
+}
+
+/// What a message's sender could do when it was logged. Release 0.1.0 stored the first two as a `bool`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Role {
+    Member,
+    /// Any member of a group that has no admins.
+    Renamer,
+    Admin,
 }
 
 impl Unread {
     /// A message that the relay says is this member's.
-    pub(super) fn new(ciphertext: &[u8], sender: &Member, may_rename: bool) -> Self {
+    pub(super) fn new(ciphertext: &[u8], sender: &Member, roster: &Roster) -> Self {
+        let role = match roster.policy().is_admin(Certificate::of(sender).account()) {
+            true => Role::Admin,
+            false if roster.may_rename(sender.id().into()) => Role::Renamer,
+            false => Role::Member,
+        };
         // A copy, so that keeping it does not keep the whole frame.
         let (ciphertext, leaf) = (Bytes::copy_from_slice(ciphertext), sender.leaf().0);
         let signature_key = *sender.signature_key().as_bytes();
-        Self { ciphertext, is_left: false, leaf, signature_key, may_rename }
+        Self { ciphertext, is_left: false, leaf, signature_key, role }
     }
 
     /// Drops the ciphertext, which is to be fetched again once it can be read.
@@ -123,6 +138,9 @@ impl Held {
             // It is encoded again, so that fields which nobody reads take no room.
             Some(payload::Kind::Reaction(it)) if it.emoji.len() <= EMOJI_BYTES => {
                 Payload::reaction(it.record, it.emoji).to_bytes()
+            }
+            Some(payload::Kind::Deletion(it)) if it.as_admin => {
+                Payload::admin_deletion(it.record).to_bytes()
             }
             Some(payload::Kind::Edit(_) | payload::Kind::Deletion(_))
                 if account == self.at.author.account =>
@@ -190,6 +208,7 @@ impl Reading {
         let limits = Limits { generation_gap, reordering: REORDERING, ..Limits::default() };
         let key = SignaturePublicKey::from_slice(signature_key)?;
         let plaintext = self.past.decrypt(ciphertext, LeafIndex(*leaf), &key, limits).ok()?;
-        Some(Content::from_plaintext(plaintext.into(), Purpose::of(ciphertext)))
+        let is_admin = || unread.role == Role::Admin;
+        Some(Content::from_plaintext(plaintext.into(), Purpose::of(ciphertext), is_admin))
     }
 }

@@ -178,7 +178,7 @@ impl Outbox {
         cx: &mut Scope,
     ) -> bool {
         self.posted = self.posted.max(logged);
-        let (epoch, posted_before) = (roster.epoch(), self.posted);
+        let posted_before = self.posted;
         let size =
             |pending: &PendingMessage| pending.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
         let mut bytes: usize =
@@ -201,7 +201,7 @@ impl Outbox {
                 Clearance::NotYet => break,
             };
             let sequence = self.counters.taken + 1 + self.posted as u64;
-            let Some(ciphertext) = pending.seal(epoch, sequence, &mut seal, cx) else { break };
+            let Some(ciphertext) = pending.seal(roster, sequence, &mut seal, cx) else { break };
             bytes += ciphertext.len();
             let mentions = alert(&pending.content, roster).filter(|_| pending.refused.is_none());
             let (alert, mentions) = (mentions.is_some(), mentions.unwrap_or_default());
@@ -517,12 +517,18 @@ impl PendingMessage {
     /// The ciphertext for this epoch, made only if there is none yet.
     fn seal(
         &mut self,
-        epoch: u64,
+        roster: &Roster,
         sequence: u64,
         seal: &mut impl FnMut(&[u8], &Content, &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
     ) -> Option<Bytes> {
+        let epoch = roster.epoch();
         if self.epoch() != Some(epoch) {
+            if self.content.needs_admin() && !roster.policy().is_admin(cx.device.identity.account())
+            {
+                self.refused =
+                    Some(Reason::Forbidden.because("only admins may delete others' messages"));
+            }
             let (content, tag) = match self.refused {
                 Some(_) => (&Content::Blank, !self.tag),
                 None => (&self.content, self.tag),

@@ -9,7 +9,7 @@ use hawser_protocol::DeviceId;
 use super::{BYTES, Delayed, Key, Missed};
 use crate::context::Scope;
 use crate::group::content::Content;
-use crate::group::held::{Heading, Held, Reading, State};
+use crate::group::held::{Heading, Held, Reading, Role, State};
 use crate::group::want::{ANSWER_BYTES, Answer, Share, TRIED};
 use crate::roster::Roster;
 use crate::store::{Part, decode};
@@ -147,7 +147,7 @@ impl Delayed {
         self.due.remove(&record);
         let held = self.held.get_mut(&record)?;
         let State::Unread(unread) = &held.state else { return None };
-        let (at, could_rename, size) = (held.at.clone(), unread.may_rename, held.size());
+        let (at, could_rename, size) = (held.at.clone(), unread.role != Role::Member, held.size());
         match &content {
             Some((Content::Payload(payload), _)) => held.state = State::Read(payload.clone()),
             None if !unread.is_want() => held.state = State::Undecryptable,

@@ -171,8 +171,10 @@ impl Follower {
             return Err(stop);
         }
         let (opened, purpose) = (opened.accept(), Purpose::of(&message.ciphertext));
-        let (content, _) = Content::from_plaintext(opened.plaintext.into(), purpose);
-        Ok(Some((peer(&opened.sender), content)))
+        let author = peer(&opened.sender);
+        let is_admin = || roster.policy().is_admin(author.account);
+        let (content, _) = Content::from_plaintext(opened.plaintext.into(), purpose, is_admin);
+        Ok(Some((author, content)))
     }
 
     fn take_content(
