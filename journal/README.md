@@ -160,6 +160,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A group's name travels with an admin's signature](decisions/names-are-signed.md)
 - [A suspension doubles with each accuser](decisions/suspensions-grow-with-accusers.md)
 - [A device drops an admin's deletion that no admin sent](decisions/admins-delete-messages.md)
+- [Relays keep each account's block list, and devices enforce it](decisions/relays-keep-the-block-list.md)
 - [A stranger's groups get a quota until the user accepts them](decisions/strangers-get-a-quota.md)
 - [Each group has a circuit breaker on the device](decisions/a-breaker-for-each-group.md)
 - [Every store is a copy until proved otherwise](decisions/copies-change-keys-first.md)

@@ -2,7 +2,8 @@
 
 use prost_types::field_descriptor_proto::Label;
 
-const FILES: [&str; 7] = ["identity", "group", "policy", "push", "request", "notice", "payload"];
+const FILES: [&str; 8] =
+    ["identity", "block", "group", "policy", "push", "request", "notice", "payload"];
 const IDS: [&str; 3] = [".hawser.v1.AccountId", ".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
 /// Absent, these read as their default, which spares every reader an `Option`.
 const NEVER_OPTIONAL: &[&str] = &[
@@ -24,6 +25,8 @@ const STORED: &[&str] = &[
     "AccountId",
     "Amendment",
     "Attachment",
+    "Block",
+    "BlockList",
     "Close",
     "Countersignature",
     "Stamp",

@@ -13,6 +13,7 @@ import type { Overview } from "./model";
 import { Confirm } from "./parts/Sheet";
 import { Empty, Splash } from "./parts/Splash";
 import { Toasts, toast } from "./parts/Toasts";
+import { Blocked } from "./screens/Blocked";
 import { Details } from "./screens/Details";
 import { Devices } from "./screens/Devices";
 import { Doubt } from "./screens/Doubt";
@@ -190,6 +191,8 @@ function Shell({ me }: { me: Overview }) {
           <InGroup key={id} {...{ me, id, part, at }} />
         ) : screen === "new" ? (
           <NewGroup me={me} />
+        ) : screen === "blocked" ? (
+          <Blocked me={me} />
         ) : screen === "devices" ? (
           <Devices me={me} />
         ) : (

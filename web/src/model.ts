@@ -28,6 +28,8 @@ export interface Overview {
   devices: OwnDevice[];
   /** Each is a device that has joined the account, or null if the relays rewrote its list. */
   announcements: { device: string | null }[];
+  /** Each is a person who is blocked, or one request of theirs that was declined. */
+  blocks: { account: string; person: string; declined: boolean }[];
   /** Whether the user wants notifications, once they have said. */
   notifying: boolean | null;
   /** What messages and copies of files take, and may take. */
@@ -61,7 +63,7 @@ export interface Summary {
   unverifiedName: string | null;
   status: "creating" | "joining" | "member" | "rejoining" | "unconfirmed" | "removed";
   /** Set if a stranger added this device, until the user answers. */
-  request: { from: string; paused: boolean; days: number } | null;
+  request: { from: string; account: string; paused: boolean; days: number } | null;
   /** Why this group alone is making no progress. */
   trouble: string | null;
   /** How many messages wait for keys that another member must give. */
@@ -230,7 +232,7 @@ export interface Member {
 export interface Listing {
   /** Why a whole handle has no device, in words that follow it. */
   absence: string | null;
-  people: { person: string; displayName: string | null; devices: string[] }[];
+  people: { person: string; account: string; displayName: string | null; devices: string[] }[];
   more: boolean;
 }
 
@@ -326,6 +328,8 @@ export interface Commands {
   confirm(_: In<{ number: number }>): void;
   accept(_: In): void;
   decline(_: In): void;
+  block(_: { account: string; person: string }): void;
+  unblock(_: { account: string }): void;
   retry(_: In): void;
   rotate(_: In): void;
   rule(_: In<{ rule: Rule; adminsOnly: boolean }>): void;

@@ -1,5 +1,6 @@
 //! The commands that a member runs, each on the device in `--home`.
 
+mod blocks;
 mod changes;
 mod chat;
 mod confirm;
@@ -58,6 +59,14 @@ pub(crate) enum Enrolled {
     /// Accept a request, and read all of it from when you were added. Sending there does the same
     Accept(groups::Which),
     Decline(requests::Decline),
+    /// Decline a person's requests, and every group that they add you to, on all your devices
+    ///
+    /// You stay in the groups that you are in, and see what they write there.
+    Block(blocks::Person),
+    /// Let a person add you again, even to a group of theirs that you declined
+    Unblock(blocks::Person),
+    /// List the people whom you have blocked, and the requests that you have declined
+    Blocked,
     /// Try a group that was set aside for trouble again now, and show it
     Retry(groups::Which),
     Chat(chat::Args),
@@ -109,7 +118,7 @@ impl Enrolled {
     fn only_looks(&self) -> bool {
         use Enrolled::*;
         matches!(self, Status | People(_) | Groups | Show(_) | Requests | Verify(_))
-            || matches!(self, Save(_) | Read(_) | Search(_) | Notify)
+            || matches!(self, Save(_) | Read(_) | Search(_) | Notify | Blocked)
     }
 }
 
@@ -164,6 +173,9 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Requests => requests::list(session).await,
         Enrolled::Accept(which) => requests::accept(which.find(session).await?, session).await,
         Enrolled::Decline(args) => requests::decline(args, session).await,
+        Enrolled::Block(person) => blocks::block(person, session).await,
+        Enrolled::Unblock(person) => blocks::unblock(person, session).await,
+        Enrolled::Blocked => blocks::list(session).await,
         Enrolled::Retry(which) => groups::retry(which.find(session).await?, session).await,
         Enrolled::Chat(args) => chat::run(args, session).await,
         Enrolled::Send(args) => send::run(args, session).await,

@@ -2,6 +2,7 @@
 
 mod account;
 mod backlogs;
+mod blocking;
 mod commands;
 mod files;
 mod frame_queue;
@@ -20,6 +21,7 @@ use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
 use self::window::ReceiveWindow;
 use crate::account::OwnAccount;
+use crate::blocks::Blocks;
 use crate::config::Config;
 use crate::connection::{Action, Connection, LinkId, Wait};
 use crate::context::{Context, Scope};
@@ -71,6 +73,7 @@ pub struct Device {
     groups: BTreeMap<GroupId, Box<Group>>,
     shelf: Shelf,
     account: OwnAccount,
+    blocks: Blocks,
     directory: Directory,
     downloads: Downloads,
     inbox: Inbox,
@@ -175,6 +178,7 @@ impl Device {
             federation,
             groups: BTreeMap::new(),
             shelf: Shelf::default(),
+            blocks: Blocks::default(),
             directory: Directory::default(),
             downloads: Downloads::default(),
             inbox: Inbox::default(),
@@ -326,6 +330,9 @@ impl Device {
         if self.account.repeat.expire(now_ms) {
             self.account.rewind();
         }
+        if self.blocks.repeat.expire(now_ms) {
+            self.blocks.rewind();
+        }
         if self.directory.repeat.expire(now_ms) {
             self.directory.rewind();
         }
@@ -399,6 +406,8 @@ impl Device {
             self.check_for_welcomes();
             self.shelf.advance(&mut self.cx);
             self.account.advance(&mut self.cx);
+            self.blocks.advance(&mut self.cx);
+            self.repeat_by(self.blocks.repeat.deadline());
             self.directory.advance(&mut self.cx);
             self.advance_files();
             self.advance_push();

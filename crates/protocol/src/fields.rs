@@ -24,7 +24,8 @@ const RECORD: Lists = Lists(&[(5, Lists(&[(4, ITEM)])), (6, WARRANTS)]);
 const TURN: Lists = Lists(&[(4, ITEM), (6, WARRANTS), (10, ITEM)]);
 const DEVICE_LIST: Lists = Lists(&[(3, ITEM)]);
 const FOUND: Lists = Lists(&[(2, DEVICE_LIST)]);
-const READY: Lists = Lists(&[(40, DEVICE_LIST)]);
+const BLOCK_LIST: Lists = Lists(&[(2, ITEM)]);
+const READY: Lists = Lists(&[(40, DEVICE_LIST), (41, BLOCK_LIST)]);
 const RELAYS: Lists = Lists(&[(1, ITEM)]);
 const RANGE: Lists = Lists(&[(4, RECORD)]);
 const SEAT_LIST: Lists = Lists(&[(6, ITEM)]);
@@ -36,6 +37,7 @@ const NOTICE: Lists = Lists(&[
     (17, RELAYS),
     (29, RANGE),
     (40, DEVICE_LIST),
+    (41, BLOCK_LIST),
     (45, SEAT_LIST),
 ]);
 

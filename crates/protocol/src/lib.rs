@@ -13,6 +13,7 @@ mod account;
 mod amendment;
 mod attachment;
 mod authority;
+mod block_list;
 mod certificate;
 mod commit;
 mod directory_key;

@@ -112,6 +112,9 @@ pub const EPOCH_GENERATIONS: u32 = 2 * GENERATION_GAP;
 /// was not logged, and of a blank for it.
 pub const MESSAGE_GENERATIONS: u32 = 4;
 
+/// The most entries in a block list. Declined requests give way to blocked people, the oldest first.
+pub const BLOCKS: usize = 512;
+
 /// The most admins in a policy.
 pub const ADMINS: usize = 256;
 

@@ -117,6 +117,7 @@ pub(crate) fn footprint(request: &Request) -> usize {
         Kind::Stock(it) => it.one_time.len() * size_of::<Bytes>(),
         Kind::Post(it) => size_of_val(&it.mentions[..]),
         Kind::DatedPost(it) => size_of_val(&it.post.mentions[..]),
+        Kind::BlockList(it) => size_of_val(&it.entries[..]),
         Kind::PushReport(it) => size_of_val(&it.cursors[..]),
         Kind::Sleep(_) | Kind::Create(_) | Kind::Enter(_) => 0,
         Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_) | Kind::Unfollow(_) => 0,

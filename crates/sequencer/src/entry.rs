@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Policy, PushCursor, PushSubscription, Retention};
+use hawser_protocol::wire::{BlockList, Policy, PushCursor, PushSubscription, Retention};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,8 @@ pub(crate) enum Action {
     /// An encoded `Record` of a message that should wake devices.
     AlertingMessage(Bytes, Alert),
     Push(DeviceId, PushAction),
+    /// Replaces an account's block list, if its version is higher.
+    Block(AccountId, Arc<BlockList>),
 }
 
 /// What is logged with such a message, but not sent to members.

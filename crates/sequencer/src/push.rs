@@ -400,6 +400,11 @@ impl Dispatcher {
         let seat = state.group(group).filter(|it| !it.is_departing(device))?.find_seat(device)?;
         let presence = self.presence(device, state, now.instant);
         let listed = find_cursor(presence.map_or(&subscriber.cursors, |it| &it.cursors), group);
+        // The device would decline this group without showing it.
+        let is_declined = || state.block_list(account).is_some_and(|it| it.has_declined(group));
+        if listed.is_none() && (state.has_blocked(account, seat.adder) || is_declined()) {
+            return None;
+        }
         let cursor =
             Some(listed.unwrap_or_default()).filter(|it| it.level() != PushLevel::Nothing)?;
         let unread = cursor.next.max(seat.record + 1);

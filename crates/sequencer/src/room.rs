@@ -1,8 +1,10 @@
 //! How many more members a group can take.
 
 use hawser_mls::PublicGroup;
+use hawser_protocol::DeviceId;
 use hawser_protocol::limits::{CREDENTIAL_BYTES, GROUP_MEMBERS, LEAF_OVERHEAD_BYTES, TREE_BYTES};
 
+use crate::state::State;
 use crate::turn_terms::ForeignAdd;
 
 /// A member's share of a tree's parents: one node, and a place in the unmerged leaves of each level.
@@ -15,15 +17,27 @@ const _: () =
     assert!(GROUP_MEMBERS * (CREDENTIAL_BYTES + LEAF_OVERHEAD_BYTES + PARENT_BYTES) <= TREE_BYTES);
 
 /// What is left of a group's limit while additions are chosen for one commit.
-pub(crate) struct Room(usize);
+pub(crate) struct Room<'a> {
+    left: usize,
+    committer: DeviceId,
+    state: &'a State,
+}
 
-impl Room {
-    pub(crate) fn new(group: &PublicGroup) -> Self {
-        Self(GROUP_MEMBERS.saturating_sub(group.member_count()))
+impl<'a> Room<'a> {
+    pub(crate) fn new(group: &PublicGroup, committer: DeviceId, state: &'a State) -> Self {
+        Self { left: GROUP_MEMBERS.saturating_sub(group.member_count()), committer, state }
     }
 
     /// Reserves room for all of these and returns true, or for none.
+    ///
+    /// A newcomer takes the committer for its adder. So an addition is left to its author if the
+    /// newcomer has blocked either of them.
     pub(crate) fn reserve(&mut self, adds: &[ForeignAdd]) -> bool {
-        self.0.checked_sub(adds.len()).map(|left| self.0 = left).is_some()
+        let would_mislead = |add: &ForeignAdd| {
+            let has_blocked = |device| self.state.has_blocked(add.certificate.account(), device);
+            has_blocked(add.author) || has_blocked(self.committer)
+        };
+        let left = self.left.checked_sub(adds.len()).filter(|_| !adds.iter().any(would_mislead));
+        left.map(|left| self.left = left).is_some()
     }
 }

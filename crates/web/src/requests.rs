@@ -147,6 +147,13 @@ pub(crate) enum Request {
     Decline {
         group: String,
     },
+    Block {
+        account: String,
+        person: String,
+    },
+    Unblock {
+        account: String,
+    },
     Retry {
         group: String,
     },
@@ -386,6 +393,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.device.decline(group.parse()?, now_ms)?;
             Value::Null
         }
+        Request::Block { account, person } => {
+            phone.device.block(account.parse()?, &person, now_ms)?.into()
+        }
+        Request::Unblock { account } => phone.device.unblock(account.parse()?, now_ms)?.into(),
         Request::Retry { group } => {
             phone.device.retry_group(group.parse()?, now_ms)?;
             Value::Null

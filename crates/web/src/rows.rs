@@ -9,7 +9,7 @@ use hawser_client::conversation::{Body, Item, MessageView, Words};
 use hawser_client::timeline::{Cause, Kind};
 use hawser_client::{Announcement, Device, Label, Listing, Peer, PushStatus};
 use hawser_protocol::ListedDevice;
-use hawser_protocol::wire::{Attachment, Payload, Policy, Who, payload};
+use hawser_protocol::wire::{Attachment, Block, Payload, Policy, Who, payload};
 use serde_json::{Value, json};
 
 use crate::queued::Queued;
@@ -39,10 +39,14 @@ pub(crate) fn listing(listing: &Listing) -> Value {
     let people = listing.devices.chunk_by(|one, two| one.person == two.person).map(|peers| {
         let devices: Value = peers.iter().map(|peer| peer.device.to_string()).collect();
         let name = listing.display_names.get(&peers[0].account);
-        json!({ "person": peers[0].person, "displayName": name, "devices": devices })
+        json!({ "person": peers[0].person, "account": peers[0].account.to_string(), "displayName": name, "devices": devices })
     });
     let absence = listing.absence.map(|it| it.to_string());
     json!({ "people": people.collect::<Value>(), "more": listing.more, "absence": absence })
+}
+
+pub(crate) fn block(block: &Block) -> Value {
+    json!({ "account": block.account.to_string(), "person": block.handle, "declined": block.group.is_some() })
 }
 
 /// The name by which the page knows an invitation.

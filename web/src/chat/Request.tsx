@@ -1,6 +1,7 @@
 import { UserPlus } from "lucide-react";
 import { call } from "../app/device";
 import type { Group } from "../model";
+import { Block } from "../parts/Block";
 import { Deliberate } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 
@@ -11,19 +12,21 @@ export function Request({ group: { id: group, request } }: { group: Group }) {
     if (await attempt(call("decline", { group }))) location.hash = "#/";
   };
   return (
-    <section className="banner" aria-label="Request">
+    <section className="banner offer" aria-label="Request">
       <UserPlus size={22} />
       <span>
         You were added by <bdi>{request.from}</bdi>, who is in none of your groups.
         {request.paused &&
           ` Nothing more is fetched until you accept, and each message is lost when it is ${request.days} days old.`}
       </span>
+<div>
       <button className="quiet" onClick={() => attempt(call("accept", { group }))}>
         Accept
       </button>
       <Deliberate className="quiet" onClick={decline}>
         Decline
       </Deliberate>
+<Block account={request.account} person={request.from} onBlocked={() => (location.hash = "#/")} /></div>
     </section>
   );
 }

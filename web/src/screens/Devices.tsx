@@ -1,4 +1,4 @@
-import { Copy, Pencil, Plus, Smartphone, Trash2 } from "lucide-react";
+import { Ban, ChevronRight, Copy, Pencil, Plus, Smartphone, Trash2 } from "lucide-react";
 import { type FormEvent, useEffect, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { linkTo } from "../app/route";
@@ -64,6 +64,7 @@ export function Devices({ me }: { me: Overview }) {
       <div className="card">
         <NotificationSwitch me={me} />
         <StorageLimit me={me} />
+<a className="item" href="#/blocked"><Ban /><span className="lines">Blocked people</span><ChevronRight /></a>
       </div>
       <div className="card">
         <Confirm

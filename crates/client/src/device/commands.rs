@@ -227,9 +227,9 @@ impl Device {
             .collect()
     }
 
-    /// How many revocations and display names are waiting for the relays.
+    /// How many revocations, display names and block lists are waiting for the relays.
     pub fn account_operations(&self) -> usize {
-        self.account.operations()
+        self.account.operations() + usize::from(!self.blocks.is_settled())
     }
 
     /// What the user must be told about their account, and has not dismissed.
@@ -303,6 +303,7 @@ impl Device {
             && !self.shelf.is_stocking()
             && self.account.is_settled()
             && self.push.is_settled()
+            && self.blocks.is_settled()
             && !self.directory.is_waiting()
             && self.cx.output.is_saved()
     }

@@ -118,6 +118,7 @@ impl Device {
                     self.tell(id, |group, cx| group.handle_claimed(&claimed, cx));
                 }
             }
+            Kind::BlockList(list) => self.handle_block_list(list),
             Kind::DeviceList(list) => self.account.handle_list(&list, &mut self.cx),
             Kind::Found(found) if self.account.is_asking(found.id) => {
                 self.account.handle_found(&found, &mut self.cx);
@@ -169,6 +170,7 @@ impl Device {
         self.cx.uploads.rewind();
         self.shelf.rewind();
         self.account.rewind();
+        self.blocks.rewind();
         self.push.handle_retry(&mut self.cx);
         self.directory.rewind();
         self.groups.values_mut().for_each(|group| group.rewind());
@@ -204,6 +206,8 @@ impl Device {
         self.directory.rewind();
         self.directory.repeat.reset();
         self.account.reconnect();
+        self.blocks.rewind();
+        self.blocks.repeat.reset();
         self.restart_files();
         let Cursors { followed, accepted, unfollowed } = self.greet_groups();
         self.awaits_commits = false;
@@ -215,6 +219,7 @@ impl Device {
             unfollowed,
             relays: relays_digest(&self.federation.relays),
             credit: self.window.size_bytes(),
+            block_version: self.blocks.list().version,
             list_length: self.account.list().head().length,
             ..self.cx.identity.hello(challenge)
         };
@@ -236,6 +241,7 @@ impl Device {
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.push.handle_ready(&ready.push_key);
         self.account.handle_ready(&ready.list, &mut self.cx);
+        ready.block_list.into_iter().for_each(|list| self.handle_block_list(list));
         self.stirred.extend(self.groups.keys());
     }
 
@@ -279,6 +285,7 @@ impl Device {
             Subject::Push => return self.push.handle_refusal(refusal, &mut self.cx),
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
+            Subject::BlockList => return self.cx.put_off(refusal, &mut self.blocks.repeat),
             Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),
             Subject::Lookup if self.account.is_asking(refusal.number) => {
                 return self.account.handle_refusal(refusal, &mut self.cx);

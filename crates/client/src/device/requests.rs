@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Entry, Follow, Offered, Offers, Seat};
+use hawser_protocol::wire::{Block, Entry, Follow, Offered, Offers, Seat};
 
 use super::Device;
+use crate::blocks::BlockEdit;
 use crate::consent::Consent;
 use crate::error::CommandError;
-use crate::inbox::Inbox;
 use crate::peer::Peer;
 
 /// The most cursors that a Hello follows, and that it only lists. Together they fit the frame
@@ -37,7 +37,15 @@ impl Device {
     /// [`Intent::Leave`](crate::Intent::Leave) does. What is queued there fails. A
     /// [request](crate::GroupRequest) is also forgotten, which makes room for another. What the
     /// device has from an earlier membership, which was not a request, is kept.
+    ///
+    /// The user's other devices decline that request too, and all decline it again if a stranger
+    /// repeats it, until its sender is [unblocked](Self::unblock).
     pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        if let Some(request) = self.group(group).and_then(|it| it.request()) {
+            let Peer { account, person: handle, .. } = request.adder;
+            self.blocks
+                .edit(BlockEdit::Add(Block { account, handle, group: Some(group) }), &mut self.cx);
+        }
         self.command(group, now_ms, |group, cx| {
             group.decline(cx);
             Ok(())
@@ -58,7 +66,7 @@ impl Device {
     fn promote_requests(&mut self) {
         for id in Vec::from_iter(self.inbox.requests()) {
             let Some(request) = self.groups[&id].consent.request() else { continue };
-            let consent = Inbox::classify(id, request.adder, false, &self.groups, &self.cx);
+            let consent = self.classify(id, request.adder, false);
             if !matches!(consent, Consent::Pending(_)) {
                 self.tell(id, |group, cx| group.set_consent(consent, cx));
             }
@@ -88,13 +96,13 @@ impl Device {
         if group.has_seats_enough() {
             return self.inbox.backlog.note_exists();
         }
-        let consent = group
-            .needs_consent_for(&seat)
-            .then(|| Inbox::classify(id, Peer::adder(&seat), false, &self.groups, &self.cx));
+        let consent =
+            group.needs_consent_for(&seat).then(|| self.classify(id, Peer::adder(&seat), false));
         self.tell(id, |group, _| {
             consent.into_iter().for_each(|consent| group.consent = consent);
             group.handle_seat(&seat);
         });
+        self.decline_if_unwanted(id);
     }
 
     /// Enters a group, and decides its consent again now that a signature shows who the adder was.
@@ -108,7 +116,7 @@ impl Device {
             Consent::Implied(_) => Some(entry.tree.len()),
             Consent::Given | Consent::Withdrawn { .. } => return,
         };
-        let verdict = Inbox::classify(id, adder, true, &self.groups, &self.cx);
+        let verdict = self.classify(id, adder, true);
         self.tell(id, |group, _| match (&mut group.consent, verdict) {
             (Consent::Pending(old), Consent::Pending(new)) => old.adder = new.adder,
             // The adder was a contact when it was offered. As a request it would have no place.
@@ -116,6 +124,7 @@ impl Device {
             (consent, Consent::Pending(new)) => *consent = Consent::pending(new.adder, bytes),
             (consent, verdict) => *consent = verdict,
         });
+        self.decline_if_unwanted(id);
     }
 
     /// Restarts every group for a new connection. Accepted groups come first, as a relay follows

@@ -63,6 +63,7 @@ impl Device {
                     device.rejection = Some(reason.because(detail));
                 }
                 Key::Push => device.push.settings = decode(value)?,
+                Key::Blocks => device.blocks.load(value)?,
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
                 Key::FilePart(group, message, _) => {
@@ -160,6 +161,7 @@ impl Device {
                 self.ending().map(|it| encode(&(it.reason == Reason::Expired, &it.detail)))
             }
             Key::Push => Some(encode(&self.push.settings)),
+            Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
             Key::CommitPage(id, first_epoch) => {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use hawser_protocol::wire::{Invitation, Payload, Policy};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 use tokio::sync::watch;
 
 use super::driver::Opening;
@@ -235,6 +235,16 @@ impl Client {
     /// See [`Device::decline`]. What was stored of a request is erased.
     pub async fn decline(&self, group: GroupId) -> Result<(), Error> {
         self.run(move |device, now| device.decline(group, now)).await
+    }
+
+    /// See [`Device::block`]. The relays have it once the account has [caught up](Self::catch_up_on).
+    pub async fn block(&self, account: AccountId, handle: String) -> Result<(), Error> {
+        self.run(move |device, now| device.block(account, &handle, now)).await
+    }
+
+    /// See [`Device::unblock`].
+    pub async fn unblock(&self, account: AccountId) -> Result<(), Error> {
+        self.run(move |device, now| device.unblock(account, now)).await
     }
 
     /// See [`Device::retry_group`].

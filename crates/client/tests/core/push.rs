@@ -346,6 +346,18 @@ fn new_groups_wake_a_device_but_one_adder_gets_only_a_few() {
 }
 
 #[test]
+fn a_blocked_persons_new_group_wakes_nobody() {
+    let (mut world, shared) = asleep();
+    let blocked = world.phones[0].device.account();
+    world.phones[1].device.block(blocked, "p0", world.now_ms).unwrap();
+    visit(&mut world, 1);
+    let group = world.phones[0].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    world.grant(0, group, Intent::Add(vec![world.id(1)]));
+    assert_eq!(text(&mut world, group, "@p1"), NONE);
+    assert_eq!(text(&mut world, shared, "hello"), MESSAGE);
+}
+
+#[test]
 fn devices_that_have_been_woken_add_nothing_to_the_cost_of_a_message() {
     let costs = [0, 15].map(|subscribers| {
         let (mut world, group) = World::with_group(16);

@@ -10,6 +10,8 @@ use hawser_protocol::wire::{Message, Policy, Subject, notice, request};
 
 use crate::world::{DAY_MS, World};
 
+mod blocking;
+
 const FRIEND: usize = 0;
 const VICTIM: usize = 1;
 const QUOTA: Quota = Quota {
@@ -266,6 +268,8 @@ fn declining_leaves_the_group_with_nobody_else_online_and_makes_room() {
     world.settle();
     assert!(declined.iter().all(|group| world.view(2, *group).member_count() == 1));
 
+    let stranger = world.phones[2].device.account();
+    world.phones[VICTIM].device.unblock(stranger, world.now_ms).unwrap();
     world.grant(2, declined[0], Intent::Add(vec![world.id(VICTIM)]));
     assert!(world.view(VICTIM, declined[0]).request().is_some());
 }

@@ -7,7 +7,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Policy, Text, notice};
 
 use crate::epoch_recovery::{come_back, cut_off, spoiling};
-use crate::world::{DAY_MS, World};
+use crate::world::{DAY_MS, World, account};
 
 mod moderation;
 mod orders;
@@ -103,6 +103,7 @@ fn declining_erases_the_request_and_no_membership_that_was_accepted() {
             let listed = Vec::from_iter(world.phones[1].device.groups().map(|it| it.status()));
             assert_eq!(words(&world), accepts.map(|_| "Double pay for Sunday").as_slice());
             assert_eq!(listed, accepts.map(|_| Status::Removed).as_slice());
+            world.phones[1].device.unblock(account("p0"), world.now_ms).unwrap();
         }
     }
 }

@@ -190,9 +190,16 @@ impl Gateway {
             && let Some(payer) = session.payer(Pool::Hellos)
             && self.queue_quota.admits(payer, 0)
         {
-            let Hello { version, list_length, .. } = **hello;
+            let Hello { version, list_length, block_version, .. } = **hello;
             let (certificate, link) = (hello.certificate.clone(), hello.link.clone());
-            let hello = Hello { version, certificate, link, list_length, ..Hello::default() };
+            let hello = Hello {
+                version,
+                certificate,
+                link,
+                list_length,
+                block_version,
+                ..Hello::default()
+            };
             self.command(payer, Command::Request(caller, hello.into()));
         }
     }

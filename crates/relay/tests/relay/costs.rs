@@ -9,16 +9,16 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use hawser_mls::{ContentType, Epoch, PrivateMessage, SigningKey};
 use hawser_protocol::limits::{
-    ASK_REMOVALS, COMMIT_BYTES, DEVICE_PROPOSALS, FREE_LIST_ENTRIES, KEY_PACKAGE_BYTES,
-    MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS, PROPOSAL_BYTES, RANGE_BYTES,
-    SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
+    ASK_REMOVALS, BLOCKS, COMMIT_BYTES, DEVICE_PROPOSALS, FREE_LIST_ENTRIES, HANDLE_BYTES,
+    KEY_PACKAGE_BYTES, MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS, PROPOSAL_BYTES,
+    RANGE_BYTES, SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
 };
 use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::wire::{
-    Ask, Claim, Commit, Create, Credit, DatedPost, DeviceFrame, Enter, Federation, Fetch, Follow,
-    Lookup, Message, MessageBody, Need, Offers, Ping, Post, Propose, PushCursor, PushReport,
-    PushSubscription, ReadRange, Record, Request, Sleep, Stock, Unfollow, Upload, record::Body,
-    request::Kind,
+    Ask, Block, BlockList, Claim, Commit, Create, Credit, DatedPost, DeviceFrame, Enter,
+    Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers, Ping, Post, Propose,
+    PushCursor, PushReport, PushSubscription, ReadRange, Record, Request, Sleep, Stock, Unfollow,
+    Upload, record::Body, request::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, sequence_data};
 use hawser_relay::Charge;
@@ -125,6 +125,15 @@ fn costliest(
             let cursors = cursors().into_iter().take(GROUPS).map(cursor).collect();
             let subscription = Some(subscription.into());
             ("PushReport", 2, PushReport { id, subscription, awake: true, cursors }.into())
+        }
+        Kind::BlockList(_) => {
+            let entry = Block {
+                account: me.account(),
+                handle: "h".repeat(HANDLE_BYTES),
+                group: Some(group),
+            };
+            let version = (place * MANY + nth + 1) as u64;
+            ("BlockList", 2, BlockList { version, entries: vec![entry; BLOCKS] }.into())
         }
         Kind::Sleep(_) => ("Sleep", MANY, Sleep {}.into()),
         Kind::Fetch(_) => ("Fetch", MANY, Fetch { group, digest, ..Fetch::default() }.into()),

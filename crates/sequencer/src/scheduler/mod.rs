@@ -297,7 +297,7 @@ impl CommitScheduler {
                 (turn.remove, turn.warrants) = (batch.devices, batch.warrants);
                 if !turn.removals_only {
                     // Those that are kept back count as left out, or such a holder could starve a crowd.
-                    let room = &mut Room::new(&tree.public);
+                    let room = &mut Room::new(&tree.public, holder, state);
                     let (proposals, proposed) = self.turns.hand_proposals(holder, room);
                     if task != Task::Own {
                         let suit = |it: &Addition| can_add(holder, it, &self.tip, tree);

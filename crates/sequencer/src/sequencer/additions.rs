@@ -49,6 +49,7 @@ impl Sequencer {
         one_time: Option<Bytes>,
     ) {
         let device = self.state.active(addition.device).ok();
+        let device = device.filter(|it| !self.state.has_blocked(it.account, addition.asker));
         let package = device.map(|device| one_time.unwrap_or_else(|| device.last_resort.clone()));
         let until_ms = self.now.wall_ms + ForeignAdd::MARGIN_MS;
         let checked = package.and_then(|package| {

@@ -46,7 +46,9 @@ impl Sequencer {
             let entries = directory.entries(device.account);
             let from = hello.list_length.min(entries.len() as u64).saturating_sub(1);
             let list = list_from(device.account, entries, from);
+            let blocks = self.state.block_list(device.account);
             Ok(Ready {
+                block_list: blocks.filter(|it| it.version > hello.block_version).cloned(),
                 time_ms: now.wall_ms,
                 shelf: device.shelf(now.wall_ms),
                 list,

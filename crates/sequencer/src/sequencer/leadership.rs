@@ -45,6 +45,8 @@ pub(super) struct LeaderState {
     pub(super) lists: ListGate,
     /// Each person's token bucket for Claims.
     pub(super) claims: Buckets,
+    /// And for block lists.
+    pub(super) block_lists: Buckets,
     /// Whether an acknowledgement of endings has been proposed, and has yet to be applied.
     pub(super) is_acknowledging: bool,
     /// When the latest sweep began, or was proposed.

@@ -1,6 +1,7 @@
 //! The sequencer itself: its inputs, and which part handles each.
 
 mod additions;
+mod blocks;
 mod commits;
 mod devices;
 mod entries;
@@ -235,6 +236,7 @@ impl Sequencer {
             Some(Kind::Claim(claim)) => self.claim(origin, about, claim),
             Some(Kind::Amend(it)) => self.amend(origin, about, Event::Amended(it)),
             Some(Kind::Register(grant)) => self.amend(origin, about, Event::Invited(grant)),
+            Some(Kind::BlockList(list)) => self.take_block_list(origin, list),
             Some(Kind::PushReport(report)) => self.take_push_report(origin, report),
             Some(Kind::Sleep(_)) => {
                 self.push.handle_sleep(origin, &self.state, self.now.instant);
@@ -295,6 +297,7 @@ impl Sequencer {
             Applied::PushSent(device, group, serial) => {
                 self.push.note_sent(device, group, serial, now.instant)
             }
+            Applied::Blocked(account, list) => self.announce_block_list(account, &list),
             Applied::Swept(swept) => self.note_swept(shard, swept),
         }
         self.answer_revokers();
@@ -341,6 +344,7 @@ impl Sequencer {
             shard: self.state.shard(shard).clone(),
             debts: self.quota.large_debts(),
             push: self.state.push(shard).clone(),
+            blocks: self.state.block_lists(shard).clone(),
         }
     }
 
@@ -348,7 +352,7 @@ impl Sequencer {
     pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: Snapshot) {
         self.now = now;
         self.resign(shard);
-        let old = self.state.replace(shard, snapshot.shard, snapshot.push);
+        let old = self.state.replace(shard, snapshot.shard, snapshot.push, snapshot.blocks);
         self.discard(old);
         snapshot.debts.into_iter().for_each(|debt| self.quota.inherit(debt));
         // The entries that the snapshot skips may have revoked members of any group.

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{ListEntry, Message, Reason, Record, record::Body};
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::wire::{BlockList, ListEntry, Message, Reason, Record, record::Body};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 use super::group::Seat;
 use super::push::AlertRecord;
@@ -34,6 +34,8 @@ pub(crate) enum Applied {
     PushReported(DeviceId),
     /// With the serial of the subscription.
     PushSent(DeviceId, GroupId, u64),
+    /// An account has a new block list.
+    Blocked(AccountId, Arc<BlockList>),
 }
 
 /// Where an entry's effects go.
@@ -82,6 +84,11 @@ impl StateMachine {
                     effects.push.apply(device, action, time_ms);
                 }
                 return Ok(applied);
+            }
+            Action::Block(account, list) => {
+                if self.blocks.replace(account, &list) {
+                    return Ok(Applied::Blocked(account, list));
+                }
             }
             Action::Checkpoint { group: id, epoch, checkpoint } => {
                 let group = state.groups.get_mut(&id).filter(|group| !group.is_disbanded());

@@ -1,6 +1,7 @@
 //! What the committed logs add up to. Every node holds the same.
 
 mod apply;
+mod blocks;
 mod checkpoints;
 mod claims;
 mod device;
@@ -21,6 +22,7 @@ use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::Applied;
+use self::blocks::BlockLists;
 pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
 pub(crate) use self::device::Device;
@@ -47,9 +49,10 @@ pub struct Snapshot {
     pub(crate) shard: Shard,
     pub(crate) debts: Vec<Debt>,
     pub(crate) push: PushState,
+    pub(crate) blocks: BlockLists,
 }
 
-/// A [`Snapshot`] of format 9, which had no push.
+/// A [`Snapshot`] of format 9, which had no push and no block lists.
 #[derive(Deserialize)]
 struct SnapshotV9 {
     shard: Shard,
@@ -58,7 +61,7 @@ struct SnapshotV9 {
 
 impl From<SnapshotV9> for Snapshot {
     fn from(SnapshotV9 { shard, debts }: SnapshotV9) -> Self {
-        Self { shard, debts, push: PushState::default() }
+        Self { shard, debts, push: PushState::default(), blocks: BlockLists::default() }
     }
 }
 
@@ -131,6 +134,7 @@ pub(crate) struct StateMachine {
     id: ShardId,
     shard: Shard,
     push: PushState,
+    blocks: BlockLists,
 }
 
 /// Every shard's state machine, for the questions whose answers may lie in any of them.
@@ -286,7 +290,13 @@ impl State {
     }
 
     /// Replaces a shard's state, and returns the old one.
-    pub(crate) fn replace(&mut self, id: ShardId, shard: Shard, push: PushState) -> StateMachine {
-        std::mem::replace(self.machine(id), StateMachine { id, shard, push })
+    pub(crate) fn replace(
+        &mut self,
+        id: ShardId,
+        shard: Shard,
+        push: PushState,
+        blocks: BlockLists,
+    ) -> StateMachine {
+        std::mem::replace(self.machine(id), StateMachine { id, shard, push, blocks })
     }
 }

@@ -34,6 +34,8 @@ pub(crate) struct Diary {
     pub(crate) accepted: BTreeSet<GroupId>,
     /// The groups that its user has walked out of, in which it is owed nothing more.
     pub(crate) declined: BTreeSet<GroupId>,
+    /// The requests that its user has declined on any device, which this one may then decline by itself.
+    pub(crate) unwanted: BTreeSet<GroupId>,
     /// The bytes of Records and Entries that it has been sent, for each group of an attacker's.
     pub(crate) downloaded: BTreeMap<GroupId, usize>,
 }
@@ -75,13 +77,21 @@ impl Diary {
             by_name: BTreeSet::new(),
             accepted: BTreeSet::new(),
             declined: BTreeSet::new(),
+            unwanted: BTreeSet::new(),
             downloaded: BTreeMap::new(),
         }
     }
 
     /// Whether it is owed nothing more in this group.
     pub(super) fn has_quit(&self, group: GroupId) -> bool {
-        self.revoked || self.declined.contains(&group)
+        self.revoked || self.has_declined(group)
+    }
+
+    /// Whether it has declined this group because its user asked, here or on another device.
+    pub(super) fn has_declined(&self, group: GroupId) -> bool {
+        let has_followed =
+            || self.seen_in(group).any(|it| matches!(it.1, GroupEvent::Declined { .. }));
+        self.declined.contains(&group) || (self.unwanted.contains(&group) && has_followed())
     }
 
     /// A fetch is not saved, so a crash ends it without a word.

@@ -101,7 +101,7 @@ impl<'a> Epochs<'a> {
                         epochs.enter(diary.device, entered)?;
                     }
                     GroupEvent::Declined { .. } => {
-                        let asked = diary.declined.contains(&group);
+                        let asked = diary.has_declined(group);
                         ensure!(asked, Answered, "phone {phone} declined {group} unasked");
                         path.at = None;
                     }

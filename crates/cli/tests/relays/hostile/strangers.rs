@@ -134,3 +134,26 @@ fn declining_to_come_back_keeps_the_history_of_an_earlier_membership() {
     assert_eq!(lena.ok(&["decline", "--from=max"]).len(), 1);
     lena.expect("Union", &["max: a threat", "lena: I am keeping this"]);
 }
+
+#[test]
+fn a_block_holds_on_a_later_device_until_it_is_lifted() {
+    let fleet = Fleet::start(3, "");
+    let [ben, eve] = ["ben", "eve"].map(|person| Member::enrol(&fleet, person, 0));
+    ben.fails(&["block", "eva"], 2, "nobody's handle");
+    ben.fails(&["unblock", "eve"], 2, "not among");
+    ben.ok(&["block", "EVE"]);
+    let tablet = Member::at(&fleet, "tablet");
+    tablet.ok(&["enrol", &fleet.invite(&["ben"]).to_code()]);
+    assert_eq!(tablet.ok(&["blocked"])[0]["person"], "eve");
+    eve.ok(&["create", "Prizes", "ben"]);
+    eventually("the departures", || {
+        assert_eq!([&ben, &tablet].map(|it| it.ok(&["groups"]).len()), [0; 2]);
+        eve.ok(&["send", "Prizes", "hello?"]);
+        (eve.ok(&["show", "Prizes"])[0]["devices"] == 1).then_some(())
+    });
+
+    tablet.ok(&["unblock", "eve"]);
+    eventually("the list", || ben.ok(&["blocked"]).is_empty().then_some(()));
+    eve.ok(&["add", "Prizes", "ben"]);
+    eventually("the request", || ben.ok(&["requests"]).pop());
+}

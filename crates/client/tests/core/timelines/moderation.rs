@@ -59,8 +59,8 @@ fn an_admins_deletion_counts_whether_it_or_its_message_is_delayed() {
 fn a_member_who_claims_to_be_an_admin_deletes_nothing_on_time_or_late() {
     for policy in [led_by(&["p0"]), Policy::open()] {
         let mut world = World::new(1);
-        let group = world.form_group(3, policy);
-        let record = say(&mut world, 0, group, Payload::text("kept"));
+        let group = world.form_group(4, policy);
+        let record = say(&mut world, 3, group, Payload::text("kept"));
         let victims = spoiling(&mut world);
         world.go_offline(2);
         cut_off(&mut world, &victims, 0, &[2], group);

@@ -1,0 +1,135 @@
+//! What one of a person's devices blocks or declines shows on none of them.
+
+use hawser_client::{GroupEvent, Intent, Status};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Policy, Subject};
+
+use super::{FRIEND, VICTIM, accept, add_to_new, decline, scene};
+use crate::world::{World, account};
+
+const PEST: usize = 2;
+
+fn block(world: &mut World, phone: usize, person: &str) {
+    world.phones[phone].device.block(account(person), person, world.now_ms).unwrap();
+    world.pump(phone);
+}
+
+fn add_victim(world: &mut World, adder: usize, group: GroupId) {
+    world.grant(adder, group, Intent::AddPeople(vec!["p1".into()]));
+    world.send(adder, group, "hello");
+    world.run(10_000);
+}
+
+fn create(world: &mut World, phone: usize, policy: Policy) -> GroupId {
+    world.phones[phone].device.create_group("junk", policy, world.now_ms).unwrap()
+}
+
+fn lists(world: &World, phone: usize, group: GroupId) -> bool {
+    world.phones[phone].device.groups().any(|it| it.id() == group)
+}
+
+fn has_ever_shown(world: &World, phone: usize, group: GroupId) -> bool {
+    let mut events = world.phones[phone].events(group);
+    lists(world, phone, group) || events.any(|it| !matches!(it, GroupEvent::Declined { .. }))
+}
+
+#[test]
+fn a_blocked_contacts_group_shows_on_no_device_whether_online_asleep_or_new() {
+    let (mut world, real) = scene(0);
+    let [online, asleep] = [(); 2].map(|()| world.enrol_sibling(VICTIM));
+    world.go_offline(asleep);
+    block(&mut world, VICTIM, "p0");
+    world.settle();
+    world.relay.fail_over();
+    let new = world.enrol("p1");
+    world.settle();
+    let group = create(&mut world, FRIEND, Policy::open());
+    add_victim(&mut world, FRIEND, group);
+    world.go_online(asleep);
+    world.run(10_000);
+    for phone in [VICTIM, online, asleep, new] {
+        assert!(!has_ever_shown(&world, phone, group), "phone {phone}");
+    }
+    assert_eq!(world.view(FRIEND, group).member_count(), 1);
+    assert_eq!(world.view(VICTIM, real).status(), Status::Member);
+
+    world.phones[new].device.unblock(account("p0"), world.now_ms).unwrap();
+    world.settle();
+    add_victim(&mut world, FRIEND, group);
+    assert_eq!([VICTIM, asleep].map(|it| world.phones[it].heard(group).len()), [1; 2]);
+}
+
+#[test]
+fn a_declined_request_stays_declined_on_every_device_unless_a_contact_asks() {
+    let (mut world, _) = scene(2);
+    let tablet = world.enrol_sibling(VICTIM);
+    let group = create(&mut world, PEST, Policy::open());
+    world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND), world.id(3)]));
+    add_victim(&mut world, PEST, group);
+    assert!(lists(&world, tablet, group));
+    decline(&mut world, group);
+    world.run(10_000);
+    for stranger in [PEST, 3] {
+        add_victim(&mut world, stranger, group);
+        assert_eq!([VICTIM, tablet].map(|it| lists(&world, it, group)), [false; 2]);
+    }
+    assert_eq!(world.phones[VICTIM].heard(group).len(), 1);
+    accept(&mut world, FRIEND, group);
+    add_victim(&mut world, FRIEND, group);
+    assert_eq!(world.phones[VICTIM].heard(group).len(), 2);
+}
+
+#[test]
+fn blocking_ends_a_persons_requests_and_those_that_an_accomplice_makes_for_his_group() {
+    let (mut world, _) = scene(2);
+    let [own, other] = [PEST, 3].map(|adder| add_to_new(&mut world, adder, 1)[0]);
+    block(&mut world, VICTIM, "stranger0");
+    let group = create(&mut world, PEST, Policy::default());
+    world.grant(PEST, group, Intent::Add(vec![world.id(3)]));
+    add_victim(&mut world, 3, group);
+    assert_eq!([own, group, other].map(|it| lists(&world, VICTIM, it)), [false, false, true]);
+    assert!(world.phones[VICTIM].heard(group).is_empty());
+}
+
+#[test]
+fn an_addition_is_judged_by_who_asked_for_it_whoever_else_could_commit_it() {
+    for (asker, other) in [(PEST, FRIEND), (FRIEND, PEST)] {
+        let (mut world, _) = scene(1);
+        block(&mut world, VICTIM, "stranger0");
+        let group = create(&mut world, asker, Policy::open());
+        world.grant(asker, group, Intent::Add(vec![world.id(other)]));
+        accept(&mut world, other, group);
+        world.request_change(asker, group, Intent::Add(vec![world.id(VICTIM)]));
+        world.run(30);
+        world.go_offline(asker);
+        world.run(10_000);
+        world.go_online(asker);
+        world.run(10_000);
+        assert_eq!(has_ever_shown(&world, VICTIM, group), asker == FRIEND);
+    }
+}
+
+#[test]
+fn edits_from_two_devices_all_count_through_lost_requests_and_a_crash() {
+    let (mut world, _) = scene(0);
+    let tablet = world.enrol_sibling(VICTIM);
+    block(&mut world, VICTIM, "a");
+    world.settle();
+    let mut sent = 0;
+    world.intercept = Box::new(move |request| {
+        sent += usize::from(request.about().subject == Subject::BlockList);
+        (request.about().subject == Subject::BlockList && sent <= 3).then(Vec::new)
+    });
+    world.phones[tablet].device.unblock(account("a"), world.now_ms).unwrap();
+    [(VICTIM, "b"), (tablet, "c")].into_iter().for_each(|it| block(&mut world, it.0, it.1));
+    world.run(10);
+    world.crash(tablet);
+    world.settle();
+    for phone in [VICTIM, tablet] {
+        let mut handles =
+            Vec::from_iter(world.phones[phone].device.blocks().iter().map(|it| &it.handle));
+        handles.sort();
+        assert_eq!(handles, ["b", "c"]);
+    }
+    assert_eq!(world.phones[FRIEND].device.blocks(), []);
+}
