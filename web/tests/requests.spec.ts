@@ -53,13 +53,16 @@ test("an admin deletes another's message, and a member cannot", async ({ harbor,
   await expect.poll(() => eve(["search", "Quay", "Buy"])).toEqual([]);
 });
 
-test("a blocked person's groups do not show until they are unblocked", async ({ harbor, phone }) => {
+test("a blocked person's groups do not show until they are unblocked", async ({
+  harbor,
+  phone,
+}) => {
   const bram = await (await phone()).join(await harbor.invite("bram"));
   const eve = await harbor.member("eve");
   await harbor.member("max");
   await eve(["create", "Free prizes", "bram"]);
   await bram.visit("Free prizes");
-  await bram.sees("You were added by"); await bram.page.screenshot({path:"/tmp/people/s1.png"}); //SHOT
+  await bram.sees("You were added by");
   await bram.tap("Block");
   await bram.tap("Block them");
   await bram.page.waitForURL(/#\/$/);
@@ -75,11 +78,9 @@ test("a blocked person's groups do not show until they are unblocked", async ({ 
   await bram.visit("You and your devices", "Blocked people");
   await bram.page.getByRole("searchbox", { name: "Find someone to block" }).fill("ma");
   await bram.tap("Block");
-  await bram.page.screenshot({path:"/tmp/people/s2.png"}); //SHOT
   await bram.tap("Block them");
   const lifts = bram.page.getByRole("button", { name: "Unblock" });
   await expect(lifts).toHaveCount(2);
-  await bram.page.screenshot({path:"/tmp/people/s3.png"}); //SHOT
   await lifts.first().click();
   await expect(lifts).toHaveCount(1);
   await eve(["add", "More prizes", "bram"]);

@@ -73,22 +73,25 @@ export function Actions({ group, message, posting, admin, onIntent, onClose }: P
           </button>
         )}
         {record && message.mine && (
-            <button className="item" onClick={closing(() => onIntent({ to: "edit", message }))}>
-              <Pencil /> Edit
-            </button>)}
-            {record && (message.mine || admin) && (sure ? (
-              <Deliberate
-                autoFocus
-                className="item danger"
-                onClick={closing(() => attempt(call("delete", { group, record })))}
-              >
-                <Trash2 /> Yes, delete it
-              </Deliberate>
-            ) : (
-              <button className="item danger" onClick={() => setSure(true)}>
-                <Trash2 /> Delete for everyone
-              </button>
-))}
+          <button className="item" onClick={closing(() => onIntent({ to: "edit", message }))}>
+            <Pencil /> Edit
+          </button>
+        )}
+        {record &&
+          (message.mine || admin) &&
+          (sure ? (
+            <Deliberate
+              autoFocus
+              className="item danger"
+              onClick={closing(() => attempt(call("delete", { group, record })))}
+            >
+              <Trash2 /> Yes, delete it
+            </Deliberate>
+          ) : (
+            <button className="item danger" onClick={() => setSure(true)}>
+              <Trash2 /> Delete for everyone
+            </button>
+          ))}
       </div>
     </Sheet>
   );

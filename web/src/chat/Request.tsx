@@ -19,14 +19,19 @@ export function Request({ group: { id: group, request } }: { group: Group }) {
         {request.paused &&
           ` Nothing more is fetched until you accept, and each message is lost when it is ${request.days} days old.`}
       </span>
-<div>
-      <button className="quiet" onClick={() => attempt(call("accept", { group }))}>
-        Accept
-      </button>
-      <Deliberate className="quiet" onClick={decline}>
-        Decline
-      </Deliberate>
-<Block account={request.account} person={request.from} onBlocked={() => (location.hash = "#/")} /></div>
+      <div>
+        <button className="quiet" onClick={() => attempt(call("accept", { group }))}>
+          Accept
+        </button>
+        <Deliberate className="quiet" onClick={decline}>
+          Decline
+        </Deliberate>
+        <Block
+          account={request.account}
+          person={request.from}
+          onBlocked={() => (location.hash = "#/")}
+        />
+      </div>
     </section>
   );
 }

@@ -3,7 +3,15 @@ import { Confirm } from "./Sheet";
 import { attempt } from "./Toasts";
 
 /** A button that blocks a person, once the user has confirmed that. */
-export function Block({ account, person, onBlocked }: { account: string; person: string; onBlocked: () => void }) {
+export function Block({
+  account,
+  person,
+  onBlocked,
+}: {
+  account: string;
+  person: string;
+  onBlocked: () => void;
+}) {
   const block = async () => {
     if (await attempt(call("block", { account, person }))) onBlocked();
   };

@@ -64,7 +64,11 @@ export function Devices({ me }: { me: Overview }) {
       <div className="card">
         <NotificationSwitch me={me} />
         <StorageLimit me={me} />
-<a className="item" href="#/blocked"><Ban /><span className="lines">Blocked people</span><ChevronRight /></a>
+        <a className="item" href="#/blocked">
+          <Ban />
+          <span className="lines">Blocked people</span>
+          <ChevronRight />
+        </a>
       </div>
       <div className="card">
         <Confirm
