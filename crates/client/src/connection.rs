@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Relay, Request};
+use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Referral, Relay, Request};
 
 use crate::rng::DeviceRng;
 use handover::Handovers;
@@ -33,10 +33,14 @@ const ANSWERED_HEAD_START_MS: [u64; 2] = [3000, 24_000];
 const SCATTER_MS: u64 = 500;
 /// The mean time that a device stays abroad before it tries its own region again.
 const ABROAD_MS: u64 = 30_000;
+/// The same if a relay sent it there. Relays then know when there is room at home, and say so.
+const SENT_ABROAD_MS: u64 = 300_000;
 /// The devices of a relay that is about to go spread their moves over this long.
 const MOVE_MS: u64 = 1000;
 /// No relay can make a device dial on its advice more often than this.
 const REFERRAL_MS: u64 = 10_000;
+/// A move holds up a user who is waiting by about this long.
+const MOVE_COST_MS: u32 = 400;
 /// Requests are packed into a frame until it is this large.
 const FRAME_BYTES: usize = 64 << 10;
 
@@ -77,6 +81,8 @@ struct Link {
     dialled_ms: u64,
     /// When the relay first sent any of its handshake, and a jitter in thousandths.
     answered: Option<(u64, u64)>,
+    /// Whether another relay named this one.
+    is_referred: bool,
 }
 
 impl Link {
@@ -127,6 +133,11 @@ impl Connection {
             links_made: 0,
             actions: VecDeque::new(),
         }
+    }
+
+    /// The region whose relays the device prefers.
+    pub(crate) fn home(&self) -> u32 {
+        self.routes.home()
     }
 
     /// The number of the current link, and how many have been dialled.
@@ -218,8 +229,9 @@ impl Connection {
         self.current.iter().for_each(|link| self.routes.clear_failure(link.relay));
         self.heard(now_ms);
         let relays = &self.federation.relays;
-        let abroad = self.current.is_some_and(|link| !self.routes.is_home(&relays[link.relay]));
-        self.homing_ms = abroad.then(|| now_ms + rng.around(ABROAD_MS));
+        let abroad = self.current.filter(|link| !self.routes.is_home(&relays[link.relay]));
+        let stay_ms = |link: Link| if link.is_referred { SENT_ABROAD_MS } else { ABROAD_MS };
+        self.homing_ms = abroad.map(|link| now_ms + rng.around(stay_ms(link)));
     }
 
     /// The current link has shown a sign of life.
@@ -242,19 +254,23 @@ impl Connection {
         self.stall = None;
     }
 
-    /// The current link's relay names a better one. A device whose user is waiting stays.
-    pub(crate) fn referred(&mut self, name: &str, now_ms: u64) {
-        let (relays, routes) = (&self.federation.relays, &self.routes);
+    /// A link's relay names a better one. A device that is looking for a relay dials that one next.
+    /// Any other dials it now, unless its user is waiting and would lose by the move.
+    pub(crate) fn referred(&mut self, link: LinkId, referral: &Referral, now_ms: u64) {
+        let (relays, name) = (&self.federation.relays, referral.relay.as_str());
         // A relay that has moved is also listed at its old address, as retired.
         let Some(index) = relays.iter().position(|it| it.name == name && !it.retired) else {
             return;
         };
-        let calm = self.search.is_none() && self.dials.is_empty() && !self.keepalive.is_urgent();
-        let near = |own: usize| own != index && relays[own].region == relays[index].region;
-        let sound = !routes.is_shunned(index, now_ms);
-        if calm && sound && self.relay().is_some_and(near) && self.staying_until_ms <= now_ms {
+        if let Some(search) = &mut self.search {
+            return search.suggest(index);
+        }
+        let is_worthwhile = !self.keepalive.is_urgent() || referral.gain_ms >= MOVE_COST_MS;
+        let is_free = self.dials.is_empty() && self.staying_until_ms <= now_ms;
+        let is_elsewhere = self.is_current(link) && self.relay().is_some_and(|own| own != index);
+        if is_worthwhile && is_free && is_elsewhere {
             self.staying_until_ms = now_ms + REFERRAL_MS;
-            self.dial(Some(index), now_ms);
+            self.dial_referred(index, now_ms);
         }
     }
 
@@ -354,12 +370,17 @@ impl Connection {
             self.check_keepalive(now_ms);
         }
         if due(self.next_dial_ms()) {
-            let relay = self.choose(self.free_relays(), rng, now_ms);
+            let suggested = self.search.as_mut().and_then(Search::take_suggestion);
+            let suggested = suggested.filter(|relay| self.free_relays().any(|it| it == *relay));
+            let relay = suggested.or_else(|| self.choose(self.free_relays(), rng, now_ms));
             if let Some(search) = &mut self.search {
                 search.dialled(relay, 80 + rng.below(40), now_ms);
             }
             self.stall.iter_mut().for_each(|stall| stall.dialled(rng, now_ms));
-            self.dial(relay, now_ms);
+            match suggested {
+                Some(relay) => self.dial_referred(relay, now_ms),
+                None => self.dial(relay, now_ms),
+            }
         }
         if due(self.homing_ms) {
             let moving = self.is_on_retired();
@@ -472,12 +493,23 @@ impl Connection {
         }
         let link = LinkId(self.links_made);
         self.links_made = self.links_made.wrapping_add(1);
-        self.dials.push(Link { id: link, relay, dialled_ms: now_ms, answered: None });
+        self.dials.push(Link {
+            id: link,
+            relay,
+            dialled_ms: now_ms,
+            answered: None,
+            is_referred: false,
+        });
         self.actions.push_back(Action::Dial {
             link,
             relay,
             to: self.federation.relays[relay].clone(),
         });
+    }
+
+    fn dial_referred(&mut self, relay: usize, now_ms: u64) {
+        self.dial(Some(relay), now_ms);
+        self.dials.last_mut().into_iter().for_each(|dial| dial.is_referred = true);
     }
 
     fn close_dials(&mut self) {

@@ -15,8 +15,10 @@ use hawser_sequencer::{LoggedMessage, MessageRun};
 /// The most that a [`Page`] holds, unless its only record is larger.
 pub const PAGE_BYTES: usize = 128 << 10;
 
-/// What devices are told by a node that is not keeping up. As they leave it may, and keep the rest.
-pub(crate) const BEHIND: Stalled = Stalled { dial_every_ms: 4000 };
+/// What devices are told by a node whose thread is stuck. As they leave it may recover, and keep the rest.
+pub(crate) const STUCK: Stalled = Stalled { dial_every_ms: 4000 };
+/// What they are told when no other node seems to be better off. They look in case that is wrong.
+pub(crate) const ALL_STALLED: Stalled = Stalled { dial_every_ms: 60_000 };
 
 /// One connection to one of a node's gateways. A running node does not use an id twice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -122,15 +124,8 @@ pub enum Update {
     Relays(Arc<[Relay]>),
     /// How long records are kept, now that this has changed.
     Retention(Box<Retention>),
-    /// Advise some devices to move.
-    Refer {
-        /// The gateway whose devices they are.
-        gateway: u8,
-        /// The name of the relay to move to.
-        relay: String,
-        /// How many.
-        count: usize,
-    },
+    /// Where devices should go, until the next such update.
+    Advice(Arc<Advice>),
     /// The node takes no more devices, but keeps those that it has while they find another.
     Parting,
     /// The node is out of touch. It takes no more devices, and gives those that it has only new
@@ -152,7 +147,7 @@ impl Update {
             Self::Notify(Caller { session, .. }, _) | Self::Position(session, _) => {
                 Some(session.gateway())
             }
-            Self::Page(gateway, _) | Self::Refer { gateway, .. } => Some(*gateway),
+            Self::Page(gateway, _) => Some(*gateway),
             Self::Publish(_)
             | Self::Messages(_)
             | Self::PresenceQuery { .. }
@@ -160,6 +155,7 @@ impl Update {
             | Self::Revoked(..)
             | Self::Relays(_)
             | Self::Retention(_)
+            | Self::Advice(_)
             | Self::Parting
             | Self::Stalled(_)
             | Self::Resumed
@@ -167,6 +163,34 @@ impl Update {
             | Self::Serving(_) => None,
         }
     }
+}
+
+/// Where a node's devices would be better off.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Advice {
+    /// The delay that they get here.
+    pub delay_ms: u32,
+    /// Whether that is clearly worse than at other relays.
+    pub is_slow: bool,
+    /// The other relays.
+    pub destinations: Vec<Destination>,
+}
+
+/// Another relay, and how many devices each gateway should send it. A fraction is a probability.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Destination {
+    /// Its name.
+    pub relay: String,
+    /// Its region, as devices number them.
+    pub region: u32,
+    /// How much sooner it would deliver a record.
+    pub gain_ms: u32,
+    /// Its share of the devices that cannot be served here, in proportion to the others'.
+    pub weight: f64,
+    /// How many devices to refer to it.
+    pub referrals: f64,
+    /// How many besides, of those whose home is its region.
+    pub returns: f64,
 }
 
 /// A committed record.

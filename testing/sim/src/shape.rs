@@ -71,6 +71,8 @@ pub(crate) struct Shape {
     pub(crate) spares: usize,
     pub(crate) layout: Layout,
     pub(crate) gateways: usize,
+    /// The most devices that a relay takes.
+    pub(crate) connections: usize,
     pub(crate) phones: usize,
     pub(crate) storm: Duration,
     /// The most that a thread takes to wake, a job to start, and a phone to save.
@@ -208,6 +210,7 @@ impl Shape {
             spares: 2,
             layout: Layout { regions, shards_per_region: dice.of([1, 1, 1, 2]) },
             gateways: dice.of([1, 1, 2]),
+            connections: 50_000,
             phones: match dice.one_in(25) {
                 _ if crowd => dice.between(20, 40),
                 true => dice.between(8, 20),

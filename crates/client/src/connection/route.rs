@@ -29,6 +29,10 @@ impl Routes {
         Self { home, failed: Vec::new() }
     }
 
+    pub(super) fn home(&self) -> u32 {
+        self.home
+    }
+
     pub(super) fn is_home(&self, relay: &Relay) -> bool {
         relay.region == self.home && !relay.retired
     }

@@ -28,6 +28,8 @@ const ASLEEP_MS: u64 = 60_000;
 /// This many dials are remembered in choosing the next. With fewer than a list can hold, some relay
 /// in service would always look untried, and no retired one would be reached.
 const REMEMBERED: usize = hawser_protocol::limits::RELAYS;
+/// Relays choose no dial after this many, so that false ones cannot keep a device among themselves.
+const SUGGESTED_DIALS: usize = 4;
 
 /// What the pace of a search depends on, besides its own past.
 #[derive(Debug, Clone, Copy)]
@@ -76,6 +78,8 @@ pub(super) struct Search {
     idle_until_ms: u64,
     /// An overloaded cluster has asked for no dial before this time.
     barred_until_ms: u64,
+    /// The relay that another has named for the next dial.
+    suggestion: Option<usize>,
 }
 
 impl Search {
@@ -136,6 +140,16 @@ impl Search {
         if self.tried.len() < BRISK_DIALS {
             self.dialled_ms = None;
         }
+    }
+
+    pub(super) fn suggest(&mut self, relay: usize) {
+        if self.tried.len() < SUGGESTED_DIALS && !self.tried.contains(&relay) {
+            self.suggestion = Some(relay);
+        }
+    }
+
+    pub(super) fn take_suggestion(&mut self) -> Option<usize> {
+        self.suggestion.take()
     }
 
     pub(super) fn bar_until(&mut self, time_ms: u64) {

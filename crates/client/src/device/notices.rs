@@ -70,6 +70,7 @@ impl Device {
                 self.handle_rebuff(link, &refusal);
             }
             Kind::Ready(ready) if current && !self.cx.connected => self.handle_ready(ready),
+            Kind::Referral(referral) => self.connection.referred(link, &referral, self.cx.now_ms),
             kind if current && self.cx.connected => self.dispatch(kind),
             _ => {}
         }
@@ -148,11 +149,10 @@ impl Device {
                 self.retry();
             }
             Kind::Busy(busy) => self.set_busy_ms(busy.delay_ms.into()),
-            Kind::Referral(referral) => self.connection.referred(&referral.relay, self.cx.now_ms),
             Kind::Refusal(refusal) => self.handle_refusal(&refusal),
             Kind::Relays(listed) => self.learn_relays(&listed.relays),
             Kind::Pong(_) => self.connection.heard_pong(self.cx.now_ms),
-            Kind::Challenge(_) | Kind::Ready(_) => {}
+            Kind::Challenge(_) | Kind::Ready(_) | Kind::Referral(_) => {}
         }
     }
 
@@ -214,6 +214,7 @@ impl Device {
             accepted,
             unfollowed,
             relays: relays_digest(&self.federation.relays),
+            home: Some(self.connection.home()),
             credit: self.window.size_bytes(),
             list_length: self.account.list().head().length,
             ..self.cx.identity.hello(challenge)

@@ -2,7 +2,7 @@
 
 use hawser_client::{Action, Config, Device, Event, GroupEvent};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Busy, Policy, Subject, notice::Kind};
+use hawser_protocol::wire::{Busy, Policy, Referral, Subject, notice::Kind};
 
 use crate::world::{Health, World};
 
@@ -417,7 +417,7 @@ fn an_idle_device_finds_the_one_relay_that_is_back_within_a_round_of_dials_after
 }
 
 #[test]
-fn a_device_follows_a_referral_within_its_region_and_misses_nothing() {
+fn a_device_follows_a_referral_and_misses_nothing() {
     let (mut world, group) = pair(1, 0);
     let first = world.phones[0].device.relay().unwrap();
     let mut refer = |node, then_ms| {
@@ -428,11 +428,54 @@ fn a_device_follows_a_referral_within_its_region_and_misses_nothing() {
         }
         world.phones[0].device.relay().unwrap()
     };
-    assert_eq!(refer(5, 1000), first, "that one is abroad");
     assert_eq!(refer((first + 1) % 3, 1000), (first + 1) % 3);
     assert_eq!(refer(first, 10_000), (first + 1) % 3, "it has only just moved");
-    assert_eq!(refer(first, 1000), first);
+    assert_eq!(refer(5, 1000), 5);
     world.verify(group);
+}
+
+#[test]
+fn a_device_that_was_sent_abroad_waits_minutes_before_it_tries_home_unasked() {
+    let (mut world, _) = pair(1, 0);
+    world.refer(0, 5);
+    world.run(120_000);
+    assert_eq!((region(&world, 0), world.phones[0].dials), (Some(1), 2));
+    world.run(400_000);
+    assert_eq!(region(&world, 0), Some(0));
+}
+
+#[test]
+fn a_device_whose_user_waits_follows_a_referral_only_if_that_gains_more_than_it_costs() {
+    for (gain_ms, moves) in [(100, false), (2000, true)] {
+        let (mut world, group) = pair(1, 0);
+        world.relay.host.stalled = true;
+        world.send(0, group, "hello");
+        world.tell(0, Referral { relay: world.federation.relays[5].name.clone(), gain_ms });
+        world.run(1000);
+        world.relay.host.stalled = false;
+        world.verify(group);
+        assert_eq!(world.phones[0].device.relay() == Some(5), moves);
+    }
+}
+
+#[test]
+fn a_relay_that_stalls_or_turns_a_device_away_chooses_its_next_dial() {
+    let (mut world, _) = pair(1, 0);
+    world.set_health(world.phones[0].device.relay().unwrap(), Health::Stalled(500));
+    world.refer(0, 7);
+    world.run(1500);
+    assert_eq!((world.phones[0].device.relay(), world.phones[0].dials), (Some(7), 2));
+
+    world.go_offline(0);
+    strike_region(&mut world, 0, Health::CutOff);
+    let referral = Referral { relay: world.federation.relays[4].name.clone(), gain_ms: 0 };
+    world.tamper = Box::new(move |_, notice| match notice.kind {
+        Some(Kind::Refusal(_)) => vec![referral.clone().into(), notice],
+        _ => vec![notice],
+    });
+    world.go_online(0);
+    world.run(1500);
+    assert_eq!((world.phones[0].device.relay(), world.phones[0].dials), (Some(4), 4));
 }
 
 #[test]

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::Cluster;
+use crate::ids::NodeId;
 
 /// A node that has not heard from a majority for this long is no longer merely stalled.
 pub(super) const FORSAKEN: Duration = Duration::from_secs(15);
@@ -13,9 +14,9 @@ pub(super) const FORSAKEN: Duration = Duration::from_secs(15);
 /// How a node that would be serving, if it could, stands among the others. It is only a guess.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stall {
-    /// The others are probably going on without it.
+    /// It hears nothing from a majority, which is probably going on without it.
     CutOff,
-    /// It is in touch with others that serve, but is not keeping up with them.
+    /// It hears others that seem to serve, but cannot keep up with them or is not heard.
     Behind,
     /// No other node seems to be better off.
     General,
@@ -40,14 +41,45 @@ impl Cluster {
         let parted = |node| peer(node).is_some_and(|it| !it.live && it.was_live_after(onset));
         let (others_serve, alone_since) = (self.others_serve(), since.max(self.others_stalled_at));
         let left_out = others_serve && self.shards.iter().any(|shard| shard.is_left_out(context));
-        Some(if left_out || first.has_quorum_on(parted) {
+        // On a link that is only full, heartbeats still come.
+        let just_now = context.now.checked_sub(timing.election_timeout / 2);
+        let silent = |node| peer(node).is_some_and(|it| !it.was_heard_after(just_now));
+        Some(if first.has_quorum_on(|node| parted(node) && silent(node)) {
             Stall::CutOff
+        } else if left_out || first.has_quorum_on(parted) {
+            Stall::Behind
         } else if others_serve && context.now >= alone_since + timing.election_timeout / 2 {
             // If the same thing stalled them, they have had time to say so, and this node to recover.
             Stall::Behind
         } else {
             Stall::General
         })
+    }
+
+    /// Whether nothing keeps this node from serving, unless it is that some shards go on without it or
+    /// reach it late. None is as much as 15 s out of date.
+    pub fn is_nearly_current(&self) -> bool {
+        let (context, lately) = (&self.context, self.context.now.checked_sub(FORSAKEN));
+        context.is_complete()
+            && !self.is_application_stuck()
+            && self.shards[0].has_quorum_on(|node| context.is_live(node))
+            && self
+                .shards
+                .iter()
+                .all(|shard| shard.is_current(lately) && shard.is_going_on(context))
+    }
+
+    /// How long after they are committed the application gets entries, on the shard where that is longest.
+    /// Without a majority, this node cannot tell whether any are.
+    pub fn log_lag(&self) -> Duration {
+        let is_in_touch = self.shards[0].has_quorum_on(|node| self.context.is_live(node));
+        let lags = self.shards.iter().filter(|_| is_in_touch).map(|shard| shard.lag(&self.context));
+        lags.max().unwrap_or_default() + self.context.application_lag
+    }
+
+    /// The least of the recent round trips to a peer.
+    pub fn distance_to(&self, node: NodeId) -> Option<Duration> {
+        self.context.peers.get(&node)?.distance()
     }
 
     pub(super) fn others_serve(&self) -> bool {

@@ -1,6 +1,6 @@
 //! How up to date a replica is, and what it can tell an operator.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::Replica;
 use crate::context::Context;
@@ -14,6 +14,8 @@ pub(super) struct Freshness {
     as_of: Option<Instant>,
     /// A commit index not yet reached, and when it was current.
     goal: Option<(u64, Instant)>,
+    /// How long the last goal took to reach.
+    took: Duration,
     highest_commit: u64,
 }
 
@@ -31,9 +33,9 @@ impl Freshness {
         self.highest_commit = self.highest_commit.max(commit);
     }
 
-    pub(super) fn reach(&mut self, applied: u64) {
+    pub(super) fn reach(&mut self, applied: u64, now: Instant) {
         if let Some((_, at)) = self.goal.take_if(|(commit, _)| *commit <= applied) {
-            self.as_of = Some(at);
+            (self.as_of, self.took) = (Some(at), now - at);
         }
     }
 }
@@ -46,12 +48,33 @@ impl Replica {
         sole && self.membership.voters.contains(&id) && self.freshness.as_of > since
     }
 
+    /// How long after the rest of its shard this replica delivers entries. An election delays them all
+    /// alike, and does not count.
+    pub(crate) fn lag(&self, context: &Context) -> Duration {
+        let Freshness { as_of, goal, took, .. } = self.freshness;
+        let leader = self.leader.and_then(|node| context.peers.get(&node));
+        let is_unheard = leader.is_some_and(|it| !it.in_touch(context.now, &context.config.timing));
+        let since = match is_unheard || self.is_left_out(context) {
+            true => as_of,
+            false if self.leader.is_none() => return Duration::ZERO,
+            false => goal.map(|(_, at)| at),
+        };
+        since.map_or(took, |since| took.max(context.now - since))
+    }
+
     /// Whether this replica has no leader while too few others lack one to elect another. That is
     /// no election: the shard is going on without it.
     pub(crate) fn is_left_out(&self, context: &Context) -> bool {
         self.leader.is_none()
             && self.election.leaderless_for(context) > context.config.timing.election_timeout
             && !self.membership.has_quorum(|id| self.end_of(id, context).is_some())
+    }
+
+    /// Whether the shard has a leader, here or without this replica, or has only just lost one.
+    pub(crate) fn is_going_on(&self, context: &Context) -> bool {
+        self.leader.is_some()
+            || self.election.leaderless_for(context) <= 2 * context.config.timing.election_timeout
+            || self.is_left_out(context)
     }
 
     pub(crate) fn is_voter(&self) -> bool {

@@ -160,7 +160,7 @@ impl Replica {
         let leading = self.leadership.is_some();
         let keep_bytes = if leading { LEADER_CACHE_BYTES } else { FOLLOWER_CACHE_BYTES };
         self.node.log_mut().evict(durable, keep_bytes);
-        self.freshness.reach(self.delivered);
+        self.freshness.reach(self.delivered, context.now);
         self.open_if_applied(context);
         self.want_frames(context);
     }

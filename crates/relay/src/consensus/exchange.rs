@@ -79,6 +79,7 @@ pub(super) struct Health {
     pub(super) serving: bool,
     pub(super) is_available: bool,
     pub(super) is_current: bool,
+    pub(super) is_nearly_current: bool,
     pub(super) stall: Option<Stall>,
     pub(super) is_disk_full: bool,
     pub(super) knows_time: bool,
@@ -92,6 +93,7 @@ impl Health {
             serving: cluster.serving(),
             is_available: cluster.is_available(),
             is_current: cluster.is_current(),
+            is_nearly_current: cluster.is_current() || cluster.is_nearly_current(),
             stall: cluster.stall(),
             is_disk_full: cluster.is_disk_full(),
             knows_time: cluster.knows_time(),
@@ -128,6 +130,7 @@ pub(super) struct Peers {
     pub(super) commit_delay: Duration,
     pub(super) egress_delay: Duration,
     pub(super) regional_delay: Duration,
+    pub(super) log_lag: Duration,
 }
 
 pub(super) struct Member {
@@ -135,6 +138,7 @@ pub(super) struct Member {
     pub(super) standing: Option<NodeState>,
     pub(super) is_live: bool,
     pub(super) round_trip: Option<Duration>,
+    pub(super) distance: Option<Duration>,
 }
 
 impl Peers {
@@ -144,6 +148,7 @@ impl Peers {
             standing: cluster.standing(node.id),
             is_live: cluster.is_live(node.id),
             round_trip: cluster.round_trip_to(node.id),
+            distance: cluster.distance_to(node.id),
         };
         Self {
             members: cluster.members().map(|node| (node.id, member(node))).collect(),
@@ -153,6 +158,7 @@ impl Peers {
             commit_delay: cluster.commit_delay(),
             egress_delay: cluster.egress_delay(),
             regional_delay: cluster.regional_delay(),
+            log_lag: cluster.log_lag(),
         }
     }
 }

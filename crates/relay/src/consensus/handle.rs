@@ -303,6 +303,14 @@ impl Handle {
         self.view.peers.members.get(&node)?.round_trip
     }
 
+    pub fn distance_to(&self, node: NodeId) -> Option<Duration> {
+        self.view.peers.members.get(&node)?.distance
+    }
+
+    pub fn log_lag(&self) -> Duration {
+        self.view.peers.log_lag
+    }
+
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         self.view.peers.leaders[usize::from(shard.0)]
     }
@@ -354,6 +362,10 @@ impl Handle {
 
     pub fn is_current(&self) -> bool {
         self.view.health.is_current
+    }
+
+    pub fn is_nearly_current(&self) -> bool {
+        self.view.health.is_nearly_current
     }
 
     pub fn is_disk_full(&self) -> bool {

@@ -74,6 +74,11 @@ impl Budget {
         }
     }
 
+    /// Whether there is a limit at present.
+    pub fn is_limited(&self) -> bool {
+        self.limited.is_some()
+    }
+
     /// Whether this class may go on.
     pub fn allows(&self, class: Class) -> bool {
         self.limited.is_none() || self.tokens[class as usize] > 0.0

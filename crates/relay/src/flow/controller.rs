@@ -82,11 +82,6 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// Whether there is a limit, and at least half of it is being used.
-    pub fn is_near_limit(&self) -> bool {
-        self.limit.is_some_and(|limit| 2.0 * self.rate >= limit)
-    }
-
     /// Takes the latest signals, and returns the limit if there is one. It may be called at any rate.
     /// `read_tcp` is used only while there is a queue.
     pub fn review(

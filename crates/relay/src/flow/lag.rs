@@ -21,6 +21,8 @@ pub struct Lag {
     bound: Option<(u32, Instant)>,
     /// When the run was applied, and how many writes are still ahead of its last.
     timed: Option<(Instant, usize)>,
+    /// How long the run before it took, unless the lane has emptied since.
+    last_pass: Duration,
 }
 
 impl Lag {
@@ -32,15 +34,26 @@ impl Lag {
     /// Takes a round's writes, and says how long the timed run has waited so far.
     pub fn wrote(&mut self, now: Instant, writes: usize, waiting: usize) -> Duration {
         self.bound.take_if(|(_, needed_at)| *needed_at + HOLD <= now);
+        if waiting == 0 {
+            self.last_pass = Duration::ZERO;
+        }
         let Some((applied, ahead)) = self.timed else { return Duration::ZERO };
         let ahead = ahead.saturating_sub(writes).min(waiting);
         self.timed = (ahead > 0).then_some((applied, ahead));
         let lag = now.saturating_duration_since(applied);
+        if ahead == 0 && waiting > 0 {
+            self.last_pass = lag;
+        }
         let bound_ms = (2 * lag.as_millis().min(1 << 20) as u32).next_power_of_two();
         if lag >= NEGLIGIBLE && bound_ms >= self.bound_ms() {
             self.bound = Some((bound_ms, now));
         }
         lag
+    }
+
+    /// How long records wait in a lane that never empties. The timed run shows that only as it ends.
+    pub fn standing(&self) -> Duration {
+        self.last_pass
     }
 
     /// Whether the timed run has still to be written to some device.

@@ -8,6 +8,7 @@ mod limits;
 mod outbox;
 mod pages;
 mod pins;
+mod referrer;
 mod requests;
 mod seats;
 mod service;
@@ -22,7 +23,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::limits::FRAME_BYTES;
-use hawser_protocol::wire::{Notice, Reason, Refusal, Relays, Retention, Sleep, Subject};
+use hawser_protocol::wire::{Notice, Reason, Referral, Refusal, Relays, Retention, Sleep, Subject};
 use hawser_protocol::{About, AccountId, Denial, DeviceId, Trust};
 use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
@@ -35,7 +36,8 @@ use self::lanes::Lanes;
 pub use self::limits::Limits;
 use self::limits::RequestLimiter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
-use self::service::{Service, full, unavailable};
+use self::referrer::Referrer;
+use self::service::Service;
 use self::session::{Phase, Sessions};
 use self::session_memory::{Holder, SessionMemory};
 pub use self::stats::Stats;
@@ -114,8 +116,7 @@ pub struct Gateway {
     file_limiters: HashMap<DeviceId, RequestLimiter>,
     /// The same for the cursors in its Hellos.
     hello_limiters: HashMap<DeviceId, RequestLimiter>,
-    /// The slot that was last advised to move.
-    last_referred: usize,
+    referrer: Referrer,
     /// When a leader last told one of its devices to hold messages back.
     held_back_at: Option<Instant>,
     feed: Feed,
@@ -130,8 +131,10 @@ impl Gateway {
     /// A gateway that refuses devices until its node says that it is serving. The seed makes its
     /// challenges, so outside tests it must be secret and new.
     pub fn new(now: Now, settings: Settings, seed: [u8; 32]) -> Self {
+        let mut rng = ChaCha12Rng::from_seed(seed);
         Self {
-            rng: ChaCha12Rng::from_seed(seed),
+            referrer: Referrer::new(rng.random()),
+            rng,
             service: Service::Closed,
             congested: false,
             busy_ms: 0,
@@ -148,7 +151,6 @@ impl Gateway {
             limiters: HashMap::default(),
             file_limiters: HashMap::default(),
             hello_limiters: HashMap::default(),
-            last_referred: 0,
             held_back_at: None,
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),
@@ -174,11 +176,10 @@ impl Gateway {
     pub fn open(&mut self, now: Now) -> SessionId {
         let nonce = Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>());
         let id = self.sessions.insert(self.settings.index, now.instant, nonce.clone()).id;
-        match self.service == Service::Open {
-            // A device gives up the link that it has at a Challenge, so it must not get one in vain.
-            true if self.proven >= self.settings.connections => self.refuse(now, id, full()),
-            true => self.tell(now, id, requests::challenge(&self.settings.node, nonce).into()),
-            false => self.refuse(now, id, unavailable()),
+        // A device gives up the link that it has at a Challenge, so it must not get one in vain.
+        match self.objection() {
+            Some((denial, referral)) => self.turn_away(now, id, denial, referral),
+            None => self.tell(now, id, requests::challenge(&self.settings.node, nonce).into()),
         }
         id
     }
@@ -217,6 +218,11 @@ impl Gateway {
     /// Whether a session has been greeted, and not refused since.
     pub fn is_open(&mut self, id: SessionId) -> bool {
         self.sessions.get(id).is_some_and(|session| session.is_open())
+    }
+
+    /// Whether a session has been refused.
+    pub fn is_refused(&mut self, id: SessionId) -> bool {
+        self.sessions.get(id).is_some_and(|session| matches!(session.phase, Phase::Closing(_)))
     }
 
     /// Whose device a session was greeted as.
@@ -277,11 +283,14 @@ impl Gateway {
             let Some(session) = self.sessions.at(slot).filter(|it| it.lane() == Some(lane)) else {
                 continue;
             };
+            if self.service.is_stalled() && matches!(session.phase, Phase::Challenged(_)) {
+                continue;
+            }
             if lane == Lane::Backlog && !self.service.is_stalled() {
                 self.feed.refill(session, &mut self.stats);
             }
             if !session.outbox.is_empty() {
-                session.advertise(self.busy_ms);
+                session.advertise(self.busy_ms.max(self.referrer.busy_ms()));
                 session.lend();
                 return Some(session.id);
             }
@@ -373,6 +382,7 @@ impl Gateway {
             }
             Phase::Open => {
                 session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));
+                self.consider_referring(now, id);
                 return None;
             }
         };
@@ -434,6 +444,11 @@ impl Gateway {
 
     /// Makes a refusal the next thing that a session is sent, and the last.
     fn dismiss(&mut self, now: Now, id: SessionId, refusal: Refusal) {
+        self.dismiss_to(now, id, refusal, None);
+    }
+
+    /// The same, after naming another relay.
+    fn dismiss_to(&mut self, now: Now, id: SessionId, refusal: Refusal, to: Option<Referral>) {
         let greeted = self.sessions.get(id).filter(|it| it.is_open()).and_then(|it| it.device);
         self.detach(id);
         let Some(session) = self.sessions.get(id) else { return };
@@ -443,6 +458,7 @@ impl Gateway {
             self.stats.dismissals += 1;
             (session.phase, session.since) = (Phase::Closing(linger), now.instant);
             session.outbox.discard();
+            to.into_iter().for_each(|referral| session.push_notice(referral));
             session.push_notice(refusal);
             session.schedule(&mut self.lanes);
             session.recount(&mut self.session_memory);

@@ -174,6 +174,7 @@ impl Gateway {
         let Some(session) = self.sessions.get(id) else { return Ok(()) };
         session.grant(hello.credit);
         session.device = Some(device);
+        session.candidate.home = hello.home;
         session.seats = SeatLimit::new(certificate.account());
         session.holder = Holder::Claimant(certificate.account());
         session.phase = Phase::Greeting(Box::new(hello.clone()));

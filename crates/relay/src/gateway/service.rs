@@ -2,14 +2,15 @@
 //!
 //! A stalled node's records are all committed, so it may pass them on. But it may have missed more
 //! of them, or a revocation. So it accepts no Hello, tells nobody where a log ends or who has a seat
-//! or a device, and serves no history and no files.
+//! or a device, and serves no history and no files. Devices that were connecting wait for the stall
+//! to end, unless another relay would be better.
 
-use hawser_protocol::Denial;
-use hawser_protocol::wire::{Reason, Referral, Resumed, Stalled, request::Kind};
+use hawser_protocol::wire::{Reason, Referral, Resumed, Stalled, Subject, request::Kind};
+use hawser_protocol::{About, Denial};
 use hawser_sequencer::Now;
 
 use super::Gateway;
-use crate::link::SessionId;
+use crate::link::{ALL_STALLED, SessionId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Service {
@@ -42,43 +43,65 @@ impl Service {
 }
 
 impl Gateway {
+    /// Why a newcomer is not taken, if it is not, and where it should go instead.
+    pub(super) fn objection(&mut self) -> Option<(Denial, Option<Referral>)> {
+        if self.service != Service::Open {
+            Some((unavailable(), self.referrer.alternative()))
+        } else if self.proven >= self.settings.connections {
+            Some((full(), self.referrer.alternative()))
+        } else {
+            let referral = self.referrer.redirect()?;
+            Some((Reason::Overloaded.because("this node is slow; try another"), Some(referral)))
+        }
+    }
+
+    pub(super) fn turn_away(&mut self, now: Now, id: SessionId, why: Denial, to: Option<Referral>) {
+        self.dismiss_to(now, id, About::subject(Subject::Connection).refusal(why), to);
+    }
+
     pub(super) fn shed(&mut self, now: Now) {
         self.service = Service::Closed;
         for (id, _) in self.everyone() {
-            self.refuse(now, id, unavailable());
+            let alternative = self.referrer.alternative();
+            self.turn_away(now, id, unavailable(), alternative);
         }
+        // No more advice comes until the node serves again.
+        self.referrer.follow(Default::default());
     }
 
     pub(super) fn stall(&mut self, now: Now, notice: Option<Stalled>) {
         self.service = Service::Stalled { told: notice.is_some() };
+        let Some(notice) = notice else { return };
+        let should_leave = notice != ALL_STALLED;
         for (id, open) in self.everyone() {
-            match (open, notice) {
-                (false, _) => self.refuse(now, id, unavailable()),
-                (true, Some(notice)) => self.tell(now, id, notice.into()),
-                (true, None) => {}
+            let alternative = self.referrer.alternative().filter(|_| should_leave);
+            if open {
+                self.tell(now, id, notice.into());
+                alternative.into_iter().for_each(|referral| self.tell(now, id, referral.into()));
+            } else if should_leave {
+                self.turn_away(now, id, unavailable(), alternative);
             }
         }
     }
 
     pub(super) fn resume(&mut self, now: Now) {
         let previous = std::mem::replace(&mut self.service, Service::Open);
-        for (id, _) in self.everyone() {
+        for (id, open) in self.everyone() {
             match previous {
-                Service::Stalled { told: true } => self.tell(now, id, Resumed {}.into()),
+                Service::Stalled { told: true } if open => self.tell(now, id, Resumed {}.into()),
                 _ => self.schedule(now, id),
             }
+            self.greet(id);
         }
     }
 
-    /// Advises the next few that are not catching up to move. Each is asked before any is again.
-    pub(super) fn refer(&mut self, now: Now, relay: String, count: usize) {
-        let (slots, last) = (self.sessions.slots(), self.last_referred);
-        let turns = (1..=slots).map(|step| (last + step) % slots);
-        let settled = |slot| self.sessions.at(slot).filter(|it| it.is_settled()).map(|it| it.id);
-        for id in turns.filter_map(settled).take(count).collect::<Vec<_>>() {
-            self.last_referred = id.slot();
+    /// Advises an open session to move, if the node wants one like it to.
+    pub(super) fn consider_referring(&mut self, now: Now, id: SessionId) {
+        let Some(session) = self.sessions.get(id) else { return };
+        let (is_settled, device) = (session.is_settled(), &mut session.candidate);
+        if let Some(referral) = self.referrer.refer(now.instant, device, is_settled) {
             self.stats.referrals += 1;
-            self.tell(now, id, Referral { relay: relay.clone() }.into());
+            self.tell(now, id, referral.into());
         }
     }
 

@@ -11,6 +11,7 @@ use hawser_protocol::{DeviceId, GroupId};
 use super::lanes::{Lane, Lanes};
 use super::limits::RequestLimiter;
 use super::outbox::Outbox;
+use super::referrer::Candidate;
 use super::seats::SeatLimit;
 use super::session_memory::{Held, Holder, SessionMemory};
 use crate::link::{Caller, SessionId};
@@ -83,6 +84,7 @@ pub(super) struct Session {
     /// Requests that do not reach the node, the refused included. Past its limit, the session is ended.
     pub(super) noise: RequestLimiter,
     pub(super) seats: SeatLimit,
+    pub(super) candidate: Candidate,
     pub(super) outbox: Outbox,
     /// Its handshake has not been admitted yet.
     pub(super) is_queued: bool,
@@ -127,6 +129,7 @@ impl Session {
             since: now,
             noise: RequestLimiter::new(now),
             seats: SeatLimit::default(),
+            candidate: Candidate::new(now),
             outbox: Outbox::default(),
             is_queued: false,
             is_put_off: false,

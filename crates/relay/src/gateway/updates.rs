@@ -19,7 +19,7 @@ use super::service::Service;
 use super::session::{Phase, Progress};
 use super::session_memory::Holder;
 use crate::link::{
-    BEHIND, Caller, Command, Content, Page, Publication, Seating, SessionId, Update, has_entered,
+    Caller, Command, Content, Page, Publication, STUCK, Seating, SessionId, Update, has_entered,
 };
 use crate::overload::Overload;
 use crate::queue_quota::Pool;
@@ -72,9 +72,9 @@ impl Gateway {
                 }
                 self.retention = Some(*retention);
             }
-            Update::Refer { relay, count, .. } => self.refer(now, relay, count),
+            Update::Advice(advice) => self.referrer.follow(advice),
             Update::Stuck if self.service == Service::Closed => {}
-            Update::Stuck => self.stall(now, Some(BEHIND)),
+            Update::Stuck => self.stall(now, Some(STUCK)),
             Update::Parting => self.service = Service::Closed,
             Update::Stalled(notice) => self.stall(now, notice),
             Update::Resumed => self.resume(now),
@@ -191,6 +191,8 @@ impl Gateway {
         let backed_up = session.outbox.weight() > ANSWER_BYTES
             || !self.session_memory.takes_large_answers(session.holder);
         let about = match (&notice.kind, &session.phase) {
+            // The Hello is put to the node again when the stall is over.
+            (Some(Kind::Ready(_)), _) if self.service.is_stalled() => return,
             (Some(Kind::Ready(_)), Phase::Greeting(_)) => return self.welcome(now, caller, notice),
             (Some(Kind::Retry(_)), Phase::Greeting(_)) => return self.greet(id),
             (Some(Kind::Refusal(refusal)), _) if refusal.subject() == Subject::Hello => {

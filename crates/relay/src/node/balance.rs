@@ -1,91 +1,117 @@
-//! Which devices should move to another relay of the region.
+//! Which relay a device should be on.
 //!
-//! Devices choose relays at random, and then stay. So a relay that has restarted stays empty, and a
-//! slow one keeps its full share. Four times a second, each tells the others how many devices it
-//! has and how late it is with them, and refers a few to those that are clearly better off.
+//! Four times a second, each relay tells the others the delay that its devices get, and its room.
+//! The *usual* delay is one that a third of the relays achieve. A relay refers devices to others:
 //!
-//! - **No herd.** A relay is sent only so many at each review, shared among all that would send any.
-//! - **No swinging.** Between being quick enough to take devices and slow enough to lose them is a
-//!   wide gap, as there is between fuller and emptier. One that lost some for slowness takes none for a while.
-//! - **No help, no move.** If all are about as slow, nobody is referred.
+//! - if it is *slow*, with twice the usual delay, to those with half of its own after the distance;
+//! - if it is nearly full, or much fuller than a neighbour, to those with about the usual delay;
+//! - if they are from another region, to those at home that are no worse after the distance.
+//!
+//! So nobody moves when all relays are equally late. The giver's pace grows with the difference,
+//! and its own region comes first. Each taker [sets a pace](gauge) too, which its givers share.
+//! journal/decisions/relays-compare-delays.md has the reasons for the figures.
 
-use std::collections::{BTreeMap, VecDeque};
+mod gauge;
+
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use hawser_cluster::NodeId;
 
-/// A relay with the first lag loses devices to one with the second.
-const SLOW_MS: u32 = 40;
-const QUICK_MS: u32 = 20;
-/// It also loses them to one that is this many times as quick. Lags on full links vary by a factor
-/// of two or three from one second to the next.
-const QUICKER: u32 = 5;
-/// The lag is the median of the worst in each of this many reviews, so one pause does not count.
-const REVIEWS: usize = 5;
-/// How long a relay that has been slower than another takes no devices.
-const WARY: Duration = Duration::from_secs(30);
-/// A relay is much fuller than another if it has a quarter more devices, and this many besides.
-const FEW: u32 = 64;
-/// At each review, the most that a relay loses or is sent, as a share of its devices or of the
-/// region's mean.
-const FOR_SLOWNESS: f64 = 0.02;
-const FOR_FULLNESS: f64 = 0.005;
-/// A report is out of date after this long.
-const FRESH: Duration = Duration::from_secs(1);
+use self::gauge::Gauge;
+pub use self::gauge::Load;
+use crate::link::{Advice, Destination};
 
-/// What a node's gateways are carrying.
-#[derive(Debug, Clone, Copy)]
-pub struct Load {
-    /// Their connections.
-    pub devices: usize,
-    /// The most that they may have.
-    pub limit: usize,
-    /// The longest that a new record has waited to leave the node, since the last such figure.
-    pub lag: Duration,
-}
+/// Delays below this are all alike.
+const NEGLIGIBLE_MS: u32 = 30;
+/// One delay is clearly worse than another if it is this many times as long.
+const WORSE: u32 = 2;
+/// At each review, a slow relay gives up this share of its devices for each multiple of the usual
+/// delay by which it is late.
+const GAIN: f64 = 0.015;
+/// A surplus of devices is given up over about this many reviews, so that news of it keeps up.
+const SURPLUS_REVIEWS: f64 = 8.0;
+/// A relay is much fuller than another if it has a fifth more devices, and this many besides.
+const FEW: u32 = 16;
+/// A relay keeps one part in this many of its connections free, for when another fails.
+const RESERVE: u32 = 40;
+/// A report is out of date after the first time. A node that is cut off has nothing newer, so it
+/// goes by those within the second.
+const FRESH: [Duration; 2] = [Duration::from_millis(1250), Duration::from_secs(5)];
+/// A usual delay above this means that links are full.
+const FULL_LINKS_MS: u32 = 100;
+/// Moving a device takes about as many packets as this many writes to it.
+const MOVE_WRITES: u32 = 20;
 
-/// What a node tells its region.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// What a node tells the others.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Report {
     pub(super) devices: u32,
-    pub(super) lag_ms: u32,
-    /// Whether devices may be referred to it.
-    pub(super) welcomes: bool,
+    /// How long after it is committed a record leaves for a device.
+    pub(super) delay_ms: u32,
+    /// How many more devices it may have. Zero unless it is serving.
+    pub(super) room: u32,
+    /// How many may be referred to it each minute.
+    pub(super) intake: u32,
 }
 
 impl Report {
-    fn is_slower_than(self, other: Self) -> bool {
-        self.lag_ms >= SLOW_MS && other.lag_ms <= QUICK_MS.max(self.lag_ms / QUICKER)
+    fn delay(self) -> u32 {
+        self.delay_ms.clamp(NEGLIGIBLE_MS, 1 << 20)
     }
 
-    /// The pace at which it should send devices to `other`, if at all.
-    fn pace_to(self, other: Self) -> Option<f64> {
-        match other.welcomes && self.devices > 0 {
-            true if self.is_slower_than(other) => Some(FOR_SLOWNESS),
-            true if other.lag_ms > QUICK_MS => None,
-            true if self.devices.saturating_sub(other.devices) > other.devices / 4 + FEW => {
-                Some(FOR_FULLNESS)
-            }
-            _ => None,
+    fn is_slow(self, usual_ms: u32) -> bool {
+        self.delay() > WORSE * usual_ms
+    }
+
+    fn reserve(self) -> u32 {
+        self.devices.saturating_add(self.room) / RESERVE
+    }
+
+    /// How many devices it has in its reserve.
+    fn surplus(self) -> u32 {
+        self.reserve().saturating_sub(self.room)
+    }
+
+    /// How many devices it should give up at one review if `taker` is to have any, and otherwise zero.
+    /// The distance is `None` within a region.
+    fn excess_over(self, taker: Self, distance_ms: Option<u32>, usual_ms: u32) -> f64 {
+        if self.is_slow(usual_ms) {
+            let is_better = WORSE * taker.delay() + distance_ms.unwrap_or(0) < self.delay();
+            let share = GAIN * (f64::from(self.delay()) / f64::from(usual_ms) - 1.0);
+            return if is_better { share.min(1.0) * f64::from(self.devices) } else { 0.0 };
         }
+        let gap = self.devices.saturating_sub(taker.devices);
+        let surplus = match distance_ms {
+            _ if taker.delay() > usual_ms + usual_ms / 4 => 0,
+            None if gap > taker.devices / 5 + FEW => gap / 2,
+            _ => self.surplus(),
+        };
+        f64::from(surplus) / SURPLUS_REVIEWS
     }
 }
 
+/// Where another relay is.
+#[derive(Debug, Clone)]
+pub(super) struct Site {
+    pub(super) node: NodeId,
+    pub(super) name: String,
+    pub(super) region: u32,
+    /// The round trip to it, unless it is of this node's region.
+    pub(super) distance_ms: Option<u32>,
+}
+
+/// What one node knows of every relay's load.
 #[derive(Default)]
 pub(super) struct Balance {
-    /// The latest, with the worst lag since the last review.
-    load: Option<Load>,
-    lags: VecDeque<Duration>,
-    slow_at: Option<Instant>,
+    gauge: Gauge,
+    own: Report,
     others: BTreeMap<NodeId, (Instant, Report)>,
-    /// The fraction of a device that is still to be referred.
-    owed: f64,
 }
 
 impl Balance {
     pub(super) fn observe(&mut self, load: Load) {
-        let lag = self.load.map_or(load.lag, |last| last.lag.max(load.lag));
-        self.load = Some(Load { lag, ..load });
+        self.gauge.observe(load);
     }
 
     pub(super) fn hear(&mut self, now: Instant, from: NodeId, report: Report) {
@@ -93,39 +119,120 @@ impl Balance {
     }
 
     /// This node's own report, unless too little has been observed.
-    pub(super) fn review(&mut self, now: Instant, serving: bool) -> Option<Report> {
-        let Load { devices, limit, lag } = self.load.take()?;
-        self.lags.truncate(REVIEWS - 1);
-        self.lags.push_front(lag);
-        if self.lags.len() < REVIEWS {
-            return None;
-        }
-        let mut lags = Vec::from(self.lags.clone());
-        let lag_ms = lags.select_nth_unstable(REVIEWS / 2).1.as_millis() as u32;
-        let wary = self.slow_at.is_some_and(|at| now < at + WARY);
-        let welcomes = serving && !wary && devices < limit - limit / 25;
-        Some(Report { devices: devices as u32, lag_ms, welcomes })
+    pub(super) fn review(&mut self, now: Instant, is_serving: bool) -> Option<Report> {
+        self.others.retain(|_, (at, _)| now < *at + FRESH[1]);
+        let all = Vec::from_iter(self.fresh(now).chain([self.own]));
+        let mean = all.iter().map(|it| f64::from(it.devices)).sum::<f64>() / all.len() as f64;
+        let report = self.gauge.review(now, mean, self.usual_ms(now))?;
+        let report = if is_serving { report } else { Report { room: 0, intake: 0, ..report } };
+        self.own = self.gauge.as_judged(report);
+        Some(report)
     }
 
-    /// How many devices to refer to each node, at the review that gave `own`.
-    pub(super) fn referrals(&mut self, now: Instant, own: Report) -> Vec<(NodeId, usize)> {
-        self.others.retain(|_, (at, _)| now < *at + FRESH);
-        let all: Vec<_> = self.others.values().map(|(_, it)| *it).chain([own]).collect();
-        let mean = all.iter().map(|it| f64::from(it.devices)).sum::<f64>() / all.len() as f64;
-        let scale = mean.min(own.devices.into());
-        let takers = all.iter().filter(|it| own.pace_to(**it).is_some()).count();
-        if all.iter().any(|it| it.welcomes && own.is_slower_than(*it)) {
-            self.slow_at = Some(now);
-        }
-        let referral = |(node, (_, other)): (&NodeId, &(Instant, Report))| {
-            let givers = all.iter().filter(|it| it.pace_to(*other).is_some()).count();
-            self.owed += own.pace_to(*other)? * scale / takers.max(givers) as f64;
-            let count = self.owed as usize;
-            self.owed = self.owed.fract();
-            (count > 0).then_some((*node, count))
-        };
-        self.others.iter().filter_map(referral).collect()
+    /// How long the others' links would take to carry the moves of all this node's devices, beyond
+    /// the time that idle ones need. A full link writes to each device about once in its delay.
+    pub(super) fn evacuation_time(&self, now: Instant) -> Duration {
+        Duration::from_millis(self.usual_ms(now).saturating_sub(FULL_LINKS_MS).into()) * MOVE_WRITES
     }
+
+    /// What the gateways should do until the next review, given the relays that are live.
+    pub(super) fn advise(&self, now: Instant, sites: &[Site]) -> Advice {
+        let (own, usual_ms) = (self.own, self.usual_ms(now));
+        let relays = self.reports(sites, now, FRESH[0]);
+        let mut destinations = self.refuges(&relays, usual_ms);
+
+        let mut given = 0.0;
+        for is_near in [true, false] {
+            let mut takers = Vec::new();
+            for (&(site, taker), to) in relays.iter().zip(&mut destinations) {
+                let excess = own.excess_over(taker, site.distance_ms, usual_ms) - given;
+                if site.distance_ms.is_none() == is_near && excess > 0.0 && taker.intake > 0 {
+                    takers.push((to, excess, share_of_intake((site, taker), &relays, usual_ms)));
+                }
+            }
+            let offered: f64 = takers.iter().map(|(_, _, share)| share).sum();
+            for (to, excess, share) in takers {
+                to.referrals = share * (excess / offered).min(1.0);
+                given += to.referrals;
+            }
+        }
+        for (&(site, taker), to) in relays.iter().zip(&mut destinations) {
+            let is_no_worse = site.distance_ms.is_some_and(|it| taker.delay() <= own.delay() + it);
+            if is_no_worse && !taker.is_slow(usual_ms) {
+                let hosts = relays.iter().filter(|(it, _)| it.region != site.region).count() + 1;
+                to.returns = gauge::per_review(taker.intake) / hosts as f64;
+            }
+        }
+        Advice { delay_ms: own.delay_ms, is_slow: own.is_slow(usual_ms), destinations }
+    }
+
+    /// Where the devices of a node that is cut off should go, given the relays that it has lost.
+    pub(super) fn advise_cut_off(&self, now: Instant, sites: &[Site]) -> Advice {
+        let relays = self.reports(sites, now, FRESH[1]);
+        let usual_ms = usual_ms(relays.iter().map(|(_, it)| *it));
+        Advice { destinations: self.refuges(&relays, usual_ms), ..Advice::default() }
+    }
+
+    /// Shares out all of this node's devices by room: among its region, and the rest abroad.
+    fn refuges(&self, relays: &[(&Site, Report)], usual_ms: u32) -> Vec<Destination> {
+        let room = |it: Report| if it.is_slow(usual_ms) { 0.0 } else { f64::from(it.room) };
+        let [near, far] = [true, false].map(|is_near| {
+            let alike = relays.iter().filter(|(site, _)| site.distance_ms.is_none() == is_near);
+            alike.map(|(_, it)| room(*it)).sum::<f64>()
+        });
+        let overflow = (f64::from(self.own.devices.max(1)) - near).clamp(0.0, far);
+        let destination = |&(site, report): &(&Site, Report)| Destination {
+            relay: site.name.clone(),
+            region: site.region,
+            gain_ms: self
+                .own
+                .delay()
+                .saturating_sub(report.delay() + site.distance_ms.unwrap_or(0)),
+            weight: room(report) * site.distance_ms.map_or(1.0, |_| overflow / far.max(1.0)),
+            referrals: 0.0,
+            returns: 0.0,
+        };
+        relays.iter().map(destination).collect()
+    }
+
+    fn reports<'a>(
+        &self,
+        sites: &'a [Site],
+        now: Instant,
+        age: Duration,
+    ) -> Vec<(&'a Site, Report)> {
+        let report = |site: &Site| self.others.get(&site.node).filter(|(at, _)| now < *at + age);
+        sites.iter().filter_map(|site| Some((site, report(site)?.1))).collect()
+    }
+
+    fn fresh(&self, now: Instant) -> impl Iterator<Item = Report> {
+        self.others.values().filter(move |(at, _)| now < *at + FRESH[0]).map(|(_, it)| *it)
+    }
+
+    fn usual_ms(&self, now: Instant) -> u32 {
+        usual_ms(self.fresh(now).chain([self.own]))
+    }
+}
+
+/// More than half of the relays may be slow, as when two regions of three are.
+fn usual_ms(reports: impl Iterator<Item = Report>) -> u32 {
+    let reports = reports.filter(|it| it.devices > 0 || it.room > 0);
+    let mut delays = Vec::from_iter(reports.map(Report::delay));
+    delays.sort_unstable();
+    delays.get(delays.len().saturating_sub(1) / 3).copied().unwrap_or(NEGLIGIBLE_MS)
+}
+
+/// How many devices this node may send to a taker at one review. The others that have a reason to
+/// send it any get as many, except that its own region comes first.
+fn share_of_intake((to, taker): (&Site, Report), relays: &[(&Site, Report)], usual_ms: u32) -> f64 {
+    let weight = |is_near| if is_near { 1.0 } else { 0.25 };
+    let rival = |&(site, giver): &(&Site, Report)| {
+        let is_near = site.region == to.region;
+        let distance_ms = site.distance_ms.or(to.distance_ms).filter(|_| !is_near);
+        (giver.excess_over(taker, distance_ms, usual_ms) > 0.0).then(|| weight(is_near))
+    };
+    let own = weight(to.distance_ms.is_none());
+    gauge::per_review(taker.intake) * own / (own + relays.iter().filter_map(rival).sum::<f64>())
 }
 
 #[cfg(test)]

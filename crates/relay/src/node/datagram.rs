@@ -28,7 +28,7 @@ pub(crate) enum Datagram {
         shard: u16,
         mark: u64,
     },
-    /// To the other nodes of a region.
+    /// To every node: the sender's load.
     Report(Report),
     /// To every node: the sender's disk.
     Space(DiskSpace),
@@ -66,11 +66,9 @@ impl Datagram {
                 out.put_u16(*shard);
                 out.put_u64(*mark);
             }
-            Self::Report(Report { devices, lag_ms, welcomes }) => {
+            Self::Report(Report { devices, delay_ms, room, intake }) => {
                 out.put_u8(7);
-                out.put_u32(*devices);
-                out.put_u32(*lag_ms);
-                out.put_u8((*welcomes).into());
+                [devices, delay_ms, room, intake].into_iter().for_each(|it| out.put_u32(*it));
             }
             Self::Space(space) => {
                 out.put_u8(8);
@@ -117,8 +115,9 @@ impl Datagram {
             },
             7 => Self::Report(Report {
                 devices: bytes.try_get_u32().map_err(|_| Unreadable)?,
-                lag_ms: bytes.try_get_u32().map_err(|_| Unreadable)?,
-                welcomes: bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
+                delay_ms: bytes.try_get_u32().map_err(|_| Unreadable)?,
+                room: bytes.try_get_u32().map_err(|_| Unreadable)?,
+                intake: bytes.try_get_u32().map_err(|_| Unreadable)?,
             }),
             8 => Self::Space(DiskSpace {
                 capacity_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
@@ -174,7 +173,7 @@ mod tests {
             Datagram::Request(caller, 7, Claim { id: 4, device }.into()),
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::PresenceQuery(group),
-            Datagram::Report(Report { devices: 9, lag_ms: 4, welcomes: true }),
+            Datagram::Report(Report { devices: 9, delay_ms: 4, room: 7, intake: 2 }),
             Datagram::Space(DiskSpace {
                 capacity_bytes: 9,
                 free_bytes: 5,

@@ -115,7 +115,6 @@ pub struct Node {
     lookups: Lookups,
     offers: OfferQueue,
     service: Service,
-    link_is_full: bool,
     /// How many times the consensus thread is known to have stalled the gateways.
     alarms: u64,
     change_timeout: members::ChangeTimeout,
@@ -128,8 +127,6 @@ pub struct Node {
     base_delay: BaseDelay,
     gateway_lag: Duration,
     balance: Balance,
-    /// The gateway that last made referrals.
-    referrer: u8,
     next_tick: Instant,
     updates: VecDeque<Update>,
     /// `None` until somebody asks for them.
@@ -163,7 +160,6 @@ impl Node {
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
             service: Service::Closed,
-            link_is_full: false,
             alarms: 0,
             change_timeout: members::ChangeTimeout::default(),
             space: space::Space::default(),
@@ -174,7 +170,6 @@ impl Node {
             base_delay: BaseDelay::default(),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
-            referrer: 0,
             next_tick: now.instant,
             updates: VecDeque::new(),
             unpublished: None,

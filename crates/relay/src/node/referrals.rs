@@ -1,13 +1,10 @@
-//! Telling the region how this node is doing, and having gateways move the devices that the
-//! [balance](super::balance) says should go.
+//! Telling the other nodes how this one is doing, and the gateways where the
+//! [balance](super::balance) says that devices should go.
 
 use super::Node;
-use super::balance::Load;
+use super::balance::{Load, Site};
 use super::datagram::Datagram;
-use crate::link::Update;
-
-/// Gateways take turns to refer this many.
-const BATCH: usize = 4;
+use crate::link::{Advice, Update};
 
 impl Node {
     /// Gives the gateways' load. A node that is never told of it neither refers devices nor is
@@ -18,23 +15,41 @@ impl Node {
 
     pub(super) fn review_balance(&mut self) {
         let Some(own) = self.balance.review(self.now.instant, self.is_serving()) else { return };
-        self.stats.delivery_lag_ms = own.lag_ms.into();
-        let me = self.cluster.id();
-        for node in self.neighbours.clone() {
-            if node != me && self.cluster.is_live(node) {
-                _ = self.send(node, Datagram::Report(own));
-            }
+        self.stats.delivery_lag_ms = own.delay_ms.into();
+        let sites = self.sites(true);
+        for site in &sites {
+            _ = self.send(site.node, Datagram::Report(own));
         }
-        if !self.is_serving() {
-            return;
+        if self.service.is_balanced() {
+            self.advise(self.balance.advise(self.now.instant, &sites));
         }
-        for (node, total) in self.balance.referrals(self.now.instant, own) {
-            let Some(to) = self.cluster.members().find(|it| it.id == node) else { continue };
-            for done in (0..total).step_by(BATCH) {
-                self.referrer = (self.referrer + 1) % self.settings.gateways as u8;
-                let (relay, count) = (to.name.clone(), BATCH.min(total - done));
-                self.updates.push_back(Update::Refer { gateway: self.referrer, relay, count });
-            }
+    }
+
+    /// The relays that this node can still reach are probably cut off with it.
+    pub(super) fn advise_cut_off(&mut self) {
+        self.advise(self.balance.advise_cut_off(self.now.instant, &self.sites(false)));
+    }
+
+    fn advise(&mut self, mut advice: Advice) {
+        for to in &mut advice.destinations {
+            to.referrals /= self.settings.gateways as f64;
+            to.returns /= self.settings.gateways as f64;
         }
+        self.updates.push_back(Update::Advice(advice.into()));
+    }
+
+    /// The other relays that are live, or those that are not.
+    fn sites(&self, are_live: bool) -> Vec<Site> {
+        let (cluster, regions) = (&self.cluster, &self.settings.regions);
+        let home = cluster.members().find(|node| node.id == cluster.id()).map(|me| &me.region);
+        let others = cluster.members().filter(|node| node.id != cluster.id());
+        let site = |node: &hawser_cluster::Node| Site {
+            node: node.id,
+            name: node.name.clone(),
+            region: regions.iter().position(|it| *it == node.region).unwrap_or(0) as u32,
+            distance_ms: (Some(&node.region) != home)
+                .then(|| cluster.distance_to(node.id).unwrap_or_default().as_millis() as u32),
+        };
+        others.filter(|node| cluster.is_live(node.id) == are_live).map(site).collect()
     }
 }

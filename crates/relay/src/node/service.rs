@@ -2,9 +2,13 @@
 //!
 //! A node that has just started takes none, and has no vote, until it holds its share of history.
 //!
-//! A node that is out of touch takes no more devices but keeps those that it has, since their dials
-//! would only add to an overload. It tells them to look elsewhere, as briskly as that is likely to
-//! help. One that is shutting down tells them of a list without it, and serves them while they
+//! A node that is out of touch takes no more devices, and tells those that it has to look elsewhere.
+//! If it is cut off, it does so at once. Otherwise it first waits for as long as
+//! [moving them would take](super::balance::Balance::evacuation_time), which is no time unless links
+//! are full. That is the break-even rule of ski rental: it costs at most twice what foresight would.
+//! A node that only lags on some shards goes on serving meanwhile.
+//!
+//! One that is shutting down tells its devices of a list without it, and serves them while they
 //! connect elsewhere. A drained or leaving node gives them that list too, but never turns one away:
 //! it may be the only relay that a device knows.
 
@@ -15,34 +19,42 @@ use hawser_cluster::{Completeness, Stall};
 use hawser_protocol::wire::Stalled;
 
 use super::Node;
-use crate::link::{BEHIND, Update};
+use crate::link::{ALL_STALLED, STUCK, Update};
 
 /// How long devices have to move.
 pub const PARTING: Duration = Duration::from_secs(3);
 /// How long a stall that every node shares goes unmentioned. Most are over by then.
 const HUSH: Duration = Duration::from_secs(2);
-/// The same for a node whose link is full, if it is cut off and if not, and the pace of its devices'
-/// dials after that. Its neighbours are probably as full, and a quicker pace would stall them in turn.
-const FULL_HUSH: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(10)];
-const FULL_DIAL_EVERY_MS: u32 = 30_000;
+/// However full the links are, devices are given no longer than this to leave.
+const LONGEST_EVACUATION: Duration = Duration::from_secs(25);
+/// The briskest pace at which devices look elsewhere.
+const CUT_OFF: Stalled = Stalled { dial_every_ms: 250 };
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Service {
     /// The gateways have no devices.
     Closed,
     Open,
+    /// Open, though it has been behind on some shard since then.
+    Lagging(Instant),
     /// Since when, and what devices have been told.
     Stalled(Instant, Option<Stalled>),
     /// Until when.
     Parting(Instant),
 }
 
-impl Node {
-    /// Says whether writes to devices are being held back for the sake of the log.
-    pub fn set_link_full(&mut self, is_full: bool) {
-        self.link_is_full = is_full;
+impl Service {
+    /// Whether it has devices that have not all been told to leave.
+    pub(super) fn is_balanced(self) -> bool {
+        self.is_open() || matches!(self, Self::Stalled(_, notice) if notice != Some(CUT_OFF))
     }
 
+    fn is_open(self) -> bool {
+        matches!(self, Self::Open | Self::Lagging(_))
+    }
+}
+
+impl Node {
     pub(super) fn review_service(&mut self) {
         self.cluster.set_completeness(match self.archive.share() {
             Share::Unknown => Completeness::Unknown,
@@ -52,7 +64,7 @@ impl Node {
         self.follow_alarms();
         let next = self.due_service();
         let previous = std::mem::replace(&mut self.service, next);
-        if previous == next {
+        if previous == next || (previous.is_open() && next.is_open()) {
             return;
         }
         let was_stalled = matches!(previous, Service::Stalled(..));
@@ -60,9 +72,12 @@ impl Node {
             Service::Stalled(_, notice) => {
                 tracing::info!(stall = ?self.cluster.stall(), "stalled");
                 self.stats.stalls += u64::from(!was_stalled);
+                if self.cluster.stall() == Some(Stall::CutOff) {
+                    self.advise_cut_off();
+                }
                 self.updates.push_back(Update::Stalled(notice));
             }
-            Service::Open if was_stalled => {
+            Service::Open | Service::Lagging(_) if was_stalled => {
                 tracing::info!("resumed");
                 self.updates.push_back(Update::Resumed);
             }
@@ -71,9 +86,9 @@ impl Node {
                 self.updates.extend(was_stalled.then_some(Update::Resumed));
                 self.updates.push_back(Update::Parting);
             }
-            Service::Open | Service::Closed => {
-                tracing::info!(serving = next == Service::Open, "readiness changed");
-                self.updates.push_back(Update::Serving(next == Service::Open));
+            Service::Open | Service::Lagging(_) | Service::Closed => {
+                tracing::info!(serving = next.is_open(), "readiness changed");
+                self.updates.push_back(Update::Serving(next.is_open()));
             }
         }
         self.list_nodes();
@@ -84,11 +99,11 @@ impl Node {
     fn follow_alarms(&mut self) {
         let alarms = self.cluster.figures().alarms;
         if std::mem::replace(&mut self.alarms, alarms) != alarms
-            && matches!(self.service, Service::Open | Service::Stalled(..))
+            && matches!(self.service, Service::Open | Service::Lagging(_) | Service::Stalled(..))
         {
-            self.stats.stalls += u64::from(self.service == Service::Open);
-            self.service = Service::Stalled(self.now.instant, Some(BEHIND));
-            self.updates.push_back(Update::Stalled(Some(BEHIND)));
+            self.stats.stalls += u64::from(self.service.is_open());
+            self.service = Service::Stalled(self.now.instant, Some(STUCK));
+            self.updates.push_back(Update::Stalled(Some(STUCK)));
         }
     }
 
@@ -97,10 +112,13 @@ impl Node {
         match self.service {
             Service::Closed if !self.knows_time() || self.is_restoring() => Service::Closed,
             _ if self.cluster.is_available() => Service::Open,
-            Service::Open | Service::Stalled(..) if self.cluster.is_current() => {
+            Service::Open | Service::Lagging(_) | Service::Stalled(..)
+                if self.cluster.is_current() =>
+            {
                 Service::Parting(now + PARTING)
             }
             Service::Open => self.stalled(now, None),
+            Service::Lagging(since) => self.stalled(since, None),
             Service::Stalled(since, told) => self.stalled(since, told),
             Service::Parting(until)
                 if now < until && self.cluster.is_current() && !self.relays.is_empty() =>
@@ -112,23 +130,65 @@ impl Node {
     }
 
     fn stalled(&self, since: Instant, told: Option<Stalled>) -> Service {
-        let is_hushed = |time| told.is_none() && self.now.instant < since + time;
-        let dial_every_ms = match self.cluster.stall() {
-            None => return Service::Closed,
-            Some(stall)
-                if self.link_is_full
-                    && is_hushed(FULL_HUSH[usize::from(stall != Stall::CutOff)]) =>
-            {
-                return Service::Stalled(since, None);
-            }
-            Some(_) if self.link_is_full => FULL_DIAL_EVERY_MS,
-            Some(Stall::CutOff) => 500,
-            Some(Stall::Behind) => BEHIND.dial_every_ms,
-            Some(Stall::General) if is_hushed(HUSH) => {
-                return Service::Stalled(since, None);
-            }
-            Some(Stall::General) => 60_000,
+        let (now, Some(stall)) = (self.now.instant, self.cluster.stall()) else {
+            return Service::Closed;
         };
-        Service::Stalled(since, Some(Stalled { dial_every_ms }))
+        let notice = notice(stall, now - since, self.balance.evacuation_time(now), told);
+        let may_stay = told.is_none() && notice.is_none_or(|it| it == ALL_STALLED);
+        match may_stay && self.cluster.is_nearly_current() {
+            true => Service::Lagging(since),
+            false => Service::Stalled(since, notice),
+        }
+    }
+}
+
+/// What devices should have been told of a stall that has lasted so long.
+fn notice(
+    stall: Stall,
+    lasted: Duration,
+    evacuation: Duration,
+    told: Option<Stalled>,
+) -> Option<Stalled> {
+    let (wait, due) = match stall {
+        Stall::CutOff => return Some(CUT_OFF),
+        Stall::General => (HUSH, ALL_STALLED),
+        Stall::Behind => {
+            let time = evacuation.min(LONGEST_EVACUATION);
+            (time, Stalled { dial_every_ms: CUT_OFF.dial_every_ms + time.as_millis() as u32 })
+        }
+    };
+    // A notice costs a write to every device, so a pace that is about right stands.
+    let about_right = due.dial_every_ms / 2..=due.dial_every_ms * 2;
+    match told {
+        Some(told) if about_right.contains(&told.dial_every_ms) => Some(told),
+        None if lasted < wait => None,
+        _ => Some(due),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pace_ms(stall: Stall, lasted_s: u64, evacuation_s: u64, told: Option<u32>) -> Option<u32> {
+        let [lasted, evacuation] = [lasted_s, evacuation_s].map(Duration::from_secs);
+        let told = told.map(|dial_every_ms| Stalled { dial_every_ms });
+        notice(stall, lasted, evacuation, told).map(|it| it.dial_every_ms)
+    }
+
+    #[test]
+    fn only_a_node_that_is_behind_waits_for_full_links() {
+        let stalls = [Stall::CutOff, Stall::Behind, Stall::General];
+        assert_eq!(stalls.map(|it| pace_ms(it, 0, 0, None)), [Some(250), Some(250), None]);
+        assert_eq!(stalls.map(|it| pace_ms(it, 9, 10, None)), [Some(250), None, Some(60_000)]);
+        assert_eq!(pace_ms(Stall::Behind, 10, 10, None), Some(10_250));
+        assert_eq!(pace_ms(Stall::Behind, 25, 900, None), Some(25_250));
+    }
+
+    #[test]
+    fn devices_are_told_again_only_if_the_pace_is_far_out() {
+        let paces = [15, 6, 1].map(|it| pace_ms(Stall::Behind, 11, it, Some(10_250)));
+        assert_eq!(paces, [10_250, 10_250, 1250].map(Some));
+        assert_eq!(pace_ms(Stall::CutOff, 11, 10, Some(10_250)), Some(250));
     }
 }

@@ -147,9 +147,9 @@ impl Round {
         let signals = Signals { is_stalled, egress_delay, regional_delay, spent, connections };
         let limit = self.controller.review(now, signals, || machine.tcp_counters());
         backpressure.set_write_limit(limit);
-        node.set_link_full(self.controller.is_near_limit());
         if let Some(limit) = self.balanced {
-            node.handle_load(Load { devices: connections, limit, lag: worst_lag + egress_delay });
+            let delay = node.cluster().log_lag() + worst_lag + egress_delay;
+            node.handle_load(Load { devices: connections, limit, delay });
         }
     }
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::Reason::{self, *};
 use hawser_protocol::wire::{
-    Ask, Challenge, Credit, Enter, Entry, Fetch, Follow, Hello, Lookup, Ping, Pong, Ready,
+    Ask, Challenge, Credit, Enter, Entry, Fetch, Follow, Hello, Lookup, Notice, Ping, Pong, Ready,
     Referral, Removal, Resumed, Retry, Sleep, Stalled, Subject, notice::Kind,
 };
 use hawser_protocol::{About, Authority, Ending, GroupId};
 use hawser_relay::gateway::{Lane, Limits};
-use hawser_relay::link::{Caller, Command, SessionId, Update};
+use hawser_relay::link::{Advice, Caller, Command, Destination, SessionId, Update};
 
 use crate::rig::{GROUP, PLENTY, Rig, hello};
 
@@ -300,9 +300,8 @@ fn a_stalled_node_keeps_its_devices_and_gives_them_only_new_records() {
     greeted(&mut rig);
 }
 
-/// Bug N144. The stall is one that all nodes share, so no other is a better place for these devices.
+/// The stall is one that all nodes share, so no other is a better place for these devices.
 #[test]
-#[should_panic(expected = "were sent to dial again")]
 fn a_stall_that_goes_unmentioned_keeps_the_queue_of_handshakes() {
     let mut rig = Rig::new(Limits::default(), 1);
     let queue = [(); 20].map(|()| rig.open().0);
@@ -331,15 +330,74 @@ fn a_stall_that_goes_unmentioned_costs_no_write_and_still_resumes_history() {
 }
 
 #[test]
+fn a_stalled_node_neither_challenges_nor_accepts_those_that_wait_until_it_resumes() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let (ana, (greeting, challenge)) = (rig.identity(), rig.open());
+    let queued = rig.gateway.open(rig.now);
+    rig.gateway.handle_update(rig.now, Update::Stalled(None));
+    rig.send(greeting, hello(&ana, &challenge));
+    rig.settle();
+    assert_eq!([rig.take(queued), rig.take(greeting)], [[], []]);
+    rig.updates.push_back(Update::Resumed);
+    rig.settle();
+    assert!(matches!(rig.take(queued)[0].kind, Some(Kind::Challenge(_))));
+    assert!(matches!(rig.take(greeting)[0].kind, Some(Kind::Ready(_))));
+}
+
+/// Advises the gateway of one other relay, and returns the notice that names it.
+fn advise(rig: &mut Rig, is_slow: bool, to: Destination) -> Notice {
+    let destinations = vec![Destination { relay: "two".into(), ..to }];
+    rig.updates.push_back(Update::Advice(Advice { is_slow, destinations, delay_ms: 0 }.into()));
+    rig.settle();
+    Referral { relay: "two".into(), gain_ms: 0 }.into()
+}
+
+/// Which of these sessions are referred in the next second.
+fn referred<const N: usize>(rig: &mut Rig, to: Destination, ids: [SessionId; N]) -> [bool; N] {
+    let referral = advise(rig, false, to);
+    rig.wait(Duration::from_secs(1));
+    rig.settle();
+    ids.map(|id| rig.take(id).contains(&referral))
+}
+
+#[test]
 fn referrals_go_round_the_greeted_devices() {
     let mut rig = Rig::new(Limits::default(), 1);
     let (stranger, _) = rig.open();
     let devices = [(); 3].map(|()| greeted(&mut rig).session);
-    let mut refer = |count| {
-        rig.updates.push_back(Update::Refer { gateway: 0, relay: "two".into(), count });
+    let two = Destination { referrals: 2.0, ..Destination::default() };
+    let [first, second] = [(); 2].map(|()| referred(&mut rig, two.clone(), devices));
+    assert_eq!((first.iter().filter(|it| **it).count(), first.map(|it| !it)), (2, second));
+    rig.wait(Duration::from_secs(8));
+    assert_eq!(referred(&mut rig, Destination { referrals: 9.0, ..two }, devices), [true; 3]);
+    assert_eq!(rig.take(stranger), []);
+}
+
+#[test]
+fn only_a_regions_own_devices_are_returned_to_it() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let devices = [None, Some(0), Some(1)].map(|home| {
+        let (who, (id, challenge)) = (rig.identity(), rig.open());
+        rig.send(id, Hello { home, ..hello(&who, &challenge) });
+        id
+    });
+    let to = Destination { region: 1, returns: 9.0, ..Destination::default() };
+    assert_eq!(referred(&mut rig, to, devices), [false, false, true]);
+}
+
+#[test]
+fn a_full_node_names_another_and_a_slow_one_turns_away_most_newcomers_but_not_all() {
+    let redirected = |rig: &mut Rig, is_slow| {
+        let to = Destination { weight: 1.0, referrals: 100.0, ..Destination::default() };
+        let referral = advise(rig, is_slow, to);
+        let ids = [(); 100].map(|()| rig.gateway.open(rig.now));
         rig.settle();
-        assert_eq!(rig.take(stranger), []);
-        devices.map(|id| rig.take(id) == [Referral { relay: "two".into() }.into()])
+        ids.into_iter().filter(|id| rig.take(*id)[0] == referral).count()
     };
-    assert_eq!([2, 2, 9].map(&mut refer), [[true, true, false], [true, false, true], [true; 3]]);
+    let mut rig = Rig::new(Limits::default(), 1);
+    assert_eq!(redirected(&mut rig, false), 0);
+    assert!((60..90).contains(&redirected(&mut rig, true)));
+    let mut rig = Rig::new(Limits { connections: 1, ..Limits::default() }, 1);
+    greeted(&mut rig);
+    assert_eq!(redirected(&mut rig, false), 100);
 }

@@ -1,5 +1,6 @@
 //! Scenes that the random faults do not bring about, or that the checks excuse.
 
+mod balance;
 mod brief_connections;
 mod hung_threads;
 mod slow_disks;

@@ -46,6 +46,12 @@ impl World {
         }
     }
 
+    /// How many links have been dialled.
+    #[cfg(test)]
+    pub(crate) fn dials(&self) -> u64 {
+        self.links_made
+    }
+
     /// Whether a phone has yet to give up a link that a fault has broken without its knowing.
     pub(crate) fn has_dead_link(&self, phone: usize) -> bool {
         let is_dead = |it: &Link| it.client == Client::Phone(phone) && (it.silent || it.orphaned);

@@ -15,6 +15,7 @@ use hawser_relay::node::{Class, Node, NodeError, Settings};
 use hawser_relay::round::{Backpressure, GatewayLoad, Machine, NodeMail, Round};
 use hawser_relay::{Charge, Now};
 
+use super::gateways::Uplink;
 use super::history::HistoryThread;
 use super::volumes::Volume;
 use super::{Alarm, ServerStep, World};
@@ -42,6 +43,8 @@ pub(crate) struct Server {
     pub(crate) round_time: Duration,
     /// What a job of the reading or the storing pool waits besides.
     pub(crate) archive_time: Duration,
+    /// What each write to a device takes of a gateway's share of the link.
+    pub(crate) write_time: Duration,
     /// Counts starts and ends, so that what was meant for one process does not reach the next.
     pub(super) run: u64,
     pub(super) thaws: Instant,
@@ -105,6 +108,7 @@ pub(super) struct Porter {
     pub(super) mailed_at: Option<Instant>,
     pub(super) worst_lag: Duration,
     pub(super) writes: u64,
+    pub(super) uplink: Uplink,
     pub(super) alarm: Alarm,
 }
 
@@ -153,6 +157,7 @@ impl Server {
             record_time: Duration::ZERO,
             round_time: Duration::ZERO,
             archive_time: Duration::ZERO,
+            write_time: Duration::ZERO,
             run: 0,
             thaws: Instant::now(),
             powered: true,
@@ -246,7 +251,7 @@ impl World {
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
-        let round = Round::new(Some(Limits::default().connections));
+        let round = Round::new(Some(self.shape.connections));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let (consensus_alarm, commands, report) = Default::default();
         let machine = &mut self.servers[server];

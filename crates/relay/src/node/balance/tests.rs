@@ -1,98 +1,223 @@
-//! A region in which each relay's lag follows from its devices, and news takes a review to arrive.
+//! A model in which each relay's delay follows from its devices, and news takes a review to arrive.
+
+use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
 
 use super::*;
 
 const REVIEW: Duration = Duration::from_millis(250);
+const DISTANCE_MS: u32 = 80;
 
-/// The devices at each relay after each review of five minutes. A relay's lag is 30 ms at its
-/// `capacity`, and grows with the square. Referred devices take half a second to move.
-fn play<const N: usize>(mut devices: [usize; N], capacity: [usize; N]) -> Vec<[usize; N]> {
-    let (start, mut nodes) = (Instant::now(), [(); N].map(|()| Balance::default()));
-    let mut moving = VecDeque::from([Vec::new(), Vec::new()]);
-    let review = |review| {
-        let (now, mut moves, mut reports) = (start + REVIEW * review, Vec::new(), Vec::new());
-        for (at, node) in nodes.iter_mut().enumerate() {
-            let strain = devices[at] as f64 / capacity[at] as f64;
-            let lag = Duration::from_millis(30).mul_f64(strain * strain);
-            node.observe(Load { devices: devices[at], limit: 10_000, lag });
-            let Some(own) = node.review(now, true) else { continue };
-            reports.push((NodeId(at as u16), own));
-            moves.extend(node.referrals(now, own).into_iter().map(|it| (at, it)));
+struct Model {
+    now: Instant,
+    regions: Vec<u32>,
+    limit: usize,
+    devices: Vec<usize>,
+    delays_ms: Vec<f64>,
+    nodes: Vec<Balance>,
+    /// From where to where, for each of the last reviews.
+    moving: Vec<Vec<(usize, usize)>>,
+    moved: usize,
+    /// A delay is seen multiplied or divided by up to this, afresh every second.
+    noise: f64,
+    rng: ChaCha12Rng,
+}
+
+impl Model {
+    fn new(regions: &[&[usize]], limit: usize) -> Self {
+        let devices = regions.concat();
+        Self {
+            now: Instant::now(),
+            regions: regions.iter().zip(0..).flat_map(|(it, id)| vec![id; it.len()]).collect(),
+            limit,
+            nodes: devices.iter().map(|_| Balance::default()).collect(),
+            delays_ms: vec![0.0; devices.len()],
+            devices,
+            moving: vec![Vec::new(); 3],
+            moved: 0,
+            noise: 1.0,
+            rng: ChaCha12Rng::seed_from_u64(1),
+        }
+    }
+
+    fn sites(&self, of: usize) -> Vec<Site> {
+        let site = |(at, &region): (usize, &u32)| Site {
+            node: NodeId(at as u16),
+            name: at.to_string(),
+            region,
+            distance_ms: (region != self.regions[of]).then_some(DISTANCE_MS),
+        };
+        self.regions.iter().enumerate().filter(|(at, _)| *at != of).map(site).collect()
+    }
+
+    /// Takes each relay's delay with so many devices. Returns how many devices moved.
+    fn play(&mut self, seconds: u32, delay_ms: impl Fn(usize, f64) -> f64) -> usize {
+        for _ in 0..seconds {
+            let noise = |_| self.noise.powf(self.rng.random_range(-1.0..=1.0));
+            let noise = Vec::from_iter((0..self.nodes.len()).map(noise));
+            (0..4).for_each(|_| self.review(&delay_ms, &noise));
+        }
+        std::mem::take(&mut self.moved)
+    }
+
+    fn review(&mut self, delay_ms: impl Fn(usize, f64) -> f64, noise: &[f64]) {
+        self.now += REVIEW;
+        let (mut moves, mut reports) = (Vec::new(), Vec::new());
+        for (at, &devices) in self.devices.iter().enumerate() {
+            self.delays_ms[at] = delay_ms(at, devices as f64);
+            let delay = Duration::from_secs_f64(self.delays_ms[at] * noise[at] / 1000.0);
+            self.nodes[at].observe(Load { devices, limit: self.limit, delay });
+            let Some(own) = self.nodes[at].review(self.now, true) else { continue };
+            reports.push((at, own));
+            for to in self.nodes[at].advise(self.now, &self.sites(at)).destinations {
+                let count = (to.referrals + self.rng.random::<f64>()) as usize;
+                moves.extend(std::iter::repeat_n((at, to.relay.parse().unwrap()), count));
+            }
         }
         for (from, report) in reports {
-            let others = nodes.iter_mut().zip(0..).filter(|(_, id)| *id != from.0);
-            others.for_each(|(node, _)| node.hear(now, from, report));
+            let others = self.nodes.iter_mut().enumerate().filter(|(at, _)| *at != from);
+            others.for_each(|(_, node)| node.hear(self.now, NodeId(from as u16), report));
         }
-        moving.push_back(moves);
-        for (from, (to, count)) in moving.pop_front().unwrap() {
-            let count = count.min(devices[from]);
-            devices[from] -= count;
-            devices[usize::from(to.0)] += count;
+        self.moving.push(moves);
+        for (from, to) in self.moving.remove(0) {
+            if self.devices[from] > 0 {
+                (self.devices[from], self.moved) = (self.devices[from] - 1, self.moved + 1);
+                self.devices[to] += 1;
+                assert!(self.devices[to] <= self.limit, "a device was sent to a full relay");
+            }
         }
-        devices
+    }
+
+    fn p99_ms(&self) -> f64 {
+        let each = self.delays_ms.iter().zip(&self.devices);
+        let mut all = Vec::from_iter(each.flat_map(|(ms, count)| std::iter::repeat_n(*ms, *count)));
+        let place = all.len() * 99 / 100;
+        *all.select_nth_unstable_by(place, f64::total_cmp).1
+    }
+}
+
+/// The peak: forty relays, of which the largest region's are 89% full.
+fn peak() -> Model {
+    Model { noise: 1.6, ..Model::new(&[&[17_100; 14], &[15_000; 13], &[12_700; 13]], 19_200) }
+}
+
+#[test]
+fn at_the_peak_relays_with_a_quarter_of_the_writes_give_up_only_what_evens_things_out() {
+    let writes = |relay| [7000.0, 28_000.0, 28_000.0, 28_000.0, 45_000.0][relay % 5];
+    let delay_ms = |relay: usize, devices| 1000.0 * devices / writes(relay);
+    let mut model = peak();
+    assert!(model.play(1, delay_ms) == 0 && model.p99_ms() > 2400.0);
+    let moved = model.play(30, delay_ms);
+    println!("{moved} {} {:?}", model.p99_ms(), model.devices);
+    assert!(model.p99_ms() < 1200.0 && moved < 90_000, "{} ms, {moved} moved", model.p99_ms());
+    model.play(60, delay_ms);
+    let moved = model.play(60, delay_ms);
+    println!("{moved} {} {:?}", model.p99_ms(), model.devices);
+    assert!(model.p99_ms() < 1000.0 && moved / 60 / 40 < 15, "{} ms, {moved}", model.p99_ms());
+}
+
+#[test]
+fn nobody_moves_when_all_are_equally_late_or_differ_by_chance() {
+    assert_eq!(Model { noise: 1.0, ..peak() }.play(60, |_, devices| devices / 10.0), 0);
+    assert_eq!(Model::new(&[&[4300, 4000, 3700]], 10_000).play(60, |_, _| 5.0), 0);
+    let moved = peak().play(60, |_, devices| devices / 10.0);
+    assert!(moved / 60 / 40 < 15, "noise moved {moved}");
+}
+
+#[test]
+fn a_starved_relay_gives_up_its_devices_in_ten_seconds_and_has_them_back_once_it_recovers() {
+    let mut model = Model::new(&[&[4000; 3], &[4000; 3], &[4000; 2]], 10_000);
+    model.play(2, |_, _| 10.0);
+    let starved = |relay, _| if relay == 0 { 200.0 } else { 10.0 };
+    model.play(10, starved);
+    assert!(model.p99_ms() < 100.0, "{:?}", model.devices);
+    model.play(60, starved);
+    assert_eq!(model.play(60, starved), 0);
+    model.play(12, |_, _| 10.0);
+    assert!(model.devices[0] > 3000, "{:?}", model.devices);
+}
+
+#[test]
+fn a_relay_that_is_slow_only_under_load_is_tried_again_ever_more_gently() {
+    let delay_ms = |relay, devices: f64| if relay == 0 && devices > 1300.0 { 500.0 } else { 10.0 };
+    let mut model = Model::new(&[&[4000; 8]], 10_000);
+    model.play(60, delay_ms);
+    let is_late = |_: &u32| {
+        model.play(1, delay_ms);
+        model.delays_ms[0] > 100.0
     };
-    (0..1200).map(review).collect()
+    let late_s = (0..300).filter(is_late).count();
+    assert!(late_s <= 15, "{late_s}");
 }
 
 #[test]
-fn a_slow_relay_loses_devices_until_it_is_not_and_never_gets_them_back() {
-    let course = play([4000; 4], [1000, 20_000, 20_000, 20_000]);
-    assert!(course.is_sorted_by(|before, after| after[0] <= before[0]));
-    assert!((817..1155).contains(&course[80][0]), "{:?}", course[80]);
-    assert_eq!(course[80], course[1199]);
-}
-
-#[test]
-fn an_empty_relay_fills_gently_however_many_are_fuller_and_then_nothing_moves() {
-    let mut devices = [4000; 14];
-    devices[0] = 0;
-    let course = play(devices, [20_000; 14]);
-    assert!(course.is_sorted_by(|before, after| (0..=26).contains(&(after[0] - before[0]))));
-    assert!((2900..4000).contains(&course[240][0]), "{:?}", course[240]);
-    assert_eq!(course[240], course[1199]);
-}
-
-#[test]
-fn the_one_quick_relay_is_not_made_slow_or_full_by_all_the_others() {
-    let mut capacity = [2000; 14];
-    capacity[0] = 6000;
-    assert!(play([4000; 14], capacity).iter().all(|devices| devices[0] < 6000));
-    capacity[0] = 1_000_000;
-    assert!(play([4000; 14], capacity).iter().all(|devices| devices[0] < 10_000));
-}
-
-#[test]
-fn nothing_moves_when_all_are_about_as_slow_or_when_they_differ_by_chance() {
-    for (devices, capacity) in [([5000, 4000, 3000], 1000), ([4400, 4000, 3600], 20_000)] {
-        assert!(play(devices, [capacity; 3]).iter().all(|it| *it == devices));
+fn an_empty_relay_fills_in_seconds_at_its_own_pace_and_then_nothing_moves() {
+    for others in [1, 2, 13] {
+        let mut model = Model::new(&[&[vec![0], vec![4000; others]].concat()], 10_000);
+        for _ in 0..10 {
+            assert!(model.play(1, |_, _| 5.0) < 700);
+        }
+        let share = 4000 * others / (others + 1);
+        assert!(
+            model.devices.iter().all(|it| it.abs_diff(share) < share / 5),
+            "{:?}",
+            model.devices
+        );
+        assert_eq!(model.play(60, |_, _| 5.0), 0);
     }
 }
 
 #[test]
-fn among_relays_that_are_all_late_one_that_is_far_later_loses_devices() {
-    let course = play([4000; 5], [400, 2000, 2000, 2000, 2000]);
-    // With 2,010 devices, its lag is five times the others'.
-    assert!((1700..2020).contains(&course[80][0]), "{:?}", course[80]);
-    assert_eq!(course[80], course[1199]);
+fn the_one_quick_relay_is_not_made_slow_or_full_by_the_others() {
+    for (quick_writes, most) in [(12_000.0, 7000), (1e9, 6700)] {
+        let writes = |relay| if relay == 0 { quick_writes } else { 4000.0 };
+        let mut model = Model::new(&[&[4000; 3]], 7000);
+        model.play(300, |relay, devices| 1000.0 * devices / writes(relay));
+        assert!((4500..most).contains(&model.devices[0]), "{:?}", model.devices);
+        assert!(model.delays_ms[0] < model.delays_ms[1]);
+    }
 }
 
 #[test]
-fn among_relays_that_are_all_late_devices_move_one_way_and_then_no_more() {
-    let course = play([9000, 4000, 3000], [1000; 3]);
-    assert!(course.is_sorted_by(|before, after| after[0] <= before[0]));
-    assert!(course[1199][0] > course[1199][1].max(course[1199][2]), "{:?}", course[1199]);
-    assert_eq!(course[80], course[1199]);
+fn devices_go_abroad_only_if_that_is_better_after_the_distance_and_home_cannot_take_them() {
+    let abroad = |home: &[usize], slow_ms| {
+        let mut model = Model::new(&[home, &[4000; 2]], 20_000);
+        model.play(2, |_, _| 10.0);
+        model.play(60, |relay, _| if relay == 0 { slow_ms } else { 10.0 });
+        model.devices[home.len()..].iter().sum::<usize>() - 8000
+    };
+    assert_eq!([abroad(&[4000], 130.0), abroad(&[4000; 4], 200.0)], [0, 0]);
+    assert_eq!(abroad(&[4000], 200.0), 4000);
+}
+
+#[test]
+fn a_full_region_frees_its_reserve() {
+    let mut model = Model::new(&[&[8000; 3], &[4000; 3]], 8000);
+    model.play(20, |_, _| 5.0);
+    assert!(model.devices[..3].iter().all(|it| (7600..=7800).contains(it)), "{:?}", model.devices);
+}
+
+#[test]
+fn a_relay_that_is_cut_off_shares_its_devices_by_room_and_fills_its_region_first() {
+    let mut model = Model::new(&[&[6000, 6000, 7000], &[5000, 5000]], 8000);
+    model.play(2, |_, _| 5.0);
+    let advice = model.nodes[0].advise_cut_off(model.now + 2 * FRESH[0], &model.sites(0));
+    let weights = Vec::from_iter(advice.destinations.iter().map(|to| to.weight as u32));
+    assert_eq!(weights, [2000, 1000, 1500, 1500]);
 }
 
 #[test]
 fn one_pause_is_not_slowness_and_a_silent_relay_is_sent_nobody() {
     let (now, mut balance) = (Instant::now(), Balance::default());
-    balance.hear(now, NodeId(1), Report { devices: 4000, lag_ms: 0, welcomes: true });
-    let mut refers = |lag_ms, now| {
-        balance.observe(Load { devices: 4000, limit: 10_000, lag: Duration::from_millis(lag_ms) });
-        balance.review(now, true).is_some_and(|own| !balance.referrals(now, own).is_empty())
+    let sites = Model::new(&[&[0; 2]], 0).sites(0);
+    balance.hear(now, NodeId(1), Report { devices: 4000, delay_ms: 0, room: 6000, intake: 600 });
+    let mut refers = |delay_ms, now| {
+        let delay = Duration::from_millis(delay_ms);
+        balance.observe(Load { devices: 4000, limit: 10_000, delay });
+        balance.review(now, true);
+        balance.advise(now, &sites).destinations.iter().any(|to| to.referrals > 0.0)
     };
-    assert!([0, 0, 0, 0, 0, 900, 900, 0].into_iter().all(|lag_ms| !refers(lag_ms, now)));
-    assert!(refers(900, now));
-    assert!(!refers(900, now + FRESH));
+    assert!([0, 0, 0, 0, 0, 900, 900, 0].into_iter().all(|delay_ms| !refers(delay_ms, now)));
+    assert_eq!([900; 3].map(|delay_ms| refers(delay_ms, now)), [false, false, true]);
+    assert!(!refers(900, now + FRESH[0]));
 }

@@ -175,7 +175,7 @@ impl Server {
         }
         // A wait for the budget is a reason for a longer pulse only if it is far longer than one.
         applied.inspect(|at| post.note_lag(at.elapsed().max(lag / 4)));
-        post.worst_lag_us.fetch_max(lag.as_micros() as u64, Relaxed);
+        post.worst_lag_us.fetch_max(lag.max(self.lag.standing()).as_micros() as u64, Relaxed);
         self.gateway.set_busy_ms(self.lag.bound_ms().max(limit.map_or(0, |_| LIMITED_BOUND_MS)));
 
         // The shares grow with the round, so that heavy live traffic starves nothing.
@@ -239,6 +239,11 @@ impl Server {
 
     fn open(&mut self, now: Now, socket: std::net::TcpStream, place: Place) {
         let (id, mut socket) = (self.gateway.open(now), mio::net::TcpStream::from_std(socket));
+        // A full link has no packets to spare for a handshake whose only use is to say why.
+        if self.budget.is_limited() && self.gateway.is_refused(id) {
+            self.closed += 1;
+            return self.gateway.close(id);
+        }
         let interest = Interest::READABLE | Interest::WRITABLE;
         let registered = self.poll.registry().register(&mut socket, Token(id.slot()), interest);
         let (Ok(()), Ok(tls)) = (registered, ServerConnection::new(self.tls.clone())) else {

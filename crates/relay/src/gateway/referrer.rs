@@ -1,0 +1,136 @@
+//! Choosing the devices that follow the node's [`Advice`], and a relay for each.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hawser_protocol::wire::Referral;
+use rand::rngs::ChaCha12Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use crate::link::{Advice, Destination};
+
+/// A device that has stayed is asked again after this long, doubled each time up to so many times.
+const ASK_AGAIN: (Duration, u8) = (Duration::from_secs(2), 7);
+/// The most that a slow relay turns away of its newcomers. One of them may reach no other relay.
+const TURNED_AWAY: f64 = 0.75;
+/// A delay below this is within the timeouts that devices have anyway.
+const NEGLIGIBLE_MS: u32 = 250;
+
+/// What is known of a session's device, for referring it.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Candidate {
+    /// The region that it prefers, if it has said.
+    pub(super) home: Option<u32>,
+    askable_at: Instant,
+    times_asked: u8,
+}
+
+impl Candidate {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { home: None, askable_at: now, times_asked: 0 }
+    }
+}
+
+/// The latest advice, and what is left of its quotas. Those are indices of its destinations.
+#[derive(Debug)]
+pub(super) struct Referrer {
+    rng: ChaCha12Rng,
+    advice: Arc<Advice>,
+    referrals: Vec<usize>,
+    returns: Vec<Returns>,
+    /// For newcomers, which cost least to move.
+    redirects: Vec<usize>,
+}
+
+/// The quota for the devices of one region.
+#[derive(Debug)]
+struct Returns {
+    region: u32,
+    quota: Vec<usize>,
+    /// Whether such a device has been passed over for want of it.
+    has_run_out: bool,
+}
+
+impl Referrer {
+    pub(super) fn new(seed: [u8; 32]) -> Self {
+        let (advice, referrals, returns, redirects) = Default::default();
+        Self { rng: ChaCha12Rng::from_seed(seed), advice, referrals, returns, redirects }
+    }
+
+    /// What is left of the last advice lapses. While a region's own devices are waiting to return, no
+    /// others are sent there.
+    pub(super) fn follow(&mut self, advice: Arc<Advice>) {
+        self.advice = advice;
+        let earlier = std::mem::take(&mut self.returns);
+        let reserved = |to: &Destination| {
+            let is_awaited = earlier.iter().any(|it| it.region == to.region && it.has_run_out);
+            if is_awaited && to.returns > 0.0 { to.referrals } else { 0.0 }
+        };
+        self.referrals = self.draw(|to| to.referrals - reserved(to));
+        self.redirects = if self.advice.is_slow { self.referrals.clone() } else { Vec::new() };
+        for region in BTreeSet::from_iter(self.advice.destinations.iter().map(|to| to.region)) {
+            let quota =
+                self.draw(|to| if to.region == region { to.returns + reserved(to) } else { 0.0 });
+            self.returns.push(Returns { region, quota, has_run_out: false });
+        }
+    }
+
+    /// Rounds each destination's quota at random, and shuffles them together.
+    fn draw(&mut self, quota: impl Fn(&Destination) -> f64) -> Vec<usize> {
+        let mut drawn = Vec::new();
+        for (index, quota) in self.advice.destinations.iter().map(quota).enumerate() {
+            let count = if quota > 0.0 { quota + self.rng.random::<f64>() } else { 0.0 };
+            drawn.extend(std::iter::repeat_n(index, count as usize));
+        }
+        drawn.shuffle(&mut self.rng);
+        drawn
+    }
+
+    /// Where a connected device should move, if anywhere. One that is catching up is left to finish,
+    /// unless this relay is slow.
+    pub(super) fn refer(
+        &mut self,
+        now: Instant,
+        device: &mut Candidate,
+        is_settled: bool,
+    ) -> Option<Referral> {
+        if now < device.askable_at || !(is_settled || self.advice.is_slow) {
+            return None;
+        }
+        let home = self.returns.iter_mut().find(|it| Some(it.region) == device.home);
+        let homeward = home.and_then(|home| {
+            home.has_run_out |= home.quota.is_empty();
+            home.quota.pop()
+        });
+        let index = homeward.or_else(|| self.referrals.pop())?;
+        device.askable_at = now + ASK_AGAIN.0 * (1 << device.times_asked);
+        device.times_asked = ASK_AGAIN.1.min(device.times_asked + 1);
+        Some(referral(&self.advice.destinations[index]))
+    }
+
+    /// Where a newcomer should go instead, if this relay is too slow to take it.
+    pub(super) fn redirect(&mut self) -> Option<Referral> {
+        let index = self.redirects.pop().filter(|_| self.rng.random_bool(TURNED_AWAY))?;
+        Some(referral(&self.advice.destinations[index]))
+    }
+
+    /// Somewhere with room, for a device that cannot be served here.
+    pub(super) fn alternative(&mut self) -> Option<Referral> {
+        self.advice.destinations.choose_weighted(&mut self.rng, |to| to.weight).ok().map(referral)
+    }
+
+    /// How much longer devices should wait because of the node's delay. Otherwise each would take a
+    /// late acknowledgement for a fault, and leave at a pace and for a relay of its own choosing.
+    pub(super) fn busy_ms(&self) -> u32 {
+        match self.advice.delay_ms {
+            ..NEGLIGIBLE_MS => 0,
+            delay_ms => delay_ms.min(1 << 20).next_power_of_two(),
+        }
+    }
+}
+
+fn referral(to: &Destination) -> Referral {
+    Referral { relay: to.relay.clone(), gain_ms: to.gain_ms }
+}

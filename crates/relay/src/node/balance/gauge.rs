@@ -1,0 +1,101 @@
+//! What a relay says of itself: how late it is, and how quickly it will take devices.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use super::{FEW, Report};
+
+const REVIEWS_A_MINUTE: f64 = 240.0;
+/// The delay is the median of the worst in each of this many reviews, so one pause does not count.
+const REVIEWS: usize = 5;
+/// Others' reports are up to this many reviews old. A delay that all share reaches each relay before
+/// news of it does, so a relay judges itself by the least that it has reported in that time.
+const NEWS_REVIEWS: usize = 3;
+/// The share of the mean number of devices that a relay takes in the span of its own delay. A full
+/// link writes to each device once in that time, so handshakes then have about 4% of it.
+const INTAKE: f64 = 0.005;
+/// How long a relay that has been slow takes no devices. Only taking some shows whether it has
+/// recovered, so each relapse doubles this and halves its pace.
+const BACKOFF: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(32);
+/// Relapses are forgotten after this long without one.
+const FORGIVEN: Duration = Duration::from_secs(90);
+
+/// What a node's gateways are carrying.
+#[derive(Debug, Clone, Copy)]
+pub struct Load {
+    /// Their connections.
+    pub devices: usize,
+    /// The most that they may have.
+    pub limit: usize,
+    /// The longest that a committed record has taken to leave the node, since the last such figure.
+    pub delay: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Gauge {
+    /// The latest, with the worst delay since the last review.
+    load: Option<Load>,
+    delays: VecDeque<Duration>,
+    reported_ms: [u32; NEWS_REVIEWS],
+    /// When it was last slow, and for how long after that it takes no devices.
+    backoff: Option<(Instant, Duration)>,
+}
+
+impl Gauge {
+    pub(super) fn observe(&mut self, load: Load) {
+        let delay = self.load.map_or(load.delay, |last| last.delay.max(load.delay));
+        self.load = Some(Load { delay, ..load });
+    }
+
+    /// Takes the relays' mean number of devices, and their usual delay.
+    pub(super) fn review(&mut self, now: Instant, mean: f64, usual_ms: u32) -> Option<Report> {
+        let Load { devices, limit, delay } = self.load.take()?;
+        self.delays.truncate(REVIEWS - 1);
+        self.delays.push_front(delay);
+        if self.delays.len() < REVIEWS {
+            return None;
+        }
+        let mut delays = Vec::from(self.delays.clone());
+        let delay_ms = delays.select_nth_unstable(REVIEWS / 2).1.as_millis() as u32;
+        let room = u32::try_from(limit.saturating_sub(devices)).unwrap_or(u32::MAX);
+        let report = Report { devices: devices as u32, delay_ms, room, intake: 0 };
+
+        self.reported_ms.rotate_right(1);
+        self.reported_ms[0] = delay_ms;
+        let is_slow = devices > 0 && self.as_judged(report).is_slow(usual_ms);
+        let confidence = self.confidence(now, is_slow);
+        let per_s = confidence * INTAKE * mean.max(FEW.into()) * 1000.0 / f64::from(report.delay());
+        // It stops well short of being nearly full, and devices take a while to show in its count.
+        let spare_per_s = f64::from(room.saturating_sub(2 * report.reserve())) / 3.0;
+        Some(Report { intake: (60.0 * per_s.min(spare_per_s)) as u32, ..report })
+    }
+
+    /// The latest report, with the delay that may be compared with others'.
+    pub(super) fn as_judged(&self, report: Report) -> Report {
+        Report { delay_ms: self.reported_ms.into_iter().fold(u32::MAX, u32::min), ..report }
+    }
+
+    /// The share of its full pace at which it takes devices.
+    fn confidence(&mut self, now: Instant, is_slow: bool) -> f64 {
+        self.backoff.take_if(|(at, _)| now >= *at + FORGIVEN);
+        if is_slow {
+            let wait = match self.backoff {
+                None => *BACKOFF.start(),
+                Some((at, wait)) if now < at + wait => wait,
+                Some((_, wait)) => *BACKOFF.end().min(&(2 * wait)),
+            };
+            self.backoff = Some((now, wait));
+        }
+        match self.backoff {
+            None => 1.0,
+            Some((at, wait)) if now < at + wait => 0.0,
+            Some((_, wait)) => BACKOFF.start().div_duration_f64(wait),
+        }
+    }
+}
+
+/// A [`Report::intake`], for one review.
+pub(super) fn per_review(intake: u32) -> f64 {
+    f64::from(intake) / REVIEWS_A_MINUTE
+}

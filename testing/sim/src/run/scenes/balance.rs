@@ -1,0 +1,158 @@
+//! Scenes about which relay a device is on.
+
+use super::*;
+
+/// A relay with twenty devices then writes to each about twice a second, as one at the peak does.
+const FULL_LINK: Duration = Duration::from_millis(25);
+
+/// Phones that are all in one group, in which somebody speaks four times a second.
+struct Port {
+    world: World,
+    group: GroupId,
+    said: usize,
+}
+
+impl Port {
+    fn new(regions: u8, nodes: usize, connections: usize) -> Self {
+        let mut shape = Shape { gateways: 1, connections, ..shape(nodes, 20 * nodes) };
+        shape.layout.regions = regions;
+        let mut world = started(shape, 1);
+        let group = found(&mut world, Who::Anyone, &[]);
+        Self { world, group, said: 0 }
+    }
+
+    fn with_full_links(nodes: usize) -> Self {
+        let mut port = Self::new(3, nodes, 1000);
+        port.world.servers.iter_mut().for_each(|it| it.write_time = FULL_LINK);
+        port.talk(5000);
+        port
+    }
+
+    fn talk(&mut self, time_ms: u64) {
+        for _ in 0..time_ms / 250 {
+            self.said += 1;
+            let phone = self.said % self.world.phones.len();
+            say(&mut self.world, phone, self.group, "hello", 250);
+        }
+    }
+
+    fn devices(&self) -> Vec<usize> {
+        let on =
+            |relay| self.world.phones.iter().filter(move |it| it.device.relay() == Some(relay));
+        (0..self.world.shape.nodes).map(|relay| on(relay).count()).collect()
+    }
+
+    fn stalls(&self, server: usize) -> u64 {
+        self.world.servers[server].node().unwrap().stats().stalls
+    }
+
+    /// Every phone has read all that the others said.
+    fn finish(mut self) {
+        run_for(&mut self.world, 30_000);
+        let phones = self.world.phones.len();
+        let read: usize = (0..phones).map(|phone| read(&self.world, phone).len()).sum();
+        assert_eq!(read, self.said * (phones - 1));
+    }
+}
+
+#[test]
+fn a_relay_with_a_slow_link_or_thread_loses_its_devices_and_has_them_back_when_it_recovers() {
+    for (write_time, round_time) in [(ms(200), ms(0)), (ms(0), ms(400))] {
+        let mut port = Port::new(3, 3, 1000);
+        let server = &mut port.world.servers[1];
+        (server.write_time, server.round_time) = (write_time, round_time);
+        port.talk(15_000);
+        assert!(port.devices()[1] <= 4, "{:?}", port.devices());
+        let server = &mut port.world.servers[1];
+        (server.write_time, server.round_time) = Default::default();
+        port.talk(20_000);
+        assert!(port.devices()[1] >= 15, "{:?}", port.devices());
+        port.finish();
+    }
+}
+
+#[test]
+fn no_relay_has_much_over_its_share_thirty_seconds_after_a_rolling_reboot() {
+    let mut port = Port::new(3, 3, 1000);
+    for server in 0..3 {
+        port.world.stop(server, End::PowerCut);
+        port.talk(5000);
+        port.world.start(server);
+        port.talk(15_000);
+        assert!(port.devices().iter().all(|it| *it <= 26), "{:?}", port.devices());
+    }
+    port.finish();
+}
+
+#[test]
+fn a_full_relay_names_one_with_room() {
+    let mut port = Port::new(1, 5, 25);
+    let (before, lost) = (port.world.dials(), port.devices()[4] as u64);
+    port.world.stop(4, End::Killed);
+    port.talk(4000);
+    assert_eq!(port.devices(), [25, 25, 25, 25, 0]);
+    assert!(port.world.dials() - before <= 2 * lost);
+    port.finish();
+}
+
+#[test]
+fn nobody_moves_while_every_link_is_full() {
+    let mut port = Port::with_full_links(3);
+    let before = port.world.dials();
+    port.talk(30_000);
+    assert!(port.world.servers[0].node().unwrap().stats().delivery_lag_ms > 250);
+    assert_eq!(port.world.dials(), before);
+}
+
+#[test]
+fn a_relay_that_is_cut_off_frees_its_devices_at_once_though_every_link_is_full() {
+    let mut port = Port::with_full_links(3);
+    for (from, to) in [(1, 0), (0, 1), (1, 2), (2, 1)] {
+        port.world.hardware.cut(NodeId(from), NodeId(to));
+    }
+    let before = port.world.dials();
+    while port.stalls(1) == 0 {
+        run_for(&mut port.world, 10);
+    }
+    port.talk(1000);
+    run_for(&mut port.world, 50);
+    assert!(port.world.dials() - before >= 20);
+    port.talk(2000);
+    assert_eq!(port.devices()[1], 0);
+    port.finish();
+}
+
+/// Node 1 loses the shard that node 2 leads. The group is in another.
+#[test]
+fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() {
+    for are_full in [true, false] {
+        let mut port = if are_full { Port::with_full_links(3) } else { Port::new(3, 3, 1000) };
+        port.world.hardware.narrow([(NodeId(2), NodeId(1))], 20_000);
+        let policy = open_policy(&port.world, 2);
+        let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
+        port.talk(2000);
+        (0..20).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(7000), 0));
+        port.talk(5000);
+        assert!(!port.world.servers[1].cluster().unwrap().is_current());
+        assert_eq!(port.stalls(1), u64::from(!are_full));
+        let kept = port.devices()[1];
+        assert!(if are_full { kept >= 17 } else { kept == 0 }, "{kept}");
+        port.world.set_online(1, false);
+        port.world.set_online(1, true);
+        assert!(say(&mut port.world, 1, port.group, "hello", 2000));
+        port.said += 1;
+        port.finish();
+    }
+}
+
+#[test]
+fn a_stall_that_all_relays_share_moves_nobody() {
+    let mut port = Port::new(1, 3, 1000);
+    port.world.stop(2, End::Killed);
+    port.talk(10_000);
+    run_for(&mut port.world, 5000);
+    let before = port.world.dials();
+    port.world.hang(1, crate::world::Thread::Consensus, ms(1800));
+    run_for(&mut port.world, 8000);
+    assert_eq!((port.stalls(0), port.world.dials()), (1, before));
+}
