@@ -170,6 +170,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Handshakes are paced, and a device that waits is told so](decisions/handshakes-are-paced.md)
 - [Greetings are kept out of the write limit](decisions/greetings-are-not-governed.md)
 - [A slow or full relay refers its devices to a better one](decisions/slow-relays-refer-devices.md)
+- [Relays compare delays, and hand devices to those that are clearly better](decisions/relays-compare-delays.md)
 - [A node judges overload by how long its rounds take](decisions/overload-is-judged-by-time.md), replaced by the next
 - [Each scarce resource has one limiter, and a message waits rather than being refused](decisions/one-limiter-for-each-resource.md)
 - [The backlog waits on the phones, behind a window that follows the cluster's pace](decisions/the-backlog-waits-on-the-phones.md)

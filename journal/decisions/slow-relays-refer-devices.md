@@ -1,5 +1,7 @@
 # A slow or full relay refers its devices to a better one
 
+[A later rule](relays-compare-delays.md) has replaced this one.
+
 ## The problem
 
 A device chose a relay of its region at random, and stayed. So one slow relay in forty decided the p99, and a relay that had restarted stayed nearly empty.

@@ -13,7 +13,7 @@ pub struct Stats {
     pub queued_posts: u64,
     /// Gauge: the period of the pulse.
     pub pulse_ms: u64,
-    /// Gauge: how long the last devices to be sent a record have lately waited here.
+    /// Gauge: how long after its commit a record has lately left for the last devices here.
     pub delivery_lag_ms: u64,
     /// Gauge: the longest that the cluster's events have lately waited to be acted on.
     pub lag: Duration,

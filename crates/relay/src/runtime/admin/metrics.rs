@@ -62,7 +62,7 @@ const NODE: &[Metric<Report>] = &[
     ("shut_out_total", "Connections closed at once, as the node or their address had too many.",
         |it| it.shut_out),
     ("pulse_ms", "How often it appends, which is less often under load.", |it| it.node.pulse_ms),
-    ("delivery_lag_milliseconds", "How long the last devices to be sent a record have lately waited here.",
+    ("delivery_lag_milliseconds", "How long after its commit a record has lately left for the last devices here.",
         |it| it.node.delivery_lag_ms),
     ("sequencing_jobs", "The sequencer's unfinished jobs.", |it| it.node.sequencing_jobs),
     ("entries_total", "Log entries applied.", |it| it.node.entries),

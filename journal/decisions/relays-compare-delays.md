@@ -1,0 +1,53 @@
+# Relays compare delays, and hand devices to those that are clearly better
+
+## The problem
+
+On forty VMs, [which relay a device was on decided the peak's p99 of 22 s](../runs/the-peak-after-the-redesigns.md). Four mechanisms moved devices, and each worked against another.
+
+- A relay that was 3 s behind on any one shard [stalled](a-stalled-node-keeps-its-devices.md), and sent all its devices to dial at random. That happened about 70 times in a run.
+- Two fixed *hushes* put that off on a full link. They also kept a relay that really was cut off from freeing its devices for 3 s, and then took 30 s over it.
+- [Referrals](slow-relays-refer-devices.md) ignored lag on the log, stayed in a region that was 89% full, and were ignored by any device with a message in flight.
+- A slow relay took its share of every newcomer, and a full one did a whole handshake to refuse each.
+
+## The rule
+
+Four times a second, each relay tells all the others its devices, its room, its *delay* and its *intake*. The delay is its lag on its worst shard, plus that of its node's thread, its gateways' hold and its link's queue.
+The *usual* delay is one that a third of the relays achieve, and anything under 30 ms counts as 30.
+
+| Part | Rule | Why |
+|---|---|---|
+| Who gives | A relay with over twice the usual delay | Delays on full links vary by nearly that much from second to second. Against the best relay, all would look slow. |
+| To whom | Relays with under half of its delay, after the round trip to them. Its own region comes first. | Nobody moves when all are equally late. |
+| How many | 6% of its devices a second for each multiple of the usual delay by which it is late | It slows down as things even out. At light load a lag of a second is 30 multiples, and empties it at once. |
+| The taker's intake | 0.5% of the mean number of devices in each span of its own delay, shared among its givers | A full link writes to each device once in that span, so handshakes get 4% of it. An idle relay fills in 6 s. |
+| After being slow | No intake for 4 s. Each relapse doubles that, up to 32 s, and halves the intake. | Only taking devices shows whether it has recovered. |
+| Counts | A relay with a fifth more devices than a neighbour gives it some, unless that is later than usual | A relay that has restarted is filled. |
+| Reserve | Referrals stop at 95% of the limit, and a relay over 97.5% gives devices away | There is room for a failover. |
+| Going home | A Hello names the device's region, and a relay elsewhere returns it when home is no worse | A timer on the device cannot know when there is room. It remains as a fallback. |
+| Newcomers | A slow relay turns away up to three in four, within its pace | They cost least to move. The fourth may be able to reach no other relay. |
+
+A device still connects before it leaves. One whose user is waiting now moves too, if it would gain 400 ms.
+
+**Stalls use the same figures.** A relay that hears nothing from a majority names a relay for each device at once, by the room that they last reported. Any other that is not current first waits for as long as moving its devices would take,
+which is 20 times the usual delay beyond 100 ms. That is the break-even rule of ski rental. It is no time at light load, and about 12 s at the peak. One that only lags on some shards serves as usual meanwhile, until one is 15 s out of date.
+The price is that such a relay may serve history to a revoked device for up to those 15 s, where it was 3 s.
+
+**A refusal** names a relay with room. Under a write limit the connection is closed before TLS instead, which saves most of its packets.
+
+## In a model of the peak
+
+`cargo test -p hawser-relay --lib balance:: -- --nocapture` has forty relays and 600,000 devices. One in five can write a quarter as often as most, and every delay is seen multiplied or divided by up to 1.6.
+
+| | At the start | After 30 s | After 150 s |
+|---|---|---|---|
+| p99 of the devices' delays | 2.4 s | 1.2 s | 0.65 s |
+| Devices moved | | 76,000 | About 3 a second for each relay |
+
+The model does not charge for handshakes. The simulator's scenes (`run/scenes/balance.rs`) run the real cores with full relays and full links to devices.
+
+## Wrong guesses
+
+- **That a relay can compare its own delay with the others' latest reports.** When all links filled at once, each relay saw its own delay rise a review before the news of the others', found itself slow, and refused devices for 4 s.
+  It now judges itself by the least of its last three reports.
+- **That a replica with no leader is lagging.** When a bare majority stalled, the survivor reported 700 ms and gave away devices as the stall ended. Elections, and time without a majority, no longer count.
+- **That lagging and having every leader go together.** A relay whose link from one leader is slow loses that leader for a moment, and so stalled after all.
