@@ -3,19 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use hawser_relay::flow::Lag;
 use hawser_relay::gateway::{Gateway, Lane, Limits, Settings};
 use hawser_relay::link::{SessionId, Update};
 
 use super::servers::{Porter, Socket, peer};
 use super::{ServerStep, World};
-
-/// A gateway's way to its devices, if writes take time.
-#[derive(Default)]
-pub(super) struct Uplink {
-    busy_until: Option<Instant>,
-    lag: Lag,
-}
 
 impl World {
     pub(super) fn porter(&mut self, server: usize, index: usize) -> Porter {
@@ -31,8 +23,9 @@ impl World {
             limits,
         };
         let gateway = Gateway::new(self.clock(server), settings, self.dice.seed());
-        let (sockets, mail, mailed_at, worst_lag, writes, uplink, alarm) = Default::default();
-        Porter { gateway, sockets, mail, mailed_at, worst_lag, writes, uplink, alarm }
+        let (sockets, mail, mailed_at, worst_lag, writes, busy_until, lag, alarm) =
+            Default::default();
+        Porter { gateway, sockets, mail, mailed_at, worst_lag, writes, busy_until, lag, alarm }
     }
 
     /// How many requests the running gateways have taken from devices.
@@ -145,13 +138,13 @@ impl World {
     fn serve(&mut self, server: usize, index: usize) {
         let (true_now, write_time) = (self.now(), self.servers[server].write_time);
         loop {
-            let Porter { gateway, sockets, writes, uplink, worst_lag, .. } =
+            let Porter { gateway, sockets, writes, busy_until, lag, worst_lag, .. } =
                 &mut self.process(server).porters[index];
             let waiting = gateway.waiting(Lane::Live);
             if waiting > 0 {
-                uplink.lag.queued(true_now, waiting);
+                lag.queued(true_now, waiting);
             }
-            if let Some(until) = uplink.busy_until.filter(|until| true_now < *until) {
+            if let Some(until) = busy_until.filter(|until| true_now < *until) {
                 self.wake_porter_at(server, index, until);
                 break;
             }
@@ -160,12 +153,11 @@ impl World {
             let mut lanes = Lane::ALL.into_iter().cycle().skip(first).take(Lane::ALL.len());
             let lent = lanes.find_map(|lane| gateway.poll_session(lane));
             let left = gateway.waiting(Lane::Live);
-            *worst_lag =
-                uplink.lag.wrote(true_now, waiting.saturating_sub(left), left).max(*worst_lag);
-            *worst_lag = uplink.lag.standing().max(*worst_lag);
-            gateway.set_busy_ms(uplink.lag.bound_ms());
+            *worst_lag = lag.wrote(true_now, waiting.saturating_sub(left), left).max(*worst_lag);
+            *worst_lag = lag.standing().max(*worst_lag);
+            gateway.set_busy_ms(lag.bound_ms());
             let Some(session) = lent else { break };
-            (*writes, uplink.busy_until) = (*writes + 1, Some(true_now + write_time));
+            (*writes, *busy_until) = (*writes + 1, Some(true_now + write_time));
             let Socket { link, partial } = sockets.get_mut(&session).expect("it is open");
             let (link, fragment) = (*link, gateway.poll_fragment(session, partial));
             if fragment.is_some_and(|fragment| fragment.last) {

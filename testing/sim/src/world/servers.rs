@@ -8,6 +8,7 @@ use hawser_cluster::sim::{Backup, Input};
 use hawser_cluster::{Cluster, Completeness, Config, NodeId};
 use hawser_protocol::GroupId;
 use hawser_relay::consensus::{Commands, Consensus, Merge, Report};
+use hawser_relay::flow::Lag;
 use hawser_relay::gateway::{Gateway, Limits};
 use hawser_relay::history;
 use hawser_relay::link::{Command, Publication, SessionId, Update};
@@ -15,7 +16,6 @@ use hawser_relay::node::{Class, Node, NodeError, Settings};
 use hawser_relay::round::{Backpressure, GatewayLoad, Machine, NodeMail, Round};
 use hawser_relay::{Charge, Now};
 
-use super::gateways::Uplink;
 use super::history::HistoryThread;
 use super::volumes::Volume;
 use super::{Alarm, ServerStep, World};
@@ -108,7 +108,9 @@ pub(super) struct Porter {
     pub(super) mailed_at: Option<Instant>,
     pub(super) worst_lag: Duration,
     pub(super) writes: u64,
-    pub(super) uplink: Uplink,
+    /// When the last of those will have had its time on the link.
+    pub(super) busy_until: Option<Instant>,
+    pub(super) lag: Lag,
     pub(super) alarm: Alarm,
 }
 
