@@ -26,8 +26,8 @@ const PACING_GAIN: f64 = 2.0;
 /// take a burst far faster than it can go on, as other nodes' queues absorb it.
 const CAUTION: Duration = Duration::from_secs(5);
 const CAUTIOUS_GAIN: f64 = 1.5;
-/// A probe lasts this much longer than the queue takes to drain.
-const PROBE: Duration = Duration::from_millis(200);
+/// The shortest probe.
+const PROBE: Duration = Duration::from_millis(400);
 /// A window that has been full for this long may be keeping a queue standing.
 const LASTING: Duration = Duration::from_secs(1);
 
@@ -126,7 +126,7 @@ impl Window {
         let is_full = self.full_since.is_some_and(|since| since + LASTING <= now);
         let was_late = self.late_at.is_some_and(|at| now < at + CAUTION);
         let is_probing = (is_full && was_late || !lag.is_zero() && self.lag.has_grown())
-            && self.lag.is_probing(lag * 3 / 4 + queueing + PROBE);
+            && self.lag.is_probing(lag * 3 / 4 + PROBE.max(queueing * 6 / 5));
         let span = if is_probing { base + lag / 2 } else { self.target(base, queueing) };
         if was_late {
             self.rate = self.rate.min(CAUTIOUS_GAIN * self.throughput);
