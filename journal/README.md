@@ -160,6 +160,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A device reseats only on evidence that the committer signed](decisions/reseats-need-evidence.md)
 - [A group's name travels with an admin's signature](decisions/names-are-signed.md)
 - [A suspension doubles with each accuser](decisions/suspensions-grow-with-accusers.md)
+- [A device drops an admin's deletion that no admin sent](decisions/admins-delete-messages.md)
+- [Relays keep each account's block list, and devices enforce it](decisions/relays-keep-the-block-list.md)
 - [A stranger's groups get a quota until the user accepts them](decisions/strangers-get-a-quota.md)
 - [Each group has a circuit breaker on the device](decisions/a-breaker-for-each-group.md)
 - [Every store is a copy until proved otherwise](decisions/copies-change-keys-first.md)
@@ -171,6 +173,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Handshakes are paced, and a device that waits is told so](decisions/handshakes-are-paced.md)
 - [Greetings are kept out of the write limit](decisions/greetings-are-not-governed.md)
 - [A slow or full relay refers its devices to a better one](decisions/slow-relays-refer-devices.md)
+- [Relays compare delays, and hand devices to those that are clearly better](decisions/relays-compare-delays.md)
 - [A node judges overload by how long its rounds take](decisions/overload-is-judged-by-time.md), replaced by the next
 - [Each scarce resource has one limiter, and a message waits rather than being refused](decisions/one-limiter-for-each-resource.md)
 - [The backlog waits on the phones, behind a window that follows the cluster's pace](decisions/the-backlog-waits-on-the-phones.md)
