@@ -31,3 +31,58 @@ test("a stranger's group is a request, which can be accepted or declined", async
   await bram.page.getByRole("searchbox", { name: "Search" }).fill("badge");
   await bram.sees("Nothing found");
 });
+
+test("an admin deletes another's message, and a member cannot", async ({ harbor, phone }) => {
+  const bram = await (await phone()).join(await harbor.invite("bram"));
+  const [ada, eve] = [await harbor.member("ada"), await harbor.member("eve")];
+  await ada(["create", "Quay", "bram", "eve"]);
+  const [rules] = await ada(["send", "Quay", "House rules"]);
+  const [spam] = await eve(["send", "Quay", "Buy watches"]);
+  await eve(["send", "Quay", "Buy pills"]);
+  await expect(eve(["delete", "Quay", `${rules.record}`])).rejects.toThrow("not an admin");
+  await ada(["delete", "Quay", `${spam.record}`]);
+  await bram.visit("Quay");
+  await bram.sees("This message was deleted by an admin");
+  await bram.act("Buy pills");
+  await bram.sees("Reply");
+  await expect(bram.page.getByText("Delete for everyone")).toHaveCount(0);
+
+  await ada(["policy", "Quay", "--promote", "bram"]);
+  await bram.tap("Delete for everyone");
+  await bram.tap("Yes, delete it");
+  await expect.poll(() => eve(["search", "Quay", "Buy"])).toEqual([]);
+});
+
+test("a blocked person's groups do not show until they are unblocked", async ({
+  harbor,
+  phone,
+}) => {
+  const bram = await (await phone()).join(await harbor.invite("bram"));
+  const eve = await harbor.member("eve");
+  await harbor.member("max");
+  await eve(["create", "Free prizes", "bram"]);
+  await bram.visit("Free prizes");
+  await bram.sees("You were added by");
+  await bram.tap("Block");
+  await bram.tap("Block them");
+  await bram.page.waitForURL(/#\/$/);
+  await eve(["create", "More prizes", "bram"]);
+  await expect
+    .poll(async () => {
+      await eve(["send", "More prizes", "Hello?"]);
+      return (await eve(["show", "More prizes"]))[0].devices;
+    })
+    .toBe(1);
+  await expect(bram.page.getByRole("link", { name: "prizes" })).toHaveCount(0);
+
+  await bram.visit("You and your devices", "Blocked people");
+  await bram.page.getByRole("searchbox", { name: "Find someone to block" }).fill("ma");
+  await bram.tap("Block");
+  await bram.tap("Block them");
+  const lifts = bram.page.getByRole("button", { name: "Unblock" });
+  await expect(lifts).toHaveCount(2);
+  await lifts.first().click();
+  await expect(lifts).toHaveCount(1);
+  await eve(["add", "More prizes", "bram"]);
+  await bram.visit("More prizes");
+});

@@ -74,7 +74,7 @@ impl Budget {
         }
     }
 
-    /// Whether a limit is in force.
+    /// Whether there is a limit at present.
     pub fn is_limited(&self) -> bool {
         self.limited.is_some()
     }

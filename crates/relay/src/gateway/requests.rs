@@ -174,6 +174,7 @@ impl Gateway {
         let Some(session) = self.sessions.get(id) else { return Ok(()) };
         session.grant(hello.credit);
         session.device = Some(device);
+        session.candidate.home = hello.home;
         session.seats = SeatLimit::new(certificate.account());
         session.holder = Holder::Claimant(certificate.account());
         session.phase = Phase::Greeting(Box::new(hello.clone()));
@@ -190,9 +191,16 @@ impl Gateway {
             && let Some(payer) = session.payer(Pool::Hellos)
             && self.queue_quota.admits(payer, 0)
         {
-            let Hello { version, list_length, .. } = **hello;
+            let Hello { version, list_length, block_version, .. } = **hello;
             let (certificate, link) = (hello.certificate.clone(), hello.link.clone());
-            let hello = Hello { version, certificate, link, list_length, ..Hello::default() };
+            let hello = Hello {
+                version,
+                certificate,
+                link,
+                list_length,
+                block_version,
+                ..Hello::default()
+            };
             self.command(payer, Command::Request(caller, hello.into()));
         }
     }

@@ -8,6 +8,7 @@ use hawser_cluster::sim::{Backup, Input};
 use hawser_cluster::{Cluster, Completeness, Config, NodeId};
 use hawser_protocol::GroupId;
 use hawser_relay::consensus::{Commands, Consensus, Merge, Report};
+use hawser_relay::flow::Lag;
 use hawser_relay::gateway::{Gateway, Limits};
 use hawser_relay::history;
 use hawser_relay::link::{Command, Publication, SessionId, Update};
@@ -42,6 +43,8 @@ pub(crate) struct Server {
     pub(crate) round_time: Duration,
     /// What a job of the reading or the storing pool waits besides.
     pub(crate) archive_time: Duration,
+    /// What each write to a device takes of a gateway's share of the link.
+    pub(crate) write_time: Duration,
     /// Counts starts and ends, so that what was meant for one process does not reach the next.
     pub(super) run: u64,
     pub(super) thaws: Instant,
@@ -105,6 +108,9 @@ pub(super) struct Porter {
     pub(super) mailed_at: Option<Instant>,
     pub(super) worst_lag: Duration,
     pub(super) writes: u64,
+    /// When the last of those will have had its time on the link.
+    pub(super) busy_until: Option<Instant>,
+    pub(super) lag: Lag,
     pub(super) alarm: Alarm,
 }
 
@@ -153,6 +159,7 @@ impl Server {
             record_time: Duration::ZERO,
             round_time: Duration::ZERO,
             archive_time: Duration::ZERO,
+            write_time: Duration::ZERO,
             run: 0,
             thaws: Instant::now(),
             powered: true,
@@ -246,7 +253,7 @@ impl World {
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
-        let round = Round::new(Some(Limits::default().connections));
+        let round = Round::new(Some(self.shape.connections));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let (consensus_alarm, commands, report) = Default::default();
         let machine = &mut self.servers[server];

@@ -195,7 +195,7 @@ impl Server {
         }
         // A wait for the budget is a reason for a longer pulse only if it is far longer than one.
         applied.inspect(|at| post.note_lag(at.elapsed().max(lag / 4)));
-        post.worst_lag_us.fetch_max(lag.as_micros() as u64, Relaxed);
+        post.worst_lag_us.fetch_max(lag.max(self.lag.standing()).as_micros() as u64, Relaxed);
         self.gateway.set_busy_ms(self.lag.bound_ms().max(limit.map_or(0, |_| LIMITED_BOUND_MS)));
 
         // The shares grow with the round, so that heavy live traffic starves nothing.
@@ -264,6 +264,10 @@ impl Server {
 
     fn open(&mut self, now: Now, socket: std::net::TcpStream, place: Place) {
         let (id, mut socket) = (self.gateway.open(now), mio::net::TcpStream::from_std(socket));
+        if self.is_unwelcome(id) {
+            self.closed += 1;
+            return self.gateway.close(id);
+        }
         let interest = Interest::READABLE | Interest::WRITABLE;
         let registered = self.poll.registry().register(&mut socket, Token(id.slot()), interest);
         let (Ok(()), Ok(tls)) = (registered, ServerConnection::new(self.tls.clone())) else {
@@ -280,7 +284,12 @@ impl Server {
         shared.gateways[self.index].connections.fetch_add(1, Relaxed);
         let id = self.gateway.open(now);
         self.insert(id, Transport::Quic(Quic::new(incoming)), place);
-        self.queue_arrival(now, id);
+        if self.is_unwelcome(id) { self.close(id.slot()) } else { self.queue_arrival(now, id) }
+    }
+
+    /// A full link has no packets to spare for a handshake whose only use is to say why.
+    fn is_unwelcome(&mut self, id: SessionId) -> bool {
+        self.budget.is_limited() && self.gateway.is_refused(id)
     }
 
     fn insert(&mut self, id: SessionId, transport: Transport, place: Place) {
