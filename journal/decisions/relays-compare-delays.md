@@ -11,7 +11,7 @@ On forty VMs, [which relay a device was on decided the peak's p99 of 22 s](../ru
 
 ## The rule
 
-Four times a second, each relay tells all the others its devices, its room, its *delay* and its *intake*. The delay is its lag on its worst shard, plus that of its node's thread, its gateways' hold and its link's queue.
+Four times a second, each relay tells all the others its devices, its room, its *delay* and its *intake*. The delay is its mean lag over the shards, plus that of its node's thread, its gateways' hold and its link's queue.
 The *usual* delay is one that a third of the relays achieve, and anything under 30 ms counts as 30.
 
 | Part | Rule | Why |
@@ -19,7 +19,7 @@ The *usual* delay is one that a third of the relays achieve, and anything under 
 | Who gives | A relay with over twice the usual delay | Delays on full links vary by nearly that much from second to second. Against the best relay, all would look slow. |
 | To whom | Relays with under half of its delay, after the round trip to them. Its own region comes first. | Nobody moves when all are equally late. |
 | How many | 6% of its devices a second for each multiple of the usual delay by which it is late | It slows down as things even out. At light load a lag of a second is 30 multiples, and empties it at once. |
-| The taker's intake | 0.5% of the mean number of devices in each span of its own delay, shared among its givers | A full link writes to each device once in that span, so handshakes get 4% of it. An idle relay fills in 6 s. |
+| The taker's intake | 0.5% of the mean number of devices in each span of its own delay, shared among its givers | A full link writes to each device once in that span, so handshakes get 4% of it. An idle relay fills in 6 s, at up to 1,000 devices a second. |
 | After being slow | No intake for 4 s. Each relapse doubles that, up to 32 s, and halves the intake. | Only taking devices shows whether it has recovered. |
 | Counts | A relay with a fifth more devices than a neighbour gives it some, unless that is later than usual | A relay that has restarted is filled. |
 | Reserve | Referrals stop at 95% of the limit, and a relay over 97.5% gives devices away | There is room for a failover. |
@@ -29,7 +29,7 @@ The *usual* delay is one that a third of the relays achieve, and anything under 
 A device still connects before it leaves. One whose user is waiting now moves too, if it would gain 400 ms.
 
 **Stalls use the same figures.** A relay that hears nothing from a majority names a relay for each device at once, by the room that they last reported. Any other that is not current first waits for as long as moving its devices would take,
-which is 20 times the usual delay beyond 100 ms. That is the break-even rule of ski rental. It is no time at light load, and about 12 s at the peak. One that only lags on some shards serves as usual meanwhile, until one is 15 s out of date.
+which is 20 times the usual delay beyond 100 ms, or half a millisecond for each device beyond 3,000. That is the break-even rule of ski rental. It is no time at light load, and 6 to 12 s at the peak. One that only lags on some shards serves as usual meanwhile, until one is 15 s out of date.
 The price is that such a relay may serve history to a revoked device for up to those 15 s, where it was 3 s.
 
 **A refusal** names a relay with room. Under a write limit the connection is closed before TLS instead, which saves most of its packets.
@@ -50,4 +50,5 @@ The model does not charge for handshakes. The simulator's scenes (`run/scenes/ba
 - **That a relay can compare its own delay with the others' latest reports.** When all links filled at once, each relay saw its own delay rise a review before the news of the others', found itself slow, and refused devices for 4 s.
   It now judges itself by the least of its last three reports.
 - **That a replica with no leader is lagging.** When a bare majority stalled, the survivor reported 700 ms and gave away devices as the stall ended. Elections, and time without a majority, no longer count.
+- **That the worst shard's lag is the one to report.** That was the first version (`e829dc1d`). Among quick relays, a second's lag on one shard of forty would then move 15,000 devices, and each move delays all of a device's groups. We changed it by that arithmetic, with no run.
 - **That lagging and having every leader go together.** A relay whose link from one leader is slow loses that leader for a moment, and so stalled after all.

@@ -69,12 +69,12 @@ impl Cluster {
                 .all(|shard| shard.is_current(lately) && shard.is_going_on(context))
     }
 
-    /// How long after they are committed the application gets entries, on the shard where that is longest.
+    /// How long after they are committed the application gets entries, as a mean over the shards.
     /// Without a majority, this node cannot tell whether any are.
     pub fn log_lag(&self) -> Duration {
         let is_in_touch = self.shards[0].has_quorum_on(|node| self.context.is_live(node));
         let lags = self.shards.iter().filter(|_| is_in_touch).map(|shard| shard.lag(&self.context));
-        lags.max().unwrap_or_default() + self.context.application_lag
+        lags.sum::<Duration>() / self.shards.len() as u32 + self.context.application_lag
     }
 
     /// The least of the recent round trips to a peer.

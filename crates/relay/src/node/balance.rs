@@ -42,6 +42,8 @@ const FRESH: [Duration; 2] = [Duration::from_millis(1250), Duration::from_secs(5
 const FULL_LINKS_MS: u32 = 100;
 /// Moving a device takes about as many packets as this many writes to it.
 const MOVE_WRITES: u32 = 20;
+/// The others have processor for this many handshakes at once, and then for one in each such time.
+const HANDSHAKES: (u32, Duration) = (3000, Duration::from_micros(500));
 
 /// What a node tells the others.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -129,10 +131,11 @@ impl Balance {
         Some(report)
     }
 
-    /// How long the others' links would take to carry the moves of all this node's devices, beyond
-    /// the time that idle ones need. A full link writes to each device about once in its delay.
+    /// How long the others would take to absorb all this node's devices without being delayed.
+    /// A full link writes to each device about once in its delay.
     pub(super) fn evacuation_time(&self, now: Instant) -> Duration {
-        Duration::from_millis(self.usual_ms(now).saturating_sub(FULL_LINKS_MS).into()) * MOVE_WRITES
+        let hold = Duration::from_millis(self.usual_ms(now).saturating_sub(FULL_LINKS_MS).into());
+        (hold * MOVE_WRITES).max(HANDSHAKES.1 * self.own.devices.saturating_sub(HANDSHAKES.0))
     }
 
     /// What the gateways should do until the next review, given the relays that are live.

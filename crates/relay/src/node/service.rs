@@ -4,8 +4,8 @@
 //!
 //! A node that is out of touch takes no more devices, and tells those that it has to look elsewhere.
 //! If it is cut off, it does so at once. Otherwise it first waits for as long as
-//! [moving them would take](super::balance::Balance::evacuation_time), which is no time unless links
-//! are full. That is the break-even rule of ski rental: it costs at most twice what foresight would.
+//! [moving them would take](super::balance::Balance::evacuation_time), which is no time unless they
+//! are many or links are full. That is the break-even rule of ski rental.
 //! A node that only lags on some shards goes on serving meanwhile.
 //!
 //! One that is shutting down tells its devices of a list without it, and serves them while they

@@ -15,6 +15,8 @@ const NEWS_REVIEWS: usize = 3;
 /// The share of the mean number of devices that a relay takes in the span of its own delay. A full
 /// link writes to each device once in that time, so handshakes then have about 4% of it.
 const INTAKE: f64 = 0.005;
+/// However quick it is, it takes no more a second than this. Its link may be just short of full.
+const MOST_INTAKE: f64 = 1000.0;
 /// How long a relay that has been slow takes no devices. Only taking some shows whether it has
 /// recovered, so each relapse doubles this and halves its pace.
 const BACKOFF: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(32);
@@ -68,7 +70,7 @@ impl Gauge {
         let per_s = confidence * INTAKE * mean.max(FEW.into()) * 1000.0 / f64::from(report.delay());
         // It stops well short of being nearly full, and devices take a while to show in its count.
         let spare_per_s = f64::from(room.saturating_sub(2 * report.reserve())) / 3.0;
-        Some(Report { intake: (60.0 * per_s.min(spare_per_s)) as u32, ..report })
+        Some(Report { intake: (60.0 * per_s.min(spare_per_s).min(MOST_INTAKE)) as u32, ..report })
     }
 
     /// The latest report, with the delay that may be compared with others'.

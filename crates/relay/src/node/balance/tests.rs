@@ -207,6 +207,16 @@ fn a_relay_that_is_cut_off_shares_its_devices_by_room_and_fills_its_region_first
 }
 
 #[test]
+fn moving_all_of_a_relays_devices_takes_time_if_they_are_many_or_links_are_full() {
+    let times_s = [(1000, 10.0), (15_000, 10.0), (1000, 700.0)].map(|(devices, delay_ms)| {
+        let mut model = Model::new(&[&[devices; 3]], 50_000);
+        model.play(3, |_, _| delay_ms);
+        model.nodes[0].evacuation_time(model.now).as_secs()
+    });
+    assert_eq!(times_s, [0, 6, 12]);
+}
+
+#[test]
 fn one_pause_is_not_slowness_and_a_silent_relay_is_sent_nobody() {
     let (now, mut balance) = (Instant::now(), Balance::default());
     let sites = Model::new(&[&[0; 2]], 0).sites(0);
