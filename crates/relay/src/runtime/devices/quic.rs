@@ -124,7 +124,13 @@ impl Quic {
                 break;
             }
         }
-        udp.write(key, buffer, ack);
+        static ON: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var_os("HAWSER_TRY_DATAGRAMS").is_some());
+        if *ON && !matches!(write, Write::Other) && buffer.len() < 16_000 {
+            udp.write_datagram(key, buffer, ack);
+        } else {
+            udp.write(key, buffer, ack);
+        }
         buffer.len()
     }
 
