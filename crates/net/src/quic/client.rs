@@ -49,8 +49,7 @@ impl Dialer {
         let connected = endpoint.connect(now, self.client.clone(), address, name);
         let stream = Stream::new(connected.map_err(io::Error::other)?);
         let (reassembler, held, heard, progress, failure) = Default::default();
-        let state =
-            State { endpoint, stream, reassembler, held, heard, progress, failure, serial: 0 };
+        let state = State { endpoint, stream, reassembler, held, heard, progress, failure };
         let mut client = Client { socket, state };
         client.transmit(now);
         Ok(client)
@@ -74,7 +73,6 @@ struct State {
     held: Option<Held>,
     heard: Option<Instant>,
     progress: u64,
-    serial: u8,
     failure: Option<io::Error>,
 }
 
@@ -189,14 +187,6 @@ impl State {
         let Some(DatagramEvent::ConnectionEvent(_, event)) = event else { return };
         connection.handle_event(event);
         let is_first = self.heard.replace(now).is_none();
-        if let Some(chunk) = self.stream.connection.datagrams().recv() {
-            self.stream.handle_events(&mut self.endpoint);
-            self.read(limit, arrived);
-            arrived(chunk.slice(3..));
-            let follows = std::mem::replace(&mut self.serial, chunk[2]).wrapping_add(1) == chunk[2];
-            self.held = held.filter(|_| follows && chunk[0] & 0x40 != 0).and_then(|it| it.and(len));
-            return;
-        }
         let has_advanced =
             self.stream.handle_events(&mut self.endpoint) && self.read(limit, arrived);
         self.progress += u64::from(is_first || has_advanced);

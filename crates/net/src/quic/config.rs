@@ -59,7 +59,6 @@ pub(super) fn client(tls: rustls::ClientConfig) -> io::Result<ClientConfig> {
     let mut transport = transport();
     transport
         .max_concurrent_bidi_streams(1u8.into())
-        .datagram_receive_buffer_size(Some(64 << 10))
         .stream_receive_window(FROM_RELAY_BYTES.into());
     let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
     let mut config = ClientConfig::new(Arc::new(DeclaringDelay(tls.into())));

@@ -105,10 +105,6 @@ struct Peer {
     rate: WriteRate,
     probe: Option<Probe>,
     _reset: Option<Row>,
-    /// The latest datagrams, which go again on the stream when any packet is lost.
-    recent: VecDeque<(Instant, Bytes)>,
-    lost_packets: u64,
-    serial: u8,
 }
 
 impl Listener {
@@ -185,16 +181,7 @@ impl Listener {
         if peers.all.len() <= index {
             peers.all.resize_with(index + 1, || None);
         }
-        let peer = Peer {
-            token,
-            stream,
-            rate: WriteRate::new(now),
-            probe: None,
-            _reset,
-            recent: VecDeque::new(),
-            lost_packets: 0,
-            serial: 0,
-        };
+        let peer = Peer { token, stream, rate: WriteRate::new(now), probe: None, _reset };
         peers.all[index] = Some(peer.into());
         peers.timers.set(now, index, now);
         Ok(Key(index))
@@ -220,17 +207,6 @@ impl Listener {
 
     /// Counts a write of live records, and returns whether the connection has many of those.
     pub fn count_live_write(&mut self, key: &Key, now: Instant) -> bool {
-        static ON: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("HAWSER_TRY_PREFETCH").is_some());
-        if *ON {
-            let peer = std::ptr::from_mut(self.peers.get(key)).cast::<i8>();
-            for at in (0..size_of::<Peer>()).step_by(64) {
-                #[expect(unsafe_code, reason = "a trial")]
-                unsafe {
-                    std::arch::x86_64::_mm_prefetch::<3>(peer.wrapping_add(at))
-                };
-            }
-        }
         self.peers.get(key).rate.count(now)
     }
 
@@ -240,21 +216,6 @@ impl Listener {
         let window = stream.connection.congestion_state().window() + UNSENT_BYTES;
         stream.connection.set_send_window(window.min(FROM_RELAY_BYTES.into()));
         stream.write(Bytes::copy_from_slice(chunks));
-        *probe = (ack == Ack::Prompt).then(|| Probe::new(now, stream.connection.rtt()));
-        self.peers.transmit(&self.socket, now, key.0);
-    }
-
-    /// A trial: sends one chunk of live records as a datagram.
-    pub fn write_datagram(&mut self, key: &Key, chunk: &[u8], ack: Ack) {
-        let (Peer { stream, probe, recent, serial, .. }, now) =
-            (self.peers.get(key), Instant::now());
-        while recent.pop_front_if(|(at, _)| now - *at > Duration::from_secs(3)).is_some() {}
-        let bytes = Bytes::from([&chunk[..2], &[serial.wrapping_add(1)], &chunk[2..]].concat());
-        recent.push_back((now, bytes.clone()));
-        if stream.connection.datagrams().send(bytes, false).is_err() {
-            return self.write(key, chunk, ack);
-        }
-        *serial = serial.wrapping_add(1);
         *probe = (ack == Ack::Prompt).then(|| Probe::new(now, stream.connection.rtt()));
         self.peers.transmit(&self.socket, now, key.0);
     }
@@ -345,18 +306,7 @@ impl Peers {
     }
 
     fn report(&mut self, index: usize) {
-        let Some(Peer { stream, token, recent, lost_packets, .. }) = self.all[index].as_deref_mut()
-        else {
-            return;
-        };
-        if !recent.is_empty() {
-            let lost = stream.connection.stats().path.lost_packets;
-            if std::mem::replace(lost_packets, lost) < lost {
-                recent.iter().for_each(|(_, chunk)| {
-                    stream.write([&chunk[..2], &chunk[3..]].concat().into())
-                });
-            }
-        }
+        let Some(Peer { stream, token, .. }) = self.all[index].as_deref_mut() else { return };
         let was_blocked = stream.is_blocked();
         if stream.handle_events(&mut self.endpoint) {
             self.events.push_back(Event::Readable(*token));

@@ -124,13 +124,7 @@ impl Quic {
                 break;
             }
         }
-        static ON: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("HAWSER_TRY_DATAGRAMS").is_some());
-        if *ON && !matches!(write, Write::Other) && buffer.len() < 16_000 {
-            udp.write_datagram(key, buffer, ack);
-        } else {
-            udp.write(key, buffer, ack);
-        }
+        udp.write(key, buffer, ack);
         buffer.len()
     }
 
