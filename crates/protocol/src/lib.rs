@@ -22,6 +22,7 @@ mod id;
 mod identity;
 mod invitation;
 pub mod limits;
+mod message_view;
 mod name;
 mod payload;
 mod planted;
@@ -47,6 +48,7 @@ pub use directory_key::DirectoryKey;
 pub use id::BadId;
 pub use identity::Identity;
 pub use invitation::{BadInvitation, BadPasscode, LockedInvitation};
+pub use message_view::MessageView;
 #[doc(hidden)]
 pub use planted::planted;
 pub use policy::POLICY_EXTENSION;

@@ -178,8 +178,6 @@ pub struct Publication {
     pub number: u64,
     /// The encoded Record, shared by all its readers.
     pub record: Bytes,
-    /// If it is a message: whose, and its sequence number.
-    pub sender: Option<(DeviceId, u64)>,
     /// Set if it begins or ends seats.
     pub seating: Option<Arc<Seating>>,
 }
@@ -187,9 +185,9 @@ pub struct Publication {
 impl Publication {
     /// The record is copied, as one that a device leaves unread must not keep its whole run in memory.
     pub fn of_message(run: &MessageRun, message: &LoggedMessage) -> Self {
-        let LoggedMessage { group, number, sender, sequence, .. } = *message;
+        let LoggedMessage { group, number, .. } = *message;
         let record = Bytes::copy_from_slice(&run.records[message.range()]);
-        Self { group, number, record, sender: Some((sender, sequence)), seating: None }
+        Self { group, number, record, seating: None }
     }
 }
 

@@ -4,7 +4,7 @@
 //! fields in order, once each, and no others. Anything else is left to the general decoders, which
 //! define what an entry means. The fuzzer holds the two to the same result.
 
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{DeviceId, GroupId, MessageView};
 
 use crate::entry::Alert;
 use crate::format;
@@ -12,11 +12,6 @@ use crate::format;
 /// The places of `Record` and `AlertingMessage` among the variants of [`Action`](crate::entry::Action).
 const RECORD: u8 = 0;
 const ALERTING_MESSAGE: u8 = 14;
-
-/// Protobuf's wire types.
-const VARINT: u8 = 0;
-const FIXED: u8 = 1;
-const DELIMITED: u8 = 2;
 
 /// What the gate needs of a message.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,71 +48,9 @@ impl<'a> MessageEntry<'a> {
             _ => return None,
         };
 
-        let mut fields = Fields(record);
-        let group = fields.id(1).map(|(high, low)| GroupId { high, low })?;
-        let (number, dated_ms) = (fields.number(2)?, fields.number(3)?);
-        let mut body = fields.delimited(4)?;
-        let _time_tag = fields.fixed(8)?;
-
-        let sender = body.id(1).map(|(high, low)| DeviceId { high, low })?;
-        let (sequence, epoch) = (body.number(2)?, body.number(3)?);
-        if !body.0.is_empty() {
-            let _ciphertext = body.delimited(4)?;
-        }
-
-        let header = MessageHeader { sender, sequence, epoch, time_ms: dated_ms };
-        let entry = Self { time_ms, delayed_ms, group, number, header, record, alert };
-        (fields.0.is_empty() && body.0.is_empty()).then_some(entry)
-    }
-}
-
-/// The unread fields of a protobuf message. Each method takes the next, which must have the given
-/// number. Only a number may be missing, as one is when it is zero.
-struct Fields<'a>(&'a [u8]);
-
-impl Fields<'_> {
-    #[inline]
-    fn id(&mut self, field: u8) -> Option<(u64, u64)> {
-        let mut id = self.delimited(field)?;
-        let halves = (id.fixed(1)?, id.fixed(2)?);
-        id.0.is_empty().then_some(halves)
-    }
-
-    #[inline]
-    fn number(&mut self, field: u8) -> Option<u64> {
-        if self.key(field, VARINT) { self.varint() } else { Some(0) }
-    }
-
-    #[inline]
-    fn fixed(&mut self, field: u8) -> Option<u64> {
-        if !self.key(field, FIXED) {
-            return Some(0);
-        }
-        self.0.split_off(..8)?.try_into().ok().map(u64::from_le_bytes)
-    }
-
-    #[inline]
-    fn delimited(&mut self, field: u8) -> Option<Self> {
-        let length = self.key(field, DELIMITED).then(|| self.varint())??;
-        self.0.split_off(..length.try_into().ok()?).map(Self)
-    }
-
-    #[inline]
-    fn key(&mut self, field: u8, wire_type: u8) -> bool {
-        self.0.first() == Some(&(field << 3 | wire_type)) && self.0.split_off_first().is_some()
-    }
-
-    /// Up to nine bytes, which cannot overflow.
-    #[inline]
-    fn varint(&mut self) -> Option<u64> {
-        let mut value = 0;
-        for place in 0..9 {
-            let byte = *self.0.split_off_first()?;
-            value |= u64::from(byte & 0x7f) << (7 * place);
-            if byte < 0x80 {
-                return Some(value);
-            }
-        }
-        None
+        let view = MessageView::parse(record)?;
+        let MessageView { group, number, sender, sequence, epoch, .. } = view;
+        let header = MessageHeader { sender, sequence, epoch, time_ms: view.stamp.time_ms };
+        Some(Self { time_ms, delayed_ms, group, number, header, record, alert })
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::GroupId;
 
 use crate::message_entry::MessageEntry;
 
@@ -23,10 +23,6 @@ pub struct LoggedMessage {
     pub group: GroupId,
     /// Its place in the group's log.
     pub number: u64,
-    /// Whose it is.
-    pub sender: DeviceId,
-    /// Its place among its sender's messages.
-    pub sequence: u64,
     /// The log's time when it was applied.
     pub time_ms: u64,
     range: Range<u32>,
@@ -44,12 +40,11 @@ impl MessageRun {
     pub(crate) fn new(entries: &[MessageEntry<'_>]) -> Self {
         let mut records = Vec::with_capacity(entries.iter().map(|it| it.record.len()).sum());
         let messages = Vec::from_iter(entries.iter().map(|entry| {
-            let MessageEntry { group, number, header, time_ms, .. } = *entry;
+            let MessageEntry { group, number, time_ms, .. } = *entry;
             let start = records.len() as u32;
             records.extend_from_slice(entry.record);
-            let (sender, sequence) = (header.sender, header.sequence);
             let range = start..records.len() as u32;
-            LoggedMessage { group, number, sender, sequence, time_ms, range }
+            LoggedMessage { group, number, time_ms, range }
         }));
         Self { records: records.into(), messages }
     }

@@ -64,8 +64,6 @@ pub struct Published {
     pub epoch: u64,
     /// The encoded `Record`.
     pub record: Bytes,
-    /// If it is a message: whose, and its sequence number.
-    pub sender: Option<(DeviceId, u64)>,
     /// If it is a commit or a creation: who made it.
     pub author: DeviceId,
     /// Devices whose seat begins with it.

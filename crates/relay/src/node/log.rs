@@ -137,7 +137,7 @@ impl Node {
                     self.archive.append(shard, archived(stream), number, time_ms, bytes);
                 }
                 Output::Publish(published) => {
-                    let Published { group, number, epoch, record, sender, author, added, removed } =
+                    let Published { group, number, epoch, record, author, added, removed } =
                         published;
                     self.stats.records += 1;
                     let seated = !added.is_empty() || !removed.is_empty();
@@ -150,7 +150,7 @@ impl Node {
                         let returning = later.filter_map(previous).collect();
                         Arc::new(Seating { offer, added, returning, removed })
                     });
-                    let publication = Publication { group, number, record, sender, seating };
+                    let publication = Publication { group, number, record, seating };
                     if self.service != Service::Closed {
                         self.updates.push_back(Update::Publish(publication));
                     } else if let Some(unpublished) = &mut self.unpublished {

@@ -137,13 +137,7 @@ impl Rig {
             removed: removed.into(),
         }));
         let record = log.records[number as usize].clone();
-        self.updates.push_back(Update::Publish(Publication {
-            group,
-            number,
-            record,
-            sender: None,
-            seating,
-        }));
+        self.updates.push_back(Update::Publish(Publication { group, number, record, seating }));
     }
 
     pub(crate) fn chatter(&mut self, count: usize, len: usize) {

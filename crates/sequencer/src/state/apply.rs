@@ -190,10 +190,6 @@ impl Shard {
         };
         let epoch = group.epoch();
         effects.append(Stream::Records(id), number, bytes.clone());
-        let sender = match &record.body {
-            Some(Body::Message(message)) => Some((message.sender, message.sequence)),
-            _ => None,
-        };
         if let (Some(alert), Some(Body::Message(message))) = (&alert, &record.body) {
             effects.push.note_alert(
                 id,
@@ -230,7 +226,7 @@ impl Shard {
             applied = Applied::Epoch(id, author, added.clone());
         }
         let published =
-            Published { group: id, number, epoch, record: bytes, sender, author, added, removed };
+            Published { group: id, number, epoch, record: bytes, author, added, removed };
         effects.out.push_back(Output::Publish(published));
         Ok(applied)
     }

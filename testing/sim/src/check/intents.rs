@@ -336,8 +336,8 @@ mod tests {
             let mut ledger = Ledger::default();
             for (number, body) in (0..).zip(bodies) {
                 let record = Record { number, time_ms: number, body: Some(body), ..<_>::default() };
-                let (record, sender, seating) = (record.encode_to_vec().into(), None, None);
-                ledger.note(&Publication { group, number, record, sender, seating }, 2).unwrap();
+                let (record, seating) = (record.encode_to_vec().into(), None);
+                ledger.note(&Publication { group, number, record, seating }, 2).unwrap();
             }
             let diaries = ids.map(Diary::new);
             let diaries = diaries.each_ref();
@@ -360,8 +360,8 @@ mod tests {
         let mut ledger = Ledger::default();
         for (number, body) in (0..).zip([creation, adds(1, ids[2]), adds(2, ids[3])]) {
             let record = Record { number, time_ms: number, body: Some(body), ..<_>::default() };
-            let (record, sender, seating) = (record.encode_to_vec().into(), None, None);
-            ledger.note(&Publication { group, number, record, sender, seating }, 2).unwrap();
+            let (record, seating) = (record.encode_to_vec().into(), None);
+            ledger.note(&Publication { group, number, record, seating }, 2).unwrap();
         }
         let diaries = ids.map(Diary::new);
         let diaries = diaries.each_ref();

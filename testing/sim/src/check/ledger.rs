@@ -272,7 +272,7 @@ mod tests {
         let (offer, returning, removed) = Default::default();
         let seating = Seating { offer, added: vec![creator, founder], returning, removed };
         let (mut ledger, seating) = (Ledger::default(), Some(seating.into()));
-        ledger.note(&Publication { group, number: 0, record, sender: None, seating }, 0).unwrap();
+        ledger.note(&Publication { group, number: 0, record, seating }, 0).unwrap();
         let seated = [creator, founder, stranger].map(|it| ledger.was_member(group, it, 1));
         assert_eq!(seated, [true, true, false]);
     }
