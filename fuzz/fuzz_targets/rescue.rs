@@ -181,7 +181,10 @@ impl Scene {
             }
         }
         let frames = std::iter::from_fn(|| self.device.poll_action()).filter_map(|it| match it {
-            Action::Send { frame, .. } => Some(DeviceFrame::decode(frame).unwrap().requests),
+            Action::Send { frame, .. } => {
+                let packed = DeviceFrame::decode(frame).unwrap().requests;
+                Some(Vec::from_iter(packed.into_iter().flat_map(Request::unpacked)))
+            }
             _ => None,
         });
         frames.flatten().collect()

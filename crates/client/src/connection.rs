@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_protocol::packed::Aliases;
 use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Relay, Request};
 
 use crate::rng::DeviceRng;
@@ -91,6 +92,8 @@ pub(crate) struct Connection {
     idle_ping_ms: u64,
     routes: Routes,
     keepalive: Keepalive,
+    /// Those of the current link.
+    pub(crate) aliases: Aliases,
     /// The link that was sent a Hello.
     current: Option<Link>,
     /// Whether the current link has answered it.
@@ -116,6 +119,7 @@ impl Connection {
             idle_ping_ms,
             routes: Routes::new(home),
             keepalive: Keepalive::default(),
+            aliases: Aliases::default(),
             current: None,
             ready: false,
             dials: Vec::new(),
@@ -321,7 +325,7 @@ impl Connection {
     /// Sends requests on the current link, in as few frames as is reasonable.
     pub(crate) fn send(&mut self, requests: impl IntoIterator<Item = Request>) {
         let Some(Link { id: link, .. }) = self.current else { return };
-        let mut requests = requests.into_iter().peekable();
+        let mut requests = requests.into_iter().map(|it| self.aliases.pack(it)).peekable();
         while requests.peek().is_some() {
             let (mut frame, mut bytes) = (DeviceFrame::default(), 0);
             while let Some(request) = requests.next_if(|_| bytes < FRAME_BYTES) {

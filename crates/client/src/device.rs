@@ -6,6 +6,7 @@ mod commands;
 mod files;
 mod frame_queue;
 mod notices;
+mod packing;
 mod push;
 mod requests;
 mod saved;
@@ -92,6 +93,8 @@ pub struct Device {
     /// Whether repeats wait for the next whole frame, whatever their timers say.
     repeats_held: bool,
     window: ReceiveWindow,
+    /// The time in the last Ready, from which packed messages are dated.
+    ready_ms: u64,
     /// Whether a suspended group, or one that is looking ahead, may be waiting for commits.
     awaits_commits: bool,
     /// A Hello spends the invitation, so nothing is dialled until the key is safe.
@@ -189,6 +192,7 @@ impl Device {
             mid_frame: false,
             repeats_held: false,
             window: ReceiveWindow::default(),
+            ready_ms: 0,
             awaits_commits: false,
             identity_saved: true,
             online: false,

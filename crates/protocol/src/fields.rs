@@ -128,7 +128,8 @@ pub fn take_delimited<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     bytes.split_off(..len)
 }
 
-fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+/// Takes a varint.
+pub fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     let number = bytes.split_off(..=bytes.iter().take(10).position(|byte| *byte < 0x80)?)?;
     Some(number.iter().rfold(0, |high, byte| high << 7 | u64::from(byte & 0x7f)))
 }

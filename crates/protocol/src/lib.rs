@@ -24,6 +24,7 @@ mod invitation;
 pub mod limits;
 mod message_view;
 mod name;
+pub mod packed;
 mod payload;
 mod planted;
 mod policy;

@@ -90,7 +90,7 @@ pub fn names_another(ciphertext: &[u8], poster: DeviceId) -> bool {
 }
 
 /// The exclusive or of the four words of an id. A false match only turns an alarm into a flag.
-fn mark(device: DeviceId) -> [u8; 4] {
+pub(crate) fn mark(device: DeviceId) -> [u8; 4] {
     let id = device.to_bytes();
     std::array::from_fn(|at| id[at..].iter().step_by(4).fold(0, |sum, byte| sum ^ byte))
 }

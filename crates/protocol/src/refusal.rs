@@ -112,7 +112,8 @@ impl Request {
     pub fn about(&self) -> About {
         let none = GroupId::default();
         let (subject, group, number) = match &self.kind {
-            None | Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Offers(_)) => {
+            None
+            | Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Offers(_) | Kind::PackedPost(_)) => {
                 (Subject::Connection, none, 0)
             }
             Some(Kind::Hello(_)) => (Subject::Hello, none, 0),

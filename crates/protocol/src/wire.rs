@@ -35,6 +35,17 @@ envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Po
     Referral(Referral), Busy(Busy), Retention(Retention), DeviceList(DeviceList), Range(Range),
     PushSaved(PushSaved));
 
+impl Request {
+    /// The cursors from which it asks for records.
+    pub fn follows_mut(&mut self) -> &mut [Follow] {
+        match &mut self.kind {
+            Some(request::Kind::Hello(hello)) => &mut hello.cursors,
+            Some(request::Kind::Follow(follow)) => std::slice::from_mut(follow),
+            _ => &mut [],
+        }
+    }
+}
+
 /// Writes what must precede an encoded [`Record`] of this length to make it a [`RelayFrame`].
 ///
 /// Frames joined end to end are a frame too, so a record is encoded once for all its readers.

@@ -11,7 +11,7 @@ use std::path::Path;
 /// Of `node/shard_snapshot.rs`, which wraps the sequencer's and the archive's snapshots.
 pub(crate) const SNAPSHOT_VERSION: u8 = 3;
 /// Of the kinds of entry in `node/log.rs`, and their batches. Entries do not repeat it.
-const LOG_ENTRY_VERSION: u32 = 1;
+const LOG_ENTRY_VERSION: u32 = 2;
 /// Of `node/datagram.rs`. Datagrams do not repeat it, as they only follow a handshake.
 const DATAGRAM_VERSION: u32 = 1;
 

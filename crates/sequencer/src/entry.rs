@@ -90,8 +90,9 @@ pub(crate) enum Action {
 /// What is logged with such a message, but not sent to members.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Alert {
-    /// The sender's account, which this shard's own directory may not hold.
-    pub(crate) sender: AccountId,
+    /// The low half of the id of the sender's account, which this shard's own directory may not hold.
+    /// It serves only to tell one member's account from another's.
+    pub(crate) sender: u64,
     pub(crate) mentions: Vec<DeviceId>,
 }
 

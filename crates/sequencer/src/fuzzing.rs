@@ -16,6 +16,7 @@ use crate::layout::Layout;
 use crate::message_entry::{MessageEntry, MessageHeader};
 use crate::message_run::MessageRun;
 use crate::output::Output;
+use crate::packed_batch::UnpackedBatch;
 use crate::range_read::RangeRead;
 use crate::state::{Applied, Group, Snapshot, Span, State};
 
@@ -29,6 +30,8 @@ pub fn decode(data: &[u8]) {
         drop(state.machine(0).apply(entry, &mut VecDeque::new()));
     }
     check_message_entry(data);
+    let mut batch = UnpackedBatch::default();
+    batch.unpack(data).into_iter().flatten().for_each(check_message_entry);
 }
 
 /// Whatever is read in place must be just what the general decoders read.
@@ -114,7 +117,10 @@ fn draw_log(data: &[u8]) -> Vec<Bytes> {
         let record = record.encode_to_vec().into();
         let action = if a >= 128 && !is_commit {
             let sender = AccountId::from_bytes([c % 3; 16]);
-            Action::AlertingMessage(record, Alert { sender, mentions: devices(c & d).collect() })
+            Action::AlertingMessage(
+                record,
+                Alert { sender: sender.low, mentions: devices(c & d).collect() },
+            )
         } else {
             Action::Record(record, is_commit.then(Box::default))
         };

@@ -10,8 +10,8 @@ use crate::entry::Alert;
 use crate::format;
 
 /// The places of `Record` and `AlertingMessage` among the variants of [`Action`](crate::entry::Action).
-const RECORD: u8 = 0;
-const ALERTING_MESSAGE: u8 = 14;
+pub(crate) const RECORD: u8 = 0;
+pub(crate) const ALERTING_MESSAGE: u8 = 14;
 
 /// What the gate needs of a message.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

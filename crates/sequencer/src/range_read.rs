@@ -32,8 +32,12 @@ impl RangeRead {
         request: ReadRange,
     ) -> Result<Self, Denial> {
         let ReadRange { group, cursor, stamp, .. } = request;
-        let verdict =
-            sequencer.judge_cursor(&Follow { group, next: cursor, last: stamp, backlog_bytes: 0 });
+        let verdict = sequencer.judge_cursor(&Follow {
+            group,
+            next: cursor,
+            last: stamp,
+            ..Follow::default()
+        });
         if verdict != StampVerdict::Consistent {
             return Err(Reason::RolledBack.because("the log has lost records that were read"));
         }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use bytes::Bytes;
 use hawser_checker::Attack;
 use hawser_mls::dealer::Loot;
 use hawser_mls::{Group, PublicGroup, ValidatedCommit};
@@ -13,7 +14,7 @@ use hawser_protocol::Trust;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::notice::Kind;
 use hawser_protocol::wire::record::Body;
-use hawser_protocol::wire::{MessageBody, Notice, Record};
+use hawser_protocol::wire::{DeviceFrame, Message, MessageBody, Notice, Record, Request};
 use hawser_workload::{Change, DeviceId, GroupId, Part, Plan};
 use rayon::prelude::*;
 
@@ -36,6 +37,13 @@ pub(crate) struct Espionage {
 }
 
 impl Espionage {
+    /// Takes the aliases out of a phone's frame, so that it is sent even its own ciphertexts.
+    pub(crate) fn ask_for_whole_records(frame: &mut Bytes) {
+        let mut decoded = DeviceFrame::decode(frame.clone()).expect("a device made it");
+        decoded.requests.iter_mut().flat_map(Request::follows_mut).for_each(|it| it.alias = 0);
+        *frame = decoded.encode_to_vec().into();
+    }
+
     pub(crate) fn overhear(&mut self, notices: &[Notice]) {
         for notice in notices {
             if let Some(Kind::Record(record)) = &notice.kind

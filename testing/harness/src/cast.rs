@@ -105,14 +105,23 @@ pub(crate) struct Names {
     group_ids: Vec<protocol::GroupId>,
     groups: HashMap<protocol::GroupId, GroupId>,
     founders: Vec<Roster>,
+    /// The groups that begin with [`THRONG`] members or more.
+    pub(crate) throngs: Vec<protocol::GroupId>,
 }
+
+/// A record of a group this large takes all of a machine's processors a while. Real phones would
+/// not queue for it at all, so it must not hold up what the same phones get from smaller groups.
+const THRONG: usize = 2000;
 
 impl Names {
     fn new(plan: &Plan, keys: &Keys, identities: &HashMap<DeviceId, Identity>) -> Self {
         let ids = identities.iter().map(|(&number, identity)| (number, identity.device()));
         let numbers = (0..plan.groups().len() as u32).map(GroupId);
         let group_ids: Vec<_> = numbers.clone().map(|group| keys.group_id(plan, group)).collect();
+        let throngs =
+            plan.groups().iter().zip(&group_ids).filter(|(it, _)| it.founders.len() >= THRONG);
         Self {
+            throngs: throngs.map(|(_, id)| *id).collect(),
             devices: ids.clone().map(|(number, id)| (id, number)).collect(),
             groups: group_ids.iter().copied().zip(numbers).collect(),
             founders: plan.groups().iter().map(|g| g.founders.iter().copied().collect()).collect(),

@@ -142,7 +142,7 @@ fn members_that_lie_about_their_cursors_page_nobody() {
             let mut line = Line::dial(&fleet, node).unwrap();
             line.greet(
                 &liar.identity,
-                vec![Follow { group: GROUP, next: 1000, last, backlog_bytes: 0 }],
+                vec![Follow { group: GROUP, next: 1000, last, ..Follow::default() }],
             )
             .unwrap();
             std::iter::from_fn(|| line.wait()).find_map(|notice| match notice {

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use hawser_mls::SignatureBatch;
 use hawser_protocol::GroupId;
-use hawser_protocol::fields::notices;
 use hawser_protocol::wire::notice::Kind;
 
 use super::Device;
@@ -111,7 +110,7 @@ impl FrameQueue {
             {
                 if let Arrival::Frame(frame) = &arrival {
                     self.read_bytes += frame.len();
-                    self.is_stuck = !self.read_ahead(frame, device, &mut batch, &mut checked);
+                    self.is_stuck = !self.read_ahead(link, frame, device, &mut batch, &mut checked);
                     self.unread_bytes -= frame.len();
                 }
                 self.read.push_back(Pending { link, arrival, checked: None, has_job: false });
@@ -164,6 +163,7 @@ impl FrameQueue {
     /// Returns whether it has followed all of the frame.
     fn read_ahead(
         &mut self,
+        link: LinkId,
         frame: &Bytes,
         device: &Device,
         batch: &mut SignatureBatch,
@@ -173,7 +173,7 @@ impl FrameQueue {
         {
             return false;
         }
-        notices(frame).map_while(Result::ok).all(|notice| {
+        device.decode_frame(link, frame).map_while(Result::ok).all(|notice| {
             let Some(Kind::Record(record)) = notice.kind else { return true };
             let (id, number) = (record.group, record.number);
             let Some(group) = device.groups.get(&id) else { return true };

@@ -31,7 +31,7 @@ impl Device {
         self.set_time(now_ms);
         let bytes = frame.len();
         for notice in notices(&frame) {
-            match notice {
+            match notice.and_then(|it| self.unpack(link, self.ready_ms, it)) {
                 Ok(notice) => notice.kind.into_iter().for_each(|it| self.handle_notice(link, it)),
                 Err(BadNotice { group: Some(id), denial }) if self.connection.is_current(link) => {
                     if !self.is_paused(id) {
@@ -152,7 +152,7 @@ impl Device {
             Kind::Refusal(refusal) => self.handle_refusal(&refusal),
             Kind::Relays(listed) => self.learn_relays(&listed.relays),
             Kind::Pong(_) => self.connection.heard_pong(self.cx.now_ms),
-            Kind::Challenge(_) | Kind::Ready(_) => {}
+            Kind::Challenge(_) | Kind::Ready(_) | Kind::PackedMessage(_) | Kind::Echo(_) => {}
         }
     }
 
@@ -227,6 +227,7 @@ impl Device {
         }
         self.connection.accepted(&mut self.cx.rng, self.cx.now_ms);
         self.cx.connected = true;
+        self.ready_ms = ready.time_ms;
         self.cx.clock_trusted_ms = 0;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
         if let Some(relay) = self.connection.relay() {

@@ -136,7 +136,7 @@ impl Feed {
         let is_limited = (config.persistent || self.is_preview_wanted) && !self.takes_whole_backlog;
         let backlog_bytes = if is_limited { config.prefetch_after_bytes.max(1) } else { 0 };
         let last = std::cmp::max_by_key(self.lead_stamp, self.last, |it| it.time_ms);
-        Follow { group: cx.group, next: self.cursor, last, backlog_bytes }
+        Follow { group: cx.group, next: self.cursor, last, backlog_bytes, ..Follow::default() }
     }
 
     /// Sends the cursor if the relay lacks it.

@@ -9,8 +9,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use hawser_protocol::packed::Summary;
 use hawser_protocol::wire::{DatedPost, MessageBody, Post, Queued, Reason, Record, Refusal};
-use hawser_protocol::{Denial, Purpose, Window, tag_in, tagged_data};
+use hawser_protocol::{Denial, Purpose, Window, tagged_data};
 use serde::{Deserialize, Serialize};
 
 use super::alert::alert;
@@ -230,10 +231,10 @@ impl Outbox {
     pub(super) fn recognise(&self, message: &MessageBody) -> Option<(MessageId, Content)> {
         let index = usize::try_from(self.count_before(message.sequence)).ok()?;
         let pending = self.pending_messages.get(index)?;
-        let is_blank = tag_in(&message.ciphertext) != Some(pending.tag);
+        let summary = Summary::of(&message.ciphertext);
+        let is_blank = summary.tag != Some(pending.tag);
         let content = || if is_blank { Content::Blank } else { pending.content.clone() };
-        let is_own = pending.fingerprints.contains(&fingerprint(&message.ciphertext));
-        is_own.then(|| (pending.id, content()))
+        pending.was_sealed_as(summary).then(|| (pending.id, content()))
     }
 
     /// The log has taken a pending message.
@@ -276,7 +277,7 @@ impl Outbox {
         message: &MessageBody,
         cx: &mut Scope,
     ) -> Echo {
-        let tag = tag_in(&message.ciphertext);
+        let summary @ Summary { tag, .. } = Summary::of(&message.ciphertext);
         let bears =
             |pending: &PendingMessage| tag == Some(pending.tag) || tag == Some(!pending.tag);
         let index = self.pending_messages.iter().position(bears);
@@ -289,7 +290,7 @@ impl Outbox {
             self.renumber(message.sequence, cx);
             return Echo { content: None, sealed_here: false };
         };
-        let sealed_here = pending.fingerprints.contains(&fingerprint(&message.ciphertext));
+        let sealed_here = pending.was_sealed_as(summary);
         if !sealed_here {
             // The copy that sent this one had finished with those before it.
             (0..index).for_each(|_| self.lose_track(cx));
@@ -508,6 +509,11 @@ impl PendingMessage {
         let (sealed, fingerprints, refused) = Default::default();
         let (tag, queued_ms) = (cx.device.rng.number(), cx.device.log_ms());
         Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused }
+    }
+
+    /// Whether this copy of the device made that ciphertext of it.
+    fn was_sealed_as(&self, summary: Summary) -> bool {
+        self.fingerprints.iter().any(|it| it.starts_with(&summary.digest))
     }
 
     fn epoch(&self) -> Option<u64> {

@@ -63,7 +63,10 @@ pub(super) enum Outcome {
     /// It was the last of the seat.
     Ended,
     /// This node has reached the cursor, which should now be located again.
-    Reached(u64),
+    Reached {
+        next: u64,
+        alias: u16,
+    },
 }
 
 impl Feed {
@@ -90,6 +93,7 @@ impl Feed {
             next,
             end: u64::MAX,
             progress: Progress::Locating,
+            alias: cursor.alias.try_into().unwrap_or(0),
             backlog_limit,
         };
         session.subscriptions.insert(index, subscription);
@@ -261,8 +265,8 @@ pub(super) fn offer(
     match subscription.progress {
         Progress::Live if takes_live && subscription.next == publication.number => {
             subscription.next += 1;
-            let ended = subscription.next == subscription.end;
-            session.push_live(&publication.record);
+            let (ended, alias) = (subscription.next == subscription.end, subscription.alias);
+            session.push_live(&publication.record, alias);
             stats.live_deliveries += 1;
             return if ended { Outcome::Ended } else { Outcome::Continues };
         }
@@ -272,7 +276,7 @@ pub(super) fn offer(
             stats.fell_behind += 1;
         }
         Progress::Ahead if subscription.next <= publication.number + 1 => {
-            return Outcome::Reached(subscription.next);
+            return Outcome::Reached { next: subscription.next, alias: subscription.alias };
         }
         Progress::Ahead | Progress::Locating | Progress::Behind | Progress::Reading => {}
     }
@@ -290,7 +294,7 @@ fn queue(
     stats: &mut Stats,
 ) -> bool {
     let index = session.find(place.0).expect("only what is followed is served");
-    let Subscription { next, end, backlog_limit, .. } = session.subscriptions[index];
+    let Subscription { next, end, backlog_limit, alias, .. } = session.subscriptions[index];
     assert_eq!(next, place.1, "history must begin at the cursor");
     for (_, record) in (next..head.min(end)).zip(records) {
         if !session.takes_history() {
@@ -300,7 +304,7 @@ fn queue(
             return false;
         }
         session.backlog_bytes += backlog_limit.map_or(0, |_| record.len() as u64);
-        session.push_history(record);
+        session.push_history(record, alias);
         session.subscriptions[index].next += 1;
         stats.history_deliveries += 1;
     }

@@ -77,7 +77,8 @@ pub(super) fn next_request(frame: &mut &[u8]) -> Result<Request, Denial> {
     if REQUEST.weigh(request)? > FREE_BYTES + SWELLING * request.len() {
         return Err(Reason::TooLarge.because("a request has too many items"));
     }
-    Request::decode(request).map_err(|error| Reason::Malformed.because(error))
+    let request = Request::decode(request).map_err(|error| Reason::Malformed.because(error))?;
+    request.unpacked().ok_or_else(|| Reason::Malformed.because("a packed Post is cut short"))
 }
 
 /// Refuses a request that has more fields than any may, or a larger Ask.

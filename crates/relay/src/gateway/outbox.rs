@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 use hawser_protocol::limits::FRAME_BYTES;
+use hawser_protocol::packed::{Delivery, Recipient};
 use hawser_protocol::wire::{Entry, Message, Notice, notice, put_record_prefix};
 use prost::encoding::{WireType, encode_key, encode_varint};
 
@@ -31,8 +32,8 @@ pub struct Fragment {
 #[derive(Debug)]
 struct Piece {
     bytes: Bytes,
-    /// A bare Record, whose prefix is still to be written.
-    bare: bool,
+    /// If not 0, it is a message's Record that goes packed, under this alias.
+    alias: u16,
     /// The notice goes on in the next piece.
     continued: bool,
     kind: Kind,
@@ -57,6 +58,7 @@ pub(super) struct Outbox {
     /// The pieces' memory, by [`Kind`].
     held: [usize; 4],
     mid_frame: bool,
+    pub(super) recipient: Recipient,
 }
 
 impl Outbox {
@@ -105,11 +107,13 @@ impl Outbox {
     }
 
     /// Queues an encoded Record, and returns its size in a frame.
-    pub(super) fn push_record(&mut self, record: Bytes) -> usize {
+    pub(super) fn push_record(&mut self, record: Bytes, alias: u16) -> usize {
+        let packed_len = Delivery::new(&record, alias, self.recipient).map(|it| it.frame_len());
+        let packed_len = packed_len.filter(|len| *len <= FRAGMENT_BYTES);
         let notice_len = 1 + prost::length_delimiter_len(record.len()) + record.len();
         let kind = if record.len() > SMALL_BYTES { Kind::LargeRecord } else { Kind::SmallRecord };
-        self.push(record, kind, false);
-        1 + prost::length_delimiter_len(notice_len) + notice_len
+        self.push(record, kind, false).alias = packed_len.map_or(0, |_| alias);
+        packed_len.unwrap_or(1 + prost::length_delimiter_len(notice_len) + notice_len)
     }
 
     /// Queues a notice, and returns its size in a frame.
@@ -143,13 +147,13 @@ impl Outbox {
         self.push(head.into(), Kind::Notice, false);
     }
 
-    fn push(&mut self, bytes: Bytes, kind: Kind, continued: bool) {
+    fn push(&mut self, bytes: Bytes, kind: Kind, continued: bool) -> &mut Piece {
         // An allocation of its own, and its place in the queue.
         let held = (bytes.len() + 2 * size_of::<Piece>()) as u32;
         self.bytes += bytes.len();
         self.held[kind as usize] += held as usize;
-        let bare = matches!(kind, Kind::SmallRecord | Kind::LargeRecord);
-        self.pieces.push_back(Piece { bytes, bare, continued, kind, held });
+        self.pieces.push_back(Piece { bytes, alias: 0, continued, kind, held });
+        self.pieces.back_mut().expect("it has just been pushed")
     }
 
     /// Drops all that has not begun to be sent.
@@ -174,7 +178,11 @@ impl Outbox {
             if out.len() > start && !self.mid_frame && !(first && fits) {
                 break;
             }
-            if std::mem::take(&mut piece.bare) {
+            let is_record = matches!(piece.kind, Kind::SmallRecord | Kind::LargeRecord);
+            if let Some(delivery) = Delivery::new(&piece.bytes, piece.alias, self.recipient) {
+                delivery.encode(out);
+                self.bytes -= std::mem::take(&mut piece.bytes).len();
+            } else if is_record && !self.mid_frame {
                 put_record_prefix(piece.bytes.len(), out);
             }
             let taken = piece.bytes.len().min(start + FRAGMENT_BYTES - out.len());
@@ -237,7 +245,7 @@ mod tests {
     fn notices_of_every_size_come_out_whole_and_cost_what_they_were_charged() {
         let (mut outbox, mut expected, mut charged) = (Outbox::default(), Vec::new(), 0);
         for len in (0..40).chain(FRAGMENT_BYTES - 60..FRAGMENT_BYTES + 5).chain([100_000]) {
-            charged += outbox.push_record(record(len).encode_to_vec().into());
+            charged += outbox.push_record(record(len).encode_to_vec().into(), 1);
             expected.push(record(len).into());
             for notice in [entry(len, len % 3), Pong {}.into()] {
                 charged += outbox.push_notice(notice.clone());

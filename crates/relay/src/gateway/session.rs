@@ -63,6 +63,8 @@ pub(super) struct Subscription {
     /// The first record that the seat does not hold, once a removal has been published.
     pub(super) end: u64,
     pub(super) progress: Progress,
+    /// What the device calls the group, or 0 if it takes no packed messages.
+    pub(super) alias: u16,
     /// The Follow's limit on [`Session::backlog_bytes`], until the cursor has reached the head.
     pub(super) backlog_limit: Option<NonZeroU32>,
 }
@@ -235,18 +237,18 @@ impl Session {
         self.credit -= self.outbox.push_notice(notice) as i64;
     }
 
-    pub(super) fn push_live(&mut self, record: &Bytes) {
+    pub(super) fn push_live(&mut self, record: &Bytes, alias: u16) {
         self.fresh = true;
         let before = self.outbox.weight();
-        self.credit -= self.outbox.push_record(record.clone()) as i64;
+        self.credit -= self.outbox.push_record(record.clone(), alias) as i64;
         if record.len() <= GATHERED_BYTES.0 {
             self.gathered = GATHERED_BYTES.1.min(self.gathered + self.outbox.weight() - before);
         }
     }
 
-    pub(super) fn push_history(&mut self, record: &Bytes) {
+    pub(super) fn push_history(&mut self, record: &Bytes, alias: u16) {
         self.fresh &= !self.outbox.is_empty();
-        self.credit -= self.outbox.push_record(record.clone()) as i64;
+        self.credit -= self.outbox.push_record(record.clone(), alias) as i64;
     }
 
     /// Adds a [`Busy`] to what is about to be written, if that is news. It does not change the lane.

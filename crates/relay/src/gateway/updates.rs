@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_protocol::limits::MESSAGE_BYTES;
+use hawser_protocol::packed::Recipient;
 use hawser_protocol::wire::{
     Follow, Notice, Offers, Reason, Relay, Relays, Retention, Seat, Subject, notice::Kind,
 };
@@ -138,8 +139,8 @@ impl Gateway {
         }
         for (id, outcome) in changed {
             match (outcome, self.sessions.get(id)) {
-                (Outcome::Reached(next), _) => {
-                    let cursor = Follow { group, next, ..Follow::default() };
+                (Outcome::Reached { next, alias }, _) => {
+                    let cursor = Follow { group, next, alias: alias.into(), ..Follow::default() };
                     self.follow(now, id, vec![cursor], Pool::Requests);
                 }
                 (_, Some(session)) => self.feed.unsubscribe(session, group),
@@ -244,6 +245,7 @@ impl Gateway {
             ready.retention.clone_from(&self.retention);
             ready.push_key.clone_from(&self.push_key);
             session.owes_sleep = ready.push_subscribed;
+            session.outbox.recipient = Recipient { device: caller.device, ready_ms: ready.time_ms };
         }
         self.tell(now, caller.session, ready);
         if ![0, self.relays.1].contains(&hello.relays) && !self.relays.0.relays.is_empty() {

@@ -12,8 +12,8 @@
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, BufMut, Bytes};
-use hawser_sequencer::Now;
+use bytes::{Buf, Bytes};
+use hawser_sequencer::{Now, PackedBatch};
 
 /// When leaders may next append. After a pulse that went unused, they may at once.
 pub(super) struct BatchTimer {
@@ -68,36 +68,29 @@ impl BatchTimer {
 }
 
 /// The sequencer's entries for one shard since the last pulse. They make one entry of the log: a
-/// tag, and then each with its length.
+/// tag, and then a [`PackedBatch`].
 #[derive(Default)]
-pub(super) struct Batch(Vec<u8>);
+pub(super) struct Batch(Option<PackedBatch>);
 
 impl Batch {
     pub(super) fn len(&self) -> usize {
-        self.0.len()
+        self.0.as_ref().map_or(0, PackedBatch::size_bytes)
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.0.is_none()
     }
 
     pub(super) fn push(&mut self, tag: u8, entry: &[u8]) {
-        if self.is_empty() {
-            self.0.put_u8(tag);
-        }
-        self.0.put_u32_le(entry.len() as u32);
-        self.0.put_slice(entry);
+        self.0.get_or_insert_with(|| PackedBatch::after(tag)).push(entry);
     }
 
     pub(super) fn take(&mut self) -> Bytes {
-        std::mem::take(&mut self.0).into_boxed_slice().into()
+        self.0.take().unwrap_or_default().into_bytes().into_boxed_slice().into()
     }
 
-    /// The entries in what follows a batch's tag, if they are all whole.
+    /// The entries of a batch of release 0.1.0, each after its length, if they are all whole.
     pub(super) fn split(mut rest: &[u8]) -> Option<Vec<&[u8]>> {
-        // A batch has left the cache by the time that it is committed. Reading it in order is
-        // quicker than missing the cache at each length, which only the one before leads to.
-        std::hint::black_box(rest.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
         let mut entries = Vec::with_capacity(128);
         while !rest.is_empty() {
             let len = rest.try_get_u32_le().ok()? as usize;
@@ -137,13 +130,9 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_splits_into_its_entries_and_a_cut_one_is_noticed() {
-        let mut batch = Batch::default();
-        batch.push(1, b"one");
-        batch.push(1, b"three");
-        let rest = batch.take().slice(1..);
-        assert_eq!(Batch::split(&rest).unwrap(), [&b"one"[..], b"three"]);
-        assert!(batch.is_empty());
+    fn an_old_batch_splits_into_its_entries_and_a_cut_one_is_noticed() {
+        let rest = b"\x03\0\0\0one\x05\0\0\0three";
+        assert_eq!(Batch::split(rest).unwrap(), [&b"one"[..], b"three"]);
         assert_eq!(Batch::split(&rest[..rest.len() - 1]), None);
     }
 }

@@ -25,10 +25,12 @@ use crate::latency::Stage;
 use crate::link::{Publication, Seating, Update};
 use crate::overload::Overload;
 
-const SEQUENCER: u8 = 1;
+/// Only release 0.1.0 wrote these.
+const UNPACKED_SEQUENCER: u8 = 1;
 const ARCHIVE: u8 = 2;
 /// It changes nothing, but shows the node that asked for it that it has caught up.
 const MARK: u8 = 3;
+const SEQUENCER: u8 = 4;
 /// A batch is appended early, rather than grow beyond this. One node forwards it to a whole region.
 const BATCH_BYTES: usize = 64 << 10;
 
@@ -43,7 +45,17 @@ impl Node {
         self.stats.log_bytes += entry.len() as u64;
         self.shards[usize::from(shard)].traffic.window.note_applied(entry.len());
         match entry.first() {
-            Some(&SEQUENCER) => self.apply_batch(shard, index, &entry[1..])?,
+            Some(&SEQUENCER) => {
+                // A batch has left the cache by the time that it is committed. Reading it in order is
+                // quicker than missing the cache at each length, which only the one before leads to.
+                std::hint::black_box(entry.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+                let mut buffer = std::mem::take(&mut self.unpacked);
+                self.apply_batch(shard, index, buffer.unpack(&entry[1..]))?;
+                self.unpacked = buffer;
+            }
+            Some(&UNPACKED_SEQUENCER) => {
+                self.apply_batch(shard, index, Batch::split(&entry[1..]))?
+            }
             Some(&ARCHIVE) => {
                 self.stats.entries += 1;
                 let stored = Archive::needed_by(&entry[1..]).map(|needed| (needed, index));
@@ -58,12 +70,16 @@ impl Node {
         Ok(())
     }
 
-    fn apply_batch(&mut self, shard: u16, index: u64, batch: &[u8]) -> Result<(), NodeError> {
+    fn apply_batch(
+        &mut self,
+        shard: u16,
+        index: u64,
+        entries: Option<Vec<&[u8]>>,
+    ) -> Result<(), NodeError> {
         let state = &mut self.shards[usize::from(shard)];
         if let Some(at) = state.appended_at.pop_front().filter(|_| state.leading) {
             self.record_latency(Stage::Quorum, self.now.instant - at);
         }
-        let entries = Batch::split(batch);
         let entries =
             entries.ok_or_else(|| NodeError::unreadable(shard, "a batch is cut short"))?;
         self.stats.entries += entries.len() as u64;

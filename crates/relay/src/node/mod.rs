@@ -34,7 +34,7 @@ use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
-use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer};
+use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, UnpackedBatch};
 
 use self::admission::BaseDelay;
 use self::balance::Balance;
@@ -132,6 +132,7 @@ pub struct Node {
     referrer: u8,
     next_tick: Instant,
     updates: VecDeque<Update>,
+    unpacked: UnpackedBatch,
     /// `None` until somebody asks for them.
     unpublished: Option<Vec<Publication>>,
     deferred: Vec<Deferred>,
@@ -177,6 +178,7 @@ impl Node {
             referrer: 0,
             next_tick: now.instant,
             updates: VecDeque::new(),
+            unpacked: <_>::default(),
             unpublished: None,
             deferred: Vec::new(),
             jobs: VecDeque::new(),

@@ -20,7 +20,7 @@ use hawser_protocol::wire::{
     PushSubscription, ReadRange, Record, Request, Sleep, Stock, Unfollow, Upload, record::Body,
     request::Kind,
 };
-use hawser_protocol::{DeviceId, GroupId, Identity, sequence_data};
+use hawser_protocol::{DeviceId, GroupId, Identity, tagged_data};
 use hawser_relay::Charge;
 use hawser_relay::gateway::Limits;
 use hawser_relay::link::{Access, Caller, Command, Position, SessionId, Update};
@@ -73,9 +73,12 @@ fn costliest(
             let cursors = cursors().split_off(PERSON_GROUPS / 2);
             ("Offers", 1, Offers { accepted: cursors.len() as u32, cursors, id }.into())
         }
-        Kind::Post(_) => ("Post", 4, post(group, MESSAGE_BYTES - 128).into()),
+        Kind::Post(_) => ("Post", 4, post(group, me.device(), MESSAGE_BYTES - 128).into()),
+        Kind::PackedPost(_) => {
+            ("PackedPost", 4, Request::from(post(group, me.device(), MESSAGE_BYTES - 128)).packed())
+        }
         Kind::DatedPost(_) => {
-            let post = post(group, MESSAGE_BYTES - 128);
+            let post = post(group, me.device(), MESSAGE_BYTES - 128);
             ("DatedPost", 4, DatedPost { post, until_ms: u64::MAX }.into())
         }
         Kind::Ask(_) => {
@@ -140,12 +143,12 @@ fn cursors() -> Vec<Follow> {
 }
 
 /// A device's first message to a group. A relay reads only its header.
-fn post(group: GroupId, bytes: usize) -> Post {
+fn post(group: GroupId, sender: DeviceId, bytes: usize) -> Post {
     let message = PrivateMessage {
         group_id: &group.to_bytes(),
         epoch: Epoch(0),
         content_type: ContentType::Application,
-        authenticated_data: &sequence_data(1),
+        authenticated_data: &tagged_data(1, 0, sender),
         encrypted_sender_data: &[0; 28],
         ciphertext: &vec![0; bytes],
     };
@@ -333,7 +336,7 @@ fn flood(kind: &Kind, eve: &[Identity], ana: &Identity, snapshot: &[u8]) -> (&'s
         relay.rig.gateway.handle_frame(relay.rig.now, session, &frame);
     }
     // Both come while the flood waits for the node, and are judged while its jobs are unfinished.
-    relay.rig.send(bystander, post(GROUP, 100));
+    relay.rig.send(bystander, post(GROUP, ana.device(), 100));
     let spare = eve[SPARE].device();
     relay.rig.send(owner, eve[0].revoke(spare));
     (0..2).for_each(|_| relay.serve());

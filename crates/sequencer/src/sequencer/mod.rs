@@ -249,7 +249,13 @@ impl Sequencer {
                 self.notify(origin, lookups::look_up(&self.state, &lookup)?);
                 Ok(())
             }
-            Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Unfollow(_) | Kind::Offers(_))
+            Some(
+                Kind::PackedPost(_)
+                | Kind::Ping(_)
+                | Kind::Credit(_)
+                | Kind::Unfollow(_)
+                | Kind::Offers(_),
+            )
             | Some(Kind::Upload(_) | Kind::Fetch(_) | Kind::ReadRange(_))
             | None => Err(Reason::Malformed.because("not a request that the sequencer handles")),
         }

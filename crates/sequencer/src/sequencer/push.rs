@@ -48,7 +48,7 @@ impl Sequencer {
             scheduler.tip.find_seat(*it).is_some_and(|seat| seat.epoch <= epoch)
                 && state.person(*it) != Some(sender)
         });
-        Ok(Alert { sender, mentions })
+        Ok(Alert { sender: sender.low, mentions })
     }
 
     pub(super) fn propose_for_push(&mut self) {

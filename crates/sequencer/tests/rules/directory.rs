@@ -46,11 +46,11 @@ fn only_a_proved_rollback_voids_an_invitation_and_no_member_can_revive_it() {
             group: GROUP,
             next: 9,
             last: Stamp { tag: !proof.tag, ..proof },
-            backlog_bytes: 0,
+            ..Follow::default()
         },
     );
     assert_eq!(dock.refusal(honest, dock.hello(honest)), None);
-    dock.send(0, Follow { group: GROUP, next: 9, last: proof, backlog_bytes: 0 });
+    dock.send(0, Follow { group: GROUP, next: 9, last: proof, ..Follow::default() });
     assert_eq!(dock.refusal(honest, dock.hello(honest)), None);
     assert_eq!(dock.refusal(0, invitations[1].grant.clone()), Some(Reason::RolledBack));
     assert_eq!(dock.refusal(thief, dock.hello(thief)), Some(Reason::RolledBack));

@@ -223,6 +223,9 @@ impl Phone {
             {
                 self.notes.push((Instant::now(), self.around.names.group(poison.group), event));
             }
+            if let (Action::Send { frame, .. }, Some(_)) = (&mut action, &self.espionage) {
+                Espionage::ask_for_whole_records(frame);
+            }
             if let (Action::Send { frame, .. }, true) = (&action, self.independent) {
                 let mut capture = self.around.capture.lock().expect("a panic ends the process");
                 capture.write_all(frame).expect("the capture can be written");
@@ -265,6 +268,11 @@ impl Phone {
 
     pub(super) fn take_actions(&mut self) -> impl Iterator<Item = (Instant, Action)> {
         self.actions.drain(..)
+    }
+
+    /// Its aliases for the largest groups.
+    pub(super) fn throngs(&self) -> Vec<u16> {
+        self.around.names.throngs.iter().filter_map(|id| self.device.alias(*id)).collect()
     }
 
     pub(super) fn is_settled(&self) -> bool {

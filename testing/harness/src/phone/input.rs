@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_client::LinkId;
+use hawser_protocol::packed::alias_of;
 use hawser_protocol::wire::notice::Kind;
 use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{Message, PushSubscription, RelayFrame};
@@ -22,9 +23,6 @@ pub(super) const LONG: Duration = Duration::from_millis(3);
 /// Work may be overtaken for this many times its own length.
 const TIMEOUT: u32 = 50;
 
-/// A record of a group this large takes all of a machine's processors a while. Real phones would
-/// not queue for it at all, so it must not hold up what the same phones get from smaller groups.
-const THRONG: usize = 2000;
 const THRONG_TIMEOUT: Duration = Duration::from_millis(250);
 /// Backlogs yield to other work, and go in order of return: taking turns would make all late.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(15);
@@ -86,12 +84,15 @@ impl Load {
 }
 
 impl Input {
-    pub(super) fn load(&self, around: &Surroundings) -> Load {
+    /// `throngs` are the phone's aliases for the largest groups.
+    pub(super) fn load(&self, around: &Surroundings, throngs: &[u16]) -> Load {
         let work = match self {
             Self::Frame(_, frame, _) => {
                 let notices = RelayFrame::decode(frame.clone()).unwrap_or_default().notices;
                 let kinds = notices.iter().flat_map(|notice| &notice.kind);
-                return kinds.map(|kind| load_of(kind, around)).fold(Load::default(), Load::and);
+                return kinds
+                    .map(|kind| load_of(kind, around, throngs))
+                    .fold(Load::default(), Load::and);
             }
             Self::Found => JOIN,
             Self::Operation(_, Operation::Send(_), _) => MESSAGE,
@@ -101,12 +102,15 @@ impl Input {
     }
 }
 
-fn load_of(notice: &Kind, around: &Surroundings) -> Load {
+fn load_of(notice: &Kind, around: &Surroundings, throngs: &[u16]) -> Load {
     let work = match notice {
         Kind::Record(record) => {
-            let group = &around.plan.groups()[around.names.group(record.group).index()];
             let work = if matches!(record.body, Some(Body::Message(_))) { MESSAGE } else { COMMIT };
-            return Load { work, pressing: group.founders.len() < THRONG };
+            return Load { work, pressing: !around.names.throngs.contains(&record.group) };
+        }
+        Kind::PackedMessage(_) | Kind::Echo(_) => {
+            let pressing = alias_of(notice).is_none_or(|alias| !throngs.contains(&alias));
+            return Load { work: MESSAGE, pressing };
         }
         // A Turn may take far longer, but a whole group is waiting for it.
         Kind::Turn(_) | Kind::Collect(_) | Kind::Claimed(_) => COMMIT,

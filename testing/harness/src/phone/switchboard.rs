@@ -90,6 +90,8 @@ struct Station {
     inbox: Vec<Input>,
     /// That of the inbox.
     load: Load,
+    /// The phone's aliases for the largest groups.
+    throngs: Vec<u16>,
     stalled: bool,
     /// Whether it takes turns in the drain.
     on_shift: bool,
@@ -128,6 +130,7 @@ impl Switchboard {
             lines: Vec::new(),
             inbox: Vec::new(),
             load: Load::default(),
+            throngs: Vec::new(),
             loan: None,
             expectant: false,
             returned: None,
@@ -352,7 +355,7 @@ impl Switchboard {
         if station.inbox.is_empty() {
             self.ready.push_back(place);
         }
-        station.load = station.load.and(input.load(&self.around));
+        station.load = station.load.and(input.load(&self.around, &station.throngs));
         station.load.pressing |= station.expectant;
         if matches!(input, Input::Online) {
             station.returned = Some(Instant::now());
@@ -414,7 +417,7 @@ impl Switchboard {
             self.around.news.note();
         }
         station.returned.take_if(|_| phone.is_settled());
-        station.expectant = phone.has_operations();
+        (station.expectant, station.throngs) = (phone.has_operations(), phone.throngs());
         (station.phone, station.loan) = (Some(phone), None);
     }
 }

@@ -209,8 +209,8 @@ impl World {
             }
             PhoneStep::Frame(link, mut frame) => {
                 let Some(link) = self.links.get(&link) else { return Ok(()) };
-                let mut notices =
-                    RelayFrame::decode(frame.clone()).expect("a gateway made it").notices;
+                let notices = phone.device.decode_frame(link.id, &frame);
+                let mut notices = Vec::from_iter(notices.map(|it| it.expect("a gateway made it")));
                 let is_ready = notices.iter().any(|it| matches!(it.kind, Some(Kind::Ready(_))));
                 if is_ready && crate::harsh::on("lead") && !self.shape.hostile {
                     phone.hangs_up_ms =

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::FRAME_BYTES;
-use hawser_protocol::wire::{Message, RelayFrame, notice::Kind, record::Body};
+use hawser_protocol::wire::{
+    DeviceFrame, Message, RelayFrame, Request, notice::Kind, record::Body,
+};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
@@ -44,6 +46,13 @@ impl Attack {
     }
 }
 
+/// Has the relay send whole Records, which name their groups.
+fn without_aliases(frame: &[u8]) -> Vec<u8> {
+    let mut frame = DeviceFrame::decode(frame).unwrap();
+    frame.requests.iter_mut().flat_map(Request::follows_mut).for_each(|it| it.alias = 0);
+    frame.encode_to_vec()
+}
+
 /// Passes on at most one binary message. Returns `None` once either side has closed.
 fn forward<A: std::io::Read + std::io::Write, B: std::io::Read + std::io::Write>(
     from: &mut WebSocket<A>,
@@ -72,7 +81,7 @@ fn intercept(fleet: &Fleet, tcp: TcpStream, attack: &Attack) -> Option<()> {
     device.get_ref().sock.set_read_timeout(POLL).ok()?;
     relay.get_ref().sock.set_read_timeout(POLL).ok()?;
     loop {
-        forward(&mut device, &mut relay, <[u8]>::to_vec)?;
+        forward(&mut device, &mut relay, without_aliases)?;
         forward(&mut relay, &mut device, |frame| attack.alter(frame))?;
     }
 }

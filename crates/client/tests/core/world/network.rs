@@ -189,7 +189,7 @@ impl World {
                 for request in DeviceFrame::decode(frame.clone()).unwrap().requests {
                     self.phones[index].pings +=
                         usize::from(matches!(request.kind, Some(Kind::Ping(_))));
-                    self.requests.push((index, request));
+                    self.requests.push((index, request.unpacked().unwrap()));
                 }
                 self.after(delay_ms, Step::Up(session, self.links[&session].node, frame));
             }
@@ -215,7 +215,8 @@ impl World {
             }
             Step::Up(_, node, _) if self.health[node] == Health::Silent => {}
             Step::Up(session, node, frame) => {
-                for mut request in DeviceFrame::decode(frame).unwrap().requests {
+                for request in DeviceFrame::decode(frame).unwrap().requests {
+                    let mut request = request.unpacked().unwrap();
                     let is_ping = matches!(request.kind, Some(Kind::Ping(_)));
                     if matches!(self.health[node], Health::Stalled(_)) && !is_ping {
                         continue;

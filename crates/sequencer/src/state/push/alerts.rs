@@ -23,7 +23,8 @@ pub(crate) struct GroupAlerts(Vec<Since>);
 struct Since {
     epoch: u64,
     latest: AlertRecord,
-    sender: AccountId,
+    /// As in an [`Alert`](crate::entry::Alert).
+    sender: u64,
     /// The latest by anybody but `sender`.
     by_another: AlertRecord,
 }
@@ -42,10 +43,10 @@ impl GroupAlerts {
 
     pub(super) fn latest(&self, reader: AccountId, joined: u64) -> AlertRecord {
         let since = self.0.iter().find(|it| it.epoch >= joined).copied().unwrap_or_default();
-        if since.sender == reader { since.by_another } else { since.latest }
+        if since.sender == reader.low { since.by_another } else { since.latest }
     }
 
-    pub(super) fn note(&mut self, alert: AlertRecord, sender: AccountId, epoch: u64) {
+    pub(super) fn note(&mut self, alert: AlertRecord, sender: u64, epoch: u64) {
         let at = self.0.partition_point(|it| it.epoch < epoch);
         let next = self.0.get(at).copied();
         if next.is_none_or(|it| it.epoch > epoch) {
@@ -82,7 +83,7 @@ mod tests {
                 let digit = code / 9_usize.pow(step) % 9;
                 let (sender, epoch) = (accounts[digit % 3], digit as u64 / 3 * 2);
                 let alert = AlertRecord { record: u64::from(step) + 1, time_ms: 0 };
-                alerts.note(alert, sender, epoch);
+                alerts.note(alert, sender.low, epoch);
                 all.push((alert, sender, epoch));
             }
             for joined in 0..6 {
@@ -97,8 +98,7 @@ mod tests {
     fn alerts_in_order_of_epoch_need_two_entries_at_most() {
         let mut alerts = GroupAlerts::default();
         for record in 1..200 {
-            let sender = AccountId::from_bytes([(record / 50) as u8; 16]);
-            alerts.note(AlertRecord { record, time_ms: 0 }, sender, record);
+            alerts.note(AlertRecord { record, time_ms: 0 }, record / 50, record);
             assert!(alerts.0.len() <= 2);
         }
     }
