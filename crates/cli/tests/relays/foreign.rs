@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::{Buf, Bytes};
 use hawser_protocol::wire::{
     Ask, Certificate, Commit, DeviceId, Enter, Follow, GroupId, Hello, Invitation, LabelTexts,
     Message, Need, Payload, Post, Stock, Text, Turn, notice::Kind, payload, record::Body,
@@ -137,6 +138,32 @@ fn hear(line: &mut Line) -> Kind {
     }
 }
 
+/// The MLSMessage and the sequence number of a packed message under alias 1.
+fn unpack(group: GroupId, mut packed: Bytes) -> (Vec<u8>, u64) {
+    let varint = |bytes: &mut Bytes| {
+        let len = 1 + bytes.iter().position(|byte| *byte < 0x80).unwrap();
+        bytes.split_to(len).iter().rfold(0, |high, byte| high << 7 | u64::from(byte & 0x7f))
+    };
+    let rest = &mut packed;
+    let (alias, _time, _time_tag, _number) =
+        (varint(rest), varint(rest), rest.get_u64(), varint(rest));
+    assert_eq!(alias, 1);
+    let mark = (0..4).fold(0, |mark, _| mark ^ rest.get_u32());
+    let (epoch, sequence, tag) = (varint(rest), varint(rest), rest.split_to(8));
+    let data = [&sequence.to_be_bytes()[..], &tag, &mark.to_be_bytes()].concat();
+    let vector = |bytes: &[u8]| bytes.to_vec().mls_encode_to_vec().unwrap();
+    let message = [
+        vec![0, 1, 0, 2],
+        vector(&[group.high, group.low].map(u64::to_be_bytes).concat()),
+        epoch.to_be_bytes().into(),
+        vec![1],
+        vector(&data),
+        vector(&rest[..28]),
+        vector(&rest[28..]),
+    ];
+    (message.concat(), sequence)
+}
+
 struct Foreigner<C: MlsConfig> {
     line: Line,
     group: GroupId,
@@ -160,7 +187,9 @@ impl<C: MlsConfig> Foreigner<C> {
         let (tree, epochs) = <(ExportedTree, Vec<u64>)>::mls_decode(&mut &entry.tree[..]).unwrap();
         let welcome = MlsMessage::from_bytes(&entry.welcome).unwrap();
         let (keys, info) = client.join_group(Some(tree), &welcome, None).unwrap();
-        line.send(vec![Follow { group, next: entry.record + 1, ..Follow::default() }.into()]);
+        line.send(vec![
+            Follow { group, next: entry.record + 1, alias: 1, ..Follow::default() }.into(),
+        ]);
 
         let name = info.group_info_extensions.get(NAME.into()).unwrap().extension_data;
         let device = device_id(keys.current_member_signing_identity().unwrap());
@@ -209,11 +238,13 @@ impl<C: MlsConfig> Foreigner<C> {
     fn step(&mut self) -> Option<String> {
         match hear(&mut self.line) {
             Kind::Turn(turn) => self.turn = Some(turn),
+            Kind::PackedMessage(packed) => {
+                let (ciphertext, sequence) = unpack(self.group, packed);
+                return Some(self.read(&ciphertext, sequence));
+            }
             Kind::Record(record) => match record.body? {
                 Body::Message(own) if own.sender == self.device => self.saved = own.sequence,
-                Body::Message(message) => {
-                    return Some(self.read(&message.ciphertext, message.sequence));
-                }
+                Body::Message(_) => panic!("Hawser's own messages come packed"),
                 Body::Commit(commit) => {
                     commit
                         .proposals
@@ -237,16 +268,11 @@ impl<C: MlsConfig> Foreigner<C> {
 
     fn read(&mut self, ciphertext: &[u8], sequence: u64) -> String {
         let ReceivedMessage::ApplicationMessage(message) = self.take(ciphertext) else { panic!() };
-        assert_eq!(
-            (&message.authenticated_data[..8], message.data()[0]),
-            (&sequence.to_be_bytes()[..], 1)
-        );
-        let Some(payload::Kind::Text(text)) = Payload::decode(&message.data()[1..]).unwrap().kind
-        else {
-            panic!("only text is sent")
-        };
+        assert_eq!(message.authenticated_data[..8], sequence.to_be_bytes());
+        let [7, words @ ..] = message.data() else { panic!("only plain words are sent") };
+        let words = str::from_utf8(words).unwrap();
         let sender = self.keys.member_at_index(message.sender_index).unwrap();
-        format!("{}: {}", certificate(&sender.signing_identity).grant.handle, text.body)
+        format!("{}: {}", certificate(&sender.signing_identity).grant.handle, words)
     }
 
     fn commit(&mut self, turn: &Turn) {
