@@ -33,7 +33,8 @@ pub struct Config {
     /// [preview](crate::Device::preview) the newest.
     pub lead_after_records: u64,
     /// How long a connection may be silent, with nothing awaited, before it is pinged. It is
-    /// pinged sooner just after a message.
+    /// pinged sooner just after a message, and later while the device is
+    /// [asleep](crate::Device::set_awake) with a push subscription.
     pub idle_ping_ms: u64,
     /// How many one-time key packages to keep on the relay, besides the last resort. `None`
     /// publishes nothing, so the device cannot be added to a group.

@@ -5,6 +5,7 @@
 //! is sent a Hello, so the cluster never has two opinions of where the device is.
 
 mod handover;
+mod idle_interval;
 mod keepalive;
 mod route;
 mod search;
@@ -89,7 +90,6 @@ impl Link {
 #[derive(Debug)]
 pub(crate) struct Connection {
     federation: Arc<Federation>,
-    idle_ping_ms: u64,
     routes: Routes,
     keepalive: Keepalive,
     /// Those of the current link.
@@ -116,9 +116,8 @@ impl Connection {
     pub(crate) fn new(federation: Arc<Federation>, home: u32, idle_ping_ms: u64) -> Self {
         Self {
             federation,
-            idle_ping_ms,
             routes: Routes::new(home),
-            keepalive: Keepalive::default(),
+            keepalive: Keepalive::new(idle_ping_ms),
             aliases: Aliases::default(),
             current: None,
             ready: false,
@@ -188,6 +187,16 @@ impl Connection {
     /// The user has just asked for something.
     pub(crate) fn hurry(&mut self, now_ms: u64) {
         self.keepalive.hurry(now_ms);
+    }
+
+    /// Whether the device is asleep, and the relays would wake it.
+    pub(crate) fn set_relies_on_push(&mut self, relies_on_push: bool) {
+        self.keepalive.set_relies_on_push(relies_on_push);
+    }
+
+    /// How long the current link's relay lets it be idle.
+    pub(crate) fn set_idle_limit(&mut self, idle_s: u32) {
+        self.keepalive.set_idle_limit(idle_s);
     }
 
     pub(crate) fn set_busy_ms(&mut self, busy_ms: u64) {
@@ -305,6 +314,7 @@ impl Connection {
 
     pub(crate) fn closed(&mut self, link: LinkId, rng: &mut DeviceRng, now_ms: u64) {
         let relay = if let Some(lost) = self.current.take_if(|current| current.id == link) {
+            self.keepalive.note_lost(now_ms);
             (self.ready, self.homing_ms, self.stall) = (false, None, None);
             let scatter = || Search::starting_by(now_ms + rng.below(SCATTER_MS));
             self.search.get_or_insert_with(scatter);
@@ -413,7 +423,7 @@ impl Connection {
 
     fn keepalive_ms(&self) -> Option<u64> {
         let watched = self.current.is_some() && !self.keepalive.is_overdue();
-        watched.then(|| self.keepalive.deadline(self.ready, self.idle_ping_ms))
+        watched.then(|| self.keepalive.deadline(self.ready))
     }
 
     fn next_dial_ms(&self) -> Option<u64> {

@@ -70,6 +70,11 @@ impl PushReporter {
         self.settings.is_pending || self.settings.subscription.is_some()
     }
 
+    /// Whether the relays have saved that the device is asleep, and can push to it.
+    pub(crate) fn will_wake(&self) -> bool {
+        self.is_asleep && self.is_settled() && self.status() == PushStatus::On
+    }
+
     pub(crate) fn is_settled(&self) -> bool {
         self.unanswered.is_none()
     }

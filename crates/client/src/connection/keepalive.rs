@@ -7,6 +7,11 @@
 //!
 //! A device that only listens cannot know what it is missing. It pings soon after a message, when
 //! more are likely and its radio is awake anyway, and ever more rarely as the quiet goes on.
+//!
+//! One that is asleep, and that a push would wake, has no need to know. It pings only as often as it
+//! takes to keep the link open.
+
+use super::idle_interval::IdleInterval;
 
 /// How long an awaited answer may take before a ping. Longer than a send to the farthest region.
 const PING_AFTER_MS: u64 = 400;
@@ -52,9 +57,32 @@ pub(super) struct Keepalive {
     busy_ms: u64,
     doublings: u32,
     suspected_ms: u64,
+    idle_ping_ms: u64,
+    /// Whether the device will be woken for what it misses.
+    relies_on_push: bool,
+    idle_interval: IdleInterval,
 }
 
 impl Keepalive {
+    pub(super) fn new(idle_ping_ms: u64) -> Self {
+        Self { idle_ping_ms, ..Self::default() }
+    }
+
+    pub(super) fn set_relies_on_push(&mut self, relies_on_push: bool) {
+        self.relies_on_push = relies_on_push;
+    }
+
+    pub(super) fn set_idle_limit(&mut self, idle_s: u32) {
+        self.idle_interval.set_relay_limit(idle_s);
+    }
+
+    /// The link has closed or fallen silent, perhaps for having been idle.
+    pub(super) fn note_lost(&mut self, now_ms: u64) {
+        if self.relies_on_push && !self.overdue {
+            self.idle_interval.note_lost(self.heard_ms, now_ms);
+        }
+    }
+
     /// Starts on a new link, whose handshake took this long.
     pub(super) fn restart(&mut self, handshake_ms: u64, now_ms: u64) {
         // TCP, TLS and the WebSocket upgrade take a round trip each.
@@ -74,6 +102,9 @@ impl Keepalive {
     }
 
     pub(super) fn hear(&mut self, now_ms: u64) {
+        if self.relies_on_push {
+            self.idle_interval.note_survived(self.heard_ms, now_ms, self.idle_ping_ms);
+        }
         self.heard_ms = now_ms;
         self.probed_ms = None;
         self.overdue = false;
@@ -131,17 +162,20 @@ impl Keepalive {
     }
 
     pub(super) fn suspect(&mut self, now_ms: u64) {
+        self.note_lost(now_ms);
         self.doublings = (self.doublings_at(now_ms) + 1).min(MOST_DOUBLINGS);
         self.suspected_ms = now_ms;
         self.overdue = true;
     }
 
     /// When to suspect the relay if it is being probed, or else when to probe it.
-    pub(super) fn deadline(&self, ready: bool, idle_ping_ms: u64) -> u64 {
+    pub(super) fn deadline(&self, ready: bool) -> u64 {
         if let Some(probed_ms) = self.probed_ms {
             let least_ms = match self.wait {
                 _ if !ready => READY_MS,
                 Wait::Download => DOWNLOAD_MS,
+                // Its radio may have to wake first.
+                Wait::Nothing if self.relies_on_push => DOWNLOAD_MS,
                 Wait::Nothing | Wait::Operation => PONG_MS,
             };
             let timeout_ms = least_ms.max(3 * self.round_trip_ms.min(READY_MS / 3));
@@ -151,7 +185,10 @@ impl Keepalive {
         let quiet_ms =
             self.chatter_ms.map_or(u64::MAX, |at_ms| self.heard_ms.saturating_sub(at_ms));
         let lull_ms = quiet_ms.max(LULL_MS + 4 * self.busy_ms);
-        let idle_ms = self.heard_ms.saturating_add(lull_ms.min(idle_ping_ms));
+        let idle_ms = self.heard_ms.saturating_add(match self.relies_on_push {
+            true => self.idle_interval.next_ms(self.heard_ms).max(self.idle_ping_ms),
+            false => lull_ms.min(self.idle_ping_ms),
+        });
         // The longer a live relay has kept us waiting, the less its silence means.
         self.awaited_ms.map_or(idle_ms, |since_ms| {
             let gap_ms = PING_AFTER_MS.max(self.heard_ms.saturating_sub(since_ms) / 4);

@@ -228,6 +228,7 @@ impl Device {
         self.connection.accepted(&mut self.cx.rng, self.cx.now_ms);
         self.cx.connected = true;
         self.ready_ms = ready.time_ms;
+        self.connection.set_idle_limit(ready.idle_s);
         self.cx.clock_trusted_ms = 0;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
         if let Some(relay) = self.connection.relay() {

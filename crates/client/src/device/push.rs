@@ -58,6 +58,8 @@ impl Device {
     /// `false` when it may be suspended, so that pushes leave at once though its socket stays open.
     pub fn set_awake(&mut self, awake: bool, now_ms: u64) {
         self.set_time(now_ms);
+        // It has pinged so seldom that its link may be long dead.
+        self.expectant |= awake && self.push.will_wake();
         self.push.set_awake(awake);
         self.settle();
     }
@@ -67,6 +69,7 @@ impl Device {
             let report = self.push_report();
             self.cx.output.request(report.into());
         }
+        self.connection.set_relies_on_push(self.push.will_wake());
         self.wake_by(self.push.due_ms());
         self.repeat_by(self.push.repeat.deadline());
     }

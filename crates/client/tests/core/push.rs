@@ -15,7 +15,7 @@ const NONE: [(usize, bool); 0] = [];
 const MESSAGE: [(usize, bool); 1] = [(1, false)];
 const MENTION: [(usize, bool); 1] = [(1, true)];
 
-fn subscribe(world: &mut World, phone: usize, name: &str) {
+pub(crate) fn subscribe(world: &mut World, phone: usize, name: &str) {
     let (p256dh, auth) = (vec![4; 65].into(), vec![0; 16].into());
     let endpoint = format!("https://push.example/{name}");
     let subscription = PushSubscription { endpoint, p256dh, auth, app_url: String::new() };
