@@ -12,6 +12,8 @@ use hawser_protocol::{Denial, DeviceId};
 const REQUEST_KEY: u8 = 0x0a;
 /// The key of an Ask in a Request.
 const ASK_KEY: u64 = 8 << 3 | 2;
+/// That of a packed Post, which has no fields.
+const PACKED_POST_KEY: u64 = 15 << 3 | 2;
 /// The items of a request's lists may take this much memory, and so much more for each of its
 /// bytes. Every real item has a name, a key or a signature, and takes less.
 const FREE_BYTES: usize = 4 << 10;
@@ -86,6 +88,7 @@ fn check_fields(request: &[u8]) -> Result<(), Denial> {
     let (mut count, mut ask_bytes) = (0, 0);
     for kind in fields(request) {
         let (key, kind) = kind?;
+        let kind = if key == PACKED_POST_KEY { &[] } else { kind };
         // Only an Ask has lists within a list.
         ask_bytes += if key == ASK_KEY { kind.len() } else { 0 };
         count += fields(kind).take(REQUEST_FIELDS).try_fold(1, |n, it| it.map(|_| n + 1))?;
