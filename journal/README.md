@@ -104,6 +104,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 
 ### Speed
 
+- [Messages are packed, and history is not](decisions/messages-are-packed.md)
 - [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
 - [A gateway works in rounds: all live traffic, then a share for whatever can wait](decisions/gateway-rounds.md)
@@ -128,6 +129,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A refused message keeps its number, and a blank fills it](decisions/numbers-never-move.md)
 - [Suspect a relay early, and leave it only when another answers](decisions/suspect-early-switch-late.md)
 - [Only a device that is watched pings often](decisions/only-the-watched-ping-often.md)
+- [A sleeping device pings only to keep its path open](decisions/a-sleeping-device-pings-seldom.md)
 - [A used key is erased by overwriting its seed, in a row that never moves](decisions/seeds-that-never-move.md)
 - [Processes pass the device between them, and all read one timeline](decisions/processes-pass-the-device.md)
 - [Each group is caught up by itself, and the store says when](decisions/catching-up-is-per-group.md)

@@ -13,7 +13,8 @@ use crate::config;
 use crate::gateway::Limits;
 use crate::node::FileLimits;
 
-/// What MLS, padding and the record's envelope add to a message, in history and on the wire alike.
+/// What MLS, padding and the record's envelope add to a message in history. Packing takes a third of
+/// that off the wire, so the figures for traffic are upper bounds.
 const RECORD_OVERHEAD_BYTES: f64 = 254.0;
 /// A connection's memory in the process. The kernel's buffers come on top.
 const CONNECTION_BYTES: f64 = 12e3;

@@ -14,12 +14,12 @@ use hawser_protocol::wire::{
     Challenge, Create, DeviceFrame, Follow, Hello, Message, Policy, Post, Record, RelayFrame,
     Request, notice::Kind, record::Body,
 };
-use hawser_protocol::{GroupId, Identity, Trust, sequence_data};
+use hawser_protocol::{DeviceId, GroupId, Identity, Trust, tagged_data};
 use rand_chacha::ChaCha20Rng;
 
 const EPOCH: Epoch = Epoch(1);
 /// With this much ciphertext, a record is about as large as the peak's mean.
-const CIPHERTEXT_BYTES: usize = 230;
+const CIPHERTEXT_BYTES: usize = 218;
 const SENDER_DATA_BYTES: usize = 28;
 /// How many Creates, or how many Posts, may be unanswered. A group has at most one.
 const CREATE_WINDOW: usize = 2;
@@ -154,7 +154,7 @@ impl Poster {
             if self.groups[index].unanswered.is_some() || !may_post() {
                 break;
             }
-            let post = self.groups[index].next_post(&mut self.rng);
+            let post = self.groups[index].next_post(self.identity.device(), &mut self.rng);
             self.send(index, post.into(), now);
         }
         let requests = std::mem::take(&mut self.outbox);
@@ -183,7 +183,7 @@ impl Group {
         Follow { group: self.id, next: self.next_record, ..Follow::default() }.into()
     }
 
-    fn next_post(&self, rng: &mut ChaCha20Rng) -> Post {
+    fn next_post(&self, sender: DeviceId, rng: &mut ChaCha20Rng) -> Post {
         let mut noise = [0; SENDER_DATA_BYTES + CIPHERTEXT_BYTES];
         rng.fill_bytes(&mut noise);
         let (encrypted_sender_data, ciphertext) = noise.split_at(SENDER_DATA_BYTES);
@@ -191,7 +191,7 @@ impl Group {
             group_id: &self.id.to_bytes(),
             epoch: EPOCH,
             content_type: ContentType::Application,
-            authenticated_data: &sequence_data(self.next_record),
+            authenticated_data: &tagged_data(self.next_record, rng.next_u64(), sender),
             encrypted_sender_data,
             ciphertext,
         };
