@@ -49,7 +49,7 @@ A follower copies each message once more. Alternating runs of `hawser-load follo
 | In all | 5.42, 7.67, 6.42 | 6.67, 6.00, 5.29 |
 | The node's thread | 1.62, 2.75, 2.29 | 2.58, 2.20, 1.98 |
 
-Our first version refused every packed Post of over 32 KiB, as the gateway counted the protobuf fields of a large request, and a packed one has none. Only the simulator's scenes of full disks sent one.
+Our first version refused every large packed Post, as the gateway counted the protobuf fields of a large request, and a packed one has none. Only the simulator's scenes of full disks sent one.
 
 ## What we left
 
