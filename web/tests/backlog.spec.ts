@@ -12,7 +12,7 @@ const GROUP = "Night shift";
  */
 function withholdBacklog(earlierHead?: number[]) {
   // The keys of these kinds in a Notice. A Gap has the same fields as a Head.
-  const [RECORD, HEAD, GAP] = [0x0a, 0x2a, 0x32];
+  const [RECORDS, HEAD, GAP] = [[0x0a, 0x72, 0x7a], 0x2a, 0x32];
   // A record becomes an unknown field of its frame, so that the device still gives its credit back.
   const UNKNOWN = 0x7a;
   const { set } = Object.getOwnPropertyDescriptor(WebSocket.prototype, "onmessage")!;
@@ -29,10 +29,9 @@ function withholdBacklog(earlierHead?: number[]) {
       const [notice, kind] = [frame.slice(at, body + length), frame[body]];
       if (kind === HEAD) Object.assign(self, { head: notice });
       if (kind === HEAD && earlierHead && ++heads === 1) kept.push(earlierHead.with(2, GAP));
-      else
-        kept.push(
-          kind !== RECORD || heads > 1 || !scope.withholding ? notice : notice.with(0, UNKNOWN),
-        );
+      else if (RECORDS.includes(kind) && heads <= 1 && scope.withholding)
+        kept.push(notice.with(0, UNKNOWN));
+      else kept.push(notice);
       at = body + length;
     }
     return kept.flat();
