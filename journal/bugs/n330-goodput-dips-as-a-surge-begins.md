@@ -11,4 +11,5 @@ On real relays that are short of processor time the dip is far deeper. That entr
 
 **Cause.** Every message that a phone sends before it pauses is read and carried to its leader, which uses the same links and processors as the log. In the simulator that is inferred, and was not traced.
 
-**Test.** `at_three_times_what_the_links_carry_goodput_never_dips` is expected to fail.
+**Test.** `at_ten_times_what_the_links_carry_goodput_never_dips` is expected to fail, with 82%. Since [entries were packed](../decisions/messages-are-packed.md), and the trial's capacity
+raised to match, none of 19 seeds dips below 85% at three times the capacity. We do not know why, and the cause is untouched.
