@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -204,7 +204,7 @@ impl Disk {
                 Some(Done::Written)
             }
             Job::SaveSnapshot { shard, index, data } => {
-                snapshots.insert((shard, index), data);
+                snapshots.insert((shard, index), without_copy(data));
                 Some(Done::SnapshotSaved { shard, index })
             }
             Job::LoadSnapshot { shard, index } => Some(Done::SnapshotLoaded {
@@ -236,7 +236,8 @@ impl ShardImage {
             self.entries.clear();
             self.snapshot = write.snapshot.clone();
         }
-        for entry in write.entries {
+        for mut entry in write.entries {
+            entry.data = without_copy(entry.data);
             tally.truncations += u64::from(!self.entries.split_off(&entry.index).is_empty());
             let last =
                 if self.entries.is_empty() { self.snapshot_index() } else { self.last_index() };
@@ -297,6 +298,12 @@ impl AddAssign for Tally {
         self.installs += other.installs;
         self.trims += other.trims;
     }
+}
+
+/// Data that is all zeros takes no memory, so that forty disks can hold a minute of a busy log.
+fn without_copy(data: Bytes) -> Bytes {
+    static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; 32 << 20].into());
+    if ZEROS.starts_with(&data) { ZEROS.slice(..data.len()) } else { data }
 }
 
 fn entry_bytes(entry: &Entry) -> u64 {

@@ -32,6 +32,7 @@
 //! - A machine's monotonic clock may leap either way, and then runs on from there.
 
 mod disk;
+mod fair_link;
 mod interface;
 mod pipe;
 
@@ -41,6 +42,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 pub use self::disk::{Backup, Disk, Memory, Tally};
+pub use self::fair_link::FairLink;
+use self::fair_link::Packet;
 pub use self::interface::Interface;
 use self::pipe::{BUFFERED, Pipe};
 use crate::cluster::{Cluster, Frame, StartError};
@@ -79,6 +82,8 @@ enum Kind {
     Frame(NodeId, Lane, Bytes),
     /// A frame that has yet to pass its receiver's interface.
     Arriving(NodeId, Lane, Bytes),
+    /// A fair link has carried a packet.
+    Carried,
     Link(NodeId, LinkState),
     /// A connection that was held up by a pipe can take another frame.
     Drained(NodeId, Lane),
@@ -99,7 +104,11 @@ impl Input {
     /// Hands the input over, and runs the cluster's timers as a driver's turn would.
     pub fn give_to(self, cluster: &mut Cluster, now: Instant) {
         match self.0 {
-            Kind::Timeout | Kind::Arriving(..) | Kind::Job(_) | Kind::RetrySaves => {}
+            Kind::Timeout
+            | Kind::Arriving(..)
+            | Kind::Carried
+            | Kind::Job(_)
+            | Kind::RetrySaves => {}
             Kind::Frame(from, lane, bytes) => {
                 cluster.handle_frame(now, from, lane, bytes).expect("no frame is ever corrupted");
             }
@@ -118,6 +127,7 @@ impl Input {
 struct Machine {
     disk: Disk,
     interface: Option<Interface>,
+    fair_link: Option<FairLink>,
     /// Counts boots and crashes, so that what was meant for one run does not reach the next.
     run: u64,
     /// Whether its peers' connections to it are open, as they stay after a power cut.
@@ -239,6 +249,7 @@ impl Hardware {
         *machine = Machine { disk, run, connected: true, running: true, ..Machine::default() };
         machine.timer = Some(now);
         self.schedule(now, node, Kind::Timeout);
+        self.reset_connections(node);
         Ok(cluster)
     }
 
@@ -307,6 +318,10 @@ impl Hardware {
             }
             match (kind, machine.frozen_until.filter(|thaw| *thaw > now)) {
                 (Kind::Job(job), _) => self.attempt(node, job),
+                (Kind::Carried, _) => self.finish_carrying(node),
+                (Kind::Arriving(peer, lane, bytes), _) if machine.fair_link.is_some() => {
+                    self.carry(node, Some(Packet { peer, lane, is_outgoing: false, bytes }));
+                }
                 (Kind::Arriving(from, lane, bytes), _) => {
                     let at =
                         machine.interface.as_mut().map_or(now, |it| it.carry(bytes.len(), now));
@@ -330,6 +345,9 @@ impl Hardware {
                         machine.held.remove(&(peer, lane));
                     }
                     machine.timer.take_if(|_| matches!(kind, Kind::Timeout));
+                    if let Kind::Frame(from, lane, bytes) = &kind {
+                        self.note_read(*from, node, *lane, bytes.len() as isize);
+                    }
                     return Some((node, Input(kind)));
                 }
             }
@@ -359,6 +377,10 @@ impl Hardware {
             self.schedule(at, node, Kind::Job(job));
         }
         while let Some(frame) = cluster.poll_frame(clock) {
+            if self.fair_link(node).is_some() {
+                self.send_fairly(cluster, frame);
+                continue;
+            }
             let (to, lane) = (frame.to, frame.lane);
             let pipe = self.pipes.iter_mut().find(|pipe| pipe.routes.contains(&(node, to)));
             let leaves = pipe.map_or(now, |pipe| pipe.carry(frame.bytes.len(), now));
@@ -469,7 +491,8 @@ impl Hardware {
         let last = self.last_arrival.entry((from, to, lane)).or_insert(earliest);
         *last = earliest.max(*last);
         let mut at = *last;
-        let kind = if self.machine(to).interface.is_some() { Kind::Arriving } else { Kind::Frame };
+        let has_queue = self.interface(to).is_some() || self.fair_link(to).is_some();
+        let kind = if has_queue { Kind::Arriving } else { Kind::Frame };
         if self.chance(duplication) {
             let late = at + self.up_to(Duration::from_secs(2));
             self.schedule(late, to, kind(from, lane, bytes.clone()));

@@ -256,11 +256,11 @@ impl Relays {
     }
 }
 
-fn delay(from: usize, to: usize) -> Duration {
+pub(crate) fn delay(from: usize, to: usize) -> Duration {
     Duration::from_micros(DELAYS[from][to])
 }
 
-fn node(id: u16, region: usize) -> Node {
+pub(crate) fn node(id: u16, region: usize) -> Node {
     let (name, region) = (format!("relay-{id}"), region.to_string());
     let [address, client_address, admin_address] = Default::default();
     Node { id: NodeId(id), uid: id.into(), name, region, address, client_address, admin_address }
