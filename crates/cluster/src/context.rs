@@ -9,17 +9,19 @@ use crate::config::Config;
 use crate::connectivity::Connectivity;
 use crate::event::Event;
 use crate::expiry::ListExpiry;
+use crate::fetch_windows::FetchWindows;
 use crate::forwarders::Region;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, Outbox};
 use crate::membership::majority;
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::peer::Peer;
 use crate::placement::Placement;
 use crate::request::{Action, Request};
+use crate::slowness::Slowness;
 use crate::storage::{DiskError, Job};
 use crate::sync_times::SyncTimes;
-use crate::wire::NodeHeartbeat;
+use crate::wire::{Item, NodeHeartbeat, ShardItem};
 
 pub(crate) struct Context {
     pub(crate) config: Config,
@@ -42,6 +44,7 @@ pub(crate) struct Context {
     /// The changes that were called off under this version of the list. A leader may have logged one.
     withdrawn: Vec<Change>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
+    pub(crate) fetch_windows: FetchWindows,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
     /// Whether any node with a newer list has had time to reach this one since it started.
@@ -55,6 +58,7 @@ pub(crate) struct Context {
     /// Whether this node has been stalled for so long that one that serves had better lead.
     pub(crate) is_forsaken: bool,
     pub(crate) connectivity: Connectivity,
+    pub(crate) slowness: Slowness,
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
     pub(crate) sync_times: SyncTimes,
@@ -89,6 +93,7 @@ impl Context {
             requests: Vec::new(),
             withdrawn: Vec::new(),
             peers: BTreeMap::new(),
+            fetch_windows: FetchWindows::default(),
             leavers: BTreeSet::new(),
             has_listened: false,
             claims: BTreeMap::new(),
@@ -96,6 +101,7 @@ impl Context {
             serving: false,
             is_forsaken: false,
             connectivity: Connectivity::default(),
+            slowness: Slowness::default(),
             leaving: false,
             disk_is_slow: false,
             sync_times: SyncTimes::default(),
@@ -132,6 +138,29 @@ impl Context {
 
     pub(crate) fn outbox(&mut self, node: NodeId, lane: Lane) -> Option<&mut Outbox> {
         self.peers.get_mut(&node).map(|peer| peer.outbox(lane))
+    }
+
+    /// Queues an item on the log lane.
+    pub(crate) fn send(&mut self, to: NodeId, shard: ShardId, item: ShardItem) {
+        if let Some(outbox) = self.outbox(to, Lane::Log) {
+            outbox.push(&Item::Replica(shard, item));
+        }
+    }
+
+    /// A peer has answered a fetch.
+    pub(crate) fn note_fetched(&mut self, from: NodeId, shard: ShardId, bytes: usize) {
+        let distance = self.peers.get(&from).and_then(Peer::base_round_trip).unwrap_or_default();
+        let arrived = self.now.checked_sub(distance).unwrap_or(self.now);
+        self.fetch_windows.note_answer((from, shard), bytes, arrived, &self.config.timing);
+    }
+
+    /// The members in this node's region, in order of id.
+    pub(crate) fn own_region(&self) -> &[NodeId] {
+        self.regions.iter().find(|it| it.is_own()).map_or(&[], |it| &it.nodes)
+    }
+
+    pub(crate) fn is_neighbour(&self, node: NodeId) -> bool {
+        self.own_region().binary_search(&node).is_ok()
     }
 
     pub(crate) fn is_live(&self, node: NodeId) -> bool {
@@ -197,6 +226,7 @@ impl Context {
     pub(crate) fn is_reluctant(&self) -> bool {
         let is_slow =
             self.disk_is_slow || self.sync_times.own() > self.config.timing.election_timeout;
+        let is_slow = is_slow || self.slowness.is_slow();
         self.cannot_lead() || ((is_slow || self.is_application_slow()) && !self.is_starved())
     }
 

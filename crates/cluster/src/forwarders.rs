@@ -1,7 +1,8 @@
 //! Choosing which node passes this node's payloads on to each region.
 //!
-//! A region's nodes take turns, so that all send alike. One whose heartbeats have lately been much
-//! later than its neighbours' is passed over.
+//! A region's nodes take turns, and leaders miss some, so that all send alike. One whose heartbeats have
+//! lately been much later than its neighbours' is passed over, and so is one that says that its link to
+//! them is full. That adds to the others' load, so no more than a quarter are, unless they are silent.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -18,10 +19,6 @@ const TURN: Duration = Duration::from_millis(2);
 const TURN_BYTES: usize = 96 << 10;
 /// A node is passed over if it is later than twice its region's median by this much.
 const LATENESS_MARGIN: Duration = Duration::from_millis(5);
-/// Requests that come within this time of each other are put down to one fault.
-const INCIDENT: Duration = Duration::from_millis(500);
-/// After two faults within this time, standbys get copies of their own for as long again.
-const HEDGE: Duration = Duration::from_secs(10);
 
 /// Whether an entry of this size reaches a region of this many nodes through one of them.
 pub fn forwarding_pays(nodes: usize, entry_bytes: usize) -> bool {
@@ -37,8 +34,8 @@ pub(crate) struct Region {
     turn: Option<Turn>,
     /// Where the turns begin, so that leaders do not all choose alike.
     first_turn: usize,
-    last_incident: Option<Instant>,
-    hedged_until: Option<Instant>,
+    /// For each node that leads, the part of its turns that it misses, and how near it is to the next.
+    excused: BTreeMap<NodeId, (f32, f32)>,
 }
 
 #[derive(Clone, Copy)]
@@ -57,29 +54,36 @@ impl Region {
             nodes,
             turn: None,
             first_turn: own.0.into(),
-            last_incident: None,
-            hedged_until: None,
+            excused: BTreeMap::new(),
         };
         regions.into_values().map(region).collect()
     }
 
     /// Chooses among two or more `recipients`, which come in order of id, each with its
-    /// [lateness](crate::peer::Peer::lateness). Gives none when it is this node's own turn.
+    /// [lateness](crate::peer::Peer::lateness). Gives none when it is this node's own turn, or all are silent.
     pub(crate) fn choose(
         &mut self,
-        recipients: &[(NodeId, Duration)],
+        recipients: &[(NodeId, Option<Duration>)],
         bytes: usize,
         now: Instant,
     ) -> Option<Sources> {
         let mut prompt = prompt_nodes(recipients);
         prompt.extend(self.own);
         prompt.sort_unstable();
+        if prompt.is_empty() {
+            return None;
+        }
         let (at, until, left) = match self.turn {
             Some(Turn { node, until, bytes_left }) if now < until && bytes <= bytes_left => {
                 (prompt.partition_point(|it| *it < node), until, bytes_left)
             }
-            Some(last) => (prompt.partition_point(|it| *it <= last.node), now + TURN, TURN_BYTES),
-            None => (self.first_turn, now + TURN, TURN_BYTES),
+            last => {
+                let next = last
+                    .map_or(self.first_turn, |last| prompt.partition_point(|it| *it <= last.node));
+                let mut turns = next..next + prompt.len();
+                let at = turns.find(|at| !self.misses_turn(prompt[at % prompt.len()]));
+                (at.unwrap_or(next), now + TURN, TURN_BYTES)
+            }
         };
         let forwarder = prompt[at % prompt.len()];
         self.turn = Some(Turn { node: forwarder, until, bytes_left: left.saturating_sub(bytes) });
@@ -88,27 +92,34 @@ impl Region {
         (forwarder != standby).then_some(Sources { forwarder, standby })
     }
 
-    /// One of its standbys has had to ask this node for a payload.
-    pub(crate) fn note_late_forwarder(&mut self, now: Instant) {
-        if self.last_incident.is_none_or(|last| now >= last + INCIDENT)
-            && self.last_incident.replace(now).is_some_and(|last| now < last + HEDGE)
-        {
-            self.hedged_until = Some(now + HEDGE);
+    /// A leader sends each of its shards once to every region, which counts against its share.
+    pub(crate) fn set_leaders(&mut self, leaders: &[Option<NodeId>], regions: usize) {
+        for &node in &self.nodes {
+            let led = leaders.iter().filter(|leader| **leader == Some(node)).count();
+            self.excused.entry(node).or_default().0 =
+                ((led * regions) as f32 / leaders.len() as f32).min(0.5);
         }
     }
 
-    /// Whether its standbys are to be sent each payload unasked. That doubles the bytes that enter
-    /// the region, and saves a wide-area round trip whenever a forwarder is late.
-    pub(crate) fn is_hedged(&self, now: Instant) -> bool {
-        self.hedged_until > Some(now)
+    fn misses_turn(&mut self, node: NodeId) -> bool {
+        self.excused.get_mut(&node).is_some_and(|(part, sum)| {
+            *sum = sum.fract() + *part;
+            *sum >= 1.0
+        })
+    }
+
+    pub(crate) fn is_own(&self) -> bool {
+        self.own.is_some()
     }
 }
 
-/// At least half of `nodes`.
-fn prompt_nodes(nodes: &[(NodeId, Duration)]) -> Vec<NodeId> {
-    let mut sorted = Vec::from_iter(nodes.iter().map(|(_, lateness)| *lateness));
-    sorted.sort_unstable();
-    let (least, median) = (sorted[0], sorted[(sorted.len() - 1) / 2]);
+fn prompt_nodes(nodes: &[(NodeId, Option<Duration>)]) -> Vec<NodeId> {
+    let mut heard = Vec::from_iter(nodes.iter().filter_map(|&(node, it)| Some((it?, node))));
+    heard.sort_unstable();
+    let Some(&(least, _)) = heard.first() else { return Vec::new() };
+    let (median, _) = heard[(heard.len() - 1) / 2];
     let limit = median + (median - least) + LATENESS_MARGIN;
-    nodes.iter().filter(|(_, lateness)| *lateness <= limit).map(|(node, _)| *node).collect()
+    let fewest = heard.len() - (heard.len() / 4).max(1);
+    heard.truncate(heard.partition_point(|(lateness, _)| *lateness <= limit).max(fewest));
+    heard.into_iter().map(|(_, node)| node).collect()
 }

@@ -22,8 +22,8 @@ pub(crate) const PIECE_BYTES: usize = 256 << 10;
 const MAX_EXPRESS_BYTES: usize = 256 << 10;
 /// No frame is larger: a piece, the express items, and room for the one that overshot.
 pub(crate) const MAX_FRAME_BYTES: usize = 2 << 20;
-/// A batch may be larger, since a snapshot is, and its buffer then grows as the pieces come.
-const MAX_RESERVED_BYTES: usize = 1 << 30;
+/// No batch is larger: a piece, and the item that overshot.
+const MAX_RESERVED_BYTES: usize = MAX_DATAGRAM_BYTES + MAX_FRAME_BYTES;
 /// Datagrams are refused while this much is waiting.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 
@@ -35,7 +35,7 @@ const LAST_PIECE: u8 = 2;
 pub enum Lane {
     /// The logs, and datagrams that are small and urgent.
     Log,
-    /// Snapshots, and datagrams that are large and must not delay the logs.
+    /// Datagrams that are large and must not delay the logs.
     Bulk,
     /// Datagrams that pass between the application's own threads, by way of
     /// [`DirectLinks`](crate::DirectLinks). The [`Cluster`](crate::Cluster) never sees this lane.
@@ -266,7 +266,7 @@ impl Outbox {
 }
 
 /// Reserves room for a whole batch at its first piece. Growing the buffer instead would copy most
-/// of a large snapshot at once, on the thread that applies the log.
+/// of it again and again.
 fn buffer_for_batch(input: &mut Reader) -> Result<BytesMut, Malformed> {
     let bytes = usize::try_from(input.varint()?).unwrap_or(usize::MAX);
     if input.0.len() != PIECE_BYTES {
@@ -289,6 +289,10 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     const REMEMBERED_SESSIONS: usize = 8;
+
+    pub(crate) fn has_partial_batch(&self) -> bool {
+        self.partial.is_some()
+    }
 
     /// The items that a frame completes, the express ones first.
     pub(crate) fn open(&mut self, frame: Bytes, route: Route) -> Result<Vec<Item>, Malformed> {
@@ -333,31 +337,5 @@ impl Inbox {
             self.sessions.push_front((session, 0));
         }
         &mut self.sessions[position.unwrap_or(0)].1
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::ids::{NodeId, ReplicaId, ShardId};
-    use crate::membership::Membership;
-    use crate::storage::SnapshotMeta;
-    use crate::wire::{Envelope, ShardItem};
-
-    #[test]
-    fn a_snapshot_of_over_a_gibibyte_arrives() {
-        let (route, size) = (Route { from: NodeId(0), to: NodeId(1) }, (1 << 30) + 1);
-        let [from, to] = [route.from, route.to].map(ReplicaId::placeholder);
-        let membership = Membership { voters: [from].into(), ..Membership::default() }.into();
-        let meta = SnapshotMeta { index: 1, term: 1, membership };
-        let item = ShardItem::Snapshot(Envelope { from, to, term: 1 }, meta, vec![0; size].into());
-        let (mut outbox, mut inbox, mut items) = (Outbox::new(1), Inbox::default(), Vec::new());
-        outbox.set_state(LinkState::Ready);
-        outbox.offer(&Item::Replica(ShardId(0), item)).unwrap();
-        while let Some(frame) = outbox.frame(Instant::now()) {
-            items.extend(inbox.open(frame, route).unwrap());
-        }
-        let [Item::Replica(_, ShardItem::Snapshot(.., data))] = &items[..] else { panic!() };
-        assert_eq!(data.len(), size);
     }
 }

@@ -52,6 +52,8 @@ mod driver;
 mod egress;
 mod event;
 mod expiry;
+mod fetch;
+mod fetch_windows;
 mod forwarders;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
@@ -68,6 +70,7 @@ mod request;
 mod restart_marker;
 #[cfg(feature = "sim")]
 pub mod sim;
+mod slowness;
 mod status;
 mod storage;
 mod sync_times;
@@ -87,5 +90,5 @@ pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 pub use node_list::{Change, ChangeError, Node, NodeState};
 pub use replica::{MAX_ENTRY_BYTES, ProposeError};
 pub use status::{ColdStart, NodeStatus, ShardStatus, Status};
-pub use storage::{DiskError, Done, Job, LogReader, Recovered, Write};
+pub use storage::{DiskError, Done, Job, LogReader, Read, Recovered, Write};
 pub use traffic::{PeerTraffic, Sent};

@@ -1,10 +1,10 @@
 //! One shard's log, as Raft reads it.
 //!
-//! Terms and memberships are all in memory, and so are the latest entries. Older entries are read
-//! back from disk. A failed read is noted for the shard to act on, since Raft would panic.
+//! Terms and memberships are all in memory, and so are the latest entries. Older entries are committed
+//! and durable, and whoever needs one has the disk [read](crate::Job::Read) it. Raft never does.
 
-use std::cell::OnceCell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use raft::eraftpb::{Entry, EntryType, Snapshot};
@@ -12,11 +12,9 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 
 use crate::ids::ShardId;
 use crate::membership::Membership;
-use crate::storage::{DiskError, LogReader, SnapshotMeta};
+use crate::storage::{DiskError, LogReader, Read, SnapshotMeta};
 
 pub(crate) struct Log {
-    shard: ShardId,
-    reader: Arc<dyn LogReader>,
     /// The last index that has been trimmed away.
     base: u64,
     last: u64,
@@ -24,12 +22,11 @@ pub(crate) struct Log {
     terms: Vec<(u64, u64)>,
     /// Where each membership begins. The first covers `base`, and is empty in a new log.
     memberships: Vec<(u64, Arc<Membership>)>,
-    /// The entries up to `last`, from no later than the first that is not yet durable.
+    /// The entries up to `last`, from no later than the first that is not yet durable and committed.
     cache: VecDeque<Entry>,
     cache_bytes: usize,
     /// Whether the application has ever had an entry here.
     used: bool,
-    failure: OnceCell<DiskError>,
     /// What Raft is to start from.
     pub(crate) initial: RaftState,
     /// Raft may take entries to send only while this is set. That lets a frame gather all of a
@@ -40,10 +37,8 @@ pub(crate) struct Log {
 impl Log {
     const SCAN_BYTES: usize = 4 << 20;
 
-    pub(crate) fn empty(shard: ShardId, reader: Arc<dyn LogReader>) -> Self {
+    pub(crate) fn empty() -> Self {
         Self {
-            shard,
-            reader,
             base: 0,
             last: 0,
             terms: vec![(0, 0)],
@@ -51,7 +46,6 @@ impl Log {
             cache: VecDeque::new(),
             cache_bytes: 0,
             used: false,
-            failure: OnceCell::new(),
             initial: RaftState::default(),
             sending: false,
         }
@@ -59,18 +53,23 @@ impl Log {
 
     /// Moves the log out, leaving an empty one.
     pub(crate) fn take(&mut self) -> Self {
-        let empty = Self::empty(self.shard, self.reader.clone());
-        std::mem::replace(self, empty)
+        std::mem::replace(self, Self::empty())
     }
 
-    /// Reads through what is on disk, up to `last`, which also checks it.
-    pub(crate) fn scan(&mut self, last: u64) -> Result<(), DiskError> {
-        while self.last < last {
-            for entry in self.read(self.last + 1, last + 1, Self::SCAN_BYTES)? {
-                self.note(&entry)?;
-            }
+    /// Reads some more of what is on disk, up to `last`, which also checks it. Says if there was any.
+    pub(crate) fn scan(
+        &mut self,
+        shard: ShardId,
+        last: u64,
+        reader: &dyn LogReader,
+    ) -> Result<bool, DiskError> {
+        if self.last >= last {
+            return Ok(false);
         }
-        Ok(())
+        let (range, max_bytes) = (self.last + 1..last + 1, Self::SCAN_BYTES);
+        let entries = Read { shard, range, max_bytes, asker: None }.entries(reader)?;
+        entries.into_iter().try_for_each(|entry| self.push(entry))?;
+        Ok(true)
     }
 
     /// Replaces the whole log with a snapshot.
@@ -93,21 +92,21 @@ impl Log {
             }
         }
         for entry in entries {
-            self.note(entry).expect("memberships are checked as they come off the wire");
-            self.cache_bytes += weight(entry);
-            self.cache.push_back(entry.clone());
+            self.push(entry.clone()).expect("memberships are checked as they come off the wire");
         }
     }
 
-    fn note(&mut self, entry: &Entry) -> Result<(), DiskError> {
+    fn push(&mut self, entry: Entry) -> Result<(), DiskError> {
         self.last = entry.index;
-        self.used |= is_proposal(entry);
+        self.used |= is_proposal(&entry);
         if self.terms.last().is_none_or(|(_, term)| *term != entry.term) {
             self.terms.push((entry.index, entry.term));
         }
-        if let Some(membership) = Membership::from_entry(entry)? {
+        if let Some(membership) = Membership::from_entry(&entry)? {
             self.memberships.push((entry.index, Arc::new(membership)));
         }
+        self.cache_bytes += weight(&entry);
+        self.cache.push_back(entry);
         Ok(())
     }
 
@@ -136,8 +135,35 @@ impl Log {
         self.used
     }
 
-    pub(crate) fn failure(&self) -> Option<&DiskError> {
-        self.failure.get()
+    pub(crate) fn cache_bytes(&self) -> usize {
+        self.cache_bytes
+    }
+
+    /// The start of `range`, if that has left the cache.
+    pub(crate) fn evicted(&self, range: Range<u64>) -> Option<Range<u64>> {
+        let first_cached = self.last + 1 - self.cache.len() as u64;
+        Some(range.start..range.end.min(first_cached)).filter(|it| !it.is_empty())
+    }
+
+    /// The start of `range`, if that is in the cache. The last entry may take it over `max_bytes`.
+    pub(crate) fn cached_range(&self, range: Range<u64>, max_bytes: usize) -> Vec<Entry> {
+        limit(range.map_while(|index| self.cached(index).cloned()), max_bytes)
+    }
+
+    /// Whether all of `range` is in the cache, and has no more than this much data.
+    pub(crate) fn is_within(&self, mut range: Range<u64>, bytes: usize) -> bool {
+        range
+            .try_fold(bytes, |left, index| left.checked_sub(self.cached(index)?.data.len()))
+            .is_some()
+    }
+
+    /// An entry without its data.
+    fn header(&self, index: u64) -> Entry {
+        let entry_type = match self.memberships[run_at(&self.memberships, index)] {
+            (start, _) if start == index => EntryType::EntryConfChangeV2,
+            _ => EntryType::EntryNormal,
+        };
+        Entry { entry_type, term: self.term_at(index), index, ..Entry::default() }
     }
 
     pub(crate) fn cached(&self, index: u64) -> Option<&Entry> {
@@ -160,14 +186,6 @@ impl Log {
         let runs = &self.memberships[run_at(&self.memberships, index)..];
         runs.iter().map(|(_, membership)| membership)
     }
-
-    fn read(&self, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, DiskError> {
-        let entries = self.reader.entries(self.shard, low..high, max_bytes)?;
-        if entries.is_empty() || entries.iter().zip(low..).any(|(entry, at)| entry.index != at) {
-            return Err(DiskError::Damaged(format!("shard {} has a gap at {low}", self.shard)));
-        }
-        Ok(entries)
-    }
 }
 
 /// Whether an entry is the application's, and neither a membership nor a new leader's empty one.
@@ -175,7 +193,17 @@ pub(crate) fn is_proposal(entry: &Entry) -> bool {
     entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty()
 }
 
-fn weight(entry: &Entry) -> usize {
+fn limit(entries: impl Iterator<Item = Entry>, max_bytes: usize) -> Vec<Entry> {
+    let mut bytes = 0;
+    let fits = |entry: &Entry| {
+        let before = bytes;
+        bytes += entry.data.len() + 8;
+        before < max_bytes
+    };
+    entries.take_while(fits).collect()
+}
+
+pub(crate) fn weight(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.data.len()
 }
 
@@ -195,32 +223,13 @@ impl raft::Storage for Log {
         max_size: impl Into<Option<u64>>,
         context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
-        // Only a send can be put off.
-        if context.can_async() && !self.sending {
+        let (evicted, max_bytes) = (self.evicted(low..high), max_size.into().unwrap_or(u64::MAX));
+        // Only a send can be put off, and only a send needs the data of old entries.
+        if context.can_async() && (!self.sending || evicted.is_some()) {
             return Err(StorageError::LogTemporarilyUnavailable.into());
         }
-        let max_bytes = max_size.into().map_or(usize::MAX, |size| size as usize);
-        let cached = self.last + 1 - self.cache.len() as u64;
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        while let next = low + entries.len() as u64
-            && next < high
-            && bytes < max_bytes
-        {
-            let known = entries.len();
-            if next >= cached {
-                entries.push(self.cache[(next - cached) as usize].clone());
-            } else {
-                match self.read(next, high.min(cached), max_bytes - bytes) {
-                    Ok(read) => entries.extend(read),
-                    Err(error) => {
-                        self.failure.get_or_init(|| error);
-                        break;
-                    }
-                }
-            }
-            bytes += entries[known..].iter().map(|entry| entry.data.len() + 8).sum::<usize>();
-        }
-        Ok(entries)
+        let entry = |index| self.cached(index).cloned().unwrap_or_else(|| self.header(index));
+        Ok(limit((low..high).map(entry), max_bytes as usize))
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
@@ -241,7 +250,7 @@ impl raft::Storage for Log {
         Ok(self.last)
     }
 
-    /// The shard sends snapshots by itself, on the bulk lane.
+    /// Followers fetch snapshots by themselves.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }

@@ -5,11 +5,17 @@ use bytes::Bytes;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId};
 
-/// Names one entry of a shard for good, since a leader never replaces an entry of its own term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct PayloadId {
-    pub(crate) leader: ReplicaId,
+/// One replica's leadership of a shard, in one term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Leader {
+    pub(crate) id: ReplicaId,
     pub(crate) term: u64,
+}
+
+/// Names one entry of a shard for good, since a leader never replaces an entry of its own term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PayloadId {
+    pub(crate) leader: Leader,
     pub(crate) index: u64,
 }
 
@@ -38,17 +44,26 @@ pub(crate) struct Payload {
     pub(crate) data: Bytes,
 }
 
+impl Leader {
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        out.node(self.id.node());
+        out.nonce(self.id);
+        out.varint(self.term);
+    }
+
+    pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { id: input.node().and_then(|node| input.nonce(node))?, term: input.varint()? })
+    }
+}
+
 impl PayloadId {
     pub(crate) fn encode(&self, out: &mut Writer) {
-        out.node(self.leader.node());
-        out.nonce(self.leader);
-        out.varint(self.term);
+        self.leader.encode(out);
         out.varint(self.index);
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let leader = input.node().and_then(|node| input.nonce(node))?;
-        Ok(Self { leader, term: input.varint()?, index: input.varint()? })
+        Ok(Self { leader: Leader::decode(input)?, index: input.varint()? })
     }
 }
 

@@ -28,7 +28,8 @@ pub(crate) struct Peer {
     echo_time: Duration,
     /// The latest round trips, less the time for which it held our stamps.
     round_trips: VecDeque<Duration>,
-    /// Their peak EWMA: it rises to any longer one at once, and falls slowly.
+    /// Their peak EWMA, with the delay on to its own neighbours, which a light connection from afar
+    /// does not share. It rises to any longer one at once, and falls slowly.
     peak_round_trip: Duration,
     /// The least round trip. It creeps up, so that a queue that stands for minutes is a longer route.
     base_round_trip: Option<Duration>,
@@ -54,7 +55,9 @@ impl Peer {
     const ROUND_TRIPS: usize = 16;
     const BASE_CREEP: Duration = Duration::from_micros(200);
     /// Each round trip takes the peak one part in this many of the way down to itself.
-    const PEAK_DECAY: u32 = 32;
+    const PEAK_DECAY: u32 = 16;
+    /// The most that the peak is above the base, so that one long stall is soon forgotten.
+    const MAX_PEAK: Duration = Duration::from_millis(250);
 
     pub(crate) fn new(session: u64) -> Self {
         Self { outboxes: Lane::ALL.map(|_| Outbox::new(session)), ..Self::default() }
@@ -66,6 +69,11 @@ impl Peer {
 
     pub(crate) fn inbox(&mut self, lane: Lane) -> &mut Inbox {
         &mut self.inboxes[lane as usize]
+    }
+
+    /// Whether something large is on its way from it, on the log lane.
+    pub(crate) fn is_sending_batch(&self) -> bool {
+        self.inboxes[Lane::Log as usize].has_partial_batch()
     }
 
     pub(crate) fn send_queues(&self) -> [SendQueue; 2] {
@@ -101,8 +109,9 @@ impl Peer {
             self.round_trips.push_front(round_trip);
             let crept = self.base_round_trip.map_or(round_trip, |it| it + Self::BASE_CREEP);
             self.base_round_trip = Some(crept.min(round_trip));
-            let above = self.peak_round_trip.saturating_sub(round_trip);
-            self.peak_round_trip = round_trip + above - above / Self::PEAK_DECAY;
+            let onward = (round_trip + node_heartbeat.link_delay).min(crept + Self::MAX_PEAK);
+            let above = self.peak_round_trip.saturating_sub(onward);
+            self.peak_round_trip = onward + above - above / Self::PEAK_DECAY;
             self.path.time(
                 node_heartbeat.echo,
                 node_heartbeat.stamp.saturating_sub(node_heartbeat.held_ms),
@@ -121,6 +130,11 @@ impl Peer {
         Some(self.round_trip()? - self.base_round_trip?)
     }
 
+    /// The round trip to it, without even a queue that has stood for seconds.
+    pub(crate) fn base_round_trip(&self) -> Option<Duration> {
+        self.base_round_trip
+    }
+
     /// The round trip to it, without queues.
     pub(crate) fn distance(&self) -> Option<Duration> {
         self.round_trips.iter().min().copied()
@@ -132,9 +146,10 @@ impl Peer {
     }
 
     /// How long it may well take to answer: its recent peak round trip, and however long its next
-    /// node heartbeat is overdue.
-    pub(crate) fn lateness(&self, now: Instant, timing: &Timing) -> Duration {
-        self.peak_round_trip + self.held(now).saturating_sub(timing.heartbeat)
+    /// node heartbeat is overdue. None if it has fallen silent.
+    pub(crate) fn lateness(&self, now: Instant, timing: &Timing) -> Option<Duration> {
+        let overdue = self.held(now).saturating_sub(timing.heartbeat);
+        (overdue < timing.heartbeat).then(|| self.peak_round_trip + overdue)
     }
 
     /// How long ago its latest node heartbeat came.
@@ -202,6 +217,10 @@ impl Peer {
     /// Whether it is live, and votes in every shard.
     pub(crate) fn is_current(&self) -> bool {
         self.live && self.node_heartbeat().is_some_and(|node_heartbeat| node_heartbeat.current)
+    }
+
+    pub(crate) fn is_slow(&self) -> bool {
+        self.node_heartbeat().is_some_and(|node_heartbeat| node_heartbeat.slow)
     }
 
     /// Whether it could lead.

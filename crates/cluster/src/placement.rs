@@ -17,19 +17,27 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    /// A region's shards take its leading nodes in turn as their first choice. The rest follow in
-    /// a scrambled order, home region first, so that a failed node's shards scatter.
+    /// A region's shards take its leading nodes in turn as their first choice, and its other nodes in
+    /// turn as their second, so that a failed or slow node's shards go to nodes that lead none. The
+    /// rest follow in a scrambled order, home region first.
     pub(crate) fn new(node_list: &NodeList, homes: &[String], nodes_per_leader: NonZeroU8) -> Self {
         let order = |(shard, home): (usize, &String)| {
             let active =
                 node_list.nodes.values().filter(|(_, standing)| *standing == NodeState::Active);
             let locals: Vec<_> = active.filter(|(node, _)| node.region == *home).collect();
             let turn = homes[..shard].iter().filter(|other| *other == home).count();
-            let leading = &locals[..locals.len().div_ceil(nodes_per_leader.get().into())];
+            let (leading, spare) =
+                locals.split_at(locals.len().div_ceil(nodes_per_leader.get().into()));
             let first = leading.iter().cycle().nth(turn).map(|(node, _)| node.id);
+            // Each leader's shards come together in this order, so that they have different seconds.
+            let mut turns = Vec::from_iter(0..homes.iter().filter(|other| *other == home).count());
+            turns.sort_by_key(|it| it % leading.len().max(1));
+            let second = spare.iter().cycle().zip(turns).find(|(_, it)| *it == turn);
+            let second = second.map(|((node, _), _)| node.id);
             let mut nodes: Vec<_> = node_list.nodes.values().collect();
             nodes.sort_by_key(|(node, standing)| {
-                let later = (*standing as u8, Some(node.id) != first, node.region != *home);
+                let choice = [first, second].map(|it| it != Some(node.id));
+                let later = (*standing as u8, choice, node.region != *home);
                 (later, scramble(shard, node.id))
             });
             nodes.into_iter().map(|(node, _)| node.id).collect()

@@ -1,8 +1,8 @@
 //! What the core asks of a disk.
 //!
 //! A disk does [`Job`]s and answers with [`Done`]s. There is never more than one [`Job::Write`] in
-//! flight, and it is atomic. The other jobs are done in order, apart from the writes, except that
-//! a snapshot for which there is no room waits, and only later snapshots wait behind it.
+//! flight, and it is atomic. Reads may be done at any time. The other jobs are done in order, except
+//! that a snapshot for which there is no room waits, and only later snapshots wait behind it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,14 +12,17 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use crate::codec::{Malformed, Reader, Writer};
-use crate::ids::{ReplicaId, ShardId};
+use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
+use crate::payload::Leader;
 
 /// Work for the disk.
 #[derive(Clone, Debug)]
 pub enum Job {
     /// Change the logs, sync, and answer [`Done::Written`].
     Write(Write),
+    /// [Read](Read::perform) entries that are no longer in memory.
+    Read(Read),
     /// Store a snapshot, sync, and answer [`Done::SnapshotSaved`].
     SaveSnapshot {
         /// Whose it is.
@@ -53,6 +56,8 @@ pub enum Done {
     /// The write in flight has found no room, and will be repeated. Say so at each attempt. Until
     /// it is [written](Self::Written), the node's replicas take no part in their shards.
     Full,
+    /// A read has ended. It may have failed only because its entries were trimmed meanwhile.
+    Read(Read, Result<Vec<Entry>, DiskError>),
     /// A snapshot is durable.
     SnapshotSaved {
         /// Whose it is.
@@ -147,6 +152,33 @@ pub trait LogReader: Send + Sync {
         range: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, DiskError>;
+}
+
+/// A request for entries whose write is done.
+#[derive(Clone, Debug)]
+pub struct Read {
+    pub(crate) shard: ShardId,
+    pub(crate) range: Range<u64>,
+    pub(crate) max_bytes: usize,
+    /// The peer that is fetching them. Otherwise they are for this node.
+    pub(crate) asker: Option<(NodeId, Leader)>,
+}
+
+impl Read {
+    /// Does the job.
+    pub fn perform(self, reader: &dyn LogReader) -> Done {
+        let entries = self.entries(reader);
+        Done::Read(self, entries)
+    }
+
+    pub(crate) fn entries(&self, reader: &dyn LogReader) -> Result<Vec<Entry>, DiskError> {
+        let Self { shard, range: Range { start, .. }, .. } = *self;
+        let entries = reader.entries(shard, self.range.clone(), self.max_bytes)?;
+        if entries.is_empty() || entries.iter().zip(start..).any(|(entry, at)| entry.index != at) {
+            return Err(DiskError::Damaged(format!("shard {shard} has a gap at {start}")));
+        }
+        Ok(entries)
+    }
 }
 
 /// What a disk holds when a node starts.

@@ -11,12 +11,12 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
 use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
+use crate::fetch::FetchItem;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
 use crate::node_list::NodeList;
-use crate::payload::{Payload, PayloadId, Reference};
+use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::request::Request;
-use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
 pub(crate) const VERSION: u8 = 12;
@@ -36,7 +36,8 @@ pub(crate) enum Item {
 pub(crate) enum ShardItem {
     /// Heartbeats and their answers have fields of our own: see `replica::adapter`.
     Raft(Message),
-    /// An append in which some entries have no data, but a reference to it.
+    /// An append in which some entries have no data, but a reference to it, in order. Whatever the
+    /// receiver lacks before it, it is to fetch.
     AbridgedAppend(Message, Vec<Reference>),
     Payload(Payload),
     /// Asks for a payload that is overdue.
@@ -54,7 +55,7 @@ pub(crate) enum ShardItem {
         /// Whether no log holds anything of the application's.
         founding: bool,
     },
-    Snapshot(Envelope, SnapshotMeta, Bytes),
+    Fetch(Leader, FetchItem),
 }
 
 /// Sent to every peer on every heartbeat.
@@ -80,6 +81,12 @@ pub(crate) struct NodeHeartbeat {
     pub(crate) nodes_per_leader: u8,
     /// How many other voters the sender is in touch with.
     pub(crate) degree: u32,
+    /// How long its round trips to its neighbours spend in queues.
+    pub(crate) link_delay: Duration,
+    /// How far behind it is with applying the logs.
+    pub(crate) lag: Duration,
+    /// Whether it is [much slower](crate::slowness) than its neighbours.
+    pub(crate) slow: bool,
 }
 
 /// A place in a log. The better of two logs is the one whose end is greater.
@@ -168,6 +175,10 @@ impl Item {
                 out.varint(node_heartbeat.node_list_version);
                 out.byte(node_heartbeat.nodes_per_leader);
                 out.varint(node_heartbeat.degree.into());
+                for delay in [node_heartbeat.link_delay, node_heartbeat.lag] {
+                    out.varint(delay.as_millis().min(u16::MAX.into()) as u64);
+                }
+                out.byte(node_heartbeat.slow.into());
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
@@ -212,6 +223,9 @@ impl Item {
                 node_list_version: input.varint()?,
                 nodes_per_leader: input.byte()?,
                 degree: input.short()?.into(),
+                link_delay: Duration::from_millis(input.short()?.into()),
+                lag: Duration::from_millis(input.short()?.into()),
+                slow: input.flag()?,
             }),
             1 => Self::Datagram(input.bytes()?),
             2 => Self::NodeList(NodeList::decode(input)?),
@@ -228,7 +242,7 @@ impl ShardItem {
             Self::Commit(_) => 4,
             Self::Report(_) => 5,
             Self::RecoveryVoteRequest { .. } => 6,
-            Self::Snapshot(..) => 7,
+            Self::Fetch(..) => 7,
             Self::AbridgedAppend(..) => 9,
             Self::Payload(_) => 10,
             Self::PayloadRequest(_) => 11,
@@ -249,10 +263,9 @@ impl ShardItem {
                 envelope.encode(out);
                 out.byte((*founding).into());
             }
-            Self::Snapshot(envelope, meta, data) => {
-                envelope.encode(out);
-                meta.encode(out);
-                out.bytes(data);
+            Self::Fetch(leader, item) => {
+                leader.encode(out);
+                item.encode(out);
             }
             Self::Raft(message) => encode_raft(message, out),
             Self::AbridgedAppend(append, references) => {
@@ -275,13 +288,14 @@ impl ShardItem {
                 envelope: Envelope::decode(input, route)?,
                 founding: input.flag()?,
             },
-            7 => {
-                let envelope = Envelope::decode(input, route)?;
-                Self::Snapshot(envelope, SnapshotMeta::decode(input)?, input.bytes()?)
-            }
+            7 => Self::Fetch(Leader::decode(input)?, FetchItem::decode(input)?),
             9 => {
                 let append = decode_raft(MessageType::MsgAppend, input, route)?;
-                let references = input.list(|it| Reference::decode(it, append.entries.len()))?;
+                let references: Vec<_> =
+                    input.list(|it| Reference::decode(it, append.entries.len()))?;
+                if !references.is_sorted_by(|a, b| a.offset < b.offset) {
+                    return Err(Malformed("reference"));
+                }
                 Self::AbridgedAppend(append, references)
             }
             10 => Self::Payload(Payload::decode(input)?),
@@ -297,12 +311,12 @@ impl ShardItem {
 }
 
 impl Position {
-    fn encode(&self, out: &mut Writer) {
+    pub(crate) fn encode(&self, out: &mut Writer) {
         out.varint(self.term);
         out.varint(self.index);
     }
 
-    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+    pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         Ok(Self { term: input.varint()?, index: input.varint()? })
     }
 }
@@ -374,10 +388,31 @@ fn encode_raft(message: &Message, out: &mut Writer) {
     let fields = [index, log_term, commit, commit_term, reject_hint, reject, transfer, count];
     out.byte(fields.iter().rev().fold(0, |bits, field| bits << 1 | u8::from(*field != 0)));
     fields.into_iter().filter(|field| *field != 0).for_each(|field| out.varint(field));
-    for entry in &message.entries {
+    encode_entries(&message.entries, out);
+}
+
+pub(crate) fn encode_entries(entries: &[Entry], out: &mut Writer) {
+    for entry in entries {
         out.varint(entry.term << 1 | u64::from(entry.entry_type != EntryType::EntryNormal));
         out.bytes(&entry.data);
     }
+}
+
+/// Reads `count` entries, which follow the one at `index`.
+pub(crate) fn decode_entries(
+    input: &mut Reader,
+    index: u64,
+    count: u64,
+) -> Result<Vec<Entry>, Malformed> {
+    let entry = |offset: u64| {
+        let (header, data) = (input.varint()?, input.bytes()?);
+        let entry_type =
+            [EntryType::EntryNormal, EntryType::EntryConfChangeV2][header as usize & 1];
+        let index = index.checked_add(offset).ok_or(Malformed("index"))?;
+        let entry = Entry { entry_type, term: header >> 1, index, data, ..Entry::default() };
+        Membership::from_entry(&entry).map(|_| entry)
+    };
+    (1..=count).map(entry).collect()
 }
 
 fn decode_raft(kind: MessageType, input: &mut Reader, route: Route) -> Result<Message, Malformed> {
@@ -389,14 +424,6 @@ fn decode_raft(kind: MessageType, input: &mut Reader, route: Route) -> Result<Me
         }
     }
     let [index, log_term, commit, commit_term, reject_hint, reject, transfer, count] = fields;
-    let entry = |offset: u64| {
-        let (header, data) = (input.varint()?, input.bytes()?);
-        let entry_type =
-            [EntryType::EntryNormal, EntryType::EntryConfChangeV2][header as usize & 1];
-        let index = index.checked_add(offset).ok_or(Malformed("index"))?;
-        let entry = Entry { entry_type, term: header >> 1, index, data, ..Entry::default() };
-        Membership::from_entry(&entry).map(|_| entry)
-    };
     Ok(Message {
         msg_type: kind,
         from: from.0,
@@ -409,7 +436,7 @@ fn decode_raft(kind: MessageType, input: &mut Reader, route: Route) -> Result<Me
         reject_hint,
         reject: reject != 0,
         context: if transfer != 0 { raft::CAMPAIGN_TRANSFER.into() } else { Bytes::new() },
-        entries: (1..=count).map(entry).collect::<Result<Vec<_>, _>>()?.into(),
+        entries: decode_entries(input, index, count)?.into(),
         ..Message::default()
     })
 }

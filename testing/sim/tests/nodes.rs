@@ -79,7 +79,7 @@ fn snapshots_do_not_pile_up_behind_a_slow_disk_and_the_next_needs_no_new_entry()
                         snapshots.push(Done::SnapshotSaved { shard, index });
                     }
                     Job::DropSnapshots { .. } => {}
-                    Job::LoadSnapshot { .. } => unreachable!("it has no peer"),
+                    Job::Read(_) | Job::LoadSnapshot { .. } => unreachable!("nobody is behind"),
                 }
             }
         }

@@ -36,6 +36,7 @@ impl Cluster {
             }
         }
         context.review_placement();
+        context.fetch_windows.expire(&context.peers, context.now, &timing);
         let voters =
             context.peers.iter().filter(|(id, it)| it.live && context.node_list.votes(**id));
         let degrees =
@@ -52,6 +53,10 @@ impl Cluster {
         }
         context.sync_times.review(writing_for);
         self.review_quorum_sync_time();
+        self.review_slowness();
+        let (leaders, regions) =
+            (Vec::from_iter(self.shards.iter().map(Replica::leader)), self.context.regions.len());
+        self.context.regions.iter_mut().for_each(|it| it.set_leaders(&leaders, regions));
 
         self.forward_requests();
         for shard in &mut self.shards {
@@ -63,6 +68,24 @@ impl Cluster {
         self.judge_self();
         self.review_clocks(self.context.now);
         self.send_node_heartbeats();
+    }
+
+    /// A node with too few neighbours to have a median compares itself with all its peers.
+    fn review_slowness(&mut self) {
+        let (link_delay, leads) = (self.regional_delay(), !self.has_handed_over());
+        let context = &mut self.context;
+        let mut lags = Vec::from_iter(self.shards.iter().map(|shard| shard.lag(context.now)));
+        let lag = context.application_lag + *lags.select_nth_unstable(self.shards.len() / 2).1;
+        let word = |node: &NodeId| context.peers.get(node).filter(|it| it.live)?.node_heartbeat();
+        let mut others = Vec::from_iter(context.own_region().iter().filter_map(word));
+        if others.len() < 2 {
+            others = context.peers.keys().filter_map(word).collect();
+        }
+        let was_slow = context.slowness.is_slow();
+        context.slowness.review((link_delay, lag), &others, leads, context.awake);
+        if context.slowness.is_slow() != was_slow {
+            tracing::info!(slow = !was_slow, ?link_delay, ?lag, "this node's speed has changed");
+        }
     }
 
     fn review_quorum_sync_time(&mut self) {
@@ -277,6 +300,9 @@ impl Cluster {
             node_list_version: context.node_list.version,
             nodes_per_leader: context.config.nodes_per_leader.get(),
             degree: context.connectivity.degree(),
+            link_delay: context.slowness.link_delay(),
+            lag: context.slowness.lag(),
+            slow: context.slowness.is_slow(),
         };
         let votes = |node: &NodeId| self.shards.iter().any(|shard| shard.has_voter_on(*node));
         let leavers = Vec::from_iter(context.node_list.removed().filter(votes));

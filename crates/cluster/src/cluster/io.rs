@@ -13,7 +13,7 @@ use crate::node_list::Node;
 use crate::peer::Peer;
 use crate::replica::Replica;
 use crate::storage::{DiskError, Done, Job, Write};
-use crate::wire::{Item, Route};
+use crate::wire::{Item, Route, ShardItem};
 
 impl Cluster {
     /// The nodes to keep both lanes open to, with the addresses to use.
@@ -68,6 +68,7 @@ impl Cluster {
                 // Raft allows any message to be lost. Taking these would only fill memory.
                 Item::Replica(..) if context.disk_is_full => {}
                 Item::Replica(shard, item) => {
+                    self.may_fetch |= matches!(item, ShardItem::Fetch(..));
                     let shard = self.shards.get_mut(usize::from(shard.0));
                     shard.ok_or(Malformed("shard"))?.handle(from, item, context);
                 }
@@ -92,6 +93,7 @@ impl Cluster {
                     tracing::info!("the log has room again");
                 }
                 self.shards.iter_mut().for_each(|shard| shard.written(context));
+                self.may_fetch = true;
             }
             Done::Full if self.writing_since.is_none() => {}
             Done::Full => {
@@ -101,6 +103,9 @@ impl Cluster {
                     tracing::error!("the disk is full, so the log waits for room");
                     self.shards.iter_mut().for_each(|shard| shard.withdraw(context));
                 }
+            }
+            Done::Read(read, entries) => {
+                self.shards[usize::from(read.shard.0)].entries_read(read, entries, context);
             }
             Done::SnapshotSaved { shard, index } => {
                 self.shards[usize::from(shard.0)].snapshot_saved(index, context);
@@ -132,7 +137,19 @@ impl Cluster {
             self.adapt_timeout(now - self.next_beat);
             self.next_beat = now + self.context.config.timing.heartbeat;
             self.beat();
+            self.may_fetch = true;
         }
+        if std::mem::take(&mut self.may_fetch) && !self.context.disk_is_full {
+            self.fetch();
+        }
+    }
+
+    /// The shards that are behind take turns at the peers that have room, the longest waiting first.
+    fn fetch(&mut self) {
+        let mut turns =
+            Vec::from_iter(self.shards.iter_mut().filter_map(|it| Some((it.fetching_turn()?, it))));
+        turns.sort_by(|a, b| a.0.cmp(&b.0));
+        turns.into_iter().for_each(|(_, shard)| shard.fetch(&mut self.context));
     }
 
     /// When next to call [`handle_timeout`](Self::handle_timeout), and then to poll for output.
@@ -146,7 +163,7 @@ impl Cluster {
         }
         let peers = self.context.peers.values();
         let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| self.frame_due(peer, lane, now)));
-        let payloads = self.shards.iter().map(Replica::payload_due);
+        let payloads = self.shards.iter().map(|shard| shard.payload_due(&self.context));
         frames.chain(payloads).chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
     }
 

@@ -64,6 +64,8 @@ pub struct Cluster {
     writing_since: Option<Duration>,
     /// Links found to have a frame due, and not yet served.
     due: VecDeque<(NodeId, Lane)>,
+    /// Whether anything has happened that may let a shard fetch more.
+    may_fetch: bool,
     /// The nodes to keep links with.
     links: Vec<Node>,
     introductions: Introductions,
@@ -122,6 +124,7 @@ impl Cluster {
             next_write: now,
             writing_since: None,
             due: VecDeque::new(),
+            may_fetch: false,
             links: Vec::new(),
             introductions: Introductions::default(),
             clock: Clock::default(),
@@ -317,6 +320,12 @@ impl Cluster {
     /// Whether it would be serving, were it active and not handing over.
     pub fn is_current(&self) -> bool {
         self.current && self.context.failure.is_none()
+    }
+
+    /// Whether this node has for seconds been much slower than its neighbours, at passing the logs on
+    /// or at applying them. It then hands over what it leads.
+    pub fn is_slow(&self) -> bool {
+        self.context.slowness.is_slow()
     }
 
     /// Whether this node has a committed entry of every shard, so that none is left to be founded.

@@ -1,4 +1,4 @@
-//! The data directory, and the two threads that work on it.
+//! The data directory, and the three threads that work on it.
 //!
 //! ```text
 //! log/identity     whose log this is
@@ -27,7 +27,7 @@ use crate::cluster::{Cluster, StartError};
 use crate::config::Config;
 use crate::ids::ShardId;
 use crate::restart_marker::RestartMarker;
-use crate::storage::{DiskError, Done, Job, Recovered, StoredShard, Write};
+use crate::storage::{DiskError, Done, Job, Read, Recovered, StoredShard, Write};
 
 const MARK_INTERVAL: Duration = Duration::from_millis(200);
 /// The engine rewrites live entries that survive ten purges, so these must not come too often.
@@ -138,7 +138,7 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
 
 pub(super) struct Disk {
     /// Dropping these ends the threads.
-    queues: Option<(Sender<Write>, Sender<Job>)>,
+    queues: Option<(Sender<Write>, Sender<Read>, Sender<Job>)>,
     done: Receiver<Done>,
     files: RetryingFiles,
     restart_marker: Option<Arc<RestartMarkerFile>>,
@@ -157,11 +157,14 @@ impl Disk {
         let ((writes, write_queue), (jobs, job_queue)) = (mpsc::channel(), mpsc::channel());
         let (sender, done) = mpsc::channel();
         let answer = move |done| {
-            // The receiver outlives both threads.
+            // The receiver outlives the threads.
             let _ = sender.send(done);
             wake();
         };
         let (also_answer, also_restart_marker) = (answer.clone(), restart_marker.clone());
+        let (reads, read_queue) = mpsc::channel::<Read>();
+        let (reader, answer_read) = (engine.clone(), answer.clone());
+        let read = move || read_queue.iter().for_each(|read| answer_read(read.perform(&*reader)));
         let log = move || {
             if let Err(error) =
                 write_log(writer, also_restart_marker.as_deref(), &write_queue, &answer)
@@ -177,16 +180,18 @@ impl Disk {
         };
         let threads = vec![
             thread::Builder::new().name("cluster-log".into()).spawn(log)?,
+            thread::Builder::new().name("cluster-reads".into()).spawn(read)?,
             thread::Builder::new().name("cluster-files".into()).spawn(tend)?,
         ];
-        Ok(Self { queues: Some((writes, jobs)), done, files, restart_marker, threads })
+        Ok(Self { queues: Some((writes, reads, jobs)), done, files, restart_marker, threads })
     }
 
     /// A thread that has ended has already reported why.
     pub(super) fn submit(&self, job: Job) {
-        let Some((writes, jobs)) = &self.queues else { return };
+        let Some((writes, reads, jobs)) = &self.queues else { return };
         match job {
             Job::Write(write) => drop(writes.send(write)),
+            Job::Read(read) => drop(reads.send(read)),
             job => drop(jobs.send(job)),
         }
     }
@@ -261,7 +266,7 @@ fn tend(
                 answer(Done::SnapshotLoaded { shard, index, data: snapshots.load(shard, index)? });
             }
             Ok(Job::DropSnapshots { shard, below }) => snapshots.drop_below(shard, below)?,
-            Ok(Job::Write(_)) => unreachable!("writes have a queue of their own"),
+            Ok(Job::Write(_) | Job::Read(_)) => unreachable!("those have queues of their own"),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }

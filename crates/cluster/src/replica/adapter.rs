@@ -14,6 +14,7 @@ use crate::ids::ReplicaId;
 use crate::lane::PIECE_BYTES;
 use crate::log::Log;
 use crate::membership::Membership;
+use crate::payload::Leader;
 use crate::storage::ShardState;
 use crate::wire::Position;
 
@@ -67,6 +68,10 @@ impl RaftNode {
         Some(self.0.raft.leader_id).filter(|id| *id != raft::INVALID_ID).map(ReplicaId)
     }
 
+    pub(super) fn is_led_by(&self, leader: Leader) -> bool {
+        (self.0.raft.leader_id, self.term()) == (leader.id.0, leader.term)
+    }
+
     pub(super) fn log(&self) -> &Log {
         self.0.store()
     }
@@ -82,6 +87,15 @@ impl RaftNode {
 
     pub(super) fn end(&self) -> Position {
         Position { term: self.0.raft.raft_log.last_term(), index: self.last_index() }
+    }
+
+    /// The term is zero if the log has no such entry.
+    pub(super) fn position(&self, index: u64) -> Position {
+        Position { term: self.0.raft.raft_log.term(index).unwrap_or(0), index }
+    }
+
+    pub(super) fn has(&self, position: Position) -> bool {
+        position.term > 0 && self.position(position.index) == position
     }
 
     pub(super) fn committed(&self) -> u64 {
@@ -139,10 +153,10 @@ impl RaftNode {
     pub(super) fn cannot_campaign(&self) -> bool {
         let log = &self.0.raft.raft_log;
         let is_installing = log.applied + 1 < log.first_index();
-        // Pull request 530: a campaign reads all committed, unapplied entries in one piece.
-        let would_read_disk = log.applied < log.committed.min(log.persisted)
+        // Pull request 530: a campaign lists all committed, unapplied entries in one piece.
+        let is_replaying = log.applied < log.committed.min(log.persisted)
             && self.log().cached(log.applied + 1).is_none();
-        is_installing || would_read_disk
+        is_installing || is_replaying
     }
 
     /// Takes a leader's word that an entry is committed, if this log has it. Says if that is news.
@@ -192,6 +206,25 @@ impl RaftNode {
         self.log_mut().sending = true;
         self.0.raft.send_append(to.0);
         self.log_mut().sending = false;
+    }
+
+    /// Goes on as if a follower had been sent the whole log, and returns the append that says so.
+    pub(super) fn skip_to_end(&mut self, to: ReplicaId) -> Message {
+        let end = self.end();
+        if let Some(progress) = self.0.raft.mut_prs().get_mut(to.0) {
+            progress.become_replicate();
+            progress.optimistic_update(end.index);
+        }
+        Message {
+            msg_type: MessageType::MsgAppend,
+            from: self.id().0,
+            to: to.0,
+            term: self.term(),
+            index: end.index,
+            log_term: end.term,
+            commit: self.committed(),
+            ..Message::default()
+        }
     }
 
     /// Takes the messages that the next `Ready` would have had.
@@ -325,17 +358,23 @@ impl HeartbeatFields {
 pub(super) struct HeartbeatResponseFields {
     /// Whether the follower is [complete](crate::Completeness), and its disk is marked as whole.
     pub(super) complete: bool,
+    /// How far it needs nothing, though its disk may not have all of that yet.
+    pub(super) received: u64,
     pub(super) lease_stamp: u64,
 }
 
 impl HeartbeatResponseFields {
     pub(super) fn read(message: &Message) -> Option<Self> {
-        (message.msg_type == MessageType::MsgHeartbeatResponse)
-            .then_some(Self { complete: message.index > 0, lease_stamp: message.commit_term })
+        (message.msg_type == MessageType::MsgHeartbeatResponse).then_some(Self {
+            complete: message.index > 0,
+            received: message.log_term,
+            lease_stamp: message.commit_term,
+        })
     }
 
     pub(super) fn write(self, message: &mut Message) {
         message.index = self.complete.into();
+        message.log_term = self.received;
         message.commit_term = self.lease_stamp;
     }
 }

@@ -3,10 +3,9 @@
 //! It sends the entry's payload to a *forwarder* there, which passes it on. Each follower still gets
 //! its append straight from the leader, with a reference in place of the payload. As in Plumtree
 //! (Leitão, Pereira and Rodrigues, 2007), that announcement is how a follower knows what to ask
-//! for. `reassembly` is the follower's side.
+//! for. `feed` is the follower's side.
 //!
-//! A follower is referred to a payload at most once. So whatever Raft sends again, or sends to a
-//! follower that is catching up, goes whole, and progress never depends on a third node.
+//! A follower is referred to a payload at most once, so whatever Raft sends again goes whole.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -22,7 +21,7 @@ use crate::payload::{Payload, PayloadId, Reference, Sources};
 use crate::peer::Peer;
 use crate::wire::{Item, ShardItem};
 
-/// An append that leaves later than this goes whole, as its receiver may have dropped the payload.
+/// An append that leaves later than this goes whole.
 pub(super) const REFERENCE_LIFETIME: Duration = Duration::from_secs(4);
 /// No payload is queued for a peer behind this much.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -41,11 +40,6 @@ struct Sent {
 }
 
 impl Dissemination {
-    /// The first entry that an append may still name by reference.
-    pub(super) fn first_index(&self) -> Option<u64> {
-        self.0.front().map(|sent| sent.index)
-    }
-
     /// Sends a new entry's payload to each region in which enough followers `keep_up`.
     pub(super) fn send(
         &mut self,
@@ -72,18 +66,10 @@ impl Dissemination {
             }
             let Some(sources) = region.choose(&recipients, data.len(), now) else { continue };
             let recipients = Vec::from_iter(recipients.into_iter().map(|(node, _)| node));
-            let hedge = region.is_hedged(now).then_some(sources.standby);
             let mut forward_to = recipients.clone();
-            forward_to.retain(|node| *node != sources.forwarder && Some(*node) != hedge);
-            let payload = || Payload::new(id, data.clone());
-            send_payload(
-                shard,
-                Payload { forward_to, ..payload() },
-                [sources.forwarder],
-                now,
-                context,
-            );
-            send_payload(shard, payload(), hedge, now, context);
+            forward_to.retain(|node| *node != sources.forwarder);
+            let payload = Payload { id, forward_to, data: data.clone() };
+            send_payload(shard, payload, [sources.forwarder], now, context);
             self.0.push_back(Sent { index: id.index, at: now, sources, recipients });
         }
     }
@@ -106,15 +92,6 @@ impl Dissemination {
         match references.is_empty() {
             true => ShardItem::Raft(append),
             false => ShardItem::AbridgedAppend(append, references),
-        }
-    }
-
-    /// A standby that has to ask for a recent payload shows that its region has been kept waiting.
-    pub(super) fn note_request(&self, from: NodeId, index: u64, context: &mut Context) {
-        if self.0.iter().any(|sent| sent.index == index && sent.sources.standby == from)
-            && let Some(region) = context.regions.iter_mut().find(|it| it.nodes.contains(&from))
-        {
-            region.note_late_forwarder(context.now);
         }
     }
 

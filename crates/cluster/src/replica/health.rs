@@ -1,6 +1,6 @@
 //! How up to date a replica is, and what it can tell an operator.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::Replica;
 use crate::context::Context;
@@ -44,6 +44,11 @@ impl Replica {
         let id = self.id();
         let sole = self.membership.replicas().all(|other| other == id || other.node() != id.node());
         sole && self.membership.voters.contains(&id) && self.freshness.as_of > since
+    }
+
+    /// For how long it has known of a commit that the application has yet to be given.
+    pub(crate) fn lag(&self, now: Instant) -> Duration {
+        self.freshness.goal.map_or(Duration::ZERO, |(_, at)| now - at)
     }
 
     /// Whether this replica has no leader while too few others lack one to elect another. That is

@@ -12,11 +12,11 @@ use raft::eraftpb::Entry;
 use super::Replica;
 use super::dissemination::Dissemination;
 use super::lease::Lease;
-use super::replication::Follower;
+use super::replication::{Follower, LAG_BEATS};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId};
-use crate::payload::PayloadId;
+use crate::payload::{Leader, PayloadId};
 use crate::storage::DiskError;
 
 /// The largest entry that can be proposed: 16 MiB, and room for the application's envelope.
@@ -43,6 +43,8 @@ pub(super) struct Leadership {
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
     pub(super) dissemination: Dissemination,
+    /// The commit index at the last heartbeats, the latest first.
+    pub(super) commits: [u64; LAG_BEATS],
 }
 
 #[derive(Clone, Copy)]
@@ -85,11 +87,9 @@ impl Replica {
         }
         let index = self.append(Entry { data: data.clone(), ..Entry::default() });
         if let Some(Leadership { term, followers, dissemination, .. }) = &mut self.leadership {
-            let id = PayloadId { leader: self.node.id(), term: *term, index };
-            let recent = dissemination.first_index();
-            let keeps_up = |node| {
-                followers.get(&node).is_some_and(|it| it.awaits_new_entries(&self.node, recent))
-            };
+            let id = PayloadId { leader: Leader { id: self.node.id(), term: *term }, index };
+            let keeps_up =
+                |node| followers.get(&node).is_some_and(|it| it.awaits_new_entries(&self.node));
             dissemination.send(self.shard, id, &data, keeps_up, context);
         }
         Ok(index)
@@ -146,7 +146,9 @@ impl Replica {
         tracing::info!(shard = self.shard.0, term, "elected");
         let lease = Lease::new(context);
         let (followers, dissemination) = Default::default();
-        self.leadership = Some(Leadership { term, phase, lease, followers, dissemination });
+        let commits = [self.node.committed(); LAG_BEATS];
+        self.leadership =
+            Some(Leadership { term, phase, lease, followers, dissemination, commits });
         self.enlist_voters(context);
     }
 

@@ -9,50 +9,56 @@
 //! - `cold_start`: resuming when no election can be won;
 //! - `leader`, `replication`, `reconfiguration`: leading, feeding followers, and changing who votes
 //!   and who leads;
-//! - `dissemination`, `reassembly`: how large entries reach a region through one of its nodes;
+//! - `dissemination`: how large entries reach a region through one of its nodes;
+//! - `following`, `feed`: taking in a leader's log from any node, and fetching what does not come;
 //! - `lease`: for how long a leader can rule out a successor;
-//! - `snapshot`: saving, sending and installing snapshots, and trimming;
+//! - `snapshot`, `snapshot_transfer`: saving, sending and installing snapshots, and trimming;
 //! - `health`: how up to date this replica is;
 //! - `adapter`: all that touches the `raft` crate's state.
 
 mod adapter;
+mod catch_up;
 mod cold_start;
 mod delayed_ack;
 mod dissemination;
 mod election;
+mod feed;
+mod following;
 mod health;
 mod leader;
 mod lease;
+mod overdue;
+mod read_ahead;
 mod ready;
 mod reassembly;
 mod reconfiguration;
 mod replication;
 mod snapshot;
+mod snapshot_transfer;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use raft::eraftpb::{Message, MessageType};
 
 use self::adapter::{HeartbeatFields, HeartbeatResponseFields, RaftNode};
 use self::cold_start::Ballot;
 use self::delayed_ack::DelayedAck;
-use self::dissemination::send_payload;
 use self::election::Election;
+use self::feed::Feed;
 use self::health::Freshness;
 use self::leader::Leadership;
 pub use self::leader::{MAX_ENTRY_BYTES, ProposeError};
-use self::ready::Writes;
-use self::reassembly::Reassembly;
+use self::read_ahead::ReadAhead;
+use self::ready::{FOLLOWER_CACHE_BYTES, Writes};
 use self::snapshot::Snapshots;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::log::Log;
 use crate::membership::Membership;
-use crate::payload::{Payload, PayloadId, Reference};
+use crate::payload::Leader;
 use crate::storage::{DiskError, LogReader, ShardState, StoredShard};
 use crate::wire::{Position, ShardItem};
 
@@ -76,7 +82,9 @@ pub(crate) struct Replica {
     dirty: bool,
     writes: Writes,
     delayed_ack: DelayedAck,
-    reassembly: Reassembly,
+    read_ahead: ReadAhead,
+    /// From the last leader that it has had, which may be itself.
+    feed: Option<Feed>,
     snapshots: Snapshots,
     election: Election,
     ballot: Option<Ballot>,
@@ -101,13 +109,15 @@ impl Replica {
         context: &mut Context,
     ) -> Result<Self, DiskError> {
         let StoredShard { mut state, snapshot, last_index } = stored;
-        let mut log = Log::empty(shard, reader);
+        let mut log = Log::empty();
         let snapshot = snapshot.map(|(meta, snapshot)| {
             log.install(&meta);
             context.events.push_back(Event::Restore { shard, index: meta.index, snapshot });
             meta
         });
-        log.scan(last_index)?;
+        while log.scan(shard, last_index, &*reader)? {
+            log.evict(state.commit, FOLLOWER_CACHE_BYTES);
+        }
         let applied = log.base();
         if state.commit > last_index.max(applied) {
             return Err(DiskError::Damaged(format!("shard {shard} lacks committed entries")));
@@ -134,7 +144,8 @@ impl Replica {
             dirty: true,
             writes: Writes::new(state),
             delayed_ack: DelayedAck::default(),
-            reassembly: Reassembly::new(shard),
+            read_ahead: ReadAhead::default(),
+            feed: None,
             snapshots: Snapshots::new(snapshot, context),
             election: Election::default(),
             ballot: None,
@@ -159,22 +170,23 @@ impl Replica {
     pub(crate) fn handle(&mut self, from: NodeId, item: ShardItem, context: &mut Context) {
         match item {
             ShardItem::Raft(append) if append.msg_type == MessageType::MsgAppend => {
-                self.receive_append(append, Vec::new(), context);
+                self.receive_append(append, None, context);
             }
             ShardItem::Raft(message) => self.step(message, context),
             ShardItem::AbridgedAppend(append, references) => {
-                self.receive_append(append, references, context);
+                self.receive_append(append, Some(references), context);
             }
             ShardItem::Payload(payload) => self.receive_payload(from, payload, context),
-            ShardItem::PayloadRequest(id) => self.receive_payload_request(from, id, context),
-            ShardItem::Commit(position) => {
-                if self.leader == Some(from) {
-                    self.dirty |= self.node.commit(position);
-                    self.reassembly.note_commit(position);
+            ShardItem::PayloadRequest(id) => self.answer_for_payload(from, id, context),
+            ShardItem::Commit(position) => self.receive_commit(from, position),
+            ShardItem::PayloadProbe(id) => {
+                context.send(from, self.shard, ShardItem::PayloadPending(id))
+            }
+            ShardItem::PayloadPending(id) => {
+                if let Some((feed, _)) = self.feed_from(id.leader) {
+                    feed.overdue.note_pending(id.index, context.now);
                 }
             }
-            ShardItem::PayloadProbe(id) => self.reassembly.send_pending(from, id, context),
-            ShardItem::PayloadPending(id) => self.reassembly.note_pending(id, context.now),
             ShardItem::Report(report) => {
                 self.take_on(&report, context);
                 self.hear_report(report, context);
@@ -182,16 +194,17 @@ impl Replica {
             ShardItem::RecoveryVoteRequest { envelope, founding } => {
                 self.handle_recovery_vote_request(envelope, founding, context)
             }
-            ShardItem::Snapshot(envelope, meta, data) => {
-                self.receive_snapshot(envelope, meta, data, context);
-            }
+            ShardItem::Fetch(leader, item) => self.handle_fetch(from, leader, item, context),
         }
+        self.step_feed(context);
     }
 
     /// Does whatever goes by the clock.
     pub(crate) fn beat(&mut self, context: &mut Context) {
-        self.reassembly.expire(context.now);
-        self.step_appends(context);
+        if let Some((feed, raft)) = self.feed_mut() {
+            feed.beat(raft, context);
+        }
+        self.step_feed(context);
         self.advance(context);
         self.trim(context);
         if context.disk_is_full {
@@ -207,80 +220,6 @@ impl Replica {
             self.stand_in_turn(context);
             self.start_cold(context);
             self.broadcast_report(context);
-        }
-    }
-
-    /// When next to call [`request_overdue_payloads`](Self::request_overdue_payloads).
-    pub(crate) fn payload_due(&self) -> Option<Instant> {
-        self.reassembly.poll_timeout()
-    }
-
-    pub(crate) fn request_overdue_payloads(&mut self, context: &mut Context) {
-        self.reassembly.handle_timeout(context);
-    }
-
-    fn receive_append(
-        &mut self,
-        append: Message,
-        references: Vec<Reference>,
-        context: &mut Context,
-    ) {
-        self.reassembly.note_resend(&append);
-        let is_next = !self.reassembly.is_waiting() || self.leader.is_none();
-        if references.is_empty() && is_next {
-            return self.step(append, context);
-        }
-        if append.to == self.id().0 {
-            let leader = ReplicaId(append.from);
-            let commit = Position { term: append.term, index: append.commit };
-            let slack = self.append_due(leader.node(), context) - context.now;
-            self.reassembly.push_append(append, references, slack, context);
-            if self.node.leader() == Some(leader) {
-                self.reassembly.note_commit(commit);
-            }
-            self.step_appends(context);
-        }
-    }
-
-    fn receive_payload(&mut self, from: NodeId, payload: Payload, context: &mut Context) {
-        let Payload { id, forward_to, data } = payload;
-        let due = self.append_due(id.leader.node(), context);
-        send_payload(self.shard, Payload::new(id, data.clone()), forward_to, due, context);
-        let position = Position { term: id.term, index: id.index };
-        let is_logged = self.is_from_leader(id) && self.end() >= position;
-        self.reassembly.note_arrival(from, id, context.now);
-        if !is_logged || self.reassembly.is_waiting() {
-            self.reassembly.push_payload(from, id, data, context);
-            self.step_appends(context);
-        }
-    }
-
-    fn receive_payload_request(&mut self, from: NodeId, id: PayloadId, context: &mut Context) {
-        self.advance(context);
-        let entry =
-            self.log().cached(id.index).filter(|it| it.term == id.term && self.is_from_leader(id));
-        self.reassembly.answer(from, id, entry.map(|it| it.data.clone()), context);
-        if let Some(leadership) = self.leadership.as_ref().filter(|_| self.is_from_leader(id)) {
-            leadership.dissemination.note_request(from, id.index, context);
-        }
-    }
-
-    fn is_from_leader(&self, id: PayloadId) -> bool {
-        (self.node.leader(), self.node.term()) == (Some(id.leader), id.term)
-    }
-
-    /// Gives Raft the appends that need wait no longer, and what has been committed meanwhile.
-    fn step_appends(&mut self, context: &mut Context) {
-        // An old append must not pass for a sign of life from a leader that has been given up.
-        if self.leader.is_none() {
-            return;
-        }
-        while let Some(append) = self.reassembly.pop_append(self.node.last_index()) {
-            self.step(append, context);
-        }
-        if let Some(Position { term, index }) = self.reassembly.take_commit() {
-            let index = index.min(self.node.last_index());
-            self.dirty |= self.node.commit(Position { term, index });
         }
     }
 
@@ -304,13 +243,17 @@ impl Replica {
         }
         let (term, heartbeat) = (message.term, HeartbeatFields::read(&message));
         let response = HeartbeatResponseFields::read(&message);
+        let is_rejection = kind == MessageType::MsgAppendResponse && message.reject;
         self.node.step(message);
         self.dirty = true;
         self.observe_role(context);
         if term == self.node.term() {
             self.hear_follower(from, context);
             if let Some(response) = response {
-                self.note_answer(from, response.complete, response.lease_stamp);
+                self.note_answer(from, response);
+            }
+            if is_rejection {
+                self.review_lag(from.node(), context);
             }
             if self.node.leader() == Some(from) {
                 self.election.hear_leader(context);
@@ -335,15 +278,15 @@ impl Replica {
                 self.begin_leadership(context);
             }
         }
+        if let Some(id) = self.node.leader().filter(|_| self.feed().is_none()) {
+            self.feed = Some(Feed::new(self.shard, Leader { id, term: self.node.term() }));
+        }
         let node = self.node.leader().map(ReplicaId::node);
         if node != self.leader {
             if node.is_none() {
                 self.election.lose_leader(context);
             }
             self.leader = node;
-            if let Some(leader) = self.node.leader() {
-                self.reassembly.follow(leader);
-            }
             context.events.push_back(Event::LeaderChanged { shard: self.shard, node });
         }
     }

@@ -6,8 +6,8 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use raft::Storage;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
-use raft::{GetEntriesContext, Storage};
 
 use super::Replica;
 use super::adapter::{HeartbeatFields, HeartbeatResponseFields};
@@ -19,12 +19,10 @@ use crate::log::is_proposal;
 use crate::storage::{ShardState, ShardWrite, SnapshotMeta};
 use crate::wire::{Item, ShardItem};
 
-/// Enough for a leader to feed its slower followers without reading the disk.
+/// Enough for a leader to feed the followers that are not far behind.
 const LEADER_CACHE_BYTES: usize = 8 << 20;
-/// Enough for a follower that has just been elected to bring the others level.
-const FOLLOWER_CACHE_BYTES: usize = 256 << 10;
-/// The most that is read back in one round for an application that has fallen behind.
-const LATE_BYTES: usize = 512 << 10;
+/// Enough for a busy shard's follower to give its neighbours the payloads that they have missed.
+pub(super) const FOLLOWER_CACHE_BYTES: usize = 2 << 20;
 
 /// What has been decided and is not yet durable.
 pub(super) struct Writes {
@@ -105,7 +103,8 @@ impl Replica {
     /// Whether there is more to do at once. A long replay is done a megabyte at a time, with a
     /// return to the driver in between.
     pub(crate) fn has_backlog(&self) -> bool {
-        self.dirty || self.node.has_ready() || self.may_deliver() && self.delivered < self.applied
+        let is_late = self.delivered < self.applied && !self.read_ahead.is_reading();
+        self.dirty || self.node.has_ready() || self.may_deliver() && is_late
     }
 
     pub(crate) fn resume(&mut self) {
@@ -121,9 +120,6 @@ impl Replica {
         let mut ready = self.node.ready();
         let (entries, committed) = (ready.take_entries(), ready.take_committed_entries());
         let messages = [ready.take_messages(), ready.take_persisted_messages()];
-        if let Some(error) = self.log().failure() {
-            return self.halt(error.clone(), context);
-        }
         let mut reconfigured = snapshot.is_some();
         if let Some((meta, snapshot)) = snapshot {
             self.install_snapshot(meta, snapshot, context);
@@ -154,6 +150,8 @@ impl Replica {
         self.deliver_late(context);
         committed.into_iter().for_each(|entry| self.apply(entry, context));
         self.deliver_ahead(context);
+        let evicted = self.log().evicted(self.delivered + 1..self.applied + 1);
+        context.jobs.extend(evicted.and_then(|range| self.read_ahead.read(self.shard, range)));
 
         let durable = self.applied.min(self.node.persisted());
         self.node.advance_apply_to(durable);
@@ -177,7 +175,9 @@ impl Replica {
             self.writes.next();
             self.follow_membership(context);
         }
-        if entry.index == self.delivered + 1 && self.may_deliver() {
+        // Raft has no data for an entry that has left the cache.
+        let is_whole = self.log().cached(entry.index).is_some();
+        if entry.index == self.delivered + 1 && self.may_deliver() && is_whole {
             self.deliver(entry, context);
         }
     }
@@ -186,18 +186,14 @@ impl Replica {
         self.delivery_credit > 0
     }
 
-    /// Reads back some of the entries that Raft applied while the application had no room for them.
+    /// Delivers entries that Raft applied while the application had no room for them.
     fn deliver_late(&mut self, context: &mut Context) {
-        if !self.may_deliver() || self.delivered >= self.applied {
-            return;
-        }
-        let (low, high) = (self.delivered + 1, self.applied + 1);
-        let bytes = self.delivery_credit.min(LATE_BYTES) as u64;
-        let read = self.log().entries(low, high, bytes, GetEntriesContext::empty(false));
-        for entry in read.unwrap_or_default() {
-            if self.may_deliver() {
-                self.deliver(entry, context);
-            }
+        while self.may_deliver()
+            && let next = self.delivered + 1
+            && let cached = self.node.log().cached(next).filter(|_| next <= self.applied)
+            && let Some(entry) = self.read_ahead.take(next).or_else(|| cached.cloned())
+        {
+            self.deliver(entry, context);
         }
     }
 
@@ -284,7 +280,9 @@ impl Replica {
             HeartbeatFields { leader_commit, caught_up, lease_stamp: stamp }.write(&mut message);
         } else if kind == MessageType::MsgHeartbeatResponse {
             let lease_stamp = if self.echo.0 == message.term { self.echo.1 } else { 0 };
-            HeartbeatResponseFields { complete, lease_stamp }.write(&mut message);
+            let feed = self.feed().filter(|it| it.leader.term == message.term);
+            let received = feed.map_or(0, |it| it.reassembly.received(&self.node));
+            HeartbeatResponseFields { complete, received, lease_stamp }.write(&mut message);
         }
         let item = match self.leadership.as_mut().filter(|it| it.term() == message.term) {
             Some(it) if kind == MessageType::MsgAppend => it.dissemination.abridge(message, now),

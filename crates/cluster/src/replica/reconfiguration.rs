@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::membership::Membership;
 use crate::node_list::NodeList;
+use crate::peer::Peer;
 use crate::request::Request;
 
 impl Replica {
@@ -150,11 +151,13 @@ impl Replica {
         if !must_go && context.is_quorum_slow() {
             return None;
         }
-        let candidates = match must_go {
+        let candidates = match must_go || context.slowness.is_slow() {
             true => context.placement.order(self.shard),
             false => context.placement.ahead_of(self.shard, context.config.id),
         };
-        candidates.iter().find_map(|node| {
+        let is_slow = |node: &&NodeId| context.peers.get(node).is_some_and(Peer::is_slow);
+        let last_resorts = candidates.iter().filter(|node| must_go && is_slow(node));
+        candidates.iter().filter(|node| !is_slow(node)).chain(last_resorts).find_map(|node| {
             let (follower, peer) = (followers.get(node)?, context.peers.get(node)?);
             // The first node of a region to come back must not be given all of the region's shards.
             let is_first = context.placement.order(self.shard).first() == Some(node);

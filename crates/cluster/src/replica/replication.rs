@@ -2,13 +2,16 @@
 //!
 //! Entries are not pushed as they are proposed. A follower's link is marked as wanting a frame,
 //! and when that frame is due it pulls one append for everything new, or else a commit notice.
+//!
+//! A follower that is far behind is sent no entries. It is told where the log ends, and fetches
+//! from whom it can, at its own pace. So it costs its leader no more than one that keeps up.
 
 use std::time::Duration;
 
 use raft::ProgressState;
 
 use super::Replica;
-use super::adapter::RaftNode;
+use super::adapter::{HeartbeatResponseFields, RaftNode};
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -18,6 +21,10 @@ use crate::wire::{Item, Position, Report, ShardItem};
 const APPENDS_PER_FRAME: usize = 2;
 /// For how many election timeouts a silent follower is expected back.
 const STRAGGLING_TIMEOUTS: u32 = 5;
+/// A follower is far behind if it lacks what was committed this many heartbeats ago.
+pub(super) const LAG_BEATS: usize = 10;
+/// It is not, if all that it lacks of the committed log is as small as this.
+const SMALL_LAG_BYTES: usize = 32 << 10;
 
 pub(super) struct Follower {
     pub(super) id: ReplicaId,
@@ -25,6 +32,9 @@ pub(super) struct Follower {
     /// Whether it has ever answered this leader.
     answered: bool,
     told_commit: u64,
+    /// How far it has said that it needs nothing.
+    received: u64,
+    is_far_behind: bool,
     /// The stamp of the latest heartbeat that it has answered.
     pub(super) echo: u64,
     /// Where the log ended when the follower last caught up, and when that was.
@@ -37,10 +47,6 @@ pub(super) struct Follower {
     /// Whether it has said that its node is [complete](crate::Completeness), and that its disk is
     /// marked as whole. A cold start takes a voter without that mark for one that was emptied.
     pub(super) complete: bool,
-    /// No snapshot is to be sent before this time.
-    pub(super) snapshot_after: Duration,
-    /// The index of the last snapshot sent to it.
-    pub(super) snapshot_sent: u64,
 }
 
 impl Follower {
@@ -51,13 +57,13 @@ impl Follower {
             heard: now,
             answered: false,
             told_commit: 0,
+            received: 0,
+            is_far_behind: false,
             echo: 0,
             goal,
             keeping_up: false,
             caught_up: false,
             complete: false,
-            snapshot_after: now,
-            snapshot_sent: 0,
         }
     }
 
@@ -67,14 +73,29 @@ impl Follower {
         context.awake < self.heard + timing.election_timeout + 2 * timing.heartbeat
     }
 
-    /// Whether it will soon be sent an entry that is proposed now. One that lacks nothing before
-    /// `recent` counts, as feeding it straight would add the whole shard to a link that is already late.
-    pub(super) fn awaits_new_entries(&self, raft: &RaftNode, recent: Option<u64>) -> bool {
+    /// Whether it will soon be sent an entry that is proposed now.
+    pub(super) fn awaits_new_entries(&self, raft: &RaftNode) -> bool {
+        let progress = raft.progress(self.id).filter(|_| !self.is_far_behind);
+        progress.is_some_and(|it| it.state == ProgressState::Replicate && !it.is_paused())
+    }
+
+    /// Whether it can be sent entries now.
+    fn lacks_entries(&self, raft: &RaftNode) -> bool {
+        raft.progress(self.id).filter(|it| !self.is_far_behind && !it.is_paused()).is_some_and(
+            |it| {
+                it.next_idx <= raft.last_index()
+                    && raft.log().evicted(it.next_idx..u64::MAX).is_none()
+            },
+        )
+    }
+
+    /// Whether it lacks much of the log, and some from before `old_commit` or the cache.
+    fn lacks_much(&self, raft: &RaftNode, old_commit: u64) -> bool {
         raft.progress(self.id).is_some_and(|it| {
-            let is_level = self.keeping_up
-                || it.next_idx > raft.committed()
-                || recent.is_some_and(|index| it.next_idx >= index);
-            is_level && it.state == ProgressState::Replicate && !it.is_paused()
+            let probed = if it.state == ProgressState::Probe { it.next_idx - 1 } else { 0 };
+            let (next, log) = (self.received.max(it.matched).max(probed) + 1, raft.log());
+            log.evicted(it.next_idx..u64::MAX).is_some()
+                || next <= old_commit && !log.is_within(next..raft.committed() + 1, SMALL_LAG_BYTES)
         })
     }
 
@@ -111,11 +132,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn note_answer(&mut self, id: ReplicaId, complete: bool, echo: u64) {
+    pub(super) fn note_answer(&mut self, id: ReplicaId, answer: HeartbeatResponseFields) {
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&id.node()));
         if let Some(follower) = follower.filter(|follower| follower.id == id) {
-            follower.complete |= complete;
-            follower.echo = follower.echo.max(echo);
+            follower.complete |= answer.complete;
+            follower.received = follower.received.max(answer.received);
+            follower.echo = follower.echo.max(answer.lease_stamp);
         }
     }
 
@@ -168,23 +190,31 @@ impl Replica {
             follower.keeping_up &= sound;
             true
         });
-        self.offer_snapshots(context);
+        leadership.commits.rotate_right(1);
+        leadership.commits[0] = raft.committed();
+        let nodes = Vec::from_iter(leadership.followers.keys().copied());
+        nodes.into_iter().for_each(|node| self.review_lag(node, context));
     }
 
-    /// Whether a follower can be sent entries now.
-    fn lacks_entries(&self, id: ReplicaId) -> bool {
-        let (raft, base) = (&self.node, self.log().base());
-        let sendable = base + 1..=raft.last_index();
-        raft.progress(id).is_some_and(|it| !it.is_paused() && sendable.contains(&it.next_idx))
+    /// Decides whether a follower is far behind, and if so tells it how far to fetch.
+    pub(super) fn review_lag(&mut self, node: NodeId, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let Some(follower) = leadership.followers.get_mut(&node) else { return };
+        follower.is_far_behind = follower.lacks_much(&self.node, leadership.commits[LAG_BEATS - 1]);
+        // An answer also shows that this leader's term is durable.
+        if follower.is_far_behind && follower.answered && follower.is_present(context) {
+            let append = self.node.skip_to_end(follower.id);
+            context.send(node, self.shard, ShardItem::AbridgedAppend(append, Vec::new()));
+        }
     }
 
     pub(super) fn want_frames(&self, context: &mut Context) {
         let commit = self.node.committed();
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        for (node, follower) in followers {
+        for (node, follower) in followers.filter(|(_, it)| !it.is_far_behind) {
             let due = match follower.told_commit < commit {
                 true => context.now,
-                false if self.lacks_entries(follower.id) => self.append_due(*node, context),
+                false if follower.lacks_entries(&self.node) => self.append_due(*node, context),
                 false => continue,
             };
             if let Some(outbox) = context.outbox(*node, Lane::Log) {
@@ -197,17 +227,15 @@ impl Replica {
     pub(crate) fn fill(&mut self, node: NodeId, context: &mut Context) {
         let commit = self.node.committed();
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&node));
-        let Some(follower) = follower else { return };
+        let Some(follower) = follower.filter(|it| !it.is_far_behind) else { return };
         let (id, told) = (follower.id, std::mem::replace(&mut follower.told_commit, commit));
 
         let mut appends = 0;
-        while appends < APPENDS_PER_FRAME && self.lacks_entries(id) {
+        while appends < APPENDS_PER_FRAME && follower.lacks_entries(&self.node) {
             self.node.send_append(id);
             appends += 1;
         }
-        if let Some(error) = self.log().failure() {
-            return self.halt(error.clone(), context);
-        }
+        let lacks_more = follower.lacks_entries(&self.node);
         for message in self.node.take_messages() {
             self.dispatch(message, context);
         }
@@ -217,7 +245,7 @@ impl Replica {
             let position = Position { term: self.log().term_at(commit), index: commit };
             outbox.push(&Item::Replica(self.shard, ShardItem::Commit(position)));
         }
-        if self.lacks_entries(id) {
+        if lacks_more {
             outbox.want();
         }
     }

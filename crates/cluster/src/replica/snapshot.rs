@@ -1,4 +1,4 @@
-//! Saving, sending and installing snapshots, and trimming the log behind them.
+//! Saving and installing snapshots, and trimming the log behind them.
 //!
 //! Whether a snapshot is our own or a peer's, the order is the same: its bytes become durable, then
 //! a write to the log names it, and only then are older snapshots and entries dropped.
@@ -10,25 +10,24 @@ use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
+use super::snapshot_transfer::Upload;
 use crate::context::Context;
 use crate::event::Event;
-use crate::lane::Lane;
+use crate::fetch::FetchRequest;
+use crate::ids::NodeId;
+use crate::payload::Leader;
 use crate::storage::{Job, ShardWrite, SnapshotMeta};
-use crate::wire::{Envelope, Item, ShardItem};
+use crate::wire::Envelope;
 
-/// How many election timeouts a follower gets to install a snapshot, once the last byte has left.
-const INSTALL_TIMEOUTS: u32 = 5;
-/// The longest that a leader puts off trimming for a follower.
+/// The longest that a replica puts off trimming for another.
 const MAX_HOLD: Duration = Duration::from_secs(30);
-/// No snapshot is read for a peer while this much is queued for it.
-const MAX_QUEUED_BYTES: usize = 4 << 20;
 
 pub(super) struct Snapshots {
     /// The newest whose bytes are durable.
     latest: Option<SnapshotMeta>,
     /// Those given to the disk, in order.
     saving: VecDeque<(SnapshotMeta, Option<(Envelope, Bytes)>)>,
-    loading: bool,
+    upload: Option<Upload>,
     /// When the log may be trimmed to each index.
     trims: VecDeque<(Duration, u64)>,
 }
@@ -37,7 +36,7 @@ impl Snapshots {
     pub(super) fn new(latest: Option<SnapshotMeta>, context: &Context) -> Self {
         // The entries that it covers may still be on the disk.
         let trims = latest.iter().map(|meta| (context.awake, meta.index)).collect();
-        Self { latest, saving: VecDeque::new(), loading: false, trims }
+        Self { latest, saving: VecDeque::new(), upload: None, trims }
     }
 
     fn index(&self) -> u64 {
@@ -61,20 +60,21 @@ impl Replica {
         !self.snapshots.saving.is_empty()
     }
 
+    pub(super) fn is_saving_fetched_snapshot(&self) -> bool {
+        self.snapshots.saving.iter().any(|(_, fetched)| fetched.is_some())
+    }
+
     pub(super) fn receive_snapshot(
         &mut self,
-        envelope: Envelope,
+        leader: Leader,
         meta: SnapshotMeta,
         data: Bytes,
         context: &mut Context,
     ) {
-        let busy = self.snapshots.saving.iter().any(|(_, received)| received.is_some());
-        if meta.index <= self.node.committed() {
-            // Raft will not install this one, but its answer tells the leader where we are.
-            self.offer_to_raft(envelope, meta, data, context);
-        } else if envelope.to == self.id() && !busy {
+        if meta.index > self.node.committed() && !self.is_saving_fetched_snapshot() {
             let (shard, index) = (self.shard, meta.index);
             context.jobs.push_back(Job::SaveSnapshot { shard, index, data: data.clone() });
+            let envelope = Envelope { from: leader.id, to: self.id(), term: leader.term };
             self.snapshots.saving.push_back((meta, Some((envelope, data))));
         }
     }
@@ -137,6 +137,7 @@ impl Replica {
     }
 
     pub(super) fn trim(&mut self, context: &Context) {
+        self.snapshots.upload.take_if(|upload| upload.has_expired(context));
         while let Some(&(due, index)) = self.snapshots.trims.front() {
             let held = if self.is_needed(index, context) { MAX_HOLD } else { Duration::ZERO };
             if context.awake < due + held || index > self.applied {
@@ -151,60 +152,35 @@ impl Replica {
     /// Whether trimming to `index` would send a follower that is catching up back to a snapshot,
     /// which could go on for ever.
     fn is_needed(&self, index: u64, context: &Context) -> bool {
-        let mut followers = self.leadership.iter().flat_map(|all| all.followers.values());
-        followers.any(|follower| {
-            let matched = self.node.progress(follower.id).map_or(0, |it| it.matched);
-            let held = matched.max(follower.snapshot_sent);
-            follower.is_present(context) && (self.log().base()..index).contains(&held)
-        })
+        let followers = self.leadership.iter().flat_map(|all| all.followers.values());
+        let present = followers.filter(|follower| follower.is_present(context));
+        let matched = present.filter_map(|it| Some(self.node.progress(it.id)?.matched));
+        let fetched = self.feed().into_iter().flat_map(|feed| feed.catch_up.fetchers_ends());
+        let mut ends =
+            matched.chain(fetched).chain(self.snapshots.upload.as_ref().map(Upload::index));
+        ends.any(|end| (self.log().base()..index).contains(&end))
     }
 
-    /// Reads the latest snapshot from the disk, if a follower is ready for it.
-    pub(super) fn offer_snapshots(&mut self, context: &mut Context) {
-        if self.serve_snapshot(None, context)
-            && !std::mem::replace(&mut self.snapshots.loading, true)
-        {
-            let index = self.snapshots.index();
-            context.jobs.push_back(Job::LoadSnapshot { shard: self.shard, index });
-        }
+    /// Sends a peer the next part of a snapshot. One that it begins must lead on to this log.
+    pub(super) fn send_snapshot(
+        &mut self,
+        to: NodeId,
+        leader: Leader,
+        request: FetchRequest,
+        context: &mut Context,
+    ) {
+        let (base, Snapshots { latest, upload, .. }) =
+            (self.node.log().base(), &mut self.snapshots);
+        let Some(latest) = latest else { return };
+        upload.take_if(|it| it.index() < base && it.id() != request.resume.0);
+        let upload =
+            upload.get_or_insert_with(|| Upload::load(self.shard, latest.clone(), context));
+        upload.answer((to, leader, request), context);
     }
 
     pub(crate) fn snapshot_loaded(&mut self, index: u64, data: Bytes, context: &mut Context) {
-        self.snapshots.loading = false;
-        if index == self.snapshots.index() {
-            self.serve_snapshot(Some(data), context);
+        if let Some(upload) = self.snapshots.upload.as_mut().filter(|it| it.index() == index) {
+            upload.set_data(data, context);
         }
-    }
-
-    /// Sends `data` to the followers that are ready for a snapshot, and says if there are any.
-    fn serve_snapshot(&mut self, data: Option<Bytes>, context: &mut Context) -> bool {
-        let (from, base, raft) = (self.id(), self.log().base(), &self.node);
-        let (Some(leadership), Some(meta)) = (&mut self.leadership, &self.snapshots.latest) else {
-            return false;
-        };
-        let now = context.awake;
-        let retry = now + INSTALL_TIMEOUTS * context.config.timing.election_timeout;
-        let mut any = false;
-        for (node, follower) in &mut leadership.followers {
-            let behind = raft.progress(follower.id).is_some_and(|it| it.next_idx <= base);
-            let wanted = behind && follower.is_present(context);
-            let Some(outbox) = context.outbox(*node, Lane::Bulk).filter(|_| wanted) else {
-                continue;
-            };
-            if outbox.queued_bytes() > MAX_QUEUED_BYTES {
-                if now < follower.snapshot_after {
-                    follower.snapshot_after = retry;
-                }
-            } else if now >= follower.snapshot_after {
-                any = true;
-                let Some(data) = data.clone() else { continue };
-                let envelope = Envelope { from, to: follower.id, term: raft.term() };
-                let item = ShardItem::Snapshot(envelope, meta.clone(), data);
-                if outbox.offer(&Item::Replica(self.shard, item)).is_ok() {
-                    (follower.snapshot_after, follower.snapshot_sent) = (retry, meta.index);
-                }
-            }
-        }
-        any
     }
 }

@@ -135,7 +135,7 @@ impl Disk {
                 RECORD_BYTES + entries.map(entry_bytes).sum::<u64>()
             }
             Job::SaveSnapshot { data, .. } => data.len() as u64,
-            Job::LoadSnapshot { .. } | Job::DropSnapshots { .. } => return true,
+            Job::Read(_) | Job::LoadSnapshot { .. } | Job::DropSnapshots { .. } => return true,
         };
         self.used_bytes() + bytes <= capacity
     }
@@ -185,6 +185,9 @@ impl Disk {
         if let Err(error) = self.check() {
             return Some(Done::Failed(error));
         }
+        if let Job::Read(read) = job {
+            return Some(read.perform(&*self.platter));
+        }
         let is_stale = |(at, _): &(Instant, Backup)| now > *at + Duration::from_secs(1);
         if self.skips_sync && self.synced.as_ref().is_none_or(is_stale) {
             self.synced = Some((now, self.backup()));
@@ -203,6 +206,7 @@ impl Disk {
                 }
                 Some(Done::Written)
             }
+            Job::Read(_) => unreachable!("it has been done"),
             Job::SaveSnapshot { shard, index, data } => {
                 snapshots.insert((shard, index), without_copy(data));
                 Some(Done::SnapshotSaved { shard, index })

@@ -1,0 +1,114 @@
+//! A snapshot on its way from one node to another, in parts that the receiver asks for.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+
+use crate::context::Context;
+use crate::fetch::{FetchItem, FetchRequest, SnapshotPart};
+use crate::ids::{NodeId, ShardId};
+use crate::payload::Leader;
+use crate::storage::{Job, SnapshotMeta};
+use crate::wire::ShardItem;
+
+/// How many election timeouts a peer gets to install a snapshot, once it has asked for the last part.
+const INSTALL_TIMEOUTS: u32 = 5;
+/// A snapshot may be larger, and its buffer then grows as the parts come.
+const MAX_RESERVED_BYTES: u64 = 1 << 30;
+
+/// A snapshot's source and id, and the parts that have come so far.
+#[derive(Default)]
+pub(super) struct Download(Option<(NodeId, u64, BytesMut)>);
+
+impl Download {
+    pub(super) fn source(&self) -> Option<NodeId> {
+        self.0.as_ref().map(|(node, ..)| *node)
+    }
+
+    /// Where `node` is to go on from. Another node's parts are dropped.
+    pub(super) fn resume(&mut self, node: NodeId) -> (u64, u64) {
+        self.0.take_if(|(source, ..)| *source != node);
+        self.0.as_ref().map_or((0, 0), |(_, id, data)| (*id, data.len() as u64))
+    }
+
+    /// Returns the snapshot if this part completes it.
+    pub(super) fn push(
+        &mut self,
+        from: NodeId,
+        part: SnapshotPart,
+    ) -> Option<(SnapshotMeta, Bytes)> {
+        if part.offset == 0 && self.source().is_none_or(|source| source == from) {
+            // Growing the buffer instead would copy most of a large snapshot at once.
+            let data = BytesMut::with_capacity(part.total_bytes.min(MAX_RESERVED_BYTES) as usize);
+            self.0 = Some((from, part.id, data));
+        }
+        let (source, id, data) = self.0.as_mut()?;
+        if (*source, *id, data.len() as u64) != (from, part.id, part.offset) {
+            return None;
+        }
+        data.extend_from_slice(&part.data);
+        let (.., data) = self.0.take_if(|(.., data)| data.len() as u64 == part.total_bytes)?;
+        Some((part.meta, data.freeze()))
+    }
+}
+
+/// A snapshot that is kept in memory while peers fetch it.
+pub(super) struct Upload {
+    shard: ShardId,
+    id: u64,
+    meta: SnapshotMeta,
+    /// None while the disk reads it.
+    data: Option<Bytes>,
+    requests: Vec<(NodeId, Leader, FetchRequest)>,
+    /// On the waking clock.
+    expires: Duration,
+}
+
+impl Upload {
+    pub(super) fn load(shard: ShardId, meta: SnapshotMeta, context: &mut Context) -> Self {
+        context.jobs.push_back(Job::LoadSnapshot { shard, index: meta.index });
+        let id = context.rng.u64(1..);
+        Self { shard, id, meta, data: None, requests: Vec::new(), expires: Duration::MAX }
+    }
+
+    pub(super) fn id(&self) -> u64 {
+        self.id
+    }
+
+    pub(super) fn index(&self) -> u64 {
+        self.meta.index
+    }
+
+    pub(super) fn has_expired(&self, context: &Context) -> bool {
+        context.awake >= self.expires
+    }
+
+    pub(super) fn set_data(&mut self, data: Bytes, context: &mut Context) {
+        self.data = Some(data);
+        self.send_parts(context);
+    }
+
+    pub(super) fn answer(
+        &mut self,
+        request: (NodeId, Leader, FetchRequest),
+        context: &mut Context,
+    ) {
+        self.requests.retain(|(node, ..)| *node != request.0);
+        self.requests.push(request);
+        self.send_parts(context);
+    }
+
+    fn send_parts(&mut self, context: &mut Context) {
+        let Some(all) = &self.data else { return };
+        self.expires = context.awake + INSTALL_TIMEOUTS * context.config.timing.election_timeout;
+        for (to, leader, request) in self.requests.drain(..) {
+            let (total_bytes, (id, offset)) = (all.len() as u64, request.resume);
+            let offset = if id == self.id { offset.min(total_bytes) } else { 0 };
+            let mut data = all.slice(offset as usize..);
+            data.truncate(request.max_bytes as usize);
+            let part =
+                SnapshotPart { id: self.id, meta: self.meta.clone(), total_bytes, offset, data };
+            context.send(to, self.shard, ShardItem::Fetch(leader, FetchItem::SnapshotPart(part)));
+        }
+    }
+}

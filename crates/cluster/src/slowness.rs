@@ -1,0 +1,83 @@
+//! Whether this node is much slower than those around it.
+//!
+//! Each node tells its peers how long its link delays what it exchanges with its neighbours, and how
+//! far behind it is with applying the logs. Only a node that stands out from the median counts as
+//! slow. When all are congested there is no room to move work into, so none does.
+
+use std::time::Duration;
+
+use crate::wire::NodeHeartbeat;
+
+/// A node stands out if its delay is this many times the median, and the margin more.
+const FACTOR: u32 = 4;
+const MARGIN: Duration = Duration::from_millis(100);
+/// It is slow once it has stood out at this many more heartbeats than not.
+const LASTING_BEATS: u32 = 20;
+/// It stays so until it has not stood out for this long. That grows fourfold each time that it had
+/// shards to give up, since giving them up may be all that cured it.
+const HOLD: Duration = Duration::from_secs(2);
+const MAX_RELAPSES: u32 = 3;
+const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(crate) struct Slowness {
+    link_delay: Duration,
+    lag: Duration,
+    usual_link_delay: Duration,
+    /// Rises at each heartbeat at which this node stands out, and falls at the others.
+    score: u32,
+    is_slow: bool,
+    relapses: u32,
+    /// When the score was last at its highest, on the waking clock.
+    slow_at: Duration,
+}
+
+impl Slowness {
+    /// Takes this node's own figures, and the last word of those that it is to be compared with.
+    pub(crate) fn review(
+        &mut self,
+        (link_delay, lag): (Duration, Duration),
+        others: &[NodeHeartbeat],
+        leads: bool,
+        awake: Duration,
+    ) {
+        (self.link_delay, self.lag) = (link_delay, lag);
+        self.usual_link_delay = median(others, |it| it.link_delay).unwrap_or_default();
+        let usual = median(others, |it| it.link_delay + it.lag);
+        if usual.is_some_and(|usual| link_delay + lag > FACTOR * usual + MARGIN) {
+            self.score = LASTING_BEATS.min(self.score + 1);
+        } else {
+            self.score = self.score.saturating_sub(1);
+        }
+        if self.score == LASTING_BEATS {
+            self.relapses = MAX_RELAPSES.min(self.relapses + u32::from(leads && !self.is_slow));
+            (self.is_slow, self.slow_at) = (true, awake);
+        } else if awake >= self.slow_at + FORGIVEN_AFTER {
+            self.relapses = 0;
+        }
+        self.is_slow &= awake < self.slow_at + HOLD * 4u32.pow(self.relapses);
+    }
+
+    pub(crate) fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+
+    pub(crate) fn link_delay(&self) -> Duration {
+        self.link_delay
+    }
+
+    pub(crate) fn lag(&self) -> Duration {
+        self.lag
+    }
+
+    /// A peer whose link has more delay than this stands out.
+    pub(crate) fn link_delay_limit(&self) -> Duration {
+        FACTOR * self.usual_link_delay + MARGIN
+    }
+}
+
+fn median(all: &[NodeHeartbeat], figure: impl Fn(&NodeHeartbeat) -> Duration) -> Option<Duration> {
+    let mut figures = Vec::from_iter(all.iter().map(figure));
+    figures.sort_unstable();
+    figures.get(figures.len() / 2).copied()
+}
