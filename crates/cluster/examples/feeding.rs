@@ -58,7 +58,7 @@ fn lose_region(mut links: CappedLinks) {
         links.start(*id);
         links.run(secs(3) / 13);
     }
-    for _ in 0..14 {
+    for _ in 0..12 {
         print(&mut links, &region);
         links.run(secs(4));
     }

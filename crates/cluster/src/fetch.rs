@@ -26,8 +26,8 @@ pub(crate) struct Holding {
     pub(crate) base: u64,
     pub(crate) last: u64,
     pub(crate) is_fetching: bool,
-    /// Whether it is fetching from another region.
-    pub(crate) is_importing: bool,
+    /// Whether its neighbours may leave it to fetch from other regions for them.
+    pub(crate) can_import: bool,
 }
 
 /// Asks for entries, or for a snapshot if the first of them has been trimmed.
@@ -52,10 +52,10 @@ pub(crate) struct SnapshotPart {
 impl FetchItem {
     pub(crate) fn encode(&self, out: &mut Writer) {
         match self {
-            Self::Holding(Holding { base, last, is_fetching, is_importing }) => {
+            Self::Holding(Holding { base, last, is_fetching, can_import }) => {
                 out.byte(0);
                 [*base, *last].into_iter().for_each(|it| out.varint(it));
-                [*is_fetching, *is_importing].into_iter().for_each(|it| out.byte(it.into()));
+                [*is_fetching, *can_import].into_iter().for_each(|it| out.byte(it.into()));
             }
             &Self::Request(FetchRequest { first, last, max_bytes, resume: (id, offset) }) => {
                 out.byte(1);
@@ -84,7 +84,7 @@ impl FetchItem {
                 base: input.varint()?,
                 last: input.varint()?,
                 is_fetching: input.flag()?,
-                is_importing: input.flag()?,
+                can_import: input.flag()?,
             }),
             1 => Self::Request(FetchRequest {
                 first: input.varint()?,

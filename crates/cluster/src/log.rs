@@ -197,12 +197,17 @@ fn limit(entries: impl Iterator<Item = Entry>, max_bytes: usize) -> Vec<Entry> {
     let mut bytes = 0;
     let fits = |entry: &Entry| {
         let before = bytes;
-        bytes += entry.data.len() + 8;
+        bytes += wire_bytes(entry);
         before < max_bytes
     };
     entries.take_while(fits).collect()
 }
 
+pub(crate) fn wire_bytes(entry: &Entry) -> usize {
+    entry.data.len() + 8
+}
+
+/// Its size in memory.
 pub(crate) fn weight(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.data.len()
 }

@@ -1,8 +1,9 @@
 //! Whether this node is much slower than those around it.
 //!
 //! Each node tells its peers how long its link delays what it exchanges with its neighbours, and how
-//! far behind it is with applying the logs. Only a node that stands out from the median counts as
-//! slow. When all are congested there is no room to move work into, so none does.
+//! far behind it is with applying the logs. A node counts as slow only if it stands out from the median
+//! of its neighbours, and of the other leaders. When all are congested there is no room to move work
+//! into, and when leading is what overloads a node, its successor would be no better off.
 
 use std::time::Duration;
 
@@ -33,17 +34,18 @@ pub(crate) struct Slowness {
 }
 
 impl Slowness {
-    /// Takes this node's own figures, and the last word of those that it is to be compared with.
+    /// Takes this node's own figures, and the last word of its neighbours and of other leaders.
     pub(crate) fn review(
         &mut self,
         (link_delay, lag): (Duration, Duration),
-        others: &[NodeHeartbeat],
+        [neighbours, leaders]: [&[NodeHeartbeat]; 2],
         leads: bool,
         awake: Duration,
     ) {
         (self.link_delay, self.lag) = (link_delay, lag);
-        self.usual_link_delay = median(others, |it| it.link_delay).unwrap_or_default();
-        let usual = median(others, |it| it.link_delay + it.lag);
+        self.usual_link_delay = median(neighbours, |it| it.link_delay).unwrap_or_default();
+        let delay = |it: &NodeHeartbeat| it.link_delay + it.lag;
+        let usual = median(neighbours, delay).max(median(leaders, delay));
         if usual.is_some_and(|usual| link_delay + lag > FACTOR * usual + MARGIN) {
             self.score = LASTING_BEATS.min(self.score + 1);
         } else {

@@ -160,8 +160,9 @@ pub struct Read {
     pub(crate) shard: ShardId,
     pub(crate) range: Range<u64>,
     pub(crate) max_bytes: usize,
-    /// The peer that is fetching them. Otherwise they are for this node.
-    pub(crate) asker: Option<(NodeId, Leader)>,
+    /// The peer that is fetching them, and the index at which its answer must end. Otherwise they are
+    /// for this node.
+    pub(crate) asker: Option<(NodeId, Leader, u64)>,
 }
 
 impl Read {

@@ -87,6 +87,8 @@ pub(crate) struct NodeHeartbeat {
     pub(crate) lag: Duration,
     /// Whether it is [much slower](crate::slowness) than its neighbours.
     pub(crate) slow: bool,
+    /// Whether it is far behind on some shard, and so would rather fetch them all.
+    pub(crate) catching_up: bool,
 }
 
 /// A place in a log. The better of two logs is the one whose end is greater.
@@ -179,6 +181,7 @@ impl Item {
                     out.varint(delay.as_millis().min(u16::MAX.into()) as u64);
                 }
                 out.byte(node_heartbeat.slow.into());
+                out.byte(node_heartbeat.catching_up.into());
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
@@ -226,6 +229,7 @@ impl Item {
                 link_delay: Duration::from_millis(input.short()?.into()),
                 lag: Duration::from_millis(input.short()?.into()),
                 slow: input.flag()?,
+                catching_up: input.flag()?,
             }),
             1 => Self::Datagram(input.bytes()?),
             2 => Self::NodeList(NodeList::decode(input)?),

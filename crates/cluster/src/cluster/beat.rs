@@ -81,8 +81,10 @@ impl Cluster {
         if others.len() < 2 {
             others = context.peers.keys().filter_map(word).collect();
         }
+        let leaders = BTreeSet::from_iter(self.shards.iter().filter_map(Replica::leader));
+        let leaders = Vec::from_iter(leaders.iter().filter_map(word));
         let was_slow = context.slowness.is_slow();
-        context.slowness.review((link_delay, lag), &others, leads, context.awake);
+        context.slowness.review((link_delay, lag), [&others, &leaders], leads, context.awake);
         if context.slowness.is_slow() != was_slow {
             tracing::info!(slow = !was_slow, ?link_delay, ?lag, "this node's speed has changed");
         }
@@ -282,6 +284,7 @@ impl Cluster {
     }
 
     fn send_node_heartbeats(&mut self) {
+        self.is_catching_up = self.shards.iter().any(|it| it.is_catching_up(self.is_catching_up));
         let (is_active, sync_time) = (self.is_active(), self.sync_time());
         let context = &mut self.context;
         let mut node_heartbeat = NodeHeartbeat {
@@ -303,6 +306,7 @@ impl Cluster {
             link_delay: context.slowness.link_delay(),
             lag: context.slowness.lag(),
             slow: context.slowness.is_slow(),
+            catching_up: self.is_catching_up,
         };
         let votes = |node: &NodeId| self.shards.iter().any(|shard| shard.has_voter_on(*node));
         let leavers = Vec::from_iter(context.node_list.removed().filter(votes));

@@ -66,6 +66,8 @@ pub struct Cluster {
     due: VecDeque<(NodeId, Lane)>,
     /// Whether anything has happened that may let a shard fetch more.
     may_fetch: bool,
+    /// As its last node heartbeats said.
+    is_catching_up: bool,
     /// The nodes to keep links with.
     links: Vec<Node>,
     introductions: Introductions,
@@ -125,6 +127,7 @@ impl Cluster {
             writing_since: None,
             due: VecDeque::new(),
             may_fetch: false,
+            is_catching_up: false,
             links: Vec::new(),
             introductions: Introductions::default(),
             clock: Clock::default(),

@@ -358,8 +358,8 @@ impl HeartbeatFields {
 pub(super) struct HeartbeatResponseFields {
     /// Whether the follower is [complete](crate::Completeness), and its disk is marked as whole.
     pub(super) complete: bool,
-    /// How far it needs nothing, though its disk may not have all of that yet.
-    pub(super) received: u64,
+    /// Whether it would rather fetch than be sent more.
+    pub(super) lagging: bool,
     pub(super) lease_stamp: u64,
 }
 
@@ -367,14 +367,14 @@ impl HeartbeatResponseFields {
     pub(super) fn read(message: &Message) -> Option<Self> {
         (message.msg_type == MessageType::MsgHeartbeatResponse).then_some(Self {
             complete: message.index > 0,
-            received: message.log_term,
+            lagging: message.log_term > 0,
             lease_stamp: message.commit_term,
         })
     }
 
     pub(super) fn write(self, message: &mut Message) {
         message.index = self.complete.into();
-        message.log_term = self.received;
+        message.log_term = self.lagging.into();
         message.commit_term = self.lease_stamp;
     }
 }

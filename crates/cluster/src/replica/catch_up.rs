@@ -8,22 +8,30 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use super::replication::LAG_BEATS;
 use crate::context::Context;
 use crate::fetch::Holding;
 use crate::ids::{NodeId, ShardId};
+use crate::peer::Peer;
 
 /// A follower says that it is fetching for this many heartbeats after it last had a gap.
 const LINGER_BEATS: u8 = 3;
+/// In this many heartbeats, its neighbours have had time to receive an entry and to say so.
+const PATIENCE_BEATS: usize = 2;
+/// A node that is this many heartbeats behind on one shard fetches them all, until none is far behind.
+pub(super) const LONG_LAG_BEATS: usize = 3 * LAG_BEATS;
 
 #[derive(Default)]
 pub(super) struct CatchUp {
     /// What each peer has lately said, and when.
     holdings: BTreeMap<NodeId, (Instant, Holding)>,
-    /// How far the leader had announced at the last heartbeats, the latest first. Peers have had time
-    /// to receive what the earliest covers, and to say so.
-    announced: [u64; 3],
+    /// How far the leader had announced at the last heartbeats, the latest first.
+    announced: [u64; PATIENCE_BEATS + 1],
+    /// The same for its commit index.
+    commits: [u64; LONG_LAG_BEATS],
     beats_left: u8,
-    is_importing: bool,
+    /// When it began to fetch, or last had an answer.
+    progressed: Option<Instant>,
     /// The peer that was last asked, and when.
     asked: Option<(Instant, NodeId)>,
 }
@@ -32,9 +40,9 @@ pub(super) struct CatchUp {
 #[derive(Clone, Copy)]
 pub(super) struct Need {
     pub(super) shard: ShardId,
-    /// Where its own log begins.
-    pub(super) base: u64,
     pub(super) next: u64,
+    /// The last entry that it has heard of.
+    pub(super) announced: u64,
     /// The peer from which it has part of a snapshot. Each node's snapshots are its own.
     pub(super) begun_from: Option<NodeId>,
 }
@@ -44,8 +52,18 @@ impl CatchUp {
         self.beats_left > 0
     }
 
-    pub(super) fn is_importing(&self) -> bool {
-        self.is_fetching() && self.is_importing
+    /// The commit index that it knew of this many heartbeats ago.
+    pub(super) fn past_commit(&self, beats: usize) -> u64 {
+        self.commits[beats - 1]
+    }
+
+    pub(super) fn can_import(&self, context: &Context) -> bool {
+        let since = context.now.checked_sub(context.config.timing.touch_timeout());
+        self.is_fetching() && self.progressed > since && !context.disk_is_slow
+    }
+
+    pub(super) fn note_progress(&mut self, now: Instant) {
+        self.progressed = Some(now);
     }
 
     pub(super) fn asked(&self) -> Option<(Instant, NodeId)> {
@@ -66,7 +84,9 @@ impl CatchUp {
         self.holdings.remove(&node);
     }
 
-    pub(super) fn beat(&mut self, announced: u64, context: &Context) {
+    pub(super) fn beat(&mut self, announced: u64, commit: u64, context: &Context) {
+        self.commits.rotate_right(1);
+        self.commits[0] = commit;
         self.announced.rotate_right(1);
         self.announced[0] = announced;
         self.beats_left = self.beats_left.saturating_sub(1);
@@ -83,8 +103,7 @@ impl CatchUp {
     pub(super) fn choose(&mut self, need: Need, context: &Context) -> Option<NodeId> {
         let sources = self.sources(need, context);
         let is_far = sources.first().is_some_and(|node| !context.is_neighbour(*node));
-        self.is_importing = is_far && !self.has_better_importer(need, context);
-        if is_far && !self.is_importing {
+        if is_far && self.has_better_importer(need, context) {
             return None;
         }
         let is_pinned = need.begun_from.is_some_and(|node| sources.contains(&node));
@@ -108,25 +127,28 @@ impl CatchUp {
             let is_trimmed = it.base >= next;
             ((is_trimmed, is_slow(node, context), !context.is_neighbour(node)), node)
         });
-        let least = match next <= self.announced[2] {
+        let least = match next <= self.announced[PATIENCE_BEATS] {
             true => costs.clone().map(|(cost, _)| cost).min().unwrap_or_default(),
             false => Default::default(),
         };
         costs.filter(|(cost, _)| *cost == least).map(|(_, node)| node).collect()
     }
 
+    /// A neighbour is waited for unless it is further behind this node than this is behind the leader.
     fn has_better_importer(&self, need: Need, context: &Context) -> bool {
+        let least = (need.next - 1).saturating_sub(need.announced - need.next);
         let region = context.own_region();
         let first = usize::from(need.shard.0) % region.len().max(1);
         let order = region[first..].iter().chain(&region[..first]);
         order.take_while(|node| **node != context.config.id).any(|node| {
             let holding = self.holdings.get(node).filter(|_| !is_slow(*node, context));
-            holding.is_some_and(|(_, it)| it.is_importing && it.last >= need.base)
+            holding.is_some_and(|(_, it)| it.can_import && it.last >= least)
         })
     }
 }
 
 fn is_slow(node: NodeId, context: &Context) -> bool {
-    let delay = context.peers.get(&node).and_then(|it| Some(it.node_heartbeat()?.link_delay));
-    !context.was_heard_lately(node) || delay > Some(context.slowness.link_delay_limit())
+    let word = context.peers.get(&node).and_then(Peer::node_heartbeat);
+    let word = word.filter(|_| context.was_heard_lately(node));
+    word.is_none_or(|it| it.slow || it.link_delay > context.slowness.link_delay_limit())
 }

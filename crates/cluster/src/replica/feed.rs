@@ -128,12 +128,17 @@ impl Feed {
         (next <= self.reassembly.announced && expected != Some(next)).then(|| next..=last.max(next))
     }
 
+    /// Whether it lacks what it knew to be committed this many heartbeats ago.
+    pub(super) fn lags_by(&self, beats: usize, raft: &RaftNode) -> bool {
+        self.reassembly.received(raft) < self.catch_up.past_commit(beats)
+    }
+
     /// Asks a peer for the start of the gap, unless one has yet to answer or none has room.
     pub(super) fn fetch(&mut self, raft: &RaftNode, context: &mut Context) {
         let Some((first, last)) = self.gap(raft).map(RangeInclusive::into_inner) else { return };
         let awaits = |(_, node)| context.fetch_windows.awaits(node, self.shard);
-        let (base, begun_from) = (raft.log().base(), self.download.source());
-        let need = Need { shard: self.shard, base, next: first, begun_from };
+        let (announced, begun_from) = (self.reassembly.announced, self.download.source());
+        let need = Need { shard: self.shard, next: first, announced, begun_from };
         if !self.catch_up.asked().is_some_and(awaits)
             && let Some(node) = self.catch_up.choose(need, context)
             && let Some(max_bytes) = context.fetch_windows.room(node)
@@ -141,11 +146,12 @@ impl Feed {
             context.fetch_windows.note_request(node, self.shard, context.now);
             let request =
                 FetchRequest { first, last, max_bytes, resume: self.download.resume(node) };
-            context.send(
-                node,
-                self.shard,
-                ShardItem::Fetch(self.leader, FetchItem::Request(request)),
-            );
+            let request = ShardItem::Fetch(self.leader, FetchItem::Request(request));
+            // The answer is timed, so the request must not wait behind this node's own answers.
+            if let Some(outbox) = context.outbox(node, Lane::Log) {
+                outbox.push_express(&Item::Replica(self.shard, request));
+                outbox.want();
+            }
         }
     }
 
@@ -157,13 +163,14 @@ impl Feed {
     /// Begins to fetch, if there is a gap.
     pub(super) fn look_for_gap(&mut self, raft: &RaftNode, context: &mut Context) {
         if self.gap(raft).is_some() && self.catch_up.note_gap() {
+            self.catch_up.note_progress(context.now);
             self.tell_holding(|_| true, true, raft, context);
         }
     }
 
     pub(super) fn beat(&mut self, raft: &RaftNode, context: &mut Context) {
         self.overdue.expire(context.now);
-        self.catch_up.beat(self.reassembly.announced, context);
+        self.catch_up.beat(self.reassembly.announced, self.reassembly.commit, context);
         match self.catch_up.is_fetching() {
             true => self.tell_holding(|_| true, false, raft, context),
             false => self.download = Download::default(),
@@ -194,7 +201,7 @@ impl Feed {
             base: raft.log().base(),
             last: self.reassembly.matched(raft),
             is_fetching: self.catch_up.is_fetching(),
-            is_importing: self.catch_up.is_importing(),
+            can_import: self.catch_up.can_import(context),
         });
         let item = Item::Replica(self.shard, ShardItem::Fetch(self.leader, holding));
         for (_, peer) in context.peers.iter_mut().filter(|(node, _)| is_told(**node)) {

@@ -6,13 +6,16 @@ use raft::eraftpb::{Entry, Message};
 
 use super::Replica;
 use super::adapter::RaftNode;
+use super::catch_up::LONG_LAG_BEATS;
 use super::dissemination::send_payload;
 use super::feed::Feed;
 use super::ready::FOLLOWER_CACHE_BYTES;
+use super::replication::LAG_BEATS;
 use crate::context::Context;
 use crate::fetch::{FetchItem, FetchRequest};
 use crate::fetch_windows::MAX_FETCH_BYTES;
 use crate::ids::{NodeId, ReplicaId};
+use crate::log::wire_bytes;
 use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::storage::{DiskError, Job, Read};
 use crate::wire::{Position, ShardItem};
@@ -36,6 +39,7 @@ impl Replica {
     /// An old entry must not pass for a sign of life from a leader that has been given up.
     pub(super) fn step_feed(&mut self, context: &mut Context) {
         if self.leadership.is_none()
+            && !self.is_installing_snapshot()
             && let Some((feed, raft)) = self.feed_mut()
         {
             let has_stepped = feed.step(raft);
@@ -110,7 +114,13 @@ impl Replica {
         // The cache keeps whatever is not yet durable.
         let has_room =
             self.log().cache_bytes() <= 2 * FOLLOWER_CACHE_BYTES || self.writes.is_idle();
-        self.feed()?.fetching_turn().filter(|_| has_room && !self.is_saving_fetched_snapshot())
+        self.feed()?.fetching_turn().filter(|_| has_room && !self.is_installing_snapshot())
+    }
+
+    /// Whether it is so far behind that its node should fetch every shard, or go on doing so.
+    pub(crate) fn is_catching_up(&self, node_was: bool) -> bool {
+        let beats = if node_was { LAG_BEATS } else { LONG_LAG_BEATS };
+        self.feed().is_some_and(|it| it.lags_by(beats, &self.node))
     }
 
     pub(crate) fn fetch(&mut self, context: &mut Context) {
@@ -127,6 +137,9 @@ impl Replica {
         context: &mut Context,
     ) {
         let shard = self.shard;
+        if let FetchItem::Entries(..) | FetchItem::SnapshotPart(_) = item {
+            self.feed.iter_mut().for_each(|feed| feed.catch_up.note_progress(context.now));
+        }
         match item {
             FetchItem::Holding(holding) => {
                 if let Some((feed, raft)) = self.feed_from(leader) {
@@ -135,7 +148,7 @@ impl Replica {
             }
             FetchItem::Request(request) => self.answer_fetch(from, leader, request, context),
             FetchItem::Entries(previous, entries) => {
-                context.note_fetched(from, shard, entries.iter().map(|it| it.data.len() + 8).sum());
+                context.note_fetched(from, shard, size(&entries));
                 if let Some((feed, raft)) = self.feed_from(leader) {
                     feed.reassembly.verify(previous, raft);
                     entries.into_iter().for_each(|entry| feed.reassembly.insert(entry));
@@ -172,8 +185,9 @@ impl Replica {
             context.send(to, self.shard, ShardItem::Fetch(leader, FetchItem::Refusal));
         } else if range.start <= self.log().base() {
             self.send_snapshot(to, leader, request, context);
-        } else if let Some(range) = self.log().evicted(range.clone()) {
-            let (shard, asker) = (self.shard, Some((to, leader)));
+        } else if let Some(evicted) = self.log().evicted(range.clone()) {
+            let asker = Some((to, leader, range.end));
+            let (shard, range) = (self.shard, evicted);
             context.jobs.push_back(Job::Read(Read { shard, range, max_bytes, asker }));
         } else {
             self.send_entries(to, leader, self.log().cached_range(range, max_bytes), context);
@@ -195,12 +209,19 @@ impl Replica {
     ) {
         let is_trimmed = read.range.start <= self.log().base();
         match (read.asker, entries) {
-            (Some((to, leader)), _) if is_trimmed => {
+            (Some((to, leader, _)), _) if is_trimmed || self.feed_from(leader).is_none() => {
                 context.send(to, self.shard, ShardItem::Fetch(leader, FetchItem::Refusal));
             }
             (_, Err(error)) if !is_trimmed => self.halt(error, context),
-            (Some((to, leader)), entries) => {
-                self.send_entries(to, leader, entries.unwrap_or_default(), context);
+            (Some((to, leader, end)), entries) => {
+                let mut entries = entries.unwrap_or_default();
+                // Otherwise the asker would never get past the oldest entry in the cache.
+                let (next, left) = (
+                    read.range.start + entries.len() as u64,
+                    read.max_bytes.saturating_sub(size(&entries)),
+                );
+                entries.extend(self.log().cached_range(next..end, left));
+                self.send_entries(to, leader, entries, context);
             }
             (None, entries) => {
                 self.read_ahead.push(entries.unwrap_or_default());
@@ -208,4 +229,8 @@ impl Replica {
             }
         }
     }
+}
+
+fn size(entries: &[Entry]) -> usize {
+    entries.iter().map(wire_bytes).sum()
 }

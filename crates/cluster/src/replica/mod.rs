@@ -260,6 +260,9 @@ impl Replica {
                 if let Some(heartbeat) = heartbeat {
                     self.echo = (term, heartbeat.lease_stamp);
                     self.freshness.hear_commit(from.node(), heartbeat.leader_commit, context);
+                    self.feed
+                        .iter_mut()
+                        .for_each(|it| it.reassembly.note_commit(heartbeat.leader_commit));
                     if heartbeat.caught_up {
                         self.become_whole();
                     }

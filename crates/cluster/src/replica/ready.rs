@@ -11,6 +11,7 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
 use super::Replica;
 use super::adapter::{HeartbeatFields, HeartbeatResponseFields};
+use super::replication::LAG_BEATS;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::ReplicaId;
@@ -281,8 +282,8 @@ impl Replica {
         } else if kind == MessageType::MsgHeartbeatResponse {
             let lease_stamp = if self.echo.0 == message.term { self.echo.1 } else { 0 };
             let feed = self.feed().filter(|it| it.leader.term == message.term);
-            let received = feed.map_or(0, |it| it.reassembly.received(&self.node));
-            HeartbeatResponseFields { complete, received, lease_stamp }.write(&mut message);
+            let lagging = feed.is_some_and(|it| it.lags_by(LAG_BEATS, &self.node));
+            HeartbeatResponseFields { complete, lagging, lease_stamp }.write(&mut message);
         }
         let item = match self.leadership.as_mut().filter(|it| it.term() == message.term) {
             Some(it) if kind == MessageType::MsgAppend => it.dissemination.abridge(message, now),

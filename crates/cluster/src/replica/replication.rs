@@ -15,6 +15,7 @@ use super::adapter::{HeartbeatResponseFields, RaftNode};
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
+use crate::peer::Peer;
 use crate::wire::{Item, Position, Report, ShardItem};
 
 /// Bounds what one lagging shard can put ahead of the others, each tick.
@@ -32,8 +33,8 @@ pub(super) struct Follower {
     /// Whether it has ever answered this leader.
     answered: bool,
     told_commit: u64,
-    /// How far it has said that it needs nothing.
-    received: u64,
+    /// Its own word, since its acknowledgements may be late only for a slow disk or a full way out.
+    is_lagging: bool,
     is_far_behind: bool,
     /// The stamp of the latest heartbeat that it has answered.
     pub(super) echo: u64,
@@ -57,7 +58,7 @@ impl Follower {
             heard: now,
             answered: false,
             told_commit: 0,
-            received: 0,
+            is_lagging: false,
             is_far_behind: false,
             echo: 0,
             goal,
@@ -89,12 +90,11 @@ impl Follower {
         )
     }
 
-    /// Whether it lacks much of the log, and some from before `old_commit` or the cache.
+    /// Whether it has yet to be sent much of the log, and some from before `old_commit` or the cache.
     fn lacks_much(&self, raft: &RaftNode, old_commit: u64) -> bool {
         raft.progress(self.id).is_some_and(|it| {
-            let probed = if it.state == ProgressState::Probe { it.next_idx - 1 } else { 0 };
-            let (next, log) = (self.received.max(it.matched).max(probed) + 1, raft.log());
-            log.evicted(it.next_idx..u64::MAX).is_some()
+            let (next, log) = (it.next_idx, raft.log());
+            log.evicted(next..u64::MAX).is_some()
                 || next <= old_commit && !log.is_within(next..raft.committed() + 1, SMALL_LAG_BYTES)
         })
     }
@@ -136,7 +136,7 @@ impl Replica {
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&id.node()));
         if let Some(follower) = follower.filter(|follower| follower.id == id) {
             follower.complete |= answer.complete;
-            follower.received = follower.received.max(answer.received);
+            follower.is_lagging = answer.lagging;
             follower.echo = follower.echo.max(answer.lease_stamp);
         }
     }
@@ -200,7 +200,11 @@ impl Replica {
     pub(super) fn review_lag(&mut self, node: NodeId, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
         let Some(follower) = leadership.followers.get_mut(&node) else { return };
-        follower.is_far_behind = follower.lacks_much(&self.node, leadership.commits[LAG_BEATS - 1]);
+        // What is sent unasked would crowd out the shard that it is furthest behind on.
+        let word = context.peers.get(&node).and_then(Peer::node_heartbeat);
+        follower.is_far_behind = follower.is_lagging
+            || word.is_some_and(|it| it.catching_up)
+            || follower.lacks_much(&self.node, leadership.commits[LAG_BEATS - 1]);
         // An answer also shows that this leader's term is durable.
         if follower.is_far_behind && follower.answered && follower.is_present(context) {
             let append = self.node.skip_to_end(follower.id);

@@ -60,8 +60,9 @@ impl Replica {
         !self.snapshots.saving.is_empty()
     }
 
-    pub(super) fn is_saving_fetched_snapshot(&self) -> bool {
+    pub(super) fn is_installing_snapshot(&self) -> bool {
         self.snapshots.saving.iter().any(|(_, fetched)| fetched.is_some())
+            || self.node.persisted() < self.log().base()
     }
 
     pub(super) fn receive_snapshot(
@@ -71,7 +72,7 @@ impl Replica {
         data: Bytes,
         context: &mut Context,
     ) {
-        if meta.index > self.node.committed() && !self.is_saving_fetched_snapshot() {
+        if meta.index > self.node.committed() && !self.is_installing_snapshot() {
             let (shard, index) = (self.shard, meta.index);
             context.jobs.push_back(Job::SaveSnapshot { shard, index, data: data.clone() });
             let envelope = Envelope { from: leader.id, to: self.id(), term: leader.term };

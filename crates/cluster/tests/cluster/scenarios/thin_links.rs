@@ -10,9 +10,9 @@ fn region(number: u16) -> Vec<NodeId> {
     [0, 3, 6].map(|id| NodeId(id + number)).into()
 }
 
-/// The third region loses power for ten seconds, and can never catch up while the load lasts. A minute
-/// later the second is lost for good, so that nothing is committed without the third's votes.
-fn assert_votes_are_regained(narrow: impl Fn(&mut World)) {
+/// The third region loses power for ten seconds, and is then looked at by `check`. A minute after its
+/// return the second is lost for good, so that nothing is committed without the third's votes.
+fn assert_votes_are_regained(narrow: impl Fn(&mut World), check: impl Fn(&Cluster)) {
     let mut world = World::serving(81, 9, 3);
     (world.padding, world.snapshots) = (PADDING, 0.002);
     narrow(&mut world);
@@ -21,7 +21,7 @@ fn assert_votes_are_regained(narrow: impl Fn(&mut World)) {
     world.run(secs(10));
     region(2).into_iter().for_each(|id| world.start(id));
     world.run(secs(60));
-    assert!(region(2).into_iter().all(|id| !world.cluster(id).serving()), "the links are too wide");
+    region(2).into_iter().for_each(|id| check(world.cluster(id)));
 
     region(1).into_iter().for_each(|id| world.cut_power(id));
     world.run(secs(2));
@@ -33,21 +33,39 @@ fn assert_votes_are_regained(narrow: impl Fn(&mut World)) {
     world.drain(&[region(0), region(2)].concat(), secs(60));
 }
 
+fn narrow_the_way_in(world: &mut World, bytes_per_s: u32) {
+    let others = [region(0), region(1)].concat().into_iter();
+    let routes = others.flat_map(|from| region(2).into_iter().map(move |to| (from, to)));
+    world.hardware.narrow(routes, bytes_per_s);
+}
+
 #[test]
 fn a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load() {
-    assert_votes_are_regained(|world| {
-        let others = [region(0), region(1)].concat().into_iter();
-        let routes = others.flat_map(|from| region(2).into_iter().map(move |to| (from, to)));
-        world.hardware.narrow(routes, 9 * OFFERED_BYTES_PER_S * 7 / 10);
-    });
+    assert_votes_are_regained(
+        |world| narrow_the_way_in(world, 3 * OFFERED_BYTES_PER_S * 7 / 10),
+        |cluster| assert!(!cluster.serving(), "the links are too wide"),
+    );
+}
+
+#[test]
+fn a_region_regains_its_votes_though_its_way_in_is_too_thin_for_a_copy_to_each_node() {
+    assert_votes_are_regained(
+        |world| narrow_the_way_in(world, 9 * OFFERED_BYTES_PER_S * 7 / 10),
+        assert_votes,
+    );
 }
 
 #[test]
 fn a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_the_load() {
-    assert_votes_are_regained(|world| {
+    let narrow = |world: &mut World| {
         for from in ids(0..9) {
             let routes = ids(0..9).into_iter().map(|to| (from, to));
             world.hardware.narrow(routes, 8 * OFFERED_BYTES_PER_S * 7 / 10);
         }
-    });
+    };
+    assert_votes_are_regained(narrow, assert_votes);
+}
+
+fn assert_votes(cluster: &Cluster) {
+    assert!(cluster.status().shards.iter().all(|shard| shard.voter));
 }

@@ -53,7 +53,6 @@ fn a_surge_on_thin_links_leaves_the_nodes_in_touch_whatever_the_seed() {
 
 /// Bug N131. Three of nine nodes miss a minute of a log that would take half of its leader's link.
 #[test]
-#[should_panic(expected = "catching up held up writes")]
 fn nodes_that_catch_up_on_thin_links_do_not_stop_the_others_writes() {
     let mut world = started(Shape { page_cache_mib: 1, ..shape(9, 12) }, 1);
     let groups = Vec::from_iter((0..12).map(|phone| {
