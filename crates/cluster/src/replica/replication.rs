@@ -99,6 +99,12 @@ impl Follower {
         })
     }
 
+    /// Whether it is present, or has been silent for no longer than a reboot may take.
+    pub(super) fn may_need_log(&self, context: &Context) -> bool {
+        self.is_present(context)
+            || context.awake < self.heard + 2 * context.config.timing.trim_delay
+    }
+
     /// Whether it has only lately ceased to be present.
     pub(super) fn is_straggling(&self, context: &Context) -> bool {
         let timeout = STRAGGLING_TIMEOUTS * context.config.timing.election_timeout;
@@ -202,11 +208,13 @@ impl Replica {
         let Some(follower) = leadership.followers.get_mut(&node) else { return };
         // What is sent unasked would crowd out the shard that it is furthest behind on.
         let word = context.peers.get(&node).and_then(Peer::node_heartbeat);
+        let was_far_behind = follower.is_far_behind;
         follower.is_far_behind = follower.is_lagging
             || word.is_some_and(|it| it.catching_up)
             || follower.lacks_much(&self.node, leadership.commits[LAG_BEATS - 1]);
         // An answer also shows that this leader's term is durable.
-        if follower.is_far_behind && follower.answered && follower.is_present(context) {
+        let is_listening = follower.answered && follower.is_present(context);
+        if (follower.is_far_behind || was_far_behind) && is_listening {
             let append = self.node.skip_to_end(follower.id);
             context.send(node, self.shard, ShardItem::AbridgedAppend(append, Vec::new()));
         }

@@ -154,8 +154,11 @@ impl Replica {
     /// which could go on for ever.
     fn is_needed(&self, index: u64, context: &Context) -> bool {
         let followers = self.leadership.iter().flat_map(|all| all.followers.values());
-        let present = followers.filter(|follower| follower.is_present(context));
-        let matched = present.filter_map(|it| Some(self.node.progress(it.id)?.matched));
+        // One that fell silent before this replica led may lack anything.
+        let matched = followers.filter(|it| it.may_need_log(context)).filter_map(|it| {
+            let matched = self.node.progress(it.id)?.matched;
+            Some(if matched == 0 && !it.is_present(context) { self.log().base() } else { matched })
+        });
         let fetched = self.feed().into_iter().flat_map(|feed| feed.catch_up.fetchers_ends());
         let mut ends =
             matched.chain(fetched).chain(self.snapshots.upload.as_ref().map(Upload::index));

@@ -112,3 +112,36 @@ impl Upload {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn part(id: u64, offset: u64, data: &Bytes, total_bytes: u64) -> SnapshotPart {
+        SnapshotPart { id, meta: SnapshotMeta::default(), total_bytes, offset, data: data.clone() }
+    }
+
+    #[test]
+    fn a_snapshot_of_over_a_gibibyte_arrives() {
+        let (mut download, data) = (Download::default(), Bytes::from(vec![0; 8 << 20]));
+        let push = |at: u64| download.push(NodeId(1), part(7, at << 23, &data, 129 << 23));
+        assert_eq!((0..129).find_map(push).unwrap().1.len(), 129 << 23);
+    }
+
+    #[test]
+    fn only_the_next_part_of_the_same_snapshot_from_the_same_node_is_taken() {
+        let (mut download, [ours, other]) = (Download::default(), ["ab", "xy"].map(Bytes::from));
+        let parts = [
+            (1, 7, 0, &ours),
+            (1, 7, 2, &ours),
+            (1, 7, 2, &other),
+            (2, 7, 4, &other),
+            (1, 8, 4, &other),
+        ];
+        for (from, id, offset, data) in parts {
+            assert!(download.push(NodeId(from), part(id, offset, data, 6)).is_none());
+        }
+        assert_eq!(download.resume(NodeId(1)), (7, 4));
+        assert_eq!(download.push(NodeId(1), part(7, 4, &ours, 6)).unwrap().1, "ababab");
+    }
+}

@@ -1,5 +1,7 @@
 //! The cluster's tests: the real driver, the core in a simulated world, and a model of its rules.
 
+#[expect(dead_code, reason = "the `feeding` example prints more than the tests check")]
+mod capped_links;
 mod chaos;
 mod driver;
 mod history;

@@ -1,0 +1,139 @@
+//! Nodes that are slow or have been away: what feeding them costs, and whom they delay.
+
+use std::num::NonZeroU8;
+
+use super::*;
+use crate::capped_links::{CappedLinks, REGIONS};
+
+fn all_serve(links: &CappedLinks) -> bool {
+    links.clusters.values().all(Cluster::serving)
+}
+
+#[test]
+fn nodes_on_thin_links_delay_nobody_else_and_catch_up_from_their_neighbours() {
+    let (mut links, thin) = (CappedLinks::new(1, 6, 3.0), [(9, 0.7), (22, 1.3), (36, 1.1)]);
+    let is_healthy = |id| thin.iter().all(|it| it.0 != id);
+    thin.into_iter().for_each(|(id, capacity)| links.set_capacity(id, capacity));
+    links.run(secs(3));
+    links.take_outcome();
+    links.run(secs(4));
+    let outcome = links.take_outcome();
+    let waits = outcome.waits(is_healthy);
+    assert!(waits[1] < ms(350), "{waits:?}");
+    // These links carry the log only if their nodes neither forward it nor get any of it twice.
+    let waits = outcome.waits(|id| [22, 36].contains(&id));
+    assert!(waits[1] < ms(700), "{waits:?}");
+
+    links.set_capacity(9, 3.0);
+    links.run(secs(3));
+    let later = links.take_outcome();
+    assert!(all_serve(&links) && links.clusters[&9].status().shards.iter().all(|it| it.lag < 10));
+    for (crossings, copies) in [outcome, later].map(|it| (it.crossings(), it.copies())) {
+        assert!(crossings < 2.4 && copies < 1.08, "{crossings} crossings, {copies} copies");
+    }
+}
+
+#[test]
+fn a_node_that_was_paused_takes_nothing_more_across_the_wide_area() {
+    let mut links = CappedLinks::new(1, 3, 4.0);
+    links.hardware.freeze(NodeId(22), secs(4));
+    links.run(secs(4));
+    links.take_outcome();
+    links.run(secs(3));
+    let crossings = links.take_outcome().crossings();
+    assert!(crossings < 2.5 && all_serve(&links), "{crossings} crossings");
+}
+
+#[test]
+fn what_a_region_has_missed_crosses_about_once_and_delays_nobody_else() {
+    let mut links = CappedLinks::new(1, 6, 4.0);
+    REGIONS[2].clone().for_each(|id| links.cut_power(id));
+    links.run(secs(4));
+    links.take_outcome();
+    REGIONS[2].clone().for_each(|id| links.start(id));
+    let took = links.run_until(secs(12), all_serve);
+    assert!(all_serve(&links));
+    let outcome = links.take_outcome();
+    // The log that is written meanwhile crosses twice.
+    let crossings = (outcome.crossings() - 2.0) * took.as_secs_f64() / 4.0;
+    let waits = outcome.waits(|id| !REGIONS[2].contains(&id));
+    assert!(crossings < 1.6 && waits[1] < ms(250), "{crossings} crossings, {waits:?}");
+}
+
+#[test]
+fn a_snapshot_that_a_whole_region_needs_crosses_about_once() {
+    const SNAPSHOT_BYTES: usize = 8 << 20;
+    let (mut world, region) = (World::new(301, 12, 1), [2, 5, 8, 11].map(NodeId));
+    (world.snapshots, world.config.timing.trim_delay) = (0.0, Duration::ZERO);
+    ids(0..12).into_iter().for_each(|id| world.start(id));
+    world.run(secs(2));
+    region.into_iter().for_each(|id| world.stop(id));
+    world.run(secs(1));
+    for process in world.processes.values_mut() {
+        let replica = &process.replicas[0];
+        process.cluster.save_snapshot(ShardId(0), replica.index, replica.snapshot(SNAPSHOT_BYTES));
+    }
+    world.run(secs(1));
+    let crossed = |world: &World| -> u64 {
+        world.processes.values().map(|it| it.cluster.peer_traffic().wide_area.bytes).sum()
+    };
+    let before = crossed(&world);
+    region.into_iter().for_each(|id| world.start(id));
+    world.run_until("all serve", secs(5), World::all_serve);
+    assert!(region.into_iter().all(|id| world.hardware.disk(id).tally.installs == 1));
+    let crossings = (crossed(&world) - before) as f64 / SNAPSHOT_BYTES as f64;
+    assert!(crossings < 1.2, "{crossings} crossings");
+}
+
+#[test]
+fn a_leader_keeps_its_log_a_while_longer_for_a_node_that_is_restarting() {
+    let mut world = World::serving(302, 3, 1);
+    world.cut_power(NodeId(2));
+    world.run(secs(25));
+    assert!(world.hardware.disk(NodeId(1)).tally.trims > 0);
+    world.start(NodeId(2));
+    world.run_until("all serve", secs(3), World::all_serve);
+    assert_eq!(world.hardware.disk(NodeId(2)).tally.installs, 0);
+}
+
+/// Nodes 0 to 5 lead three shards each, and the other twelve none.
+fn few_leaders() -> World {
+    let mut world = World::new(303, 18, 18);
+    (world.config.nodes_per_leader, world.load) = (NonZeroU8::new(3).unwrap(), Some(ms(200)));
+    ids(0..18).into_iter().for_each(|id| world.start(id));
+    world.run_until("leaders are home", secs(10), |it| shards_led(it)[..6] == [3; 6]);
+    world
+}
+
+fn shards_led(world: &World) -> Vec<usize> {
+    let led = |id| (0..18).filter(|shard| world.leader(*shard) == Some(id)).count();
+    ids(0..18).into_iter().map(led).collect()
+}
+
+#[test]
+fn a_much_slower_leaders_shards_go_to_nodes_that_lead_none_and_return_later_each_time() {
+    let mut world = few_leaders();
+    let [first, second] = [(); 2].map(|()| {
+        world.cluster(NodeId(0)).set_application_lag(ms(300));
+        world.run(secs(3));
+        let led = shards_led(&world);
+        assert_eq!(led[..6], [0, 3, 3, 3, 3, 3]);
+        assert_eq!([6, 9, 12, 15].iter().filter(|id| led[**id] == 1).count(), 3, "{led:?}");
+        world.cluster(NodeId(0)).set_application_lag(Duration::ZERO);
+        world.run_until("they return", secs(35), |it| shards_led(it)[0] == 3)
+    });
+    assert!(first < secs(10) && second > 3 * first, "{first:?}, {second:?}");
+}
+
+#[test]
+fn no_shard_moves_for_a_short_stall_or_when_every_leader_is_slow() {
+    let mut world = few_leaders();
+    let elections = world.elections;
+    for (nodes, time) in [(0..1, ms(1500)), (0..6, secs(5))] {
+        for (lag, time) in [(ms(900), time), (Duration::ZERO, secs(2))] {
+            nodes.clone().for_each(|id| world.cluster(NodeId(id)).set_application_lag(lag));
+            world.run(time);
+        }
+    }
+    assert_eq!(world.elections, elections);
+}
