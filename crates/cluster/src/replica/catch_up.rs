@@ -48,6 +48,11 @@ pub(super) struct Need {
 }
 
 impl CatchUp {
+    /// A follower is no less behind for an election.
+    pub(super) fn for_next_leader(&self) -> Self {
+        Self { commits: self.commits, ..Self::default() }
+    }
+
     pub(super) fn is_fetching(&self) -> bool {
         self.beats_left > 0
     }

@@ -33,8 +33,9 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    pub(super) fn new(shard: ShardId, leader: Leader) -> Self {
-        let (reassembly, catch_up, download) = Default::default();
+    pub(super) fn new(shard: ShardId, leader: Leader, previous: Option<&Self>) -> Self {
+        let (reassembly, download) = Default::default();
+        let catch_up = previous.map(|it| it.catch_up.for_next_leader()).unwrap_or_default();
         Self { shard, leader, reassembly, overdue: Overdue::new(leader), catch_up, download }
     }
 

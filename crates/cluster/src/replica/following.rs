@@ -119,8 +119,10 @@ impl Replica {
 
     /// Whether it is so far behind that its node should fetch every shard, or go on doing so.
     pub(crate) fn is_catching_up(&self, node_was: bool) -> bool {
-        let beats = if node_was { LAG_BEATS } else { LONG_LAG_BEATS };
-        self.feed().is_some_and(|it| it.lags_by(beats, &self.node))
+        match node_was {
+            true => self.feed.as_ref().is_some_and(|it| it.lags_by(LAG_BEATS, &self.node)),
+            false => self.feed().is_some_and(|it| it.lags_by(LONG_LAG_BEATS, &self.node)),
+        }
     }
 
     pub(crate) fn fetch(&mut self, context: &mut Context) {

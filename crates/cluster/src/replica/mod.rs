@@ -282,7 +282,8 @@ impl Replica {
             }
         }
         if let Some(id) = self.node.leader().filter(|_| self.feed().is_none()) {
-            self.feed = Some(Feed::new(self.shard, Leader { id, term: self.node.term() }));
+            let leader = Leader { id, term: self.node.term() };
+            self.feed = Some(Feed::new(self.shard, leader, self.feed.as_ref()));
         }
         let node = self.node.leader().map(ReplicaId::node);
         if node != self.leader {

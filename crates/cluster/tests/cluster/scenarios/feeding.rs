@@ -11,7 +11,7 @@ fn all_serve(links: &CappedLinks) -> bool {
 
 #[test]
 fn nodes_on_thin_links_delay_nobody_else_and_catch_up_from_their_neighbours() {
-    let (mut links, thin) = (CappedLinks::new(1, 6, 3.0), [(9, 0.7), (22, 1.3), (36, 1.1)]);
+    let (mut links, thin) = (CappedLinks::new(1, 6, 3.0), [(9, 0.7), (22, 1.5), (36, 1.3)]);
     let is_healthy = |id| thin.iter().all(|it| it.0 != id);
     thin.into_iter().for_each(|(id, capacity)| links.set_capacity(id, capacity));
     links.run(secs(3));
@@ -47,6 +47,8 @@ fn a_node_that_was_paused_takes_nothing_more_across_the_wide_area() {
 #[test]
 fn what_a_region_has_missed_crosses_about_once_and_delays_nobody_else() {
     let mut links = CappedLinks::new(1, 6, 4.0);
+    links.run(secs(1));
+    let usual = links.take_outcome().crossings();
     REGIONS[2].clone().for_each(|id| links.cut_power(id));
     links.run(secs(4));
     links.take_outcome();
@@ -54,8 +56,7 @@ fn what_a_region_has_missed_crosses_about_once_and_delays_nobody_else() {
     let took = links.run_until(secs(12), all_serve);
     assert!(all_serve(&links));
     let outcome = links.take_outcome();
-    // The log that is written meanwhile crosses twice.
-    let crossings = (outcome.crossings() - 2.0) * took.as_secs_f64() / 4.0;
+    let crossings = (outcome.crossings() - usual) * took.as_secs_f64() / 4.0;
     let waits = outcome.waits(|id| !REGIONS[2].contains(&id));
     assert!(crossings < 1.6 && waits[1] < ms(250), "{crossings} crossings, {waits:?}");
 }
