@@ -27,8 +27,8 @@ pub(super) struct CatchUp {
     holdings: BTreeMap<NodeId, (Instant, Holding)>,
     /// How far the leader had announced at the last heartbeats, the latest first.
     announced: [u64; PATIENCE_BEATS + 1],
-    /// The same for its commit index.
-    commits: [u64; LONG_LAG_BEATS],
+    /// The same for the last entry that was known to exist, if only from a commit index.
+    ends: [u64; LONG_LAG_BEATS],
     beats_left: u8,
     /// When it began to fetch, or last had an answer.
     progressed: Option<Instant>,
@@ -50,16 +50,16 @@ pub(super) struct Need {
 impl CatchUp {
     /// A follower is no less behind for an election.
     pub(super) fn for_next_leader(&self) -> Self {
-        Self { commits: self.commits, ..Self::default() }
+        Self { ends: self.ends, ..Self::default() }
     }
 
     pub(super) fn is_fetching(&self) -> bool {
         self.beats_left > 0
     }
 
-    /// The commit index that it knew of this many heartbeats ago.
-    pub(super) fn past_commit(&self, beats: usize) -> u64 {
-        self.commits[beats - 1]
+    /// The last entry that it knew of this many heartbeats ago.
+    pub(super) fn past_end(&self, beats: usize) -> u64 {
+        self.ends[beats - 1]
     }
 
     pub(super) fn can_import(&self, context: &Context) -> bool {
@@ -90,8 +90,8 @@ impl CatchUp {
     }
 
     pub(super) fn beat(&mut self, announced: u64, commit: u64, context: &Context) {
-        self.commits.rotate_right(1);
-        self.commits[0] = commit;
+        self.ends.rotate_right(1);
+        self.ends[0] = commit.max(announced);
         self.announced.rotate_right(1);
         self.announced[0] = announced;
         self.beats_left = self.beats_left.saturating_sub(1);

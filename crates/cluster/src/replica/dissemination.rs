@@ -46,25 +46,30 @@ impl Dissemination {
         shard: ShardId,
         id: PayloadId,
         data: &Bytes,
-        keeps_up: impl Fn(NodeId) -> bool,
+        keeps_up: impl Fn(NodeId, &Context) -> bool,
         context: &mut Context,
     ) {
         let pays = |nodes| forwarding_pays(nodes, data.len());
         let now = context.now;
         self.expire(now);
         for at in 0..context.regions.len() {
-            let region = &mut context.regions[at];
+            let region = &context.regions[at];
             if !pays(region.nodes.len()) {
                 continue;
             }
             let recipients = Vec::from_iter(region.nodes.iter().filter_map(|&node| {
-                let peer = context.peers.get(&node).filter(|it| has_room(it) && keeps_up(node))?;
+                let peer = context
+                    .peers
+                    .get(&node)
+                    .filter(|it| has_room(it) && keeps_up(node, context))?;
                 Some((node, peer.lateness(now, &context.config.timing)))
             }));
             if !pays(recipients.len()) {
                 continue;
             }
-            let Some(sources) = region.choose(&recipients, data.len(), now) else { continue };
+            let Some(sources) = context.regions[at].choose(&recipients, data.len(), now) else {
+                continue;
+            };
             let recipients = Vec::from_iter(recipients.into_iter().map(|(node, _)| node));
             let mut forward_to = recipients.clone();
             forward_to.retain(|node| *node != sources.forwarder);

@@ -129,9 +129,9 @@ impl Feed {
         (next <= self.reassembly.announced && expected != Some(next)).then(|| next..=last.max(next))
     }
 
-    /// Whether it lacks what it knew to be committed this many heartbeats ago.
+    /// Whether it lacks what it knew of this many heartbeats ago.
     pub(super) fn lags_by(&self, beats: usize, raft: &RaftNode) -> bool {
-        self.reassembly.received(raft) < self.catch_up.past_commit(beats)
+        self.reassembly.received(raft) < self.catch_up.past_end(beats)
     }
 
     /// Asks a peer for the start of the gap, unless one has yet to answer or none has room.

@@ -43,8 +43,8 @@ pub(super) struct Leadership {
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
     pub(super) dissemination: Dissemination,
-    /// The commit index at the last heartbeats, the latest first.
-    pub(super) commits: [u64; LAG_BEATS],
+    /// Where the log ended at the last heartbeats, the latest first.
+    pub(super) ends: [u64; LAG_BEATS],
 }
 
 #[derive(Clone, Copy)]
@@ -88,8 +88,9 @@ impl Replica {
         let index = self.append(Entry { data: data.clone(), ..Entry::default() });
         if let Some(Leadership { term, followers, dissemination, .. }) = &mut self.leadership {
             let id = PayloadId { leader: Leader { id: self.node.id(), term: *term }, index };
-            let keeps_up =
-                |node| followers.get(&node).is_some_and(|it| it.awaits_new_entries(&self.node));
+            let keeps_up = |node, context: &Context| {
+                followers.get(&node).is_some_and(|it| it.awaits_new_entries(context))
+            };
             dissemination.send(self.shard, id, &data, keeps_up, context);
         }
         Ok(index)
@@ -146,9 +147,8 @@ impl Replica {
         tracing::info!(shard = self.shard.0, term, "elected");
         let lease = Lease::new(context);
         let (followers, dissemination) = Default::default();
-        let commits = [self.node.committed(); LAG_BEATS];
-        self.leadership =
-            Some(Leadership { term, phase, lease, followers, dissemination, commits });
+        let ends = [self.node.committed(); LAG_BEATS];
+        self.leadership = Some(Leadership { term, phase, lease, followers, dissemination, ends });
         self.enlist_voters(context);
     }
 

@@ -22,9 +22,9 @@ use crate::wire::{Item, Position, Report, ShardItem};
 const APPENDS_PER_FRAME: usize = 2;
 /// For how many election timeouts a silent follower is expected back.
 const STRAGGLING_TIMEOUTS: u32 = 5;
-/// A follower is far behind if it lacks what was committed this many heartbeats ago.
+/// A follower is far behind if it lacks what was logged this many heartbeats ago.
 pub(super) const LAG_BEATS: usize = 10;
-/// It is not, if all that it lacks of the committed log is as small as this.
+/// It is not, if all that it has yet to be sent is as small as this.
 const SMALL_LAG_BYTES: usize = 32 << 10;
 
 pub(super) struct Follower {
@@ -32,7 +32,7 @@ pub(super) struct Follower {
     heard: Duration,
     /// Whether it has ever answered this leader.
     answered: bool,
-    told_commit: u64,
+    told_end: u64,
     /// Its own word, since its acknowledgements may be late only for a slow disk or a full way out.
     is_lagging: bool,
     is_far_behind: bool,
@@ -57,7 +57,7 @@ impl Follower {
             id,
             heard: now,
             answered: false,
-            told_commit: 0,
+            told_end: 0,
             is_lagging: false,
             is_far_behind: false,
             echo: 0,
@@ -75,9 +75,8 @@ impl Follower {
     }
 
     /// Whether it will soon be sent an entry that is proposed now.
-    pub(super) fn awaits_new_entries(&self, raft: &RaftNode) -> bool {
-        let progress = raft.progress(self.id).filter(|_| !self.is_far_behind);
-        progress.is_some_and(|it| it.state == ProgressState::Replicate && !it.is_paused())
+    pub(super) fn awaits_new_entries(&self, context: &Context) -> bool {
+        !self.is_far_behind && self.is_present(context)
     }
 
     /// Whether it can be sent entries now.
@@ -90,12 +89,12 @@ impl Follower {
         )
     }
 
-    /// Whether it has yet to be sent much of the log, and some from before `old_commit` or the cache.
-    fn lacks_much(&self, raft: &RaftNode, old_commit: u64) -> bool {
+    /// Whether it has yet to be sent much of the log, and some from before `old_end` or the cache.
+    fn lacks_much(&self, raft: &RaftNode, old_end: u64) -> bool {
         raft.progress(self.id).is_some_and(|it| {
             let (next, log) = (it.next_idx, raft.log());
             log.evicted(next..u64::MAX).is_some()
-                || next <= old_commit && !log.is_within(next..raft.committed() + 1, SMALL_LAG_BYTES)
+                || next <= old_end && !log.is_within(next..raft.last_index() + 1, SMALL_LAG_BYTES)
         })
     }
 
@@ -196,8 +195,8 @@ impl Replica {
             follower.keeping_up &= sound;
             true
         });
-        leadership.commits.rotate_right(1);
-        leadership.commits[0] = raft.committed();
+        leadership.ends.rotate_right(1);
+        leadership.ends[0] = raft.last_index();
         let nodes = Vec::from_iter(leadership.followers.keys().copied());
         nodes.into_iter().for_each(|node| self.review_lag(node, context));
     }
@@ -211,7 +210,7 @@ impl Replica {
         let was_far_behind = follower.is_far_behind;
         follower.is_far_behind = follower.is_lagging
             || word.is_some_and(|it| it.catching_up)
-            || follower.lacks_much(&self.node, leadership.commits[LAG_BEATS - 1]);
+            || follower.lacks_much(&self.node, leadership.ends[LAG_BEATS - 1]);
         // An answer also shows that this leader's term is durable.
         let is_listening = follower.answered && follower.is_present(context);
         if (follower.is_far_behind || was_far_behind) && is_listening {
@@ -224,7 +223,7 @@ impl Replica {
         let commit = self.node.committed();
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
         for (node, follower) in followers.filter(|(_, it)| !it.is_far_behind) {
-            let due = match follower.told_commit < commit {
+            let due = match follower.told_end < commit {
                 true => context.now,
                 false if follower.lacks_entries(&self.node) => self.append_due(*node, context),
                 false => continue,
@@ -240,7 +239,7 @@ impl Replica {
         let commit = self.node.committed();
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&node));
         let Some(follower) = follower.filter(|it| !it.is_far_behind) else { return };
-        let (id, told) = (follower.id, std::mem::replace(&mut follower.told_commit, commit));
+        let (id, told) = (follower.id, std::mem::replace(&mut follower.told_end, commit));
 
         let mut appends = 0;
         while appends < APPENDS_PER_FRAME && follower.lacks_entries(&self.node) {

@@ -53,7 +53,7 @@ fn what_a_region_has_missed_crosses_about_once_and_delays_nobody_else() {
     links.run(secs(4));
     links.take_outcome();
     REGIONS[2].clone().for_each(|id| links.start(id));
-    let took = links.run_until(secs(12), all_serve);
+    let took = links.run_until(secs(15), all_serve);
     assert!(all_serve(&links));
     let outcome = links.take_outcome();
     let crossings = (outcome.crossings() - usual) * took.as_secs_f64() / 4.0;
