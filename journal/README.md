@@ -116,6 +116,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
 - [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
+- [A leader sends only the head of its log, and a follower fetches the rest](decisions/followers-fetch.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 - [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
 
@@ -133,6 +134,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Each group is caught up by itself, and the store says when](decisions/catching-up-is-per-group.md)
 - [A device that is far behind saves commits before it reads messages](decisions/commits-are-fetched-first.md)
 - [An unsaved copy of the keys reads and sends ahead of a backlog](decisions/the-lead-is-a-copy.md)
+- [The bindings only convert types](decisions/bindings-only-convert-types.md)
 - [A device holds a relay to the retention that it presents](decisions/retention-is-what-a-relay-presents.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](decisions/conversations-are-folds.md)
 - [A native device's messages have a sealed index, and are erased when saved](decisions/messages-have-a-sealed-index.md)
@@ -159,6 +161,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A device reseats only on evidence that the committer signed](decisions/reseats-need-evidence.md)
 - [A group's name travels with an admin's signature](decisions/names-are-signed.md)
 - [A suspension doubles with each accuser](decisions/suspensions-grow-with-accusers.md)
+- [A device drops an admin's deletion that no admin sent](decisions/admins-delete-messages.md)
+- [Relays keep each account's block list, and devices enforce it](decisions/relays-keep-the-block-list.md)
 - [A stranger's groups get a quota until the user accepts them](decisions/strangers-get-a-quota.md)
 - [Each group has a circuit breaker on the device](decisions/a-breaker-for-each-group.md)
 - [Every store is a copy until proved otherwise](decisions/copies-change-keys-first.md)
@@ -170,6 +174,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Handshakes are paced, and a device that waits is told so](decisions/handshakes-are-paced.md)
 - [Greetings are kept out of the write limit](decisions/greetings-are-not-governed.md)
 - [A slow or full relay refers its devices to a better one](decisions/slow-relays-refer-devices.md)
+- [Relays compare delays, and hand devices to those that are clearly better](decisions/relays-compare-delays.md)
 - [A node judges overload by how long its rounds take](decisions/overload-is-judged-by-time.md), replaced by the next
 - [Each scarce resource has one limiter, and a message waits rather than being refused](decisions/one-limiter-for-each-resource.md)
 - [The backlog waits on the phones, behind a window that follows the cluster's pace](decisions/the-backlog-waits-on-the-phones.md)
@@ -248,7 +253,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N85: Additions with messages between them are made one after another](bugs/n85-additions-wait-behind-their-own-queue.md)
 - [N114: A device list could grow too long to be fetched](bugs/n114-a-device-list-could-outgrow-a-lookup.md)
 - [N122: A removal gave a stolen phone masks that its disk had erased](bugs/n122-a-removal-gave-erased-masks.md)
-- [N131: Relays that catch up on thin links hold up everybody's writes](bugs/n131-catching-up-stopped-the-others-writes.md)
 - [N135: A restored victim of poison cannot get its gap again](bugs/n135-a-restored-victim-cannot-ask-again.md)
 - [N144: A node that stalls turns its queue of handshakes away](bugs/n144-a-stall-turns-the-queue-away.md)
 - [N147: The month's check takes recovery from restarts for a rise in latency](bugs/n147-the-months-check-takes-restarts-for-drift.md)
@@ -457,6 +461,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N128: A victim that had been reseated got nothing from its removal](bugs/n128-a-reseated-victim-got-nothing.md)
 - [N129: Overwritten entries that came back beyond a gap stopped the node](bugs/n129-overwritten-entries-came-back-beyond-a-gap.md)
 - [N130: The simulator misplaced the messages that followed a refused file in a gap](bugs/n130-the-checker-forgot-a-blank-in-a-gap.md)
+- [N131: Relays that catch up on thin links hold up everybody's writes](bugs/n131-catching-up-stopped-the-others-writes.md)
 - [N132: A new leader that lagged behind the directory removed a person in part](bugs/n132-a-lagging-leader-removed-a-person-in-part.md)
 - [N133: A relay's new data folder was not synced in its parent](bugs/n133-a-new-data-folder-was-not-synced-in-its-parent.md)
 - [N134: A removal gave a device the mask of the epoch that added it](bugs/n134-a-removal-gave-the-mask-of-the-addition.md)

@@ -74,7 +74,7 @@ impl Cluster {
     fn review_slowness(&mut self) {
         let (link_delay, leads) = (self.regional_delay(), !self.has_handed_over());
         let context = &mut self.context;
-        let mut lags = Vec::from_iter(self.shards.iter().map(|shard| shard.lag(context.now)));
+        let mut lags = Vec::from_iter(self.shards.iter().map(|shard| shard.lag(context)));
         let lag = context.application_lag + *lags.select_nth_unstable(self.shards.len() / 2).1;
         let word = |node: &NodeId| context.peers.get(node).filter(|it| it.live)?.node_heartbeat();
         let mut others = Vec::from_iter(context.own_region().iter().filter_map(word));

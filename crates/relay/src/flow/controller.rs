@@ -91,11 +91,6 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// Whether there is a limit, and at least half of it is being used.
-    pub fn is_near_limit(&self) -> bool {
-        self.limit.is_some_and(|limit| 2.0 * self.rate >= limit)
-    }
-
     /// Whether writes are near the floor or above it, with or without a limit.
     pub fn is_busy(&self) -> bool {
         self.rate >= 0.75 * FLOOR.1
