@@ -32,6 +32,8 @@ Offered 1,000 a second for a minute, it answered all 60,000, with a p99 of 309 m
 
 **The limit.** In the last row the interpreter's thread took about 270 µs for each answer, and the device's about 230 µs. So one interpreter could do about 3,700 a second, and reached three quarters of that. The askers share one interpreter too.
 
+**Large inputs,** from Python, in one run each. A file of 25 MiB was queued in 0.34 s and fetched in 0.76 s. Behind 15,000 messages, reading all events took 0.52 s, the newest 50 messages 4.5 ms, and a search that found nothing 62 ms.
+
 **A wrong guess.** We expected that Python's calls would be so slow that the bot would need a call which sends a list. It does not: the device already saves all the commands that are waiting in one transaction, and `asyncio.gather` is enough.
 
 **Not tried.** Android, iOS and Swift. A phone would also want its key from the platform's key store, which today it can pass only as a passphrase.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use hawser_client::Peer;
-use hawser_client::conversation::{Item, Words};
+use hawser_client::conversation::Item;
 
 /// A message.
 #[derive(uniffi::Record)]
@@ -28,7 +28,7 @@ pub struct Message {
     pub reactions: HashMap<String, String>,
     /// Whether its sender has changed it.
     pub edited: bool,
-    /// Whether its sender has taken it back.
+    /// Whether its sender or an admin has deleted it.
     pub deleted: bool,
     /// When it disappears. Marking it as read brings that forward.
     pub expires_ms: Option<u64>,
@@ -69,7 +69,7 @@ impl Message {
             reply_to: said.reply_to,
             reactions: HashMap::from_iter(said.reactions.clone()),
             edited: said.is_edited(),
-            deleted: said.words == Words::Deleted,
+            deleted: said.words.is_deleted(),
             expires_ms: said.expires_ms,
         })
     }

@@ -89,6 +89,12 @@ class Bindings(unittest.TestCase):
         gone = (await heard(bram, group, 2))[1]
         self.assertEqual((gone.text, gone.deleted), (None, True))
 
+        rude = (await bram.outcome(await bram.send(group, "rude"))).record
+        await heard(ada, group, 1)
+        relays.run_as("ada", "delete", group, str(rude))
+        await first(bram, group, lambda kind: kind.is_amended() and kind.record == rude)
+        self.assertTrue((await bram.message(group, rude)).deleted)
+
         content = os.urandom(3 << 19)
         sent = await ada.outcome(await ada.send_file(group, "../plan.pdf", content, caption="the plan"))
         message = (await heard(bram, group, len(lines) + 1))[-1]
