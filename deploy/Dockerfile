@@ -11,6 +11,6 @@ COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/target/release/hawser /usr/local/bin/
 USER hawser
 WORKDIR /hawser
-EXPOSE 7400 7401 7402
+EXPOSE 7400 7400/udp 7401 7402
 ENTRYPOINT ["hawser"]
 CMD ["relay", "--config", "relay.toml"]
