@@ -52,7 +52,6 @@ mod driver;
 mod egress;
 mod event;
 mod expiry;
-mod fetch;
 mod fetch_windows;
 mod forwarders;
 #[cfg(any(test, feature = "fuzzing"))]

@@ -4,14 +4,16 @@
 //! Raft messages leave out the fields that are zero: an acknowledgement takes about 25 bytes and a
 //! commit notice about 7. Any change here needs a new [`VERSION`].
 
+pub(crate) mod fetch;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
+use self::fetch::FetchItem;
 use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
-use crate::fetch::FetchItem;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
 use crate::node_list::NodeList;

@@ -10,9 +10,9 @@ use std::time::Instant;
 
 use super::replication::LAG_BEATS;
 use crate::context::Context;
-use crate::fetch::Holding;
 use crate::ids::{NodeId, ShardId};
 use crate::peer::Peer;
+use crate::wire::fetch::Holding;
 
 /// A follower says that it is fetching for this many heartbeats after it last had a gap.
 const LINGER_BEATS: u8 = 3;

@@ -16,10 +16,10 @@ use super::overdue::Overdue;
 use super::reassembly::Reassembly;
 use super::snapshot_transfer::Download;
 use crate::context::Context;
-use crate::fetch::{FetchItem, FetchRequest, Holding};
 use crate::ids::{NodeId, ShardId};
 use crate::lane::Lane;
 use crate::payload::{Leader, Payload, PayloadId, Reference};
+use crate::wire::fetch::{FetchItem, FetchRequest, Holding};
 use crate::wire::{Item, Position, ShardItem};
 
 /// Every method's `raft` must be following this leader, or be it.

@@ -12,12 +12,12 @@ use super::feed::Feed;
 use super::ready::FOLLOWER_CACHE_BYTES;
 use super::replication::LAG_BEATS;
 use crate::context::Context;
-use crate::fetch::{FetchItem, FetchRequest};
 use crate::fetch_windows::MAX_FETCH_BYTES;
 use crate::ids::{NodeId, ReplicaId};
 use crate::log::wire_bytes;
 use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::storage::{DiskError, Job, Read};
+use crate::wire::fetch::{FetchItem, FetchRequest};
 use crate::wire::{Position, ShardItem};
 
 impl Replica {

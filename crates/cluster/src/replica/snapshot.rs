@@ -13,11 +13,11 @@ use super::Replica;
 use super::snapshot_transfer::Upload;
 use crate::context::Context;
 use crate::event::Event;
-use crate::fetch::FetchRequest;
 use crate::ids::NodeId;
 use crate::payload::Leader;
 use crate::storage::{Job, ShardWrite, SnapshotMeta};
 use crate::wire::Envelope;
+use crate::wire::fetch::FetchRequest;
 
 /// The longest that a replica puts off trimming for another.
 const MAX_HOLD: Duration = Duration::from_secs(30);

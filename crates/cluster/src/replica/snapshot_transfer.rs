@@ -5,11 +5,11 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 
 use crate::context::Context;
-use crate::fetch::{FetchItem, FetchRequest, SnapshotPart};
 use crate::ids::{NodeId, ShardId};
 use crate::payload::Leader;
 use crate::storage::{Job, SnapshotMeta};
 use crate::wire::ShardItem;
+use crate::wire::fetch::{FetchItem, FetchRequest, SnapshotPart};
 
 /// How many election timeouts a peer gets to install a snapshot, once it has asked for the last part.
 const INSTALL_TIMEOUTS: u32 = 5;

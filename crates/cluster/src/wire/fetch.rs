@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use raft::eraftpb::Entry;
 
+use super::{Position, decode_entries, encode_entries};
 use crate::codec::{Malformed, Reader, Writer};
 use crate::storage::SnapshotMeta;
-use crate::wire::{Position, decode_entries, encode_entries};
 
 /// Each is about one [leader](crate::payload::Leader)'s log, and means nothing under another.
 pub(crate) enum FetchItem {
