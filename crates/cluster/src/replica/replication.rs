@@ -2,29 +2,40 @@
 //!
 //! Entries are not pushed as they are proposed. A follower's link is marked as wanting a frame,
 //! and when that frame is due it pulls one append for everything new, or else a commit notice.
+//!
+//! A follower that is far behind is sent no entries. It is told where the log ends, and fetches
+//! from whom it can, at its own pace. So it costs its leader no more than one that keeps up.
 
 use std::time::Duration;
 
 use raft::ProgressState;
 
 use super::Replica;
-use super::adapter::RaftNode;
+use super::adapter::{HeartbeatResponseFields, RaftNode};
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
+use crate::peer::Peer;
 use crate::wire::{Item, Position, Report, ShardItem};
 
 /// Bounds what one lagging shard can put ahead of the others, each tick.
 const APPENDS_PER_FRAME: usize = 2;
 /// For how many election timeouts a silent follower is expected back.
 const STRAGGLING_TIMEOUTS: u32 = 5;
+/// A follower is far behind if it lacks what was logged this many heartbeats ago.
+pub(super) const LAG_BEATS: usize = 10;
+/// It is not, if all that it has yet to be sent is as small as this.
+const SMALL_LAG_BYTES: usize = 32 << 10;
 
 pub(super) struct Follower {
     pub(super) id: ReplicaId,
     heard: Duration,
     /// Whether it has ever answered this leader.
     answered: bool,
-    told_commit: u64,
+    told_end: u64,
+    /// Its own word, since its acknowledgements may be late only for a slow disk or a full way out.
+    is_lagging: bool,
+    is_far_behind: bool,
     /// The stamp of the latest heartbeat that it has answered.
     pub(super) echo: u64,
     /// Where the log ended when the follower last caught up, and when that was.
@@ -37,10 +48,6 @@ pub(super) struct Follower {
     /// Whether it has said that its node is [complete](crate::Completeness), and that its disk is
     /// marked as whole. A cold start takes a voter without that mark for one that was emptied.
     pub(super) complete: bool,
-    /// No snapshot is to be sent before this time.
-    pub(super) snapshot_after: Duration,
-    /// The index of the last snapshot sent to it.
-    pub(super) snapshot_sent: u64,
 }
 
 impl Follower {
@@ -50,14 +57,14 @@ impl Follower {
             id,
             heard: now,
             answered: false,
-            told_commit: 0,
+            told_end: 0,
+            is_lagging: false,
+            is_far_behind: false,
             echo: 0,
             goal,
             keeping_up: false,
             caught_up: false,
             complete: false,
-            snapshot_after: now,
-            snapshot_sent: 0,
         }
     }
 
@@ -67,15 +74,34 @@ impl Follower {
         context.awake < self.heard + timing.election_timeout + 2 * timing.heartbeat
     }
 
-    /// Whether it will soon be sent an entry that is proposed now. One that lacks nothing before
-    /// `recent` counts, as feeding it straight would add the whole shard to a link that is already late.
-    pub(super) fn awaits_new_entries(&self, raft: &RaftNode, recent: Option<u64>) -> bool {
+    /// Whether it will soon be sent an entry that is proposed now.
+    pub(super) fn awaits_new_entries(&self, context: &Context) -> bool {
+        !self.is_far_behind && self.is_present(context)
+    }
+
+    /// Whether it can be sent entries now.
+    fn lacks_entries(&self, raft: &RaftNode) -> bool {
+        raft.progress(self.id).filter(|it| !self.is_far_behind && !it.is_paused()).is_some_and(
+            |it| {
+                it.next_idx <= raft.last_index()
+                    && raft.log().evicted(it.next_idx..u64::MAX).is_none()
+            },
+        )
+    }
+
+    /// Whether it has yet to be sent much of the log, and some from before `old_end` or the cache.
+    fn lacks_much(&self, raft: &RaftNode, old_end: u64) -> bool {
         raft.progress(self.id).is_some_and(|it| {
-            let is_level = self.keeping_up
-                || it.next_idx > raft.committed()
-                || recent.is_some_and(|index| it.next_idx >= index);
-            is_level && it.state == ProgressState::Replicate && !it.is_paused()
+            let (next, log) = (it.next_idx, raft.log());
+            log.evicted(next..u64::MAX).is_some()
+                || next <= old_end && !log.is_within(next..raft.last_index() + 1, SMALL_LAG_BYTES)
         })
+    }
+
+    /// Whether it is present, or has been silent for no longer than a reboot may take.
+    pub(super) fn may_need_log(&self, context: &Context) -> bool {
+        self.is_present(context)
+            || context.awake < self.heard + 2 * context.config.timing.trim_delay
     }
 
     /// Whether it has only lately ceased to be present.
@@ -111,11 +137,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn note_answer(&mut self, id: ReplicaId, complete: bool, echo: u64) {
+    pub(super) fn note_answer(&mut self, id: ReplicaId, answer: HeartbeatResponseFields) {
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&id.node()));
         if let Some(follower) = follower.filter(|follower| follower.id == id) {
-            follower.complete |= complete;
-            follower.echo = follower.echo.max(echo);
+            follower.complete |= answer.complete;
+            follower.is_lagging = answer.lagging;
+            follower.echo = follower.echo.max(answer.lease_stamp);
         }
     }
 
@@ -168,23 +195,37 @@ impl Replica {
             follower.keeping_up &= sound;
             true
         });
-        self.offer_snapshots(context);
+        leadership.ends.rotate_right(1);
+        leadership.ends[0] = raft.last_index();
+        let nodes = Vec::from_iter(leadership.followers.keys().copied());
+        nodes.into_iter().for_each(|node| self.review_lag(node, context));
     }
 
-    /// Whether a follower can be sent entries now.
-    fn lacks_entries(&self, id: ReplicaId) -> bool {
-        let (raft, base) = (&self.node, self.log().base());
-        let sendable = base + 1..=raft.last_index();
-        raft.progress(id).is_some_and(|it| !it.is_paused() && sendable.contains(&it.next_idx))
+    /// Decides whether a follower is far behind, and if so tells it how far to fetch.
+    pub(super) fn review_lag(&mut self, node: NodeId, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let Some(follower) = leadership.followers.get_mut(&node) else { return };
+        // What is sent unasked would crowd out the shard that it is furthest behind on.
+        let word = context.peers.get(&node).and_then(Peer::node_heartbeat);
+        let was_far_behind = follower.is_far_behind;
+        follower.is_far_behind = follower.is_lagging
+            || word.is_some_and(|it| it.catching_up)
+            || follower.lacks_much(&self.node, leadership.ends[LAG_BEATS - 1]);
+        // An answer also shows that this leader's term is durable.
+        let is_listening = follower.answered && follower.is_present(context);
+        if (follower.is_far_behind || was_far_behind) && is_listening {
+            let append = self.node.skip_to_end(follower.id);
+            context.send(node, self.shard, ShardItem::AbridgedAppend(append, Vec::new()));
+        }
     }
 
     pub(super) fn want_frames(&self, context: &mut Context) {
         let commit = self.node.committed();
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        for (node, follower) in followers {
-            let due = match follower.told_commit < commit {
+        for (node, follower) in followers.filter(|(_, it)| !it.is_far_behind) {
+            let due = match follower.told_end < commit {
                 true => context.now,
-                false if self.lacks_entries(follower.id) => self.append_due(*node, context),
+                false if follower.lacks_entries(&self.node) => self.append_due(*node, context),
                 false => continue,
             };
             if let Some(outbox) = context.outbox(*node, Lane::Log) {
@@ -197,17 +238,15 @@ impl Replica {
     pub(crate) fn fill(&mut self, node: NodeId, context: &mut Context) {
         let commit = self.node.committed();
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&node));
-        let Some(follower) = follower else { return };
-        let (id, told) = (follower.id, std::mem::replace(&mut follower.told_commit, commit));
+        let Some(follower) = follower.filter(|it| !it.is_far_behind) else { return };
+        let (id, told) = (follower.id, std::mem::replace(&mut follower.told_end, commit));
 
         let mut appends = 0;
-        while appends < APPENDS_PER_FRAME && self.lacks_entries(id) {
+        while appends < APPENDS_PER_FRAME && follower.lacks_entries(&self.node) {
             self.node.send_append(id);
             appends += 1;
         }
-        if let Some(error) = self.log().failure() {
-            return self.halt(error.clone(), context);
-        }
+        let lacks_more = follower.lacks_entries(&self.node);
         for message in self.node.take_messages() {
             self.dispatch(message, context);
         }
@@ -217,7 +256,7 @@ impl Replica {
             let position = Position { term: self.log().term_at(commit), index: commit };
             outbox.push(&Item::Replica(self.shard, ShardItem::Commit(position)));
         }
-        if self.lacks_entries(id) {
+        if lacks_more {
             outbox.want();
         }
     }
