@@ -95,8 +95,6 @@ struct Peers {
     queue: SendQueue,
     events: VecDeque<Event>,
     counts: Counts,
-    /// Who was last sent a Retry, and in which call.
-    retried: Option<(SocketAddr, Instant)>,
 }
 
 struct Peer {
@@ -115,13 +113,13 @@ impl Listener {
         let congestion = Arc::<congestion::Factory>::default();
         let server = config::server(tls, congestion.clone())?;
         let endpoint = Endpoint::new(config.into(), Some(server.into()), false, None);
-        let (all, timers, queue, events, counts, retried) = Default::default();
+        let (all, timers, queue, events, counts) = Default::default();
         Ok(Self {
             address: udp.local_addr()?,
             resets,
             congestion,
             socket: Socket::new(udp, BUFFER_BYTES)?,
-            peers: Peers { endpoint, all, timers, queue, events, counts, retried },
+            peers: Peers { endpoint, all, timers, queue, events, counts },
             receive_at: None,
             flush_at: None,
         })
@@ -269,16 +267,9 @@ impl Peers {
                 DatagramEvent::NewConnection(it) if it.remote_address_validated() => {
                     self.events.push_back(Event::Incoming(Incoming(it.into())));
                 }
-                // A ClientHello takes two packets, and one Retry does for both.
-                DatagramEvent::NewConnection(it) if self.retried == Some((meta.addr, now)) => {
-                    self.endpoint.ignore(it);
-                }
                 // As with a SYN cookie, a forged address gets no state. The Retry also shows the
                 // device that this process is running, however long its handshake must then wait.
-                DatagramEvent::NewConnection(it) => {
-                    self.retried = Some((meta.addr, now));
-                    return self.endpoint.retry(it, out).ok();
-                }
+                DatagramEvent::NewConnection(it) => return self.endpoint.retry(it, out).ok(),
                 DatagramEvent::Response(response) => return Some(response),
             }
             None
