@@ -231,3 +231,46 @@ fn a_listener_on_every_address_answers_from_the_one_that_was_dialled() {
         }
     }
 }
+
+/// Of every four devices, one hangs up in its handshake and one in its download. All lose packets.
+#[test]
+fn a_crowd_that_dials_at_once_is_served_and_leaves_nothing_behind() {
+    const FRAMES: usize = 8;
+    let ((server, dialer), began) = (tls(), Instant::now());
+    let mut listener = Listener::bind("127.0.0.1:0".parse().unwrap(), server, b"secret").unwrap();
+    let dial = |number| (number % 4, dialer.dial(listener.address(), "relay").unwrap(), 0);
+    let (mut clients, mut keys, mut turns) = (Vec::from_iter((0..400).map(dial)), Vec::new(), 0u32);
+    let mut download = Vec::new();
+    for _ in 0..FRAMES {
+        put_chunk(&mut download, Ack::Prompt, |out| {
+            out.extend([7; 8000]);
+            Some(true)
+        });
+    }
+    while !clients.is_empty() {
+        assert!(began.elapsed() < TIMEOUT, "{} are still waiting", clients.len());
+        clients.retain_mut(|(kind, client, frames)| {
+            listener.receive();
+            while let Some(event) = listener.poll_event() {
+                if let Event::Incoming(incoming) = event {
+                    let key = listener.accept(incoming, 0).unwrap();
+                    listener.write(&key, &download, Ack::Prompt);
+                    keys.push(key);
+                }
+            }
+            listener.flush();
+            turns = turns.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+            if turns < u32::MAX / 20 {
+                drop(client.socket().recv(&mut [0]));
+            }
+            client.receive(1 << 20, |_| *frames += 1).unwrap();
+            match kind {
+                0 => client.heard().is_none(),
+                1 => *frames == 0,
+                _ => *frames < FRAMES,
+            }
+        });
+    }
+    keys.into_iter().for_each(|key| listener.close(key));
+    assert!(listener.counts().losses > 0 && listener.counts().connections == 0);
+}

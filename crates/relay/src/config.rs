@@ -343,7 +343,7 @@ impl Config {
             index,
             node: self.file.name.clone(),
             trust: self.federation.trust(),
-            connections: self.file.limits.connections.div_ceil(self.gateways().into()),
+            connections: self.file.limits.connections,
             limits: self.file.limits.clone(),
         }
     }

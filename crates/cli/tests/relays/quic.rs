@@ -29,6 +29,14 @@ fn next(client: &mut Client) -> io::Result<Kind> {
     })
 }
 
+fn greeted(fleet: &Fleet, person: &str) -> Client {
+    let (who, mut client) = (identity(&fleet.invite(&[person])), dial(fleet));
+    let Ok(Kind::Challenge(challenge)) = next(&mut client) else { panic!("no Challenge") };
+    client.send(&DeviceFrame { requests: vec![hello(&who, &challenge).into()] }.encode_to_vec());
+    assert!(matches!(next(&mut client), Ok(Kind::Ready(_))));
+    client
+}
+
 /// One relay behind a firewall, which passes TCP. Of each UDP flow it passes all that the device
 /// sends, and the relay's packets until it has passed this many that have a short header.
 fn behind_a_firewall(short_packets: usize) -> Fleet {
@@ -120,10 +128,7 @@ fn a_device_falls_back_where_udp_is_cut_after_the_handshake() {
 #[test]
 fn a_killed_relays_idle_device_is_told_without_asking() {
     let mut fleet = Fleet::start(1, "");
-    let (ada, mut client) = (identity(&fleet.invite(&["ada"])), dial(&fleet));
-    let Ok(Kind::Challenge(challenge)) = next(&mut client) else { panic!("no Challenge") };
-    client.send(&DeviceFrame { requests: vec![hello(&ada, &challenge).into()] }.encode_to_vec());
-    assert!(matches!(next(&mut client), Ok(Kind::Ready(_))));
+    let mut client = greeted(&fleet, "ada");
     eventually("quiet", || {
         client.receive(1 << 20, drop).unwrap();
         client.deadline().is_none().then_some(())
@@ -145,4 +150,12 @@ fn strangers_have_the_same_limits_as_over_tcp() {
     assert!(matches!(refusal, Ok(Kind::Refusal(it)) if it.reason() == Reason::TooLarge));
     drop(clients);
     eventually("room", || next(&mut dial(&fleet)).ok());
+}
+
+#[test]
+fn a_relay_is_full_only_when_all_its_gateways_together_are() {
+    let fleet = Fleet::start(1, "[threads]\ngateways = 8\n[limits]\nconnections = 8");
+    let _devices = Vec::from_iter((0..8).map(|it| greeted(&fleet, &format!("docker {it}"))));
+    let refusal = next(&mut dial(&fleet));
+    assert!(matches!(refusal, Ok(Kind::Refusal(it)) if it.reason() == Reason::Overloaded));
 }

@@ -20,6 +20,8 @@ pub const PACKET_BYTES: usize = 1200;
 pub(super) const FROM_RELAY_BYTES: u32 = 2 << 20;
 pub(super) const FROM_DEVICE_BYTES: u32 = 512 << 10;
 const FROM_STRANGER_BYTES: u32 = 32 << 10;
+/// No connection is asked for packets more often than this in a row, whatever its peer has done.
+pub(super) const MOST_TRANSMITS: usize = 1024;
 /// A first packet is sent again after three times this.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// Packets kept for a handshake that waits to be admitted, beyond its first.

@@ -13,7 +13,7 @@ use quinn_proto::{DatagramEvent, Endpoint, EndpointEvent};
 use quinn_udp::RecvMeta;
 
 use super::acks::{Ack, Probe, WriteRate};
-use super::config::{self, FROM_DEVICE_BYTES, FROM_RELAY_BYTES};
+use super::config::{self, FROM_DEVICE_BYTES, FROM_RELAY_BYTES, MOST_TRANSMITS};
 use super::congestion;
 use super::resets::{ResetTable, Resets, Row};
 use super::socket::{self, SendQueue, Socket};
@@ -140,7 +140,8 @@ impl Listener {
         let (Self { socket, peers, .. }, now) = (&mut *self, Instant::now());
         let mut batch = || socket.receive(|meta, it| peers.handle_packet(socket, now, meta, it));
         let has_more = (0..BATCHES).all(|_| batch().unwrap_or(true));
-        while let Some(index) = peers.timers.pop(now) {
+        // All are taken first, so that one which is set again waits for the next call.
+        for index in Vec::from_iter(std::iter::from_fn(|| peers.timers.pop(now))) {
             peers.handle_timeout(socket, now, index);
         }
         self.receive_at = has_more.then_some(now);
@@ -314,9 +315,10 @@ impl Peers {
         if stream.is_closed_by_peer() {
             return;
         }
-        while self.queue.push(socket, |most, out| stream.connection.poll_transmit(now, most, out)) {
-        }
+        let mut next = |most, out: &mut _| stream.connection.poll_transmit(now, most, out);
+        let has_more = (0..MOST_TRANSMITS).all(|_| self.queue.push(socket, &mut next));
         match stream.connection.poll_timeout() {
+            _ if has_more => self.timers.set(now, index, now),
             Some(at) => self.timers.set(now, index, probe.map_or(at, |it| it.due.min(at))),
             // Nothing is in flight.
             None => *probe = None,

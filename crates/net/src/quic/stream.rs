@@ -78,8 +78,8 @@ impl Stream {
         let Some(id) = self.id else { return false };
         while !bytes.is_empty() {
             match self.connection.send_stream(id).write_chunks(std::slice::from_mut(bytes)) {
-                Ok(_) => {}
-                Err(WriteError::Blocked) => return false,
+                Ok(written) if written.bytes > 0 => {}
+                Ok(_) | Err(WriteError::Blocked) => return false,
                 // The reader is told of it.
                 Err(WriteError::Stopped(_) | WriteError::ClosedStream) => break,
             }

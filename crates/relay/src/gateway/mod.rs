@@ -37,6 +37,7 @@ pub use self::limits::Limits;
 use self::limits::RequestLimiter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
 use self::referrer::Referrer;
+pub use self::service::Occupancy;
 use self::service::Service;
 use self::session::{Phase, Sessions};
 use self::session_memory::{Holder, SessionMemory};
@@ -65,7 +66,7 @@ pub struct Settings {
     pub node: String,
     /// Whose devices it takes.
     pub trust: Trust,
-    /// Its share of [`Limits::connections`].
+    /// The most connections that it and the [node's other gateways](Gateway::set_others) may have.
     pub connections: usize,
     /// The operator's limits.
     pub limits: Limits,
@@ -104,6 +105,7 @@ pub struct Gateway {
     devices: HashMap<DeviceId, Vec<SessionId>>,
     /// How many sessions those are.
     proven: usize,
+    others: Occupancy,
     /// Each device's sessions that were open and are now closing, oldest first.
     lingering: HashMap<DeviceId, VecDeque<SessionId>>,
     /// Sessions that it has given up on since the last tick.
@@ -144,6 +146,7 @@ impl Gateway {
             sessions: Sessions::default(),
             devices: HashMap::default(),
             proven: 0,
+            others: Occupancy::default(),
             lingering: HashMap::default(),
             abandoned: Vec::new(),
             session_memory: SessionMemory::default(),
@@ -358,7 +361,7 @@ impl Gateway {
 
     /// Holds a session to its time limits, and returns it if it should be closed.
     fn inspect(&mut self, now: Now, slot: usize) -> Option<SessionId> {
-        let crowded = self.sessions.len() > self.settings.connections;
+        let crowded = self.sessions.len() + self.others.sessions > self.settings.connections;
         let session = self.sessions.at(slot)?;
         let (id, waited) = (session.id, now.instant.saturating_duration_since(session.since));
         let exceeds = |limit_s: u32| waited.as_secs() >= limit_s.into();

@@ -155,7 +155,7 @@ impl Gateway {
             let detail = format!("this relay speaks version {VERSION}, not {}", hello.version);
             return Err(Reason::UnsupportedVersion.because(detail));
         }
-        if self.proven >= self.settings.connections {
+        if self.is_full() {
             return Err(full());
         }
         let certificate = self.settings.trust.verify(hello.certificate.clone())?;

@@ -42,12 +42,36 @@ impl Service {
     }
 }
 
+/// How much of a node's limit on connections some of its gateways are using.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Occupancy {
+    /// All their sessions.
+    pub sessions: usize,
+    /// Those on which a device has proved itself.
+    pub proven: usize,
+}
+
 impl Gateway {
+    /// What it is using.
+    pub fn occupancy(&self) -> Occupancy {
+        Occupancy { sessions: self.sessions.len(), proven: self.proven }
+    }
+
+    /// Says what the node's other gateways are using. They share one limit, as the kernel divides
+    /// QUIC connections among them at random.
+    pub fn set_others(&mut self, others: Occupancy) {
+        self.others = others;
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.proven + self.others.proven >= self.settings.connections
+    }
+
     /// Why a newcomer is not taken, if it is not, and where it should go instead.
     pub(super) fn objection(&mut self) -> Option<(Denial, Option<Referral>)> {
         if self.service != Service::Open {
             Some((unavailable(), self.referrer.alternative()))
-        } else if self.proven >= self.settings.connections {
+        } else if self.is_full() {
             Some((full(), self.referrer.alternative()))
         } else {
             let referral = self.referrer.redirect()?;

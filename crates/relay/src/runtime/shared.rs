@@ -65,6 +65,8 @@ pub(super) struct GatewayPost {
     pub(super) followed: FollowedGroups,
     /// Sockets given to it and not yet closed.
     pub(super) connections: AtomicUsize,
+    /// Those on which a device has proved itself.
+    pub(super) proven: AtomicUsize,
     /// All that it has spent of its budget.
     pub(super) spent: AtomicU64,
     /// Whether it is holding devices' backlogs back.
@@ -101,6 +103,7 @@ impl Shared {
             mailbox,
             followed,
             connections: 0.into(),
+            proven: 0.into(),
             spent: 0.into(),
             overloaded: false.into(),
             lag_us: 0.into(),
@@ -134,6 +137,16 @@ impl Shared {
                 .post(commands.drain(..).map(|(it, charge)| NodeMail::Command(it, charge, now)));
         }
         self.backpressure.is_congested()
+    }
+
+    /// What all the gateways but this one are using.
+    pub(super) fn occupancy_without(&self, gateway: usize) -> gateway::Occupancy {
+        let mut others = gateway::Occupancy::default();
+        for (_, post) in self.gateways.iter().enumerate().filter(|(index, _)| *index != gateway) {
+            others.sessions += post.connections.load(Ordering::Relaxed);
+            others.proven += post.proven.load(Ordering::Relaxed);
+        }
+        others
     }
 
     /// What the gateways are carrying. Their worst lag starts afresh with each call.

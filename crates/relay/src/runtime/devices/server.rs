@@ -150,6 +150,7 @@ impl Server {
         let (post, began) = (&shared.gateways[self.index], Instant::now());
         let limit = shared.write_limit().map(|all| all / shared.gateways.len() as f64);
         self.budget.refill(now.instant, limit);
+        self.gateway.set_others(shared.occupancy_without(self.index));
 
         for event in events.iter().filter(|event| event.token() < UDP) {
             self.handle_event(now, event);
@@ -256,6 +257,7 @@ impl Server {
     }
 
     fn send_commands(&mut self, now: Now, shared: &Shared) {
+        shared.gateways[self.index].proven.store(self.gateway.occupancy().proven, Relaxed);
         self.commands.extend(std::iter::from_fn(|| self.gateway.poll_charged(now)));
         let congested = shared.command(now.instant, &mut self.commands);
         self.gateway.set_congested(congested);
