@@ -143,6 +143,9 @@ fn much_data_crosses_a_lossy_path_both_ways_and_a_full_connection_blocks() {
 #[test]
 fn a_device_delays_its_acknowledgements_only_when_it_is_allowed_to() {
     let mut pair = Pair::new();
+    // Each end updates its keys within its first 1,000 packets, and delays nothing just after that.
+    (0..2100u16).for_each(|it| pair.deliver(&it.to_be_bytes(), Ack::Prompt));
+    pair.settle();
     let [delayed, prompt] = [Ack::Delayed, Ack::Prompt].map(|ack| {
         let (began, before) = (Instant::now(), pair.listener.counts().received);
         (0..200).for_each(|it| pair.deliver(&[it; 300], ack));
@@ -171,6 +174,23 @@ fn a_gap_is_acknowledged_at_once_and_losses_leave_room_for_delayed_packets() {
     let before = pair.listener.counts().sent;
     (0..15).for_each(|it| pair.write(&[it; 300], Ack::Delayed));
     assert!(pair.listener.counts().sent >= before + 15);
+}
+
+/// Bug N430. The lost probe leaves a gap in the packets' numbers, but none in the stream.
+#[test]
+fn a_burst_that_is_too_large_to_delay_is_acknowledged_even_after_a_gap() {
+    let mut pair = Pair::new();
+    let probes = pair.listener.counts().probes;
+    pair.deliver(b"first", Ack::Prompt);
+    pair.loses = Box::new(|_| true);
+    pair.until(|it| it.listener.counts().probes > probes && it.client.deadline().is_none());
+    pair.turn();
+    pair.loses = Box::new(|_| false);
+    let began = Instant::now();
+    (0..7).for_each(|it| pair.write(&[it; 1100], Ack::Delayed));
+    pair.until(|it| it.down.len() == 8);
+    let is_held = pair.client.deadline() >= Some(began + Duration::from_secs(1));
+    assert!(!is_held || began.elapsed() > Duration::from_millis(100));
 }
 
 #[test]

@@ -154,7 +154,11 @@ fn strangers_have_the_same_limits_as_over_tcp() {
 
 #[test]
 fn a_relay_is_full_only_when_all_its_gateways_together_are() {
-    let fleet = Fleet::start(1, "[threads]\ngateways = 8\n[limits]\nconnections = 8");
+    let fleet = Fleet::init(1, "[limits]\nconnections = 8");
+    let config = fleet.path(0, "relay.toml");
+    let text = fs::read_to_string(&config).unwrap();
+    fs::write(config, text.replace("gateways = 2", "gateways = 8")).unwrap();
+    let fleet = fleet.launched();
     let _devices = Vec::from_iter((0..8).map(|it| greeted(&fleet, &format!("docker {it}"))));
     let refusal = next(&mut dial(&fleet));
     assert!(matches!(refusal, Ok(Kind::Refusal(it)) if it.reason() == Reason::Overloaded));

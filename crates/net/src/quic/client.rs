@@ -49,7 +49,16 @@ impl Dialer {
         let connected = endpoint.connect(now, self.client.clone(), address, name);
         let stream = Stream::new(connected.map_err(io::Error::other)?);
         let (reassembler, held, heard, progress, failure) = Default::default();
-        let state = State { endpoint, stream, reassembler, held, heard, progress, failure };
+        let state = State {
+            endpoint,
+            stream,
+            reassembler,
+            held,
+            heard,
+            progress,
+            failure,
+            owes_ack: false,
+        };
         let mut client = Client { socket, state };
         client.transmit(now);
         Ok(client)
@@ -73,6 +82,8 @@ struct State {
     held: Option<Held>,
     heard: Option<Instant>,
     progress: u64,
+    /// A packet has come that must not wait, so no later one in its batch may begin a delay.
+    owes_ack: bool,
     failure: Option<io::Error>,
 }
 
@@ -88,6 +99,7 @@ impl Client {
         });
         // Data that only now has room to go shows that earlier data has arrived.
         self.state.progress += u64::from(self.transmit(now) > PACKET_BYTES / 2);
+        self.state.owes_ack = false;
         if has_more {
             return Ok(true);
         }
@@ -192,7 +204,8 @@ impl State {
         self.progress += u64::from(is_first || has_advanced);
         // Any other packet follows a gap, or is a probe.
         let may_wait = has_advanced && self.reassembler.ack() == Ack::Delayed;
-        self.held = held.filter(|_| may_wait).and_then(|held| held.and(len));
+        self.held = held.filter(|_| may_wait && !self.owes_ack).and_then(|held| held.and(len));
+        self.owes_ack = self.held.is_none();
     }
 
     /// Returns whether there was anything to read.
