@@ -139,7 +139,8 @@ impl Crowd {
         let watched: Vec<GroupId> =
             plan.faults().iter().filter_map(|fault| Some(fault.mid_commit?.group)).collect();
         let capture = casting.out.join(format!("wire/{}", part.index));
-        let switchboards = casting.cores.div_ceil(2);
+        // Four event loops were 90% busy on a machine of eight cores that had three to spare.
+        let switchboards = casting.cores.div_ceil(2).max((casting.cores * 3 / 4).min(6));
         let niceness = |by| if plan.devices().len() < YIELDING_FROM { 0 } else { by };
         let around = Arc::new(Surroundings {
             poison: casting.poison.map(|(after, spoil)| {
