@@ -4,3 +4,5 @@
 Does a ceiling on the write limit end that, and what decides the p99 then? Forwarders move only among a dozen neighbours, and nine relays have a fifth of the log, so fewer machines cannot say.
 
 **The question for 24 machines.** Does QUIC work on a link that drops bursts, and what does a delivery cost there in packets? Loopback drops nothing.
+
+**The question for 120 machines.** With the window mended, QUIC, placement by delay, fetching from neighbours and smaller records, what is the peak's p99, and what decides it?
