@@ -5,6 +5,7 @@
 //! is sent a Hello, so the cluster never has two opinions of where the device is.
 
 mod handover;
+mod idle_interval;
 mod keepalive;
 mod route;
 mod search;
@@ -14,6 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_protocol::packed::Aliases;
 use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Referral, Relay, Request};
 
 use crate::rng::DeviceRng;
@@ -94,9 +96,10 @@ impl Link {
 #[derive(Debug)]
 pub(crate) struct Connection {
     federation: Arc<Federation>,
-    idle_ping_ms: u64,
     routes: Routes,
     keepalive: Keepalive,
+    /// Those of the current link.
+    pub(crate) aliases: Aliases,
     /// The link that was sent a Hello.
     current: Option<Link>,
     /// Whether the current link has answered it.
@@ -119,9 +122,9 @@ impl Connection {
     pub(crate) fn new(federation: Arc<Federation>, home: u32, idle_ping_ms: u64) -> Self {
         Self {
             federation,
-            idle_ping_ms,
             routes: Routes::new(home),
-            keepalive: Keepalive::default(),
+            keepalive: Keepalive::new(idle_ping_ms),
+            aliases: Aliases::default(),
             current: None,
             ready: false,
             dials: Vec::new(),
@@ -195,6 +198,16 @@ impl Connection {
     /// The user has just asked for something.
     pub(crate) fn hurry(&mut self, now_ms: u64) {
         self.keepalive.hurry(now_ms);
+    }
+
+    /// Whether the device is asleep, and the relays would wake it.
+    pub(crate) fn set_relies_on_push(&mut self, relies_on_push: bool) {
+        self.keepalive.set_relies_on_push(relies_on_push);
+    }
+
+    /// How long the current link's relay lets it be idle.
+    pub(crate) fn set_idle_limit(&mut self, idle_s: u32) {
+        self.keepalive.set_idle_limit(idle_s);
     }
 
     pub(crate) fn set_busy_ms(&mut self, busy_ms: u64) {
@@ -317,6 +330,7 @@ impl Connection {
 
     pub(crate) fn closed(&mut self, link: LinkId, rng: &mut DeviceRng, now_ms: u64) {
         let relay = if let Some(lost) = self.current.take_if(|current| current.id == link) {
+            self.keepalive.note_lost(now_ms);
             (self.ready, self.homing_ms, self.stall) = (false, None, None);
             let scatter = || Search::starting_by(now_ms + rng.below(SCATTER_MS));
             self.search.get_or_insert_with(scatter);
@@ -337,7 +351,7 @@ impl Connection {
     /// Sends requests on the current link, in as few frames as is reasonable.
     pub(crate) fn send(&mut self, requests: impl IntoIterator<Item = Request>) {
         let Some(Link { id: link, .. }) = self.current else { return };
-        let mut requests = requests.into_iter().peekable();
+        let mut requests = requests.into_iter().map(|it| self.aliases.pack(it)).peekable();
         while requests.peek().is_some() {
             let (mut frame, mut bytes) = (DeviceFrame::default(), 0);
             while let Some(request) = requests.next_if(|_| bytes < FRAME_BYTES) {
@@ -430,7 +444,7 @@ impl Connection {
 
     fn keepalive_ms(&self) -> Option<u64> {
         let watched = self.current.is_some() && !self.keepalive.is_overdue();
-        watched.then(|| self.keepalive.deadline(self.ready, self.idle_ping_ms))
+        watched.then(|| self.keepalive.deadline(self.ready))
     }
 
     fn next_dial_ms(&self) -> Option<u64> {
