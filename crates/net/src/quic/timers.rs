@@ -18,7 +18,8 @@ pub(super) struct Timers {
 }
 
 impl Timers {
-    /// Has an index fall due by about this time.
+    /// Has an index fall due by about this time. That is never before `now`, so a loop that pops
+    /// and sets entries at one instant ends.
     pub(super) fn set(&mut self, now: Instant, index: usize, at: Instant) {
         if self.armed.len() <= index {
             self.armed.resize(index + 1, None);
@@ -27,7 +28,7 @@ impl Timers {
         if self.armed[index].is_none_or(|armed| at + slack < armed) {
             let origin = *self.origin.get_or_insert(now);
             let grain_us = 1 << slack.as_micros().max(1).ilog2();
-            let at_us = at.saturating_duration_since(origin).as_micros() as u64;
+            let at_us = (at.max(now) - origin).as_nanos().div_ceil(1000) as u64;
             let at = origin + Duration::from_micros(at_us.next_multiple_of(grain_us));
             self.armed[index] = Some(at);
             self.heap.push(Reverse((at, index)));
@@ -68,5 +69,17 @@ mod tests {
         assert!(timers.heap.len() <= 16);
         let due = [9, 12, 12, 2000, 2000].map(|ms| timers.pop(at(ms)));
         assert_eq!(due, [None, Some(1), None, Some(0), None]);
+    }
+
+    /// Bug N435.
+    #[test]
+    fn no_entry_is_due_at_the_instant_when_it_was_set() {
+        let (mut timers, start) = (Timers::default(), Instant::now());
+        let at = |ns| start + Duration::from_nanos(ns);
+        timers.set(start, 0, at(1 << 30));
+        for (index, deadline_ns) in [(1, 5900), (2, 5300), (3, 1000)] {
+            timers.set(at(5300), index, at(deadline_ns));
+            assert_eq!([timers.pop(at(5300)), timers.pop(at(7000))], [None, Some(index)]);
+        }
     }
 }
