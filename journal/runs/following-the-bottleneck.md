@@ -6,3 +6,5 @@ Does a ceiling on the write limit end that, and what decides the p99 then? Forwa
 **The question for 24 machines.** Does QUIC work on a link that drops bursts, and what does a delivery cost there in packets? Loopback drops nothing.
 
 **The question for 120 machines.** With the window mended, QUIC, placement by delay, fetching from neighbours and smaller records, what is the peak's p99, and what decides it?
+
+**The question for 100 machines.** What do `peak-loss.toml`'s faults cost? One machine cannot carry the peak's log forty times, or feed thirteen returning nodes beside it.

@@ -25,11 +25,16 @@ pub(super) struct Ceiling {
 
 impl Default for Ceiling {
     fn default() -> Self {
-        Self { rate: f64::INFINITY, least: 0.0, age: EPISODE }
+        Self { rate: f64::INFINITY, least: 0.0, age: 2 * EPISODE }
     }
 }
 
 impl Ceiling {
+    /// Whether an overflow began in the last two seconds.
+    pub(super) fn is_recent(&self) -> bool {
+        self.age < 2 * EPISODE
+    }
+
     /// Takes the recent rate of writes, and the packets dropped since the last review.
     pub(super) fn review(&mut self, rate: f64, dropped: u64) -> f64 {
         self.age = self.age.saturating_add(1);

@@ -34,7 +34,7 @@ const HASTE: (u32, f64) = (30, 0.002);
 const EMPTY: (u32, f64, f64) = (5, 0.2, 0.8);
 /// The steepest cut and the fastest growth in a review.
 const STEP: (f64, f64) = (-0.15, 0.1);
-/// The share of writes that the machine dropped is cut besides, up to this.
+/// The share of writes that the machine dropped is shed besides for one review, up to this.
 const MOST_SHED: f64 = 0.5;
 /// A limit is lifted once it is this many times what is being written.
 const SLACK: f64 = 4.0;
@@ -71,6 +71,8 @@ pub struct PacketCounters {
 #[derive(Debug, Default)]
 pub struct Controller {
     limit: Option<f64>,
+    /// That, less what is shed until the next review.
+    in_force: Option<f64>,
     /// When the last review was, and how much had been spent by then.
     last: Option<(Instant, u64)>,
     /// The recent rate of spending. It falls slowly, as dropped packets make it dip.
@@ -106,7 +108,7 @@ impl Controller {
     ) -> Option<f64> {
         let (then, before) = *self.last.get_or_insert((now, signals.spent));
         if now < then + REVIEW {
-            return self.limit;
+            return self.in_force;
         }
         self.last = Some((now, signals.spent));
         let rate = (signals.spent - before) as f64 / (now - then).as_secs_f64();
@@ -122,7 +124,7 @@ impl Controller {
         let dropped = readings.map_or(0, |(old, new)| new.dropped.saturating_sub(old.dropped));
         // A link that is too full for heartbeats must not look like an idle one.
         if signals.is_stalled && !has_queue && dropped == 0 {
-            return self.limit;
+            return self.in_force;
         }
         self.queued = if has_queue { self.queued.saturating_add(1) } else { 0 };
         let is_standing = self.queued >= STANDING;
@@ -132,6 +134,9 @@ impl Controller {
 
         let demand = self.rate.max(floor(FLOOR));
         let ceiling = self.ceiling.review(demand, dropped);
+        // Losses are reported for a while after the drops that the ceiling has already answered.
+        let is_recovering = self.ceiling.is_recent() && ceiling > 2.0 * floor(FLOOR);
+        let loss = if is_recovering { 0.0 } else { loss };
         let shed = dropped as f64 / (demand * (now - then).as_secs_f64());
         let from = match is_standing {
             // To cut a limit that does not bind would change nothing.
@@ -144,16 +149,18 @@ impl Controller {
         } else if self.queued == STANDING {
             self.before_queue = self.limit.unwrap_or(f64::INFINITY);
         }
-        let haste = match self.empty >= EMPTY.0 && from < EMPTY.2 * self.before_queue {
+        let is_empty = self.empty >= EMPTY.0 && from < EMPTY.2 * self.before_queue;
+        let haste = match is_recovering && !has_queue || is_empty {
             true => STEP.1,
             false => HASTE.1 * f64::from(self.clear.saturating_sub(HASTE.0)),
         };
         let change = (GAIN * (1.0 - delay) + haste - loss).clamp(STEP.0, STEP.1);
         let least = floor(if loss > 0.0 || self.has_overflowed { OVERFLOW_FLOOR } else { FLOOR });
-        let limit = least.max(ceiling.min(from * (1.0 + change - shed.min(MOST_SHED))));
+        let limit = least.max(ceiling.min(from * (1.0 + change)));
         self.has_overflowed = limit < floor(FLOOR);
         self.limit = (limit < SLACK * demand).then_some(limit);
-        self.limit
+        self.in_force = self.limit.map(|limit| least.max(limit * (1.0 - shed.min(MOST_SHED))));
+        self.in_force
     }
 }
 
@@ -299,6 +306,25 @@ mod tests {
             let (sent, dropped) = (totals[3099].0 - totals[99].0, totals[3099].1 - totals[99].1);
             assert!(sent > 0.8 * cliff * 300.0 && dropped < 0.002 * sent, "{sent}, {dropped}");
         }
+    }
+
+    /// The machine pauses for 200 ms. Devices that delay their acknowledgements report it for a second.
+    #[test]
+    fn a_pause_costs_a_quarter_of_the_limit_and_no_more_once_it_is_over() {
+        let (mut controller, start) = (Controller::default(), Instant::now());
+        let (mut limit, mut counters) = (f64::INFINITY, PacketCounters::default());
+        let limits = Vec::from_iter((0..100).map(|review| {
+            counters.sent += limit.min(50_000.0) as u64 / 10;
+            counters.dropped += if (20..22).contains(&review) { 1800 } else { 0 };
+            counters.retransmitted += if (21..33).contains(&review) { 300 } else { 0 };
+            let egress_delay =
+                Duration::from_millis(if (19..24).contains(&review) { 50 } else { 3 });
+            let signals = Signals { egress_delay, spent: counters.sent, ..<_>::default() };
+            let now = start + REVIEW * review;
+            limit = controller.review(now, signals, || counters).unwrap_or(f64::INFINITY);
+            limit
+        }));
+        assert!(least(&limits) > 15_000.0 && least(&limits[30..]) > 33_000.0, "{limits:.0?}");
     }
 
     #[test]
