@@ -14,6 +14,8 @@ use serde_json::{Value, json};
 use crate::admin::{self, Invitee, invitation_id};
 use crate::output::say;
 
+const WEEK: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+
 /// Invite a new person, as the federation's authority
 ///
 /// Makes an account in the running cluster, and prints a code that works once. Whoever holds it can
@@ -28,6 +30,11 @@ pub(crate) struct Args {
     // not measured, and no journal entry covers it.
     #[arg(long)]
     another_device: bool,
+    /// Make a recovery code for the person who has this handle, and cancel their last one
+    ///
+    /// They keep it, apart from their phone. Enrolling with it replaces all their devices, and needs no operator.
+    #[arg(long, conflicts_with = "another_device")]
+    recovery: bool,
     /// The directory that `hawser init` made
     #[arg(long, value_name = "DIR", env = "HAWSER_FEDERATION", default_value = ".")]
     federation: PathBuf,
@@ -38,17 +45,19 @@ pub(crate) struct Args {
     // journal/bugs/a21-deleted-words-stayed-in-the-browser.md.
     #[arg(long, value_name = "URL", env = "HAWSER_APP")]
     app: Option<String>,
-    /// The invitation must be used within this time, or within --valid-for if that is shorter
-    #[arg(long, value_name = "TIME", default_value = "7days", value_parser = humantime::parse_duration)]
-    expires_in: Duration,
+    /// The invitation must be used within this time, or within --valid-for if that is shorter [default: 7days, or --valid-for with --recovery]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    expires_in: Option<Duration>,
     /// The device expires if it is unused for too long. It renews for this time whenever it connects with less than half left
     #[arg(long, value_name = "TIME", default_value = "2years", value_parser = humantime::parse_duration)]
     valid_for: Duration,
 }
 
 pub(crate) fn run(args: Args, json: bool) -> Result<()> {
-    let Args { expires_in, valid_for, another_device: is_another_device, .. } = args;
-    let invitee = Invitee { name: &args.person, is_another_device, expires_in, valid_for };
+    let Args { valid_for, another_device: is_another_device, recovery: is_recovery, .. } = args;
+    let expires_in = args.expires_in.unwrap_or(if is_recovery { valid_for } else { WEEK });
+    let invitee =
+        Invitee { name: &args.person, is_another_device, is_recovery, expires_in, valid_for };
     let invitation = admin::accounts(&args.federation)?.invite(&invitee)?;
     let (grant, id) = (&invitation.grant, invitation_id(invitation.key()));
     let (mut object, text) = present(&invitation, args.app.as_deref());

@@ -284,15 +284,20 @@ impl OwnAccount {
     }
 
     /// Learns from the list from this position on. It revokes what a dead credential has provably
-    /// enrolled, what an earlier list showed as revoked, and what its user has asked it to. An expiry is
-    /// only the relay's word, and a revocation by a dead credential only the thief's, so neither is made again.
+    /// enrolled, what a recovery code has replaced, what an earlier list showed as revoked, and what its
+    /// user has asked it to. An expiry is only the relay's word, and a revocation by a dead credential
+    /// only the thief's, so neither is made again.
     fn learn(&mut self, from: u64, cx: &mut Context) {
         let impostors = cx.revoked.learn_from(&self.list, from, &mut cx.output).proved;
         let was_revoked =
             |id| cx.revoked.lists.has_revoked(self.list.id(), id) || cx.revoked.was_asked_for(id);
         let valid = self.list.valid_devices().map(|it| it.id);
         let valid = valid.filter(|it| *it != cx.id && !self.confirmed.contains(it));
-        for device in valid.filter(|it| impostors.contains(it) || was_revoked(*it)) {
+        let replaced = BTreeSet::from_iter(self.list.replaced_devices().map(|it| it.id));
+        let is_replaced = |id: &_| replaced.contains(id) && !replaced.contains(&cx.id);
+        for device in
+            valid.filter(|it| impostors.contains(it) || was_revoked(*it) || is_replaced(it))
+        {
             if self.saved.revocations.insert(device) {
                 cx.output.touch(Key::Account);
             }

@@ -397,7 +397,10 @@ impl Device {
             self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);
             self.ask_for_offers();
             self.check_for_welcomes();
-            self.shelf.advance(&mut self.cx);
+            // Key packages get it seated, and a device that it replaces could still remove it.
+            if self.account.list().replaced_devices().next().is_none() {
+                self.shelf.advance(&mut self.cx);
+            }
             self.account.advance(&mut self.cx);
             self.directory.advance(&mut self.cx);
             self.advance_files();

@@ -8,9 +8,11 @@
 //! The relay and devices run these same rules. `SECURITY.md` has them as a table.
 
 mod rules;
+mod serials;
 
 use bytes::Bytes;
 
+use self::serials::Serials;
 use crate::refusal::Denial;
 use crate::trust::Trust;
 use crate::wire::list_entry::Event;
@@ -39,6 +41,7 @@ pub struct Account {
     limited_entries: u64,
     /// The list's length when the display name was last set.
     named_at: u64,
+    serials: Serials,
 }
 
 /// A device that has enrolled in an account.
@@ -81,6 +84,10 @@ pub struct ListedInvitation {
     pub key: Bytes,
     /// It must be used by this time.
     pub enrol_by_ms: u64,
+    /// Its grant's serial, or 0 if it was cancelled without being registered.
+    pub serial: u64,
+    /// Whether it is a recovery code.
+    pub is_recovery: bool,
     is_cancelled: bool,
 }
 
@@ -94,7 +101,7 @@ pub enum InvitationState {
     Used,
     /// Its time ran out.
     Expired,
-    /// The authority cancelled it, or closed the account.
+    /// The authority cancelled it or closed the account, or a recovery code has superseded it.
     Cancelled,
 }
 
@@ -250,6 +257,9 @@ impl Account {
         self.invitations.iter().map(move |it| match it {
             _ if self.has_used(&it.key) => (it, InvitationState::Used),
             _ if it.is_cancelled || self.is_closed => (it, InvitationState::Cancelled),
+            _ if self.serials.is_superseded(it.serial, it.is_recovery) => {
+                (it, InvitationState::Cancelled)
+            }
             _ if it.enrol_by_ms < time_ms => (it, InvitationState::Expired),
             _ => (it, InvitationState::Open),
         })

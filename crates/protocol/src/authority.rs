@@ -28,13 +28,26 @@ pub struct Terms {
     /// The device expires unless it renews within this time, which it does whenever it connects
     /// with less than half of it left.
     pub term_ms: u64,
+    /// The account's [next serial](crate::Account::next_serial). With 0, the device joins only
+    /// those groups to which a member adds it.
+    pub serial: u64,
+    /// Whether it is a recovery code, whose device replaces all of the account's others.
+    pub is_recovery: bool,
 }
 
 impl Terms {
-    /// A week in which to enrol, and a term of two years.
+    /// A week in which to enrol, a term of two years, and no serial.
     pub fn new(account: AccountId, handle: &str, issued_ms: u64) -> Self {
         let (enrol_within_ms, term_ms) = (7 * DAY_MS, 730 * DAY_MS);
-        Self { account, handle: handle.into(), issued_ms, enrol_within_ms, term_ms }
+        Self {
+            account,
+            handle: handle.into(),
+            issued_ms,
+            enrol_within_ms,
+            term_ms,
+            serial: 0,
+            is_recovery: false,
+        }
     }
 }
 
@@ -67,7 +80,8 @@ impl Authority {
         terms: Terms,
         rng: &mut impl CryptoRng,
     ) -> Result<Invitation, BadCredential> {
-        let Terms { account, handle, issued_ms, enrol_within_ms, term_ms } = terms;
+        let Terms { account, handle, issued_ms, enrol_within_ms, term_ms, serial, is_recovery } =
+            terms;
         handle::check(&handle)?;
         let mut seed = [0; 32];
         rng.fill_bytes(&mut seed);
@@ -78,6 +92,8 @@ impl Authority {
             enrol_by_ms: issued_ms.saturating_add(enrol_within_ms.min(term_ms)),
             valid_until_ms: issued_ms.saturating_add(term_ms),
             term_ms,
+            serial,
+            recovery: is_recovery,
             signature: Bytes::new(),
         };
         grant.signature = Statement::grant(&grant).sign(&self.key);

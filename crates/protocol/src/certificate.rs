@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hawser_mls::Member;
 use hawser_mls::wire::LeafNode;
 
-use crate::limits::HANDLE_BYTES;
+use crate::limits::{HANDLE_BYTES, SEATING_GRACE_MS};
 use crate::refusal::Denial;
 use crate::statement::Statement;
 use crate::wire::{
@@ -40,6 +40,12 @@ impl From<BadCredential> for Denial {
 }
 
 impl Grant {
+    /// The last time at which a group seats its device unasked. It bounds how long an invitation that
+    /// was never used is worth anything to a captured relay.
+    pub fn seat_by_ms(&self) -> u64 {
+        self.enrol_by_ms.saturating_add(SEATING_GRACE_MS)
+    }
+
     /// Checks all but the signature. The Unicode rules for handles are left to the authority and
     /// the relay, so that members' verdicts do not depend on their version of its tables.
     pub(crate) fn check_form(&self) -> Result<(), BadCredential> {

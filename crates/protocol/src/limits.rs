@@ -59,6 +59,13 @@ pub const CREDENTIAL_BYTES: usize = 320;
 /// The largest tree. [`GROUP_MEMBERS`] devices always fit.
 pub const TREE_BYTES: usize = 14 << 20;
 
+/// How long after its invitation's expiry a device may still wait for a member to come online and seat it.
+pub const SEATING_GRACE_MS: u64 = 30 * DAY_MS;
+
+/// A recovery code's serial is this far ahead of all others, so that later invitations fit below it
+/// and do not spend it.
+pub const RECOVERY_SERIAL_GAP: u64 = 1024;
+
 /// The most valid devices in an account.
 pub const PERSON_DEVICES: usize = 64;
 

@@ -22,8 +22,13 @@ pub(crate) fn public_key(key: &SigningKey) -> Bytes {
 
 impl Statement {
     pub(crate) fn grant(grant: &Grant) -> Self {
-        Self::new("hawser grant")
-            .fixed(&grant.account.to_bytes())
+        let head = match (grant.serial, grant.recovery) {
+            (0, false) => Self::new("hawser grant"),
+            (serial, recovery) => {
+                Self::new("hawser numbered grant").number(serial).number(recovery.into())
+            }
+        };
+        head.fixed(&grant.account.to_bytes())
             .sized(grant.handle.as_bytes())
             .sized(&grant.key)
             .number(grant.enrol_by_ms)

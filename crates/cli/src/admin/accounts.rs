@@ -35,6 +35,7 @@ pub(crate) struct Invitee<'a> {
     pub(crate) name: &'a str,
     /// Whether the name must be that of an existing account. Otherwise it must not be.
     pub(crate) is_another_device: bool,
+    pub(crate) is_recovery: bool,
     pub(crate) expires_in: Duration,
     pub(crate) valid_for: Duration,
 }
@@ -59,15 +60,21 @@ impl Accounts {
         let (name, rng) = (handle::normalize(invitee.name), &mut rand::rng());
         handle::check(&name).map_err(|why| usage(why.to_string()))?;
         let query = AccountQuery::Handle(name.clone());
-        let account = match (self.find(&query)?, invitee.is_another_device) {
-            (None, false) => AccountId::random(&name, rng),
+        let Invitee { is_another_device, is_recovery, .. } = *invitee;
+        let (account, serial) = match (self.find(&query)?, is_another_device || is_recovery) {
+            (None, false) => (AccountId::random(&name, rng), 1),
             (Some(other), false) => return Err(taken(&name, &other)),
-            (_, true) => self.open_account(&name)?.account,
+            (_, true) => {
+                let it = self.open_account(&name)?;
+                (it.account, if is_recovery { it.next_recovery_serial } else { it.next_serial })
+            }
         };
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u64::MAX);
         let terms = Terms {
             enrol_within_ms: millis(invitee.expires_in),
             term_ms: millis(invitee.valid_for),
+            serial,
+            is_recovery,
             ..Terms::new(account, &name, millis(SystemTime::UNIX_EPOCH.elapsed()?))
         };
         let federation = self.console.directory.federation.for_devices();
@@ -89,7 +96,8 @@ impl Accounts {
     pub(super) fn invitations(&self) -> Result<()> {
         self.each_open_invitation(|account, invitation| {
             let (id, handle) = (invitation_id(&invitation.key), &account.handle);
-            let text = format!("{id}  {handle}  until {}", date(invitation.enrol_by_ms));
+            let kind = if invitation.is_recovery { "  recovery code" } else { "" };
+            let text = format!("{id}  {handle}  until {}{kind}", date(invitation.enrol_by_ms));
             let mut object = shape_invitation(invitation);
             (object["person"], object["account"]) =
                 (json!(handle), json!(account.account.to_string()));
@@ -192,7 +200,8 @@ impl Accounts {
         let mut text = summary(report);
         text.extend(report.devices.iter().map(|device| format!("\n{}", describe(device))));
         text.extend(open_invitations(report).map(|it| {
-            format!("\nInvitation {}, open until {}", invitation_id(&it.key), date(it.enrol_by_ms))
+            let kind = if it.is_recovery { "Recovery code" } else { "Invitation" };
+            format!("\n{kind} {}, open until {}", invitation_id(&it.key), date(it.enrol_by_ms))
         }));
         self.console.say(shape(report), text)
     }
@@ -387,5 +396,9 @@ fn shape_device(report: &DeviceReport) -> Value {
 }
 
 fn shape_invitation(report: &InvitationReport) -> Value {
-    json!({ "invitation": invitation_id(&report.key), "expires_ms": report.enrol_by_ms })
+    json!({
+        "invitation": invitation_id(&report.key),
+        "expires_ms": report.enrol_by_ms,
+        "recovery": report.is_recovery,
+    })
 }

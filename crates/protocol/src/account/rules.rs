@@ -32,9 +32,16 @@ impl Account {
         if self.invitation(&grant.key).is_some() || self.has_used(&grant.key) {
             return Ok(false);
         }
-        let Grant { handle, key, enrol_by_ms, .. } = grant;
+        self.serials.note(&grant);
+        let Grant { handle, key, enrol_by_ms, serial, recovery: is_recovery, .. } = grant;
         self.handle = handle;
-        self.invitations.push(ListedInvitation { key, enrol_by_ms, is_cancelled: false });
+        self.invitations.push(ListedInvitation {
+            key,
+            enrol_by_ms,
+            serial,
+            is_recovery,
+            is_cancelled: false,
+        });
         Ok(true)
     }
 
@@ -60,6 +67,9 @@ impl Account {
         if self.invitation(&invitation).is_some_and(|it| it.is_cancelled) {
             return Err(Reason::Revoked.because("the invitation has been cancelled"));
         }
+        if link.is_none() && self.serials.is_superseded(grant.serial, grant.recovery) {
+            return Err(Reason::Revoked.because("a later recovery code has cancelled this code"));
+        }
         if time_ms > enrol_by_ms {
             return Err(Reason::Expired.because("the invitation has expired"));
         }
@@ -70,6 +80,10 @@ impl Account {
         }
         self.limited_entries += u64::from(sponsor.is_some());
         self.handle.clone_from(&grant.handle);
+        self.serials.note(grant);
+        if grant.recovery && sponsor.is_none() {
+            self.serials.note_recovery(grant, self.length());
+        }
         self.devices.push(ListedDevice {
             id,
             invitation,
@@ -161,7 +175,13 @@ impl Account {
         if let Some(listed) = self.invitations.iter_mut().find(|it| it.key == key) {
             return Ok(!std::mem::replace(&mut listed.is_cancelled, true));
         }
-        self.invitations.push(ListedInvitation { key, enrol_by_ms: 0, is_cancelled: true });
+        self.invitations.push(ListedInvitation {
+            key,
+            enrol_by_ms: 0,
+            serial: 0,
+            is_recovery: false,
+            is_cancelled: true,
+        });
         Ok(true)
     }
 
@@ -187,13 +207,16 @@ impl Account {
         self.device(id).ok_or_else(unknown)
     }
 
-    /// The one test of a device's authority: it has enrolled, has not ended, is within its term,
-    /// and signed over this same list.
+    /// The one test of a device's authority: it has enrolled, has not ended or been replaced, is
+    /// within its term, and signed over this same list.
     fn signer(&self, id: DeviceId, seen: &ListHead, time_ms: u64) -> Result<&ListedDevice, Denial> {
         let device = self.listed(id)?;
         match device.ended {
             Some((ending, _)) => Err(ending.denial(id)),
             None if device.valid_until_ms < time_ms => Err(Ending::Expired.denial(id)),
+            None if self.serials.has_replaced(device) => {
+                Err(Reason::Forbidden.because("a recovery code has replaced this device"))
+            }
             None if self.begins_with(seen) => Ok(device),
             None => Err(Reason::Invalid.because("it was signed over another device list")),
         }

@@ -86,6 +86,8 @@ impl Population {
         let mut random = |length| Bytes::from_iter((0..length).map(|_| self.rng.u8(..)));
         let handle = format!("person-{index}");
         let grant = Grant {
+            serial: 1,
+            recovery: false,
             account: AccountId::from_seed(&handle, &random(16)),
             handle,
             key: random(32),

@@ -92,6 +92,10 @@ pub struct AccountReport {
     pub devices: Vec<DeviceReport>,
     /// The invitations that the authority has registered.
     pub invitations: Vec<InvitationReport>,
+    /// The serial for its next invitation.
+    pub next_serial: u64,
+    /// The serial for its next recovery code.
+    pub next_recovery_serial: u64,
 }
 
 /// An invitation of the authority's.
@@ -103,6 +107,8 @@ pub struct InvitationReport {
     pub enrol_by_ms: u64,
     /// What has become of it.
     pub state: InvitationState,
+    /// Whether it is a recovery code.
+    pub is_recovery: bool,
 }
 
 /// Which accounts to describe. A list is given a page at a time, and ends with an empty one.
@@ -280,6 +286,7 @@ impl Sequencer {
         let invitation = |(listed, state): (&ListedInvitation, _)| InvitationReport {
             key: listed.key.to_vec(),
             enrol_by_ms: listed.enrol_by_ms,
+            is_recovery: listed.is_recovery,
             state,
         };
         AccountReport {
@@ -289,6 +296,8 @@ impl Sequencer {
             is_closed: account.is_closed(),
             devices: account.devices().iter().map(device).collect(),
             invitations: account.invitations(self.now.wall_ms).map(invitation).collect(),
+            next_serial: account.next_serial(self.now.wall_ms),
+            next_recovery_serial: account.next_recovery_serial(),
         }
     }
 }

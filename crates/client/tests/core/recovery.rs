@@ -1,0 +1,112 @@
+//! A recovery code replaces a lost phone, with no operator.
+
+use hawser_protocol::wire::list_entry::Event;
+use hawser_protocol::wire::{Invitation, ListEntry, Reason, amendment::Action, request};
+use hawser_protocol::{Account, Terms};
+
+use crate::world::{DAY_MS, World, account};
+
+/// An invitation for this person with this serial, which is open for 100 days.
+pub(crate) fn numbered(
+    world: &mut World,
+    person: &str,
+    serial: u64,
+    is_recovery: bool,
+) -> Invitation {
+    let terms = Terms::new(account(person), person, world.now_ms);
+    let terms = Terms { serial, is_recovery, enrol_within_ms: 100 * DAY_MS, ..terms };
+    world.authority.invite(world.federation.clone(), terms, &mut world.rng).unwrap()
+}
+
+fn switch_on(world: &mut World, invitation: Invitation) -> usize {
+    let phone = world.unbox(invitation);
+    world.go_online(phone);
+    world.run(10_000);
+    phone
+}
+
+fn rejection(world: &World, phone: usize) -> Option<Reason> {
+    world.phones[phone].device.rejection().map(|it| it.reason)
+}
+
+#[test]
+fn a_recovery_code_ends_every_earlier_device_and_invitation_and_works_once() {
+    let (mut world, group) = World::with_group(3);
+    let linked = world.enrol_sibling(1);
+    let (code, spare) =
+        (numbered(&mut world, "p1", 1024, true), numbered(&mut world, "p1", 1, false));
+    let new = switch_on(&mut world, code.clone());
+    assert_eq!([1, linked].map(|it| rejection(&world, it)), [Some(Reason::Revoked); 2]);
+    world.send(0, group, "the new gate code");
+    world.run(10_000);
+    assert_eq!([1, 2].map(|it| world.phones[it].heard(group).len()), [0, 1]);
+
+    let late = [code, spare].map(|it| switch_on(&mut world, it));
+    assert_eq!(
+        late.map(|it| rejection(&world, it)),
+        [Reason::InvitationUsed, Reason::Revoked].map(Some)
+    );
+    // A device that it links has the same grant, and replaces nothing.
+    let link = world.phones[new].device.sponsor(DAY_MS, world.now_ms);
+    let tablet = switch_on(&mut world, link);
+    assert_eq!([new, tablet].map(|it| rejection(&world, it)), [None; 2]);
+}
+
+#[test]
+fn a_thief_who_is_quicker_than_the_new_phone_can_neither_revoke_it_nor_link_another() {
+    let (mut world, _) = World::with_group(2);
+    let (code, stolen) = (numbered(&mut world, "p1", 1024, true), world.id(1));
+    world.intercept = Box::new(move |request| match &request.kind {
+        Some(request::Kind::Amend(it)) if it.revoked() == Some(stolen) => Some(Vec::new()),
+        _ => None,
+    });
+    let new = switch_on(&mut world, code);
+    let (id, now_ms) = (world.id(new), world.now_ms);
+    world.phones[1].device.revoke(id, now_ms);
+    let link = world.phones[1].device.sponsor(DAY_MS, now_ms);
+    let accomplice = switch_on(&mut world, link);
+    assert_eq!(rejection(&world, accomplice), Some(Reason::Forbidden));
+
+    world.intercept = Box::new(|_| None);
+    world.run(60_000);
+    assert_eq!([1, new].map(|it| rejection(&world, it)), [Some(Reason::Revoked), None]);
+}
+
+#[test]
+fn invitations_count_below_an_open_recovery_code_and_above_a_dead_one() {
+    let mut world = World::new(1);
+    let (mut list, now_ms) = (Account::new(account("ana")), world.now_ms);
+    let append = |list: &mut Account, event| {
+        list.append(ListEntry { event: Some(event), ..ListEntry::default() }, now_ms).unwrap()
+    };
+    let grants = [false, true, false].map(|is_recovery| {
+        let serial =
+            if is_recovery { list.next_recovery_serial() } else { list.next_serial(now_ms) };
+        let grant = numbered(&mut world, "ana", serial, is_recovery).grant;
+        append(&mut list, Event::Invited(grant.clone()));
+        grant
+    });
+    assert_eq!(grants.each_ref().map(|it| it.serial), [1, 1025, 2]);
+    let mut serials = vec![list.next_serial(now_ms)];
+    for grant in grants {
+        append(
+            &mut list,
+            Event::Amended(world.authority.amend(grant.account, Action::Cancel(grant.key))),
+        );
+        serials.push(list.next_serial(now_ms));
+    }
+    assert_eq!(serials, [3, 3, 1026, 1026]);
+}
+
+#[test]
+fn a_grants_serial_and_kind_are_signed() {
+    let mut world = World::new(1);
+    for made in [(0, false), (1, false), (1, true)] {
+        let mut grant = numbered(&mut world, "ana", made.0, made.1).grant;
+        for shown in [(0, false), (0, true), (1, false), (1, true), (2, false)] {
+            (grant.serial, grant.recovery) = shown;
+            let verdict = world.authority.trust().verify_event(&Event::Invited(grant.clone()));
+            assert_eq!(verdict.is_ok(), made == shown);
+        }
+    }
+}
