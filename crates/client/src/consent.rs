@@ -64,7 +64,7 @@ pub(crate) enum Consent {
     /// The user made the group, accepted it or wrote in it, on this device or another.
     #[default]
     Given,
-    /// A contact added the device.
+    /// A contact added the device. One that takes an earlier device's place names itself.
     Implied(Box<Peer>),
     Pending(Box<Pending>),
     /// The user has left without waiting for the log.

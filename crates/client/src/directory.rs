@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::FOUND_ACCOUNTS;
 use hawser_protocol::text::{name_keys, search_key};
-use hawser_protocol::wire::{Found, Lookup, Refusal};
+use hawser_protocol::wire::{Found, Lookup, Refusal, Reservation};
 use hawser_protocol::{Account, Denial, DeviceId, handle};
 
 use crate::absence::Absence;
@@ -60,7 +60,7 @@ impl Directory {
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Context) {
         let Some((lookup, _)) = self.lookups.remove(&found.id) else { return };
         let latest = cx.revoked.latest();
-        let (listing, is_false) = listing(found, &lookup.handle, lookup.prefix, cx);
+        let Answer { listing, is_false, .. } = read(found, &lookup.handle, lookup.prefix, cx);
         match self.checks.get(&found.id) {
             // News of a revocation may have overtaken a true answer.
             Some((devices, known)) if is_false && *known != latest => {
@@ -95,17 +95,20 @@ impl Directory {
     }
 }
 
+/// What a Found comes to.
+pub(crate) struct Answer {
+    pub(crate) listing: Listing,
+    /// Whether a list contradicts a revocation that this device knows of.
+    pub(crate) is_false: bool,
+    /// See [`Account::reservation`]. A search gives none.
+    pub(crate) reservation: Option<Reservation>,
+}
+
 /// The valid devices of the accounts in an answer that were asked for, and whose lists are sound.
-/// With them goes whether a list contradicts a revocation that this device knows of.
 ///
 /// A list is not sound if it lacks such a revocation: its revoked device could have signed anything
 /// from there on. From one that has it, whatever a dead credential has enrolled is left out.
-pub(crate) fn listing(
-    found: &Found,
-    typed: &str,
-    prefix: bool,
-    cx: &mut Context,
-) -> (Listing, bool) {
+pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -> Answer {
     let lists = found.lists.iter().take(if prefix { FOUND_ACCOUNTS } else { 1 });
     let mut accounts =
         Vec::from_iter(lists.filter_map(|list| Account::verify(list, &cx.trust).ok()));
@@ -145,5 +148,6 @@ pub(crate) fn listing(
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
         more: found.more,
     };
-    (listing, is_false)
+    let account = accounts.first().filter(|_| !prefix && !is_false);
+    Answer { listing, is_false, reservation: account.and_then(|it| it.reservation(cx.log_ms())) }
 }

@@ -20,7 +20,7 @@ pub use self::trouble::Trouble;
 use crate::absence::Absence;
 use crate::consent::GroupRequest;
 use crate::intent::{Hold, IntentId, Outcome};
-pub use crate::peer::Peer;
+pub use crate::peer::{Peer, Person};
 
 /// Counts a device's messages to one group from 1, across all its seats there.
 pub type MessageId = u64;
@@ -312,6 +312,15 @@ pub struct Change {
     pub added: Vec<DeviceId>,
     /// The same devices, with whose they are.
     pub newcomers: Vec<Peer>,
+    /// Those of them that came by a new invitation of somebody who was on the roll already. The
+    /// committer need have had no say in that.
+    pub seated: Vec<DeviceId>,
+    /// People whom it put on the roll with no device.
+    pub reserved: Vec<Person>,
+    /// People whose last device it removed as revoked or expired. They stay on the roll.
+    pub vacated: Vec<Person>,
+    /// People whom it struck from the roll, whether or not they had a device in the group.
+    pub struck: Vec<Person>,
     /// Devices whose seat it ended.
     pub removed: Vec<DeviceId>,
     /// Members that it gave new leaves, to recover from a commit that some could not read.

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
+use hawser_protocol::wire::Seat;
 use hawser_protocol::{AccountId, GroupId};
 
 use crate::consent::{Consent, Quota};
@@ -88,6 +89,19 @@ impl Inbox {
             }
         }
         Consent::pending(adder, None)
+    }
+
+    /// The same for an offer. A new phone knows nobody, so it takes over its predecessor's groups as if
+    /// contacts had added it. It cannot tell which of them the user had accepted.
+    pub(crate) fn classify_offer(seat: &Seat, groups: &Groups, cx: &Context) -> Consent {
+        let is_implied = |it: &Group| !it.is_over() && matches!(it.consent, Consent::Implied(_));
+        let has_room = |quota: Quota| {
+            groups.values().filter(|it| is_implied(it)).count() < quota.from_contacts.total
+        };
+        match seat.is_replacement && cx.config.unaccepted.is_some_and(has_room) {
+            true => Consent::Implied(Box::new(cx.identity.certificate().clone().into())),
+            false => Self::classify(seat.group, Peer::adder(seat), false, groups, cx),
+        }
     }
 
     pub(crate) fn requests(&self) -> impl Iterator<Item = GroupId> {

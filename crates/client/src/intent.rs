@@ -27,16 +27,17 @@ pub enum Intent {
     /// Add these devices. If some cannot be added the rest still are, and the intent ends as
     /// [partial](Outcome::Partial).
     Add(Vec<DeviceId>),
-    /// Add every device that the directory lists for these handles. Here and in every other intent,
+    /// Put these people on the group's roll, and add every device that the directory lists for them.
+    /// One who has none is seated when she enrols. Here and in every other intent,
     /// a handle may be any name that [selects](hawser_protocol::handle::selects) it.
     AddPeople(Vec<String>),
     /// Remove these devices. They cannot read what is sent after this intent: if it fails, so do
     /// the messages that were waiting for it.
     Remove(Vec<DeviceId>),
-    /// Remove every device of the accounts with these handles, other than this one. That includes
-    /// any that is added before the last has gone.
+    /// Strike the people with these handles from the roll, and remove every device of theirs other
+    /// than this one. That includes any that is added before the last has gone.
     RemovePeople(Vec<String>),
-    /// Leave, once the messages sent so far are saved.
+    /// Leave, once the messages sent so far are saved. A person leaves the roll with her last device.
     Leave,
     /// Replace this device's key in the group with one made after this intent.
     Rotate,

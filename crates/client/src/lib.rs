@@ -71,8 +71,8 @@ pub use display_names::DisplayNames;
 pub use error::CommandError;
 pub use event::{
     Acknowledgement, Change, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent,
-    Listing, LookupId, MessageId, Peer, Received, RelayMisbehaviour, Task, Transfer, Trouble,
-    UnverifiedRejoin, Upload, Via,
+    Listing, LookupId, MessageId, Peer, Person, Received, RelayMisbehaviour, Task, Transfer,
+    Trouble, UnverifiedRejoin, Upload, Via,
 };
 pub use group::{GroupView, Status};
 pub use handle_set::HandleSet;

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use hawser_protocol::wire::Certificate;
 use hawser_protocol::{Account, AccountId, DeviceId, Ending, ListedDevice};
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +99,13 @@ impl SeenLists {
     /// Whether a list has shown this device as revoked.
     pub(crate) fn has_revoked(&self, account: AccountId, device: DeviceId) -> bool {
         self.accounts.get(&account).is_some_and(|it| it.has_revoked(device))
+    }
+
+    /// Whether lists have shown this device as revoked or an impostor.
+    pub(crate) fn is_dead(&self, certificate: &Certificate) -> bool {
+        let device = certificate.device();
+        self.has_revoked(certificate.account(), device)
+            || self.suspicion(device) == Some(Suspicion::Impostor)
     }
 
     pub(crate) fn suspicion(&self, device: DeviceId) -> Option<Suspicion> {

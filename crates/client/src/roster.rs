@@ -7,11 +7,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hawser_mls::{GroupInfo, Member, PublicGroup, ValidatedCommit};
+use hawser_protocol::roll::Roll;
 use hawser_protocol::rules::{self, Judged};
-use hawser_protocol::wire::{Certificate, CommitBody, Entry, Grant, LabelDigests, Policy, Reason};
+use hawser_protocol::wire::{
+    Certificate, CommitBody, Entry, Grant, LabelDigests, Policy, Reason, Warrants,
+};
 use hawser_protocol::{AccountId, Denial, DeviceId, Trust};
 
-use crate::event::{Change, Peer};
+use crate::event::{Change, Peer, Person};
 
 /// Cloning is O(1).
 #[derive(Debug, Clone)]
@@ -34,8 +37,8 @@ pub(crate) struct Verdict {
     pub(crate) expired: Vec<DeviceId>,
     /// See [`rules::Change::siblings`].
     pub(crate) siblings: Vec<(DeviceId, u64)>,
-    /// See [`rules::Change::joins_sibling`].
-    pub(crate) joins_sibling: Vec<(DeviceId, DeviceId)>,
+    /// The accounts for which it holds Reservations, with or without devices, in order.
+    pub(crate) reservations: Vec<AccountId>,
 }
 
 impl Verdict {
@@ -95,7 +98,7 @@ impl Roster {
             closes_window,
             expired,
             siblings,
-            joins_sibling,
+            roll,
             rejoin,
             ..
         } = change;
@@ -104,10 +107,19 @@ impl Roster {
             public: commit.next().clone(),
             policy: policy.clone().map_or_else(|| Arc::clone(&self.policy), Arc::new),
         };
+        let vacant = roll.places.into_iter().filter(|place| place.devices.is_empty());
+        let (reserved, vacated) = vacant
+            .map(Person::from)
+            .partition(|it| roll.reserved.binary_search(&it.account).is_ok());
+        let struck = roll.struck.iter().filter_map(|it| self.roll().place(*it)).map(Person::from);
         let change = Arc::new(Change {
             committer,
             newcomers: added.iter().filter_map(|device| next.peer(*device)).collect(),
             added,
+            seated: roll.seated,
+            reserved,
+            vacated,
+            struck: struck.collect(),
             removed,
             reseated,
             updated,
@@ -126,12 +138,16 @@ impl Roster {
             is_rejoin: rejoin,
             expired,
             siblings,
-            joins_sibling,
+            reservations: roll.reserved,
         })
     }
 
     pub(crate) fn public(&self) -> &PublicGroup {
         &self.public
+    }
+
+    pub(crate) fn roll(&self) -> Roll<'_> {
+        Roll::of(&self.public)
     }
 
     pub(crate) fn policy(&self) -> &Policy {
@@ -142,9 +158,12 @@ impl Roster {
         LabelDigests::of(self.public.extensions())
     }
 
-    /// The policy once these departures have been committed, if they will change it.
+    /// The policy once these departures have been committed, if they may change it. It is taken that
+    /// nobody who loses her last device keeps her place.
     pub(crate) fn policy_after(&self, departing: &BTreeSet<DeviceId>) -> Option<Policy> {
-        self.policy.after_removing(&self.public, &Vec::from_iter(departing.iter().copied()), &[])
+        let going = Vec::from_iter(departing.iter().copied());
+        let struck = self.roll().settle(&going, &Warrants::default()).struck;
+        self.policy.after_removing(&self.public, &going, &struck)
     }
 
     /// Whether those departures will make this person an admin.
@@ -181,15 +200,24 @@ impl Roster {
             || self.peer(device).is_some_and(|peer| self.policy.is_admin(peer.account))
     }
 
-    /// The members that belong to this device's account. An id ends as its account's does, so very
-    /// few certificates are read.
-    pub(crate) fn devices_of(&self, owner: &Peer) -> impl Iterator<Item = DeviceId> {
-        let (partition, account) = (owner.device.partition(), owner.account);
-        self.public.members().filter_map(move |member| {
-            let id = DeviceId::from(member.id());
-            (id.partition() == partition && Certificate::of(member).account() == account)
-                .then_some(id)
-        })
+    /// The members that belong to this device's account.
+    pub(crate) fn devices_of(&self, owner: &Peer) -> impl Iterator<Item = DeviceId> + use<> {
+        self.roll().place(owner.account).into_iter().flat_map(|place| place.devices)
+    }
+
+    /// Whether an account is on the roll with no device.
+    pub(crate) fn is_vacant(&self, account: AccountId) -> bool {
+        self.roll().place(account).is_some_and(|place| place.devices.is_empty())
+    }
+
+    /// An [absent](Peer::absent) peer for each such account.
+    pub(crate) fn absentees(&self) -> impl Iterator<Item = Peer> {
+        self.roll().vacancies().map(Peer::absent)
+    }
+
+    /// Every member, and then the absentees.
+    pub(crate) fn everyone(&self) -> impl Iterator<Item = Peer> {
+        self.peers().chain(self.absentees())
     }
 
     /// The members whose ids are in these partitions. No other's certificate is read.

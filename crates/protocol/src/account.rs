@@ -7,6 +7,7 @@
 //!
 //! The relay and devices run these same rules. `SECURITY.md` has them as a table.
 
+mod reservation;
 mod rules;
 mod serials;
 
@@ -270,6 +271,12 @@ impl Account {
         let (_, position) = self.device(device)?.ended?;
         let certificate = |id| Some(self.device(id)?.certificate.encode_to_vec().into());
         Revocation::from_entry(device, &self.entries[position as usize], certificate)
+    }
+
+    /// The evidence that the account has been closed, if it has.
+    pub fn closure(&self) -> Option<Revocation> {
+        let evidence = |entry| Revocation::from_entry(DeviceId::default(), entry, |_| None);
+        self.entries.iter().rev().filter_map(evidence).find(|it| it.closed_account().is_some())
     }
 
     fn length(&self) -> u64 {

@@ -1,8 +1,8 @@
 //! Reading a certificate. Whether to believe it is for [`Trust`](crate::Trust) to say.
 
 use bytes::Bytes;
-use hawser_mls::Member;
 use hawser_mls::wire::LeafNode;
+use hawser_mls::{Member, PublicGroup};
 
 use crate::limits::{HANDLE_BYTES, SEATING_GRACE_MS};
 use crate::refusal::Denial;
@@ -122,6 +122,13 @@ impl Certificate {
 }
 
 impl Removal {
+    /// The certificate of its asker, if that is a member and has signed it, in this epoch or before.
+    pub(crate) fn signer_in(&self, group: &PublicGroup) -> Option<Certificate> {
+        let asker = Certificate::of(group.member_by_id(self.asker.into())?);
+        let id = GroupId::try_from(group.group_id()).ok()?;
+        (self.epoch <= group.epoch().0 && self.is_signed_by(id, &asker)).then_some(asker)
+    }
+
     /// Whether the device with this certificate asked for this, in this group.
     pub fn is_signed_by(&self, group: GroupId, asker: &Certificate) -> bool {
         self.asker == asker.device()

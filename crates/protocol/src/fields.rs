@@ -8,7 +8,7 @@ use hawser_mls::ValidatedCommit;
 
 use crate::limits::FRAME_BYTES;
 use crate::refusal::Denial;
-use crate::wire::{GroupId, Message, Notice, Reason, Warrants};
+use crate::wire::{GroupId, Message, Notice, Reason, RollNote, Warrants};
 
 /// A message may have this many large items in its lists, and one more for so many bytes. Every
 /// real one has a name, a key or a signature, and is longer.
@@ -20,8 +20,9 @@ struct Lists(&'static [(u64, Lists)]);
 
 const ITEM: Lists = Lists(&[]);
 const WARRANTS: Lists = Lists(&[(1, ITEM), (2, ITEM)]);
+const ROLL_NOTE: Lists = Lists(&[(12, ITEM)]);
 const RECORD: Lists = Lists(&[(5, Lists(&[(4, ITEM)])), (6, WARRANTS)]);
-const TURN: Lists = Lists(&[(4, ITEM), (6, WARRANTS), (10, ITEM)]);
+const TURN: Lists = Lists(&[(4, ITEM), (6, WARRANTS), (10, ITEM), (13, ITEM)]);
 const DEVICE_LIST: Lists = Lists(&[(3, ITEM)]);
 const FOUND: Lists = Lists(&[(2, DEVICE_LIST)]);
 const READY: Lists = Lists(&[(40, DEVICE_LIST)]);
@@ -101,8 +102,18 @@ fn group_of(notice: &[u8]) -> Option<GroupId> {
 impl Warrants {
     /// Those in a commit's authenticated data, or none if that is anything else.
     pub fn carried_by(commit: &ValidatedCommit) -> Self {
-        let data = commit.authenticated_data();
+        Self::in_data(commit.authenticated_data())
+    }
+
+    pub(crate) fn in_data(data: &[u8]) -> Self {
         WARRANTS.check(data).ok().and_then(|()| Self::decode(data).ok()).unwrap_or_default()
+    }
+}
+
+impl RollNote {
+    /// The one in a commit's authenticated data, or an empty one.
+    pub fn in_data(data: &[u8]) -> Self {
+        ROLL_NOTE.check(data).ok().and_then(|()| Self::decode(data).ok()).unwrap_or_default()
     }
 }
 

@@ -159,12 +159,15 @@ impl Identity {
         self.sign_removal(group, Removal { epoch, targets, ..Removal::default() })
     }
 
-    /// The same, and also for any other device that their owners have added since that epoch.
-    pub fn removal_of_owners(&self, group: GroupId, epoch: u64, targets: Vec<DeviceId>) -> Removal {
-        self.sign_removal(
-            group,
-            Removal { epoch, targets, whole_accounts: true, ..Removal::default() },
-        )
+    /// The same, and to strike these accounts from the roll, with whatever devices they have by then.
+    pub fn removal_of_people(
+        &self,
+        group: GroupId,
+        epoch: u64,
+        targets: Vec<DeviceId>,
+        accounts: Vec<AccountId>,
+    ) -> Removal {
+        self.sign_removal(group, Removal { epoch, targets, accounts, ..Removal::default() })
     }
 
     fn sign_removal(&self, group: GroupId, removal: Removal) -> Removal {

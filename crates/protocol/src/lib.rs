@@ -6,6 +6,7 @@
 //! - An [`Authority`] invites devices, each of which becomes an [`Identity`]; anyone can check
 //!   one with the federation's [`Trust`].
 //! - A person is an [`Account`], whose device list says which of their devices are valid.
+//! - A group's [`roll`] says which accounts belong to it, so that membership outlasts a device.
 //! - [`rules`] judges commits, and the [`Window`] says which epochs' messages are still taken.
 //!   The relay and every member run this same code, so they cannot disagree.
 
@@ -31,6 +32,7 @@ pub mod push;
 mod refusal;
 mod relays;
 mod retention;
+pub mod roll;
 pub mod rules;
 mod seat_query;
 mod statement;

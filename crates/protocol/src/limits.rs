@@ -47,6 +47,12 @@ pub const GROUP_INFO_BYTES: usize = 64 << 10;
 /// The most devices in one group.
 pub const GROUP_MEMBERS: usize = 16_384;
 
+/// How many entries a group's roll may store without counting against [`GROUP_MEMBERS`].
+pub const SPARE_ROLL_ENTRIES: usize = 2048;
+
+/// How many further entries count as one device.
+pub const ROLL_ENTRIES_PER_LEAF: usize = 6;
+
 /// The longest reaction. Members ignore a longer one.
 pub const EMOJI_BYTES: usize = 32;
 
@@ -102,11 +108,11 @@ pub const OFFERS_FROM_STRANGERS: usize = 256;
 /// The most of those that are by one person.
 pub const OFFERS_PER_STRANGER: usize = 16;
 
-/// The largest Ask. It has room to remove [`GROUP_MEMBERS`] devices.
-pub const ASK_BYTES: usize = 512 << 10;
+/// The largest Ask. It has room to remove [`GROUP_MEMBERS`] devices, and their owners.
+pub const ASK_BYTES: usize = 768 << 10;
 
 /// The most fields in one request, each item of a list counting as one.
-pub const REQUEST_FIELDS: usize = 2 * GROUP_MEMBERS;
+pub const REQUEST_FIELDS: usize = 2 * GROUP_MEMBERS + 1024;
 
 /// How many of its keys a sender may pass over between two messages of one epoch.
 pub const GENERATION_GAP: u32 = 1000;

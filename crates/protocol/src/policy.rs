@@ -6,6 +6,7 @@ use hawser_mls::{Extensions, PublicGroup};
 
 use crate::limits::ADMINS;
 use crate::refusal::Denial;
+use crate::roll::Roll;
 use crate::wire::{AccountId, Certificate, DeviceId, Message, Policy, Reason, Who};
 
 /// The type of the group context extension that holds a [`Policy`].
@@ -95,53 +96,46 @@ impl Policy {
         }
     }
 
-    /// What a commit must make of this policy if it removes these devices, which must be sorted,
-    /// and adds devices of these people. `None` if it may stay as it is.
+    /// What a commit must make of this policy if it removes these devices and strikes these accounts
+    /// from the roll. Both must be sorted. `None` if it may stay as it is.
     ///
-    /// An admin who is left with no member is struck off. If no admin is a member then, and only
-    /// admins may remove one, the owner of the longest-standing member succeeds, and of several, the
-    /// lowest account id. Nobody can get ahead of a member or put another there, and in such a group
-    /// no other member can cause an admin to go. If anyone may remove an admin, a member could, so
-    /// nobody succeeds, and anyone may post instead.
+    /// An admin's rights end with her place. If no admin has one then, and only admins may remove one,
+    /// the person of longest standing who has a device succeeds, and of several, the lowest account
+    /// id. Nobody can get ahead of a member or put another there, and in such a group no other member
+    /// can cause an admin to go. If anyone may remove an admin, a member could, so nobody succeeds,
+    /// and anyone may post instead.
     ///
-    /// It takes O(n) only if an admin's device is removed.
+    /// It takes O(n) only to find a successor.
     pub fn after_removing(
         &self,
         group: &PublicGroup,
         removed: &[DeviceId],
-        added: &[AccountId],
+        struck: &[AccountId],
     ) -> Option<Self> {
-        let mut gone = self.admins_among(group, removed);
-        if gone.is_empty() {
-            return None;
-        }
-        let mut present = self.admins_present(group, removed);
-        present.extend(added.iter().filter(|person| self.is_admin(**person)));
-        gone.retain(|admin| !present.contains(admin));
-        if gone.is_empty() {
+        self.without(group, removed, struck, Roll::of(group))
+    }
+
+    /// The same, if the admins who remain are those on this roll.
+    pub(crate) fn without(
+        &self,
+        group: &PublicGroup,
+        removed: &[DeviceId],
+        struck: &[AccountId],
+        remaining: Roll,
+    ) -> Option<Self> {
+        let stays = |admin: &AccountId| struck.binary_search(admin).is_err();
+        if self.admins.iter().all(stays) {
             return None;
         }
         let mut next = self.clone();
-        next.admins.retain(|admin| !gone.contains(admin));
-        if present.is_empty() && self.remove() != Who::Anyone {
-            let staying =
-                group.members().filter(|it| removed.binary_search(&it.id().into()).is_err());
-            let senior = staying.map(|it| (it.since(), Certificate::of(it).account())).min();
-            next.admins.extend(senior.map(|(_, person)| person));
-        } else if present.is_empty() {
+        next.admins.retain(stays);
+        let has_admin = next.admins.iter().any(|admin| remaining.contains(*admin));
+        if !has_admin && self.remove() != Who::Anyone {
+            next.admins.extend(Roll::of(group).most_senior(removed));
+        } else if !has_admin {
             next.set_post(Who::Anyone);
         }
         Some(next)
-    }
-
-    /// The admins who have a member besides these devices, which must be sorted. It takes O(n).
-    pub fn admins_present(&self, group: &PublicGroup, besides: &[DeviceId]) -> BTreeSet<AccountId> {
-        // An id ends as its account's does, so very few certificates need to be read.
-        let partitions = BTreeSet::from_iter(self.admins.iter().map(|admin| admin.partition()));
-        let likely = group.members().map(|member| DeviceId::from(member.id())).filter(|device| {
-            partitions.contains(&device.partition()) && besides.binary_search(device).is_err()
-        });
-        self.admins_among(group, &Vec::from_iter(likely))
     }
 
     fn allows(&self, who: Who, person: AccountId) -> bool {

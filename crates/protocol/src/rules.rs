@@ -3,15 +3,19 @@
 //! The relay and every member call [`judge_commit`] with the same bytes and the same time. It
 //! depends on nothing else, so they reach the same verdict, and a relay cannot slip one past.
 
+mod places;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::wire::{LeafNode, LeafSource};
 use hawser_mls::{
-    Digest, Member, Proposer, PublicGroup, UnixTime, ValidatedCommit, ValidatedProposal,
+    Added, Digest, Member, Proposer, PublicGroup, UnixTime, ValidatedCommit, ValidatedProposal,
 };
 
+pub use self::places::RollChange;
 use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
+use crate::roll::Roll;
 use crate::statement::Statement;
 use crate::trust::Trust;
 use crate::wire::{
@@ -40,8 +44,8 @@ pub struct Change {
     pub warranted: Vec<(DeviceId, u64)>,
     /// The devices that it removes as Siblings in those, each with the epoch of that request.
     pub siblings: Vec<(DeviceId, u64)>,
-    /// The added devices whose accounts had a member that stays, each with one such member.
-    pub joins_sibling: Vec<(DeviceId, DeviceId)>,
+    /// What it does to the roll.
+    pub roll: RollChange,
     /// The devices that it may remove only by those Removals, each with the member that made the request.
     pub askers: Vec<(DeviceId, DeviceId)>,
     /// The other members whose proposals to add or remove devices, or to change the policy, it cites.
@@ -52,8 +56,6 @@ pub struct Change {
     pub policy: Option<Policy>,
     /// Whether it sets a name, a topic or a policy by choice, and not just [what its removals require](Policy::after_removing).
     pub chooses_policy: bool,
-    /// The removed devices whose owners remain admins only because it adds other devices of theirs.
-    pub swapped: Vec<DeviceId>,
     /// Whether it shuts every earlier epoch out of the [`Window`](crate::Window).
     pub closes_window: bool,
     /// It would be refused at any later time than this.
@@ -183,17 +185,27 @@ fn judge_change(
     if added.iter().any(|device| removed.binary_search(device).is_ok()) {
         check_reseat(group, commit)?;
         (reseated, added, removed) = (added, Vec::new(), Vec::new());
-    } else if !rejoin {
-        for added in commit.added() {
-            check_addition(&policy, &added.proposer, added.member.node())?;
+    }
+    let roll = places::judge(trust, (group, &policy), commit, (&removed, &added), time_ms)?;
+    let mut seat_by_ms = u64::MAX;
+    if !rejoin && reseated.is_empty() {
+        for Added { member, proposer, .. } in commit.added() {
+            let by_right = check_addition(&policy, proposer, member.node());
+            let is_due = roll.seated.binary_search(&member.id().into()).is_ok();
+            if by_right.is_err() && is_due && proposer.member().is_some() {
+                seat_by_ms = seat_by_ms.min(Certificate::of(member).grant.seat_by_ms());
+            } else {
+                by_right?;
+            }
         }
         check_proposers_stay(commit, &removed)?;
         grounds = check_removals(trust, group, &policy, commit, time_ms)?;
+    } else if !(roll.struck.is_empty() && roll.reserved.is_empty()) {
+        return Err(Reason::Invalid.because("a rejoin or a reseat may not change the roll"));
     }
     let only_renames = only_renames(group, &policy, commit);
-    let chooses_policy = check_policy(group, &policy, &next_policy, commit, &removed)?;
+    let chooses_policy = check_policy(group, &policy, &next_policy, commit, &removed, &roll)?;
     let sets_policy = commit.extension_change().is_some() && !only_renames;
-    let swapped = swapped_admins(group, &next_policy, &added, &removed);
 
     let updaters = commit.updated().iter().map(|update| &update.after);
     let entering = commit.added().iter().map(|added| &added.member);
@@ -202,7 +214,7 @@ fn judge_change(
     Ok(Change {
         committer,
         rejoin,
-        joins_sibling: earlier_siblings(commit.next(), &added),
+        roll,
         added,
         removed,
         updated: sorted(updaters.clone()),
@@ -219,12 +231,10 @@ fn judge_change(
         expired: grounds.expired,
         policy: sets_policy.then_some(next_policy),
         chooses_policy,
-        swapped,
         closes_window: !commit.removed().is_empty() || sets_policy,
         valid_until_ms: entering
             .map(|member| valid_until_ms(member.node()))
-            .min()
-            .unwrap_or(u64::MAX),
+            .fold(seat_by_ms, u64::min),
     })
 }
 
@@ -245,11 +255,13 @@ fn check_policy(
     next: &Policy,
     commit: &ValidatedCommit,
     removed: &[DeviceId],
+    roll: &RollChange,
 ) -> Result<bool, Denial> {
     let forbidden = |why| Err(Reason::Forbidden.because(why));
-    let added = commit.added().iter().filter(|_| !removed.is_empty());
-    let added = Vec::from_iter(added.map(|it| Certificate::of(&it.member).account()));
-    let due = policy.after_removing(group, removed, &added);
+    let next_roll = Roll::of(commit.next());
+    // Release 0.1.0 also counted an admin whom the same commit adds.
+    let remaining = if roll.may_predate { next_roll } else { Roll::of(group) };
+    let due = policy.without(group, removed, &roll.struck, remaining);
     let Some(change) = commit.extension_change() else {
         return match due {
             Some(_) => forbidden("a commit that removes an admin must end that admin's rights"),
@@ -273,32 +285,16 @@ fn check_policy(
     if !is_admin {
         return forbidden("only admins may change the policy");
     }
-    let present = next.admins_present(commit.next(), &[]);
-    let leaving = next.admins_among(group, removed);
     // A founder may list people whom it has yet to add, and they may stay listed.
-    let is_awaited = |admin: &AccountId| policy.is_admin(*admin) && !leaving.contains(admin);
-    if !next.admins.iter().all(|admin| present.contains(admin) || is_awaited(admin)) {
+    let is_awaited = |admin: &AccountId| policy.is_admin(*admin) && !roll.struck.contains(admin);
+    if !next.admins.iter().all(|admin| next_roll.contains(*admin) || is_awaited(admin)) {
         return forbidden("only a member can be made an admin");
     }
-    if present.is_empty() && [next.remove(), next.post()] != [Who::Anyone; 2] {
+    let has_admin = next.admins.iter().any(|admin| next_roll.contains(*admin));
+    if !has_admin && [next.remove(), next.post()] != [Who::Anyone; 2] {
         return forbidden("a group in which only admins may remove or post must keep one");
     }
     Ok(true)
-}
-
-/// See [`Change::swapped`].
-fn swapped_admins(
-    group: &PublicGroup,
-    next: &Policy,
-    added: &[DeviceId],
-    removed: &[DeviceId],
-) -> Vec<DeviceId> {
-    if added.is_empty() || next.admins_among(group, removed).is_empty() {
-        return Vec::new();
-    }
-    let staying = next.admins_present(group, removed);
-    let is_swapped = |device: &DeviceId| !next.admins_among(group, &[*device]).is_subset(&staying);
-    removed.iter().copied().filter(is_swapped).collect()
 }
 
 /// Any member may reseat others, as that leaves the roster just as it was.
@@ -380,14 +376,9 @@ fn check_warrants(
             grounds.expired.extend(revocation.amendment.is_none().then_some(revocation.device));
         }
     }
-    let (id, _) = judge_group(group)?;
     // The latest first, as the relay refuses a request that is older than its target's seat.
     warrants.removals.sort_by_key(|removal| std::cmp::Reverse(removal.epoch));
-    let signed = warrants.removals.iter().filter_map(|removal| {
-        let asker = Certificate::of(group.member_by_id(removal.asker.into())?);
-        (removal.epoch <= group.epoch().0 && removal.is_signed_by(id, &asker))
-            .then_some((removal, asker))
-    });
+    let signed = warrants.removals.iter().filter_map(|it| Some((it, it.signer_in(group)?)));
     let signed = Vec::from_iter(signed);
     let mut justify = |device: DeviceId, removal: &Removal, asker: &Certificate| {
         let may_remove = |it: &Certificate| policy.may_remove(asker.account(), it.account());
@@ -417,42 +408,25 @@ fn check_warrants(
     Ok(grounds)
 }
 
-/// Those of a Removal's Siblings that are of a signed target's account, and not of its asker's.
+/// Those of a Removal's Siblings whose places it names, other than its asker's.
 fn siblings<'a>(
     removal: &'a Removal,
     asker: &'a Certificate,
     group: &'a PublicGroup,
 ) -> impl Iterator<Item = DeviceId> {
-    let siblings = if removal.whole_accounts { &removal.siblings[..] } else { &[] };
-    let targets: BTreeSet<_> = removal.targets.iter().filter(|_| !siblings.is_empty()).collect();
-    siblings.iter().filter_map(move |it| {
+    let any = !removal.siblings.is_empty();
+    let accounts = BTreeSet::from_iter(removal.accounts.iter().filter(|_| any));
+    let targets =
+        BTreeSet::from_iter(removal.targets.iter().filter(|_| any && removal.whole_accounts));
+    removal.siblings.iter().filter_map(move |it| {
         let account = Certificate::of(group.member_by_id(it.device.into())?).account();
-        let is_sound = targets.contains(&it.target)
-            && account != asker.account()
-            && DeviceId::of(account, &it.target_key) == it.target;
-        is_sound.then_some(it.device)
+        let is_named =
+            accounts.contains(&account) && Roll::of(group).place(account)?.since <= removal.epoch;
+        // Release 0.1.0 named an account by one of its devices.
+        let owns_target =
+            targets.contains(&it.target) && DeviceId::of(account, &it.target_key) == it.target;
+        ((is_named || owns_target) && account != asker.account()).then_some(it.device)
     })
-}
-
-/// Each of these members, which must be sorted, whose account has another member besides them,
-/// with one such.
-pub fn earlier_siblings(group: &PublicGroup, added: &[DeviceId]) -> Vec<(DeviceId, DeviceId)> {
-    if added.is_empty() {
-        return Vec::new();
-    }
-    // An id ends as its account's does, so very few certificates need to be read.
-    let partitions: BTreeSet<_> = added.iter().map(|device| device.partition()).collect();
-    let earlier = group.members().filter_map(|member| {
-        let id = DeviceId::from(member.id());
-        (partitions.contains(&id.partition()) && added.binary_search(&id).is_err())
-            .then(|| (Certificate::of(member).account(), id))
-    });
-    let earlier: BTreeMap<_, _> = earlier.collect();
-    let pair = |device: &DeviceId| {
-        let account = Certificate::of(group.member_by_id((*device).into())?).account();
-        Some((*device, *earlier.get(&account)?))
-    };
-    added.iter().filter(|_| !earlier.is_empty()).filter_map(pair).collect()
 }
 
 fn proposer(proposer: &Proposer) -> Result<Certificate, Denial> {

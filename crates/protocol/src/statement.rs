@@ -56,11 +56,18 @@ impl Statement {
     }
 
     pub(crate) fn removal(group: GroupId, removal: &Removal) -> Self {
-        let head = Self::new("hawser removal")
-            .fixed(&group.to_bytes())
-            .fixed(&removal.asker.to_bytes())
-            .number(removal.epoch)
-            .number(removal.whole_accounts.into());
+        let head = |label| {
+            Self::new(label)
+                .fixed(&group.to_bytes())
+                .fixed(&removal.asker.to_bytes())
+                .number(removal.epoch)
+                .number(removal.whole_accounts.into())
+        };
+        let accounts = Vec::from_iter(removal.accounts.iter().flat_map(|it| it.to_bytes()));
+        let head = match accounts.is_empty() {
+            true => head("hawser removal"),
+            false => head("hawser removal of people").sized(&accounts),
+        };
         removal.targets.iter().fold(head, |statement, target| statement.fixed(&target.to_bytes()))
     }
 

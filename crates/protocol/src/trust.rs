@@ -4,7 +4,10 @@
 //! [`Account`](crate::Account) to say.
 
 use bytes::Bytes;
-use hawser_mls::{CredentialCheck, Deferred, MemberId, SignaturePublicKey, UnixTime};
+use hawser_mls::{
+    AppData, CommitSummary, CredentialCheck, Deferred, MemberId, PublicGroup, SignaturePublicKey,
+    UnixTime,
+};
 
 use crate::certificate::BadCredential;
 use crate::limits::{KEY_PACKAGE_LIFETIME_S, LEAF_OVERHEAD_BYTES};
@@ -89,6 +92,12 @@ impl Trust {
         Ok(())
     }
 
+    /// Checks that the authority signed the amendment in a revocation.
+    pub(crate) fn verify_closure(&self, revocation: &Revocation) -> Result<(), BadCredential> {
+        let amendment = revocation.amendment.as_ref().filter(|it| it.signer().is_none());
+        self.verify_amendment(amendment.ok_or(BadCredential::NotOwner)?)
+    }
+
     /// Checks that the authority made this change of retention.
     pub fn verify_retention(&self, retention: &Retention) -> Result<(), BadCredential> {
         let statement = Statement::retention(retention);
@@ -168,6 +177,10 @@ impl CredentialCheck for Trust {
 
     fn records_seniority(&self) -> bool {
         true
+    }
+
+    fn next_app_data(&self, group: &PublicGroup, commit: &CommitSummary<'_>) -> AppData {
+        crate::roll::next_app_data(group, commit)
     }
 
     fn max_lifetime_seconds(&self) -> u64 {

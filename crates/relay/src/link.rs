@@ -202,6 +202,8 @@ pub struct Seating {
     pub added: Vec<DeviceId>,
     /// Those of them that were members before, each with its [`Seat::previous`].
     pub returning: BTreeMap<DeviceId, u64>,
+    /// Those of them that take places which were on the roll already, each with an offer of its own.
+    pub placed: BTreeMap<DeviceId, Seat>,
     /// Devices for which it is the last record.
     pub removed: Vec<DeviceId>,
 }

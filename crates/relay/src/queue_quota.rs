@@ -103,7 +103,9 @@ impl QueueQuota {
 
 /// The memory of a decoded request: its bytes, and the items of its lists.
 pub(crate) fn footprint(request: &Request) -> usize {
-    let nested = |it: &Removal| size_of_val(&it.targets[..]) + size_of_val(&it.siblings[..]);
+    let nested = |it: &Removal| {
+        size_of_val(&it.targets[..]) + size_of_val(&it.siblings[..]) + size_of_val(&it.accounts[..])
+    };
     let lists = request.kind.as_ref().map_or(0, |kind| match kind {
         Kind::Hello(it) => size_of_val(&it.cursors[..]) + size_of_val(&it.unfollowed[..]),
         Kind::Offers(it) => size_of_val(&it.cursors[..]),

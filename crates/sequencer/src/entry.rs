@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::continuity::StampKey;
 use crate::ending_mark::EndingMark;
 use crate::layout::ShardId;
+use crate::places::PlaceUpdates;
 use crate::reseats::Reseats;
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +86,8 @@ pub(crate) enum Action {
     /// An encoded `Record` of a message that should wake devices.
     AlertingMessage(Bytes, Alert),
     Push(DeviceId, PushAction),
+    /// An encoded `Record` of a commit, with its transition and that transition's `places`.
+    RollCommit(Bytes, Box<Transition>, PlaceUpdates),
 }
 
 /// What is logged with such a message, but not sent to members.
@@ -144,8 +147,11 @@ pub(crate) struct Transition {
     pub(crate) state_hash: [u8; 32],
     /// What the group remembers from now on, if this commit reseats its members.
     pub(crate) reseats: Option<Reseats>,
-    /// The added devices whose accounts had a member that stays, each with one such member.
-    pub(crate) joins_sibling: Vec<(DeviceId, DeviceId)>,
+    /// Only release 0.1.0 filled this in, and nothing reads it.
+    pub(crate) unused: Vec<(DeviceId, DeviceId)>,
+    /// They are stored by [`Action::RollCommit`].
+    #[serde(skip)]
+    pub(crate) places: PlaceUpdates,
     /// The members of a new group.
     pub(crate) founders: Vec<DeviceId>,
     /// The account of a new group's creator, which this shard's own directory may not hold.

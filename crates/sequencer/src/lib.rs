@@ -27,6 +27,7 @@ mod origin;
 mod output;
 mod owner;
 mod paged_map;
+mod places;
 mod push;
 mod range_read;
 mod reseats;

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use hawser_mls::KeyPackage;
-use hawser_protocol::DeviceId;
 use hawser_protocol::rules::valid_until_ms;
 use hawser_protocol::wire::Certificate;
+use hawser_protocol::{AccountId, DeviceId};
 
 /// What a turn obliges its holder to do. The default is for a commit that came without a turn.
 #[derive(Clone, Default)]
@@ -13,7 +13,11 @@ pub(crate) struct TurnTerms {
     pub(crate) invited: bool,
     /// The devices that the commit must remove, in order.
     pub(crate) remove: Vec<DeviceId>,
-    /// The size of the warrants for them.
+    /// Those of them that a Removal names, so that their owners may keep no vacant place.
+    pub(crate) named: Vec<DeviceId>,
+    /// The accounts whose vacant places it must end, in order.
+    pub(crate) strike: Vec<AccountId>,
+    /// The size of the warrants for all that.
     pub(crate) warrant_bytes: usize,
     /// The holder was told to commit those removals and nothing else.
     pub(crate) removals_only: bool,
@@ -31,11 +35,17 @@ pub(crate) struct TurnTerms {
 }
 
 impl TurnTerms {
+    pub(crate) fn has_removals(&self) -> bool {
+        !(self.remove.is_empty() && self.strike.is_empty())
+    }
+
     /// Lets a commit that the holder is still sending for an earlier turn satisfy this one too.
     pub(crate) fn allow_for(&mut self, earlier: &Self) {
         let is_in_both = |device: &DeviceId| earlier.remove.binary_search(device).is_ok();
         if self.remove.iter().any(is_in_both) {
             self.remove.retain(is_in_both);
+            self.named.retain(|device| earlier.named.binary_search(device).is_ok());
+            self.strike.retain(|account| earlier.strike.binary_search(account).is_ok());
         }
         self.rejoin |= earlier.rejoin;
         self.warrant_bytes = self.warrant_bytes.max(earlier.warrant_bytes);

@@ -11,6 +11,7 @@ use hawser_mls::{
     KeyPackageSecrets, Lifetime, Padding, Proposal, PublicGroup, UnixTime, UpdateSecret,
 };
 use hawser_protocol::limits::ASK_REMOVALS;
+use hawser_protocol::roll::Roll;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{self, Certificate, CommitBody, Message, Request, Turn, request::Kind};
@@ -102,9 +103,11 @@ impl Forge<'_> {
         let mut targets = self.choose(removal.targets.0, removal.targets.1, Some(public));
         targets.extend(self.choose(filler, length, Some(public)).into_iter().cycle().take(length));
         let epoch = public.epoch().0.saturating_add_signed(removal.epoch_offset);
-        let sign =
-            if removal.whole_accounts { Identity::removal_of_owners } else { Identity::removal };
-        sign(self.me, group, epoch, targets)
+        let members = targets.iter().filter_map(|it| public.member_by_id((*it).into()));
+        let owners =
+            members.filter(|_| removal.whole_accounts).map(|it| Certificate::of(it).account());
+        let owners = owners.filter(|it| *it != self.me.account()).collect();
+        self.me.removal_of_people(group, epoch, targets, owners)
     }
 
     pub(crate) fn amend(&mut self, amend: Amend, group: Option<&PublicGroup>) -> Option<Request> {
@@ -225,7 +228,9 @@ impl Forge<'_> {
         turn: Option<&Turn>,
     ) -> Option<(wire::Commit, Option<Group>)> {
         let obeyed = turn.filter(|_| commit.obeys);
-        let mut data = obeyed.map(|turn| turn.warrants.encode_to_vec()).unwrap_or_default();
+        let warrants = obeyed.map(|turn| turn.warrants.clone()).unwrap_or_default();
+        let mut data =
+            [warrants.encode_to_vec(), Roll::of(public).note(Vec::new()).encode_to_vec()].concat();
         if commit.padding > 0 {
             data.extend(delimited(JUNK_FIELD, vec![0; commit.padding]));
         }
@@ -236,7 +241,7 @@ impl Forge<'_> {
                 let own = commit.changes.iter().flat_map(|change| self.change(change, keys));
                 let mut proposals = Vec::from_iter(own);
                 proposals.extend(obeyed.map(|turn| asked_of(turn, public)).unwrap_or_default());
-                proposals.extend(end_of_rights(&proposals, public));
+                proposals.extend(end_of_rights(&proposals, &warrants, public));
                 let request = CommitRequest {
                     proposals,
                     cited: cited.iter().map(|proposal| &proposal[..]).collect(),
@@ -359,12 +364,8 @@ pub(crate) fn sign_again(encoded: Vec<u8>, me: &Identity) -> Vec<u8> {
         Some(Kind::Commit(commit)) => commit.signed(me.key()).into(),
         Some(Kind::Ask(mut ask)) => {
             for removal in ask.removals.iter_mut().take(ASK_REMOVALS) {
-                let sign = if removal.whole_accounts {
-                    Identity::removal_of_owners
-                } else {
-                    Identity::removal
-                };
-                let signed = sign(me, ask.group, removal.epoch, removal.targets.clone());
+                let (targets, accounts) = (removal.targets.clone(), removal.accounts.clone());
+                let signed = me.removal_of_people(ask.group, removal.epoch, targets, accounts);
                 (removal.asker, removal.signature) = (signed.asker, signed.signature);
             }
             ask.into()
@@ -386,20 +387,24 @@ fn asked_of(turn: &Turn, public: &PublicGroup) -> Vec<Proposal> {
     proposals
 }
 
-/// The policy without which these proposals would be refused, if they leave an admin with no member.
-fn end_of_rights(proposals: &[Proposal], public: &PublicGroup) -> Option<Proposal> {
-    let (mut removed, mut added) = (Vec::new(), Vec::new());
+/// The policy without which these proposals would be refused, if they strike an admin from the roll.
+fn end_of_rights(
+    proposals: &[Proposal],
+    warrants: &wire::Warrants,
+    public: &PublicGroup,
+) -> Option<Proposal> {
+    let mut removed = Vec::new();
     for proposal in proposals {
         match proposal {
             Proposal::Remove(leaf) => removed.push(public.member(*leaf)?.id().into()),
-            Proposal::Add(it) => added.push(Certificate::in_leaf(&it.leaf_node).account()),
             Proposal::GroupContextExtensions(_) => return None,
             _ => {}
         }
     }
     removed.sort_unstable();
+    let struck = Roll::of(public).settle(&removed, warrants).struck;
     let due =
-        wire::Policy::of(public.extensions()).ok()?.after_removing(public, &removed, &added)?;
+        wire::Policy::of(public.extensions()).ok()?.after_removing(public, &removed, &struck)?;
     Some(Proposal::GroupContextExtensions(
         wire::LabelDigests::of(public.extensions()).to_extensions(&due),
     ))

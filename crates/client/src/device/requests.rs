@@ -9,7 +9,6 @@ use super::Device;
 use crate::consent::Consent;
 use crate::error::CommandError;
 use crate::inbox::Inbox;
-use crate::peer::Peer;
 
 /// The most cursors that a Hello follows, and that it only lists. Together they fit the frame
 /// that a relay takes from a device which it has yet to accept. Any other group follows later.
@@ -90,7 +89,7 @@ impl Device {
         }
         let consent = group
             .needs_consent_for(&seat)
-            .then(|| Inbox::classify(id, Peer::adder(&seat), false, &self.groups, &self.cx));
+            .then(|| Inbox::classify_offer(&seat, &self.groups, &self.cx));
         self.tell(id, |group, _| {
             consent.into_iter().for_each(|consent| group.consent = consent);
             group.handle_seat(&seat);
@@ -103,6 +102,7 @@ impl Device {
         self.tell_with_shelf(id, |group, shelf, cx| adder = group.handle_entry(entry, shelf, cx));
         let Some(adder) = adder else { return };
         self.inbox.backlog.note_room();
+        let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
         let bytes = match &self.groups[&id].consent {
             Consent::Pending(pending) => pending.bytes,
             Consent::Implied(_) => Some(entry.tree.len()),

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::KeyPackage;
-use hawser_protocol::DeviceId;
 use hawser_protocol::limits::DEVICE_PROPOSALS;
 use hawser_protocol::wire::{LabelTexts, Need, Policy};
+use hawser_protocol::{AccountId, DeviceId};
 
 use super::claims::Claims;
 use super::edit::Edit;
@@ -15,13 +15,14 @@ use crate::intent::IntentId;
 #[derive(Debug, Default)]
 pub(super) struct Agenda<'a> {
     pub(super) rotate: bool,
-    /// An Addition must be taken back, which any commit by this device does.
-    pub(super) retract: bool,
+    /// It takes a commit by this device, to take back an Addition or to settle a Reservation.
+    pub(super) must_commit: bool,
     pub(super) add: BTreeMap<DeviceId, &'a KeyPackage>,
     /// A device that is leaving names itself.
     pub(super) remove: BTreeSet<DeviceId>,
-    /// Those of them whose owners are being removed.
-    pub(super) remove_owners: BTreeSet<DeviceId>,
+    /// The accounts to strike from the roll, and the encoded Reservations of those to put on it.
+    pub(super) strike: BTreeSet<AccountId>,
+    pub(super) reserve: BTreeMap<AccountId, &'a [u8]>,
     pub(super) policy: Option<&'a Policy>,
     pub(super) rename: Option<&'a LabelTexts>,
     /// The intents behind all this, and those behind the removals alone.
@@ -73,15 +74,17 @@ impl<'a> Agenda<'a> {
             Aim::Add(targets) => match claims.packages(targets) {
                 Some(packages) => {
                     self.add.extend(packages);
-                    self.retract |= targets.devices.iter().any(|device| claims.is_denied(device));
+                    self.reserve.extend(targets.reservations());
+                    self.must_commit |= targets.has_reservations();
+                    self.must_commit |=
+                        targets.devices.iter().any(|device| claims.is_denied(device));
                 }
                 None => return false,
             },
-            Aim::Remove(targets) if targets.devices.is_empty() => return false,
+            Aim::Remove(targets) if targets.is_empty() => return false,
             Aim::Remove(targets) => {
                 self.remove.extend(&targets.devices);
-                self.remove_owners
-                    .extend(targets.devices.iter().filter(|_| !targets.accounts.is_empty()));
+                self.strike.extend(&targets.accounts);
             }
             Aim::Leave => self.remove.extend([me]),
             Aim::Rotate => self.rotate = true,
@@ -97,7 +100,7 @@ impl<'a> Agenda<'a> {
 
     /// What to ask for, removals apart.
     pub(super) fn need(&self) -> Need {
-        let by_commit = self.policy.is_some() || self.rename.is_some() || self.retract;
+        let by_commit = self.policy.is_some() || self.rename.is_some() || self.must_commit;
         if !by_commit && self.add.is_empty() && !self.rotate {
             Need::Nothing
         } else if by_commit || self.add.len() >= DEVICE_PROPOSALS || self.alone {

@@ -7,7 +7,7 @@ use hawser_protocol::wire::{Ask, Follow, Message, Seat, Turn, notice::Kind};
 
 use super::{Group, Membership};
 use crate::consent::Consent;
-use crate::context::Scope;
+use crate::context::{Context, Scope};
 use crate::event::{Failure, GroupEvent};
 use crate::peer::Peer;
 use crate::store::Part;
@@ -35,6 +35,22 @@ impl Group {
             REQUEST_EXTENSION,
             Seat { adder, account, handle, ..Seat::default() }.encode_to_vec(),
         )
+    }
+
+    /// Whose doing it is that the device has just entered, if this member committed that. `None` if the
+    /// roll gives no better answer than the offer did.
+    pub(crate) fn responsible_for_seat(&self, committer: Peer, cx: &Context) -> Option<Peer> {
+        let (roster, me) = (self.roster()?, cx.identity.account());
+        let place = roster
+            .roll()
+            .place(me)
+            .filter(|it| it.since < roster.epoch() && committer.account != me);
+        let is_replacement = matches!(&self.consent, Consent::Implied(it) if it.device == cx.id);
+        match place.map(|place| place.adder) {
+            Some(Some(reserver)) => roster.peer(reserver),
+            Some(None) if is_replacement => None,
+            _ => Some(committer),
+        }
     }
 
     pub(crate) fn has_member(&self, device: DeviceId) -> bool {

@@ -6,20 +6,23 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use hawser_mls::wire::{Content, PublicMessage};
 use hawser_mls::{
     BuiltCommit, CommitRequest, Error, Extensions, GroupInfo, KeyPackage, Proposal,
     ValidatedProposal, hash,
 };
 use hawser_protocol::rules::{judge_proposal, unix_time};
 use hawser_protocol::wire::{
-    Certificate, Commit, CommitBody, Message, Need, Policy, Propose, Turn,
+    Certificate, Commit, CommitBody, Message, Need, Policy, Propose, Reservation, Turn, Warrants,
 };
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::agenda::Agenda;
 use super::escrow::Escrow;
 use super::name::Name;
+use super::newcomers::seatings;
 use super::pending_commits::{PendingCommits, SentCommit};
+use super::targets::sign_removal;
 use super::{Member, parting};
 use crate::context::Scope;
 use crate::event::Upload;
@@ -85,11 +88,21 @@ impl Member {
         cx: &mut Scope,
     ) -> Result<(), Pass> {
         let me = cx.device.id;
-        let own =
-            agenda.need() != Need::Nothing || agenda.remove.iter().any(|device| *device != me);
-        let newcomers = self.memory.newcomers(turn, agenda, &self.roster, cx);
-        let newcomers: Vec<Proposal> = newcomers.into_values().map(Proposal::Add).collect();
+        let own = agenda.need() != Need::Nothing
+            || !agenda.strike.is_empty()
+            || agenda.remove.iter().any(|device| *device != me);
+        let mut newcomers = self.memory.newcomers(turn, agenda, &self.roster, cx);
+        if !agenda.alone {
+            let seatings = seatings(turn, &self.roster, cx).into_iter();
+            // Its own addition may be of another device with that grant, and only one is due.
+            let added = BTreeSet::from_iter(
+                agenda.add.values().filter(|_| !turn.seat.is_empty()).map(|it| owner(it)),
+            );
+            newcomers.extend(seatings.filter(|(_, package)| !added.contains(&owner(package))));
+        }
+        let newcomers = Vec::from_iter(newcomers.into_values());
         let asked = turn.repair
+            || turn.warrants != Warrants::default()
             || !(turn.remove.is_empty() && turn.proposals.is_empty() && newcomers.is_empty());
         if !(own || asked) || turn.remove.contains(&me) {
             return Err(Pass::Idle);
@@ -125,7 +138,7 @@ impl Member {
         agenda: &Agenda,
         turn: &Turn,
         cited: &[Bytes],
-        newcomers: &[Proposal],
+        newcomers: &[KeyPackage],
         cx: &mut Scope,
     ) -> Result<Draft, Pass> {
         let mut going = agenda.remove.clone();
@@ -133,8 +146,10 @@ impl Member {
         going.remove(&cx.device.id);
         let additions = agenda.add.values().map(|package| Proposal::Add((*package).clone()));
         let removals = going.iter().filter_map(|device| self.roster.member(*device));
-        let (policy, cited, newcomers) =
-            self.settle_admins(agenda, turn, &going, cited, newcomers, cx);
+        let removed = Vec::from_iter(going.iter().copied());
+        let (warrants, struck) = self.warrants(agenda, turn, &removed, cx);
+        let policy = self.next_policy(agenda, &removed, &struck);
+        let (cited, newcomers) = without_dismissed(&struck, cited, newcomers);
         // Those who go could read the new name, so it waits for the next commit.
         let (digests, rename) =
             (self.roster.label_digests(), agenda.rename.filter(|_| going.is_empty()));
@@ -143,20 +158,21 @@ impl Member {
             None => policy.map(|new| digests.to_extensions(&new)),
         };
         let policy = extensions.map(Proposal::GroupContextExtensions);
-        // A device that only an old request names would look as if removed on the relay's word.
-        let mut warrants = turn.warrants.clone();
-        let named = warrants.removals.iter().flat_map(|removal| &removal.targets);
-        let own = |device: &&DeviceId| going.contains(*device) && !turn.remove.contains(device);
-        let own: Vec<DeviceId> = named.filter(own).copied().collect();
-        if !own.is_empty() {
-            warrants.removals.push(cx.device.identity.removal(cx.group, self.roster.epoch(), own));
-        }
         let mut revoked = BTreeSet::from_iter(warrants.revocations.iter().map(|it| it.device));
         revoked.extend(self.revoked.devices().chain(cx.device.revoking.iter().copied()));
         revoked.extend(self.unlisted.impostors().map(|it| it.device));
         let parting = parting::give(going.difference(&revoked).copied(), escrow, &self.roster, cx);
         let label = name.commit_data(rename.map(|texts| (texts, &self.keys)));
-        let data = [warrants.encode_to_vec(), label, parting].concat();
+        let roll = self.roster.roll();
+        let new = agenda.reserve.iter().filter(|(account, _)| !roll.contains(**account));
+        let note = roll.note(new.filter_map(|(_, it)| Reservation::decode(*it).ok()).collect());
+        let is_plain = removed.is_empty() && struck.is_empty() && turn.seat.is_empty();
+        let note = if is_plain && note.reservations.is_empty() {
+            Vec::new()
+        } else {
+            note.encode_to_vec()
+        };
+        let data = [warrants.encode_to_vec(), note, label, parting].concat();
         let mut proposals: Vec<Proposal> =
             additions.chain(removals.map(|m| Proposal::Remove(m.leaf()))).chain(policy).collect();
         let needed = proposals.len();
@@ -190,49 +206,66 @@ impl Member {
         Draft::check(built, proposals, false, &self.roster, cx).map_err(Pass::Failed)
     }
 
-    /// The policy that a commit which removes these devices must set, and those of others' proposals
-    /// and newcomers that it may carry: none that would keep a dismissed admin in office.
-    fn settle_admins(
+    /// The warrants for a commit that removes these devices, and the accounts that it then strikes.
+    fn warrants(
         &self,
         agenda: &Agenda,
         turn: &Turn,
-        going: &BTreeSet<DeviceId>,
-        cited: &[Bytes],
-        newcomers: &[Proposal],
+        removed: &[DeviceId],
         cx: &Scope,
-    ) -> (Option<Policy>, Vec<Bytes>, Vec<Proposal>) {
-        let (public, going) = (self.roster.public(), Vec::from_iter(going.iter().copied()));
-        // A policy that counts on an admin who goes is judged again after this commit.
-        let requested =
-            agenda.policy.filter(|it| it.admins_among(public, &going).is_empty()).cloned();
-        let (mut cited, mut newcomers) = (cited.to_vec(), newcomers.to_vec());
-        let policy = requested.as_ref().unwrap_or(self.roster.policy());
-        if policy.admins_among(public, &going).is_empty() {
-            return (requested, cited, newcomers);
+    ) -> (Warrants, Vec<AccountId>) {
+        let (mut warrants, roll) = (turn.warrants.clone(), self.roster.roll());
+        let mut struck = roll.settle(removed, &warrants).struck;
+        // A device that only an old request names would look as if removed on the relay's word.
+        let named = warrants.removals.iter().flat_map(|removal| &removal.targets);
+        let own = |it: &&DeviceId| removed.binary_search(it).is_ok() && !turn.remove.contains(it);
+        let devices = named.filter(own).copied().collect();
+        let accounts =
+            agenda.strike.iter().copied().filter(|it| struck.binary_search(it).is_err()).collect();
+        if let Some(removal) = sign_removal(&devices, &accounts, self.roster.epoch(), cx) {
+            warrants.removals.push(removal);
+            struck = roll.settle(removed, &warrants).struck;
         }
-        let of_people = turn.warrants.removals.iter().filter(|removal| removal.whole_accounts);
-        let dismissed = of_people.flat_map(|removal| {
-            removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device))
-        });
-        let dismissed = Vec::from_iter(dismissed.chain(&agenda.remove_owners).copied());
-        let dismissed = policy.admins_among(public, &dismissed);
-        let owner = |package: &KeyPackage| Certificate::in_leaf(&package.leaf_node).account();
-        let mut added = Vec::from_iter(agenda.add.values().map(|package| owner(package)));
-        let mut admit = |package: &KeyPackage| {
-            let is_welcome = !dismissed.contains(&owner(package));
-            added.extend(is_welcome.then(|| owner(package)));
-            is_welcome
-        };
-        newcomers.retain(|it| matches!(it, Proposal::Add(package) if admit(package)));
-        cited.retain(|it| {
-            let judged = judge_proposal(&cx.device.trust, public, it, cx.device.log_ms());
-            judged.is_ok_and(|it| match &it.change {
-                hawser_mls::Change::Add(_, package) => admit(package),
-                _ => true,
-            })
-        });
-        (policy.after_removing(public, &going, &added).or(requested), cited, newcomers)
+        (warrants, struck)
     }
+
+    /// The policy that such a commit must or should set.
+    fn next_policy(
+        &self,
+        agenda: &Agenda,
+        removed: &[DeviceId],
+        struck: &[AccountId],
+    ) -> Option<Policy> {
+        let (public, present) = (self.roster.public(), self.roster.policy());
+        let is_struck = |admin: &AccountId| struck.binary_search(admin).is_ok();
+        // One that counts on an admin who goes, or overlooks one who stays, is judged again afterwards.
+        let is_current = |it: &&Policy| {
+            it.admins_among(public, removed).is_empty()
+                && !it.admins.iter().any(is_struck)
+                && present.admins_among(public, removed).iter().all(is_struck)
+        };
+        let requested = agenda.policy.filter(is_current);
+        requested.unwrap_or(present).after_removing(public, removed, struck).or(requested.cloned())
+    }
+}
+
+/// Those of others' proposals and newcomers that do not bring back a person whom the commit removes.
+fn without_dismissed(
+    struck: &[AccountId],
+    cited: &[Bytes],
+    newcomers: &[KeyPackage],
+) -> (Vec<Bytes>, Vec<Proposal>) {
+    let stays = |package: &KeyPackage| struck.binary_search(&owner(package)).is_err();
+    let newcomers = newcomers.iter().filter(|it| stays(it)).cloned().map(Proposal::Add);
+    let adds_struck = |message: PublicMessage| matches!(message.content.content, Content::Proposal(Proposal::Add(it)) if !stays(&it));
+    let cited = cited
+        .iter()
+        .filter(|it| struck.is_empty() || !PublicMessage::from_bytes(it).is_ok_and(adds_struck));
+    (cited.cloned().collect(), newcomers.collect())
+}
+
+fn owner(package: &KeyPackage) -> AccountId {
+    Certificate::in_leaf(&package.leaf_node).account()
 }
 
 /// A commit that this device would accept if it found it in the log.

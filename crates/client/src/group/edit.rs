@@ -79,7 +79,8 @@ impl Edit {
             *rule = requested.unwrap_or(*rule);
         }
         let is_named = |it: &Peer| policy.is_admin(it.account) || promote.contains(&it.person);
-        let staying = roster.peers().filter(|it| is_named(it) && !departing.contains(&it.device));
+        let staying =
+            roster.everyone().filter(|it| is_named(it) && !departing.contains(&it.device));
         let admins = Vec::from_iter(staying.filter(|it| !demote.contains(&it.person)));
         let present = HandleSet::from_iter(admins.iter().map(|it| it.person.clone()));
         if let Some(person) = promote.iter().find(|it| !present.contains(it)) {
@@ -142,19 +143,20 @@ fn rules(roster: &Roster) -> [i32; 3] {
 }
 
 /// One of these people who may be an admin that the founder listed, and that has yet to be added.
-/// A policy names accounts, and only a member's leaf says whose an account is.
+/// A policy names accounts, and only the roll says whose an account is.
 fn unseen_admin<'a>(people: &'a HandleSet, roster: &Roster) -> Option<&'a String> {
     let policy = roster.policy();
-    let is_awaiting = || {
-        let present = policy.admins_present(roster.public(), &[]);
-        policy.admins.iter().any(|admin| !present.contains(admin))
-    };
+    let is_awaiting = || policy.admins.iter().any(|admin| !roster.roll().contains(*admin));
     people
         .iter()
-        .find(|person| is_awaiting() && roster.peers().all(|it| !selects(person, &it.person)))
+        .find(|person| is_awaiting() && roster.everyone().all(|it| !selects(person, &it.person)))
 }
 
-/// The handles of the admins who are members.
+/// The handles of the admins who are on the roll.
 fn admins(roster: &Roster) -> BTreeSet<String> {
-    roster.peers().filter(|it| roster.policy().is_admin(it.account)).map(|it| it.person).collect()
+    roster
+        .everyone()
+        .filter(|it| roster.policy().is_admin(it.account))
+        .map(|it| it.person)
+        .collect()
 }

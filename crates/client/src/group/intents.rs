@@ -9,6 +9,7 @@
 //! can undo an honest one. Removals and leaves are sent [ahead of a backlog](early), as another
 //! copy of the device may have sent them too. They then begin at the record that shows that.
 
+mod additions;
 mod aim;
 mod early;
 mod records;
@@ -25,7 +26,7 @@ use super::asked::Asked;
 use super::targets::Entrants;
 use crate::absence::add_failure;
 use crate::context::Scope;
-use crate::event::{GroupEvent, MessageId, Peer};
+use crate::event::{GroupEvent, MessageId};
 use crate::intent::{Hold, IntentId, Outcome};
 use crate::roster::Roster;
 use crate::store::Part;
@@ -296,58 +297,6 @@ impl Intents {
         }
     }
 
-    /// The directory has said which devices a person has.
-    pub(super) fn resolve(
-        &mut self,
-        person: &str,
-        found: &Result<Vec<Peer>, Denial>,
-        roster: &Roster,
-        cx: &mut Scope,
-    ) {
-        for intent in self.pending.iter_mut().filter(|intent| intent.begun.is_some()) {
-            let Aim::Add(entrants) = &mut intent.aim else { continue };
-            if entrants.people.remove(person) {
-                for Peer { device, person: handle, .. } in found.iter().flatten() {
-                    let person = entrants.respell(person, handle);
-                    if !roster.contains(*device) {
-                        entrants.devices.insert(*device);
-                        entrants.learn_owner(*device, person);
-                    }
-                }
-                // Others may have added these while the answer was on its way.
-                intent.done = intent.done.and(Some(roster.epoch()));
-                if let Err(denial) = found {
-                    add_failure(&mut intent.snag, denial.clone());
-                }
-                cx.touch(Part::Intent(intent.id));
-            }
-        }
-    }
-
-    /// A key package has said whose a device is.
-    pub(super) fn learn_owner(&mut self, device: DeviceId, person: &str, cx: &mut Scope) {
-        for intent in &mut self.pending {
-            if let Aim::Add(entrants) = &mut intent.aim
-                && entrants.learn_owner(device, person)
-            {
-                cx.touch(Part::Intent(intent.id));
-            }
-        }
-    }
-
-    /// Gives up adding one device.
-    pub(super) fn give_up(&mut self, device: DeviceId, denial: &Denial, cx: &mut Scope) {
-        for intent in self.pending.iter_mut().filter(|intent| intent.begun.is_some()) {
-            if let Aim::Add(entrants) = &mut intent.aim
-                && entrants.devices.remove(&device)
-            {
-                let why = format!("\"{}\": {denial}", entrants.name_of(&device));
-                add_failure(&mut intent.snag, denial.reason.because(why));
-                cx.touch(Part::Intent(intent.id));
-            }
-        }
-    }
-
     /// Something that carried these intents was refused for good. Returns the devices to give up.
     pub(super) fn strike(
         &mut self,
@@ -419,8 +368,7 @@ impl Pending {
     }
 
     pub(super) fn is_removing(&self) -> bool {
-        matches!(&self.aim, Aim::Leave)
-            || matches!(&self.aim, Aim::Remove(it) if !it.devices.is_empty())
+        matches!(&self.aim, Aim::Leave) || matches!(&self.aim, Aim::Remove(it) if !it.is_empty())
     }
 
     fn entrants(&self) -> Option<&Entrants> {
@@ -501,7 +449,7 @@ impl Pending {
     }
 
     /// Gives up those who are barred, but for devices that a signed Addition could still bring in.
-    fn drop_barred(&mut self, is_void: impl Fn(DeviceId, Option<&String>) -> bool) {
+    fn drop_barred(&mut self, is_void: impl Fn(Option<DeviceId>, Option<&String>) -> bool) {
         let unsigned = self.begun.is_none();
         let Aim::Add(entrants) = &mut self.aim else { return };
         for name in entrants.drop_barred(|it, owner| unsigned || is_void(it, owner)) {
@@ -518,7 +466,7 @@ impl Pending {
                 let mut additions =
                     earlier.iter().filter(|it| it.begun.is_some()).filter_map(Self::entrants);
                 self.begun.is_some()
-                    && leavers.devices.is_empty()
+                    && leavers.is_empty()
                     && !additions.any(|it| leavers.awaits(it, self.done.is_some()))
             }
             Aim::Leave | Aim::Rotate | Aim::Policy(_) => self.done.is_some() || self.snag.is_some(),
@@ -537,6 +485,7 @@ impl Pending {
         let is_protected = |device: &DeviceId| {
             roster.peer(*device).is_some_and(|peer| !policy.may_remove(me, peer.account))
         };
+        let is_other = |them: &String| !selects(them, cx.device.identity.handle());
         match &self.aim {
             Aim::Leave | Aim::Rotate => None,
             Aim::Policy(_) if self.draft.is_some() => None,
@@ -546,15 +495,14 @@ impl Pending {
             )),
             Aim::Add(entrants)
                 if !policy.may_add_others(me)
-                    && entrants
-                        .people
-                        .iter()
-                        .any(|them| !selects(them, cx.device.identity.handle())) =>
+                    && (entrants.has_reservations() || entrants.people.iter().any(is_other)) =>
             {
                 refused("only admins may add other people")
             }
             Aim::Remove(leavers)
-                if !policy.may_remove_others(me) && leavers.devices.iter().any(is_protected) =>
+                if !policy.may_remove_others(me)
+                    && (leavers.devices.iter().any(is_protected)
+                        || leavers.accounts.iter().any(|it| !policy.may_remove(me, *it))) =>
             {
                 refused(policy.removal_rule())
             }

@@ -1,12 +1,14 @@
-//! Adding the devices that another member asked for before it went away.
+//! Adding the devices that another member asked for before it went away, and those that the roll
+//! makes due.
 //!
 //! An Addition outlives its epoch, so a relay could offer it again once its device has been added
 //! and removed. It could also give the asker back the leaf that signed it, by an old key package. A
 //! member therefore acts on one only if it remembers every removal since, and saw no reseat. The
 //! removal of any device of the newcomer's account voids it, as that may have been of the person.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use hawser_mls::KeyPackage;
 use hawser_protocol::rules::judge_addition;
 use hawser_protocol::wire::{Addition, Certificate, Newcomer, Turn};
@@ -37,7 +39,12 @@ impl Memory {
     /// Notes the commit that ended this roster's epoch.
     pub(super) fn note(&mut self, change: &Change, before: &Roster) {
         let (epoch, reseats) = (before.epoch() + 1, !change.reseated.is_empty());
-        if change.policy.is_some() || reseats || change.removed.len() > REMEMBERED {
+        let strikes_absentee = change.struck.iter().any(|it| before.is_vacant(it.account));
+        if change.policy.is_some()
+            || reseats
+            || strikes_absentee
+            || change.removed.len() > REMEMBERED
+        {
             return *self = Self::since(epoch);
         }
         let surplus = (self.removed.len() + change.removed.len()).saturating_sub(REMEMBERED);
@@ -80,4 +87,23 @@ impl Memory {
             |it: &(u64, DeviceId, AccountId)| it.0 > epoch && (it.1 == asker || it.2 == owner);
         self.since <= epoch && !self.removed.iter().any(voids)
     }
+}
+
+/// The key packages of those devices that a Turn says to seat, and that this device believes are due.
+///
+/// A relay can set the log's time back, so an invitation must also be fresh by the device's own clock.
+pub(super) fn seatings(turn: &Turn, roster: &Roster, cx: &Scope) -> BTreeMap<DeviceId, KeyPackage> {
+    let (revoked, time_ms) = (&cx.device.revoked, cx.device.now_ms.max(cx.device.log_ms()));
+    let mut invitations = BTreeSet::new();
+    let fit = |package: &Bytes| {
+        let package = KeyPackage::from_bytes(package).ok()?;
+        let owner = Certificate::in_leaf(&package.leaf_node);
+        let (device, account) = (owner.device(), owner.account());
+        let is_dead = revoked.contains(&device) || revoked.lists.is_dead(&owner);
+        (!is_dead
+            && roster.roll().is_due(&owner.grant, time_ms)
+            && invitations.insert((account, owner.grant.serial)))
+        .then_some((device, package))
+    };
+    turn.seat.iter().filter_map(fit).collect()
 }

@@ -4,14 +4,16 @@
 //! still be read, and none makes the device forget the secret of something that it has sent.
 
 use hawser_mls::KeyPackage;
-use hawser_protocol::wire::{Certificate, Claimed, Found, Queued, Reason, Refusal, Subject};
+use hawser_protocol::wire::{
+    Certificate, Claimed, Found, Queued, Reason, Refusal, Reservation, Subject,
+};
 use hawser_protocol::{Denial, DeviceId, Ending};
 
 use super::agenda::Agenda;
 use super::claims::{Claims, Question, has_expired};
 use super::{Group, Membership, NO_EPOCH};
 use crate::context::Scope;
-use crate::directory;
+use crate::directory::{self, Answer};
 use crate::event::{Failure, GapCause, GroupEvent, RelayMisbehaviour, Trouble};
 use crate::intent::IntentId;
 use crate::roster::Roster;
@@ -108,17 +110,22 @@ impl Group {
         let Some(Question::Devices(person)) = self.claims.answered(found.id) else { return };
         let known = self.claims.revocations_known.remove(&person);
         let is_overtaken = known != Some(cx.device.revoked.latest());
-        let (listing, is_false) = directory::listing(found, &person, false, cx.device);
+        let Answer { listing, is_false, reservation } =
+            directory::read(found, &person, false, cx.device);
         if is_false && is_overtaken {
             // News of a revocation may have overtaken a true answer, so the person is looked up again.
             return;
         } else if is_false {
             cx.alarm(self.feed.cursor, RelayMisbehaviour::FalseDeviceList);
         }
-        let result = listing.absence.map_or(Ok(listing.devices), |it| Err(it.denial(&person)));
-        if let Membership::Member(member) = &self.membership {
-            self.intents.resolve(&person, &result, &member.roster, cx);
-        }
+        let Membership::Member(member) = &self.membership else { return };
+        let has_member = |it: &Reservation| {
+            member.roster.roll().place(it.grant.account).is_some_and(|it| !it.devices.is_empty())
+        };
+        let reservation = reservation.filter(|it| !has_member(it));
+        let absence = listing.absence.filter(|_| reservation.is_none());
+        let result = absence.map_or(Ok(listing.devices), |it| Err(it.denial(&person)));
+        self.intents.resolve(&person, &result, reservation.as_ref(), &member.roster, cx);
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
@@ -282,7 +289,7 @@ impl Group {
         match (self.claims.answered(id), &self.membership) {
             (Some(Question::Package(device)), _) => self.give_up(device, denial, cx),
             (Some(Question::Devices(person)), Membership::Member(member)) => {
-                self.intents.resolve(&person, &Err(denial), &member.roster, cx);
+                self.intents.resolve(&person, &Err(denial), None, &member.roster, cx);
             }
             _ => {}
         }

@@ -19,8 +19,8 @@ pub(super) struct Sender {
     missed: bool,
     /// The epoch that began its seat, or 0 if that was not seen.
     seated: u64,
-    /// The epoch since which its account has been in the group without a break, or 0 likewise.
-    account_seated: u64,
+    /// Only release 0.1.0 filled this in, and nothing reads it.
+    unused: u64,
     /// Whether a message of its has proved authentic.
     heard: bool,
 }
@@ -105,15 +105,6 @@ impl Senders {
         self.0.get(&device).map_or(0, |known| known.seated)
     }
 
-    /// Whether this device's account is known to have left the group since this epoch.
-    pub(super) fn account_has_outlived(&self, device: DeviceId, epoch: u64) -> bool {
-        self.account_seated(device) > epoch
-    }
-
-    fn account_seated(&self, device: DeviceId) -> u64 {
-        self.0.get(&device).map_or(0, |known| known.account_seated)
-    }
-
     /// A seat's numbers begin and end with it.
     pub(super) fn note(&mut self, verdict: &Verdict, cx: &mut Scope) {
         let (change, epoch) = (&verdict.change, verdict.next.epoch());
@@ -122,22 +113,13 @@ impl Senders {
                 cx.touch(Part::Sender(*device));
             }
         }
-        let siblings = &verdict.joins_sibling;
         for device in &change.added {
-            let place = siblings.binary_search_by_key(device, |(added, _)| *added);
-            let since = place.map_or(epoch, |place| self.account_seated(siblings[place].1));
-            self.seat(*device, epoch, since, cx);
+            self.seat(*device, epoch, cx);
         }
     }
 
-    pub(super) fn seat(
-        &mut self,
-        device: DeviceId,
-        seated: u64,
-        account_seated: u64,
-        cx: &mut Scope,
-    ) {
-        let sender = Sender { last: Some(0), seated, account_seated, ..Sender::default() };
+    pub(super) fn seat(&mut self, device: DeviceId, seated: u64, cx: &mut Scope) {
+        let sender = Sender { last: Some(0), seated, ..Sender::default() };
         self.0.insert(device, sender);
         cx.touch(Part::Sender(device));
     }

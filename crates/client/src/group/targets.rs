@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_protocol::wire::Removal;
+use hawser_protocol::wire::{Message, Removal, Reservation};
 use hawser_protocol::{AccountId, DeviceId, handle};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use crate::event::Peer;
 use crate::handle_set::HandleSet;
 use crate::roster::Roster;
 
-/// A device that a record removes, or says is to be removed.
+/// A device or an [absentee](Peer::absent) that a record removes, or says is to be removed.
 pub(super) struct Loss {
     pub(super) peer: Peer,
     /// Whether its owner goes with it. A revocation takes out a device, and never a person.
@@ -23,7 +23,7 @@ pub(super) struct Loss {
 /// Those who are still to be added.
 ///
 /// One whose removal comes after the intent is *barred*. A barred device stays among the targets
-/// for as long as a signed Addition could still bring it in.
+/// for as long as a signed Addition could still bring it in, and a Reservation for as long as a commit could.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Entrants {
     pub(super) devices: BTreeSet<DeviceId>,
@@ -35,6 +35,8 @@ pub(super) struct Entrants {
     owners: BTreeMap<DeviceId, String>,
     barred_devices: BTreeSet<DeviceId>,
     barred_people: HandleSet,
+    /// The encoded Reservations that are to be committed, each with the name that its person goes by.
+    reservations: BTreeMap<AccountId, (String, Vec<u8>)>,
 }
 
 impl Entrants {
@@ -44,7 +46,30 @@ impl Entrants {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.devices.is_empty() && self.people.is_empty()
+        self.devices.is_empty() && self.people.is_empty() && !self.has_reservations()
+    }
+
+    pub(super) fn has_reservations(&self) -> bool {
+        !self.reservations.is_empty()
+    }
+
+    pub(super) fn reserve(&mut self, typed: &str, reservation: &Reservation) {
+        let person = self.respell(typed, &reservation.grant.handle).into();
+        self.reservations.insert(reservation.grant.account, (person, reservation.encode_to_vec()));
+    }
+
+    /// Those that are not barred.
+    pub(super) fn reservations(&self) -> impl Iterator<Item = (AccountId, &[u8])> {
+        let wanted = self.reservations.iter().filter(|(_, it)| !self.barred_people.contains(&it.0));
+        wanted.map(|(account, (_, reservation))| (*account, &reservation[..]))
+    }
+
+    /// Drops those of people who are on the roll after a commit. Returns whether it `made` any of them.
+    ///
+    /// Until a commit has come, somebody on the roll may be about to be struck by a departure.
+    pub(super) fn strike_out_reservations(&mut self, after: &Roster, made: &[AccountId]) -> bool {
+        let done = self.reservations.extract_if(.., |account, _| after.roll().contains(*account));
+        done.filter(|(account, _)| made.binary_search(account).is_ok()).count() > 0
     }
 
     /// Whether the intent is about this device, by its id or by its owner's handle.
@@ -128,16 +153,22 @@ impl Entrants {
         self.owners.get(device).cloned().unwrap_or_else(|| device.to_string())
     }
 
-    /// Drops the barred people, and those barred devices that no Addition can bring in. Returns
-    /// the names of those that were dropped.
+    /// Drops the barred people, and those barred devices and Reservations that can no longer get in.
+    /// `is_void` is given no device for a Reservation. Returns the names of those that were dropped.
     pub(super) fn drop_barred(
         &mut self,
-        is_void: impl Fn(DeviceId, Option<&String>) -> bool,
+        is_void: impl Fn(Option<DeviceId>, Option<&String>) -> bool,
     ) -> BTreeSet<String> {
-        let void = Vec::from_iter(self.barred().filter(|it| is_void(*it, self.owners.get(it))));
+        let void =
+            Vec::from_iter(self.barred().filter(|it| is_void(Some(*it), self.owners.get(it))));
         void.iter().for_each(|device| _ = self.devices.remove(device));
-        let people =
+        let mut people =
             Vec::from_iter(self.barred_people.iter().filter_map(|it| self.people.take(it)));
+        if !self.barred_people.is_empty() && is_void(None, None) {
+            let barred =
+                self.reservations.extract_if(.., |_, it| self.barred_people.contains(&it.0));
+            people.extend(barred.map(|(_, (person, _))| person));
+        }
         people.into_iter().chain(void.iter().map(|it| self.name_of(it))).collect()
     }
 }
@@ -146,8 +177,8 @@ impl Entrants {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Leavers {
     pub(super) devices: BTreeSet<DeviceId>,
-    /// The accounts of people who are being removed. A device of theirs that is added before the
-    /// last has gone becomes a target too.
+    /// The accounts of people who are being removed. A device of theirs that is added before they are
+    /// off the roll becomes a target too.
     pub(super) accounts: BTreeSet<AccountId>,
     /// What the intent named.
     named_devices: BTreeSet<DeviceId>,
@@ -170,6 +201,23 @@ impl Leavers {
         self.named_devices.contains(&peer.device) || self.named_people.contains(&peer.person)
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.devices.is_empty() && self.accounts.is_empty()
+    }
+
+    /// Whether this is one of the targets that have been picked.
+    pub(super) fn is_removing(&self, peer: &Peer) -> bool {
+        self.devices.contains(&peer.device)
+            || (peer.is_absent() && self.accounts.contains(&peer.account))
+    }
+
+    /// Whoever is out has been removed, and may be added again.
+    pub(super) fn forget_outsiders(&mut self, roster: &Roster) {
+        let is_left =
+            |it: &[DeviceId]| it.is_empty() || it.iter().any(|it| self.devices.contains(it));
+        self.accounts.retain(|it| roster.roll().place(*it).is_some_and(|it| is_left(&it.devices)));
+    }
+
     pub(super) fn people(&self) -> &HandleSet {
         &self.named_people
     }
@@ -186,16 +234,16 @@ impl Leavers {
         }
     }
 
-    /// Gives up on those who have no seat left from `epoch` or before, and so may have been removed
+    /// Gives up on those who have no seat or place from `epoch` or before, and so may have been removed
     /// and added again. Returns whether there were any.
     pub(super) fn spare_later_than(&mut self, epoch: u64, roster: &Roster) -> bool {
         let is_later = |it: DeviceId| roster.member(it).is_some_and(|it| it.since().0 > epoch);
         let has_returned = |peer: &Peer| match self.named_people.contains(&peer.person) {
-            true => roster.devices_of(peer).all(is_later),
+            true => roster.roll().place(peer.account).is_some_and(|it| it.since > epoch),
             false => is_later(peer.device),
         };
         let returned =
-            Vec::from_iter(roster.peers().filter(|it| self.is_about(it) && has_returned(it)));
+            Vec::from_iter(roster.everyone().filter(|it| self.is_about(it) && has_returned(it)));
         returned.iter().for_each(|peer| self.spare(peer));
         !returned.is_empty()
     }
@@ -204,7 +252,7 @@ impl Leavers {
     pub(super) fn names_outsider(&self, roster: &Roster) -> bool {
         let mut people = self.named_people.clone();
         if !people.is_empty() {
-            roster.peers().for_each(|peer| _ = people.remove(&peer.person));
+            roster.everyone().for_each(|peer| _ = people.remove(&peer.person));
         }
         !people.is_empty() || self.named_devices.iter().any(|it| !roster.contains(*it))
     }
@@ -222,17 +270,18 @@ impl Leavers {
             self.devices.extend(&self.named_devices);
         }
         if !self.named_people.is_empty() {
-            for peer in roster.peers() {
+            for peer in roster.everyone() {
                 if (is_new && self.names(&peer)) || self.accounts.contains(&peer.account) {
                     self.take(&peer);
                 }
             }
         }
         self.devices.retain(|device| *device != me && roster.contains(*device));
+        self.forget_outsiders(roster);
     }
 
     pub(super) fn take(&mut self, peer: &Peer) {
-        self.devices.insert(peer.device);
+        self.devices.extend((!peer.is_absent()).then_some(peer.device));
         if self.named_people.contains(&peer.person) {
             self.accounts.insert(peer.account);
         }
@@ -241,7 +290,7 @@ impl Leavers {
     /// Whether it names a newcomer's device, or names an owner who was not in the group `before`.
     pub(super) fn would_undo(&self, newcomer: &Peer, before: &Roster) -> bool {
         self.named_devices.contains(&newcomer.device)
-            || (self.names(newcomer) && before.devices_of(newcomer).next().is_none())
+            || (self.names(newcomer) && !before.roll().contains(newcomer.account))
     }
 
     /// Gives up on one who has been added since the intent was made.
@@ -267,19 +316,19 @@ impl Leavers {
             None => !(has_removed || self.named_people.is_empty()),
         };
         entrants.devices.iter().any(may_be_theirs)
+            || entrants.reservations.values().any(|(person, _)| self.named_people.contains(person))
     }
 }
 
-/// One Removal for those of these devices whose `owners` are to go, and one for the rest.
-pub(super) fn sign_removals(
+/// The Removal of these devices and accounts, if there are any. A device never strikes its own account.
+pub(super) fn sign_removal(
     devices: &BTreeSet<DeviceId>,
-    owners: &BTreeSet<DeviceId>,
+    accounts: &BTreeSet<AccountId>,
     epoch: u64,
     cx: &Scope,
-) -> Vec<Removal> {
-    let (identity, people) = (&cx.device.identity, Vec::from_iter(owners.iter().copied()));
-    let devices = Vec::from_iter(devices.difference(owners).copied());
-    let people = (!people.is_empty()).then(|| identity.removal_of_owners(cx.group, epoch, people));
-    let devices = (!devices.is_empty()).then(|| identity.removal(cx.group, epoch, devices));
-    people.into_iter().chain(devices).collect()
+) -> Option<Removal> {
+    let (identity, devices) = (&cx.device.identity, Vec::from_iter(devices.iter().copied()));
+    let accounts = Vec::from_iter(accounts.iter().copied().filter(|it| *it != identity.account()));
+    let is_needed = !(devices.is_empty() && accounts.is_empty());
+    is_needed.then(|| identity.removal_of_people(cx.group, epoch, devices, accounts))
 }

@@ -9,7 +9,7 @@ use hawser_protocol::wire::{Addition, Ask, Need, Propose, SeatList, Turn};
 
 use super::agenda::Agenda;
 use super::draft::{Pass, external_commit};
-use super::targets::sign_removals;
+use super::targets::sign_removal;
 use super::{Group, Membership};
 use crate::context::Scope;
 use crate::event::RelayMisbehaviour;
@@ -61,11 +61,11 @@ impl Turns {
         epoch: u64,
         cx: &mut Scope,
     ) {
-        let idle = need == Need::Nothing && agenda.remove.is_empty();
+        let idle = need == Need::Nothing && agenda.remove.is_empty() && agenda.strike.is_empty();
         let asked = self.asked.as_ref().is_some_and(|it| (it.0, &it.1) == (need, &agenda.removals));
         if !(idle || asked) || !additions.is_empty() {
             let (removals, unreadable) = (
-                sign_removals(&agenda.remove, &agenda.remove_owners, epoch, cx),
+                Vec::from_iter(sign_removal(&agenda.remove, &agenda.strike, epoch, cx)),
                 agenda.unreadable.unwrap_or(0),
             );
             let ask = Ask {

@@ -1,4 +1,5 @@
-//! An intent has a position in the log, where it had two times and a leaf key.
+//! An intent has a position in the log, where it had two times and a leaf key. An addition has
+//! Reservations.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +12,7 @@ use crate::store::{Key, LoadError, Part, decode, encode};
 
 type Devices = BTreeSet<DeviceId>;
 type People = BTreeSet<String>;
+type NoReservations = Vec<()>;
 
 #[derive(Deserialize)]
 struct Released {
@@ -34,7 +36,15 @@ struct Progress {
 
 #[derive(Serialize, Deserialize)]
 enum Aim {
-    Add(Devices, People, People, BTreeMap<DeviceId, String>, Devices, People),
+    Add(
+        Devices,
+        People,
+        People,
+        BTreeMap<DeviceId, String>,
+        Devices,
+        People,
+        #[serde(skip_deserializing)] NoReservations,
+    ),
     Remove(Devices, BTreeSet<AccountId>, Devices, People, bool, bool),
     Leave,
     Rotate,

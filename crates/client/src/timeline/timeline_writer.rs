@@ -282,6 +282,10 @@ mod tests {
         };
         let newcomers = vec![tablet, peer("femi", 4)];
         let change = Change {
+            seated: Vec::new(),
+            reserved: Vec::new(),
+            vacated: Vec::new(),
+            struck: Vec::new(),
             committer: DeviceId::default(),
             added: newcomers.iter().map(|it| it.device).collect(),
             newcomers,

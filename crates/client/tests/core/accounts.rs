@@ -120,7 +120,12 @@ fn delayed_removal(
     world.run(10_000);
     let (epoch, admin) =
         (world.view(0, group).keys().unwrap().epoch().0, world.phones[0].device.identity());
-    let removal = admin.removal_of_owners(group, epoch, vec![world.id(3)]);
+    let removal = admin.removal_of_people(
+        group,
+        epoch,
+        vec![world.id(3)],
+        vec![world.phones[3].device.identity().account()],
+    );
     world.go_offline(0);
     meanwhile(&mut world, group, second);
     let origin =

@@ -95,6 +95,7 @@ impl Author<'_> {
         let tag = plan.poison.into_iter().fold(tag, |tag, it| it.spoil_tag(tag));
         let commit = signed.into_message(Some(&tag), self.membership_key);
 
+        draft.update_app_data(plan.authenticated_data, judge);
         let next = PublicGroup::assemble(context, draft.tree, tag);
         let info = sign_group_info(&next, &schedule.epoch, leaf, self.signing_key);
         let init_keys = items.iter().filter_map(|item| match &item.change {
@@ -112,7 +113,7 @@ impl Author<'_> {
         let welcome = (!draft.added.is_empty())
             .then(|| {
                 let (context, extensions) =
-                    (info.context.clone(), next.with_seniority(plan.welcome_extensions));
+                    (info.context.clone(), next.with_extra_hashes(plan.welcome_extensions));
                 let info = GroupInfo::new(context, extensions, &tag, leaf, self.signing_key);
                 seal_welcome(&info, &joiner_secret, &plan.psk_secret, joiners, rng)
             })

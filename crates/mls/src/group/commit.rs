@@ -5,7 +5,7 @@ use rand_core::CryptoRng;
 use super::author::{Author, BuiltCommit, Plan};
 use super::state::Group;
 use crate::error::{Error, Missing};
-use crate::member::CredentialCheck;
+use crate::public::CredentialCheck;
 use crate::public::{Change, Draft, Handshake, Item, Judge, Proposer, ValidatedProposal};
 use crate::secrets::ExternalPsk;
 use crate::wire::{Extensions, LeafFields, Proposal, ProposalOrRef, Sender, UnixTime};

@@ -7,7 +7,8 @@ use super::author::{Author, BuiltCommit, Plan};
 use super::pending::PendingCommit;
 use super::state::Group;
 use crate::error::{Error, Missing, Violation};
-use crate::member::{CredentialCheck, Identity};
+use crate::member::Identity;
+use crate::public::CredentialCheck;
 use crate::public::{Change, Context, Draft, Item, Judge, Proposer, PublicGroup, ValidatedCommit};
 use crate::secrets::{
     ExternalPsk, KeyPackageSecrets, KeySchedule, LeafTemplate, OwnPath, PathKeys, open_welcome,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
+use super::CredentialCheck;
 use super::changes::{Added, ExtensionChange, FormerLeaves, Proposer, Removed, Updated};
 use super::draft::{Draft, Item};
 use super::group::PublicGroup;
@@ -11,7 +12,7 @@ use super::leaf_rules::Judge;
 use super::proposal::{Change, ValidatedProposal};
 use crate::codec::{Encode, Reader};
 use crate::error::{Error, Unreadable, Violation};
-use crate::member::{CredentialCheck, Member};
+use crate::member::Member;
 use crate::suite::{Digest, Secret, hash};
 use crate::tree::SealedPath;
 use crate::wire::{Content, Epoch, LeafIndex, Proposal, ProposalOrRef, PskId, UnixTime};
@@ -110,6 +111,7 @@ impl ValidatedCommit {
             (None, _) => return Err(Violation::PathRequired.into()),
         };
         draft.check_support()?;
+        draft.update_app_data(&message.content.authenticated_data, judge);
 
         let context = draft.next_context(&content, &message.auth.signature)?;
         let tag = message.auth.confirmation_tag.unwrap_or_default();

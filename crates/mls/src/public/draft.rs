@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::changes::{Added, ExtensionChange, FormerLeaves, Proposer, Removed, Updated};
+use super::check::CommitSummary;
 use super::context::{Context, confirmed_transcript_hash};
 use super::group::PublicGroup;
 use super::leaf_rules::{Judge, Requirements};
@@ -217,6 +218,16 @@ impl<'a> Draft<'a> {
             self.tree.members().try_for_each(|member| self.requirements.check(member.node()))?;
         }
         Ok(())
+    }
+
+    /// Lets the application follow the commit, once its proposals and its path are applied.
+    pub(crate) fn update_app_data(&mut self, authenticated_data: &[u8], judge: Judge<'_>) {
+        let removed = self.removed.iter().map(|gone| gone.member.id());
+        let removed =
+            removed.filter(|id| self.tree.members_with_id(*id).next().is_none()).collect();
+        let author = self.author.and_then(|leaf| self.group.member(leaf));
+        let commit = CommitSummary { author, removed, authenticated_data };
+        self.tree.app_data = judge.check.next_app_data(self.group, &commit);
     }
 
     fn extensions(&self) -> &Extensions {

@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::CredentialCheck;
 use super::context::{Context, interim_transcript_hash};
 use super::leaf_rules::{Judge, check_external_senders};
+use crate::app_data::AppData;
 use crate::codec::{Decode, Encode, Reader};
 use crate::error::{Error, Missing, Violation};
-use crate::member::{CredentialCheck, Member, MemberId};
+use crate::member::{Member, MemberId};
 use crate::suite::{CIPHER_SUITE, Digest, SignaturePublicKey, hash};
 use crate::tree::Tree;
 use crate::wire::{Epoch, Extension, Extensions, GroupContext, GroupInfo, LeafIndex};
@@ -71,7 +73,7 @@ impl PublicGroup {
         self.check_address(&info.context.group_id, info.context.epoch)?;
         if info.context != **self.0.context
             || info.confirmation_tag != self.0.confirmation_tag
-            || info.extensions.get(Extension::SENIORITY) != self.seniority_hash()
+            || info.extensions.get(Extension::SENIORITY).unwrap_or_default() != self.extra_hashes()
         {
             return Err(Violation::GroupInfoMismatch.into());
         }
@@ -120,7 +122,7 @@ impl PublicGroup {
     }
 
     /// The tree in the RFC's encoding (§12.4.3.3), for joiners. If the group records
-    /// [seniority](Member::since), that follows it.
+    /// [seniority](Member::since), that follows it, as does any [`AppData`].
     pub fn export_tree(&self) -> Vec<u8> {
         self.tree().export()
     }
@@ -140,6 +142,11 @@ impl PublicGroup {
         &self.0.context.extensions
     }
 
+    /// What the application has derived from the commits so far.
+    pub fn app_data(&self) -> &AppData {
+        &self.tree().app_data
+    }
+
     /// The group context (§8.1).
     pub fn group_context(&self) -> &GroupContext {
         &self.0.context
@@ -148,8 +155,7 @@ impl PublicGroup {
     /// A hash of this whole state and the history that led to it. Two groups with the same one
     /// are interchangeable, so it can key a cache.
     pub fn state_hash(&self) -> Digest {
-        let seniority = self.seniority_hash().unwrap_or_default();
-        hash(&[&self.0.context.digest, &self.0.confirmation_tag, seniority])
+        hash(&[&self.0.context.digest, &self.0.confirmation_tag, &self.extra_hashes()])
     }
 
     /// How many members there are, in O(1).
@@ -170,6 +176,11 @@ impl PublicGroup {
     /// The member named `id`, in O(log n).
     pub fn member_by_id(&self, id: MemberId) -> Option<&Member> {
         self.tree().members_with_id(id).next()
+    }
+
+    /// The members whose ids end with `suffix`, in O(log n) each.
+    pub fn members_by_id_suffix(&self, suffix: [u8; 2]) -> impl Iterator<Item = &Member> {
+        self.tree().members_with_id_suffix(suffix)
     }
 
     /// The member that signs with `key`, in O(log n).
@@ -204,16 +215,20 @@ impl PublicGroup {
         Some(self.tree().node_with_key(key)?.leaves())
     }
 
-    pub(crate) fn seniority_hash(&self) -> Option<&[u8]> {
-        self.tree().seniority_hash().map(|hash| &hash[..])
+    /// The hashes of seniority and of the app data, which the tree hash does not cover. Each is left
+    /// out just when it is in an exported tree.
+    pub(crate) fn extra_hashes(&self) -> Vec<u8> {
+        let seniority = self.tree().seniority_hash().copied();
+        match self.app_data().is_empty() {
+            true => seniority.map(Vec::from).unwrap_or_default(),
+            false => [seniority.unwrap_or_default(), self.app_data().hash()].concat(),
+        }
     }
 
-    /// These extensions, and the one by which a group info's signer vouches for seniority.
-    pub(crate) fn with_seniority(&self, extensions: Extensions) -> Extensions {
-        match self.seniority_hash() {
-            Some(hash) => extensions.with(Extension::SENIORITY, hash),
-            None => extensions,
-        }
+    /// These extensions, and the one by which a group info's signer vouches for those hashes.
+    pub(crate) fn with_extra_hashes(&self, extensions: Extensions) -> Extensions {
+        let hashes = self.extra_hashes();
+        if hashes.is_empty() { extensions } else { extensions.with(Extension::SENIORITY, hashes) }
     }
 
     pub(crate) fn check_address(&self, group_id: &[u8], epoch: Epoch) -> Result<(), Error> {

@@ -1,8 +1,9 @@
 //! The rules for one leaf (§7.3) and one key package (§10.1). Uniqueness is the tree's concern.
 
+use super::CredentialCheck;
 use crate::codec::Decode;
 use crate::error::{Error, Violation};
-use crate::member::{CredentialCheck, Member, MemberId};
+use crate::member::{Member, MemberId};
 use crate::suite::{CIPHER_SUITE, Claim, Deferred, HpkePublicKey, SignaturePublicKey};
 use crate::tree::Tree;
 use crate::wire::{

@@ -1,6 +1,7 @@
 //! A group as it can be known without secrets. Relays and members validate with this same code.
 
 mod changes;
+mod check;
 mod commit;
 mod context;
 mod draft;
@@ -10,6 +11,7 @@ mod leaf_rules;
 mod proposal;
 
 pub use changes::{Added, ExtensionChange, Proposer, Removed, Updated};
+pub use check::{AnyCredential, CommitSummary, CredentialCheck};
 pub use commit::{NO_PROPOSALS, ValidatedCommit};
 pub use group::PublicGroup;
 pub use proposal::{Change, ValidatedProposal};

@@ -1,6 +1,7 @@
 //! A tree's three encodings: the RFC's (§12.4.3.3), a checkpoint, and one saved record a node.
 //!
-//! The first is followed by a vector of the epochs in which the members joined, unless all are 0.
+//! The first is followed by a vector of the epochs in which the members joined, and then by the
+//! app data. Each is left out if it says nothing and nothing follows it.
 //! The last two hold each member's id as well, so that loading them asks nobody anything.
 
 use std::sync::Arc;
@@ -9,10 +10,14 @@ use super::math::NodeIndex;
 use super::parent::ParentNode;
 use super::ratchet_tree::{MAX_LEAVES, Tree};
 use super::subtree::Subtree;
+use crate::app_data::AppData;
 use crate::codec::{Encode, Reader, encode_vector, wire_enum};
 use crate::error::{Error, Malformed};
 use crate::member::Member;
 use crate::wire::{LeafIndex, LeafNode};
+
+/// In a checkpoint, the app data follows this position, which no node has.
+const APP_DATA: NodeIndex = NodeIndex(u32::MAX);
 
 wire_enum! {
     pub(crate) enum WireNode: u8 {
@@ -26,6 +31,7 @@ wire_enum! {
 struct Nodes {
     members: Vec<Member>,
     parents: Vec<(NodeIndex, ParentNode)>,
+    app_data: AppData,
 }
 
 impl Nodes {
@@ -52,7 +58,9 @@ impl Nodes {
         if members.next().is_some() || parents.next().is_some() {
             return Err(Malformed::TreeLayout.into());
         }
-        Ok(Tree::new(root, depth))
+        let mut tree = Tree::new(root, depth);
+        tree.app_data = self.app_data;
+        Ok(tree)
     }
 }
 
@@ -109,6 +117,9 @@ impl Tree {
             let mut epochs = Reader::new(rest.opaque()?);
             let dated = nodes.members.into_iter().map(|it| Ok(it.joined_in(epochs.read()?)));
             nodes.members = dated.collect::<Result<_, Error>>()?;
+            if !rest.is_empty() {
+                nodes.app_data = AppData::decode(&mut rest)?;
+            }
             if !(epochs.is_empty() && rest.is_empty()) {
                 return Err(Malformed::TreeLayout.into());
             }
@@ -130,8 +141,11 @@ impl Tree {
             });
             out.truncate(end);
         });
-        if self.seniority_hash().is_some() {
+        if self.seniority_hash().is_some() || !self.app_data.is_empty() {
             encode_vector(&mut out, |out| self.members().for_each(|it| it.since().encode(out)));
+        }
+        if !self.app_data.is_empty() {
+            self.app_data.encode(&mut out);
         }
         out
     }
@@ -142,13 +156,20 @@ impl Tree {
             at.encode(out);
             out.extend(record.unwrap_or_default());
         });
+        if !self.app_data.is_empty() {
+            APP_DATA.encode(out);
+            self.app_data.encode(out);
+        }
     }
 
     /// Reads what `save` wrote, which must end the input.
     pub(crate) fn load(reader: &mut Reader<'_>) -> Result<Self, Error> {
         let mut nodes = Nodes::default();
         while !reader.is_empty() {
-            nodes.load(reader.read()?, reader)?;
+            match reader.read()? {
+                APP_DATA => nodes.app_data = AppData::decode(reader)?,
+                at => nodes.load(at, reader)?,
+            }
         }
         nodes.into_tree()
     }
@@ -165,8 +186,11 @@ impl Tree {
     }
 
     /// Builds the tree from its records, in order.
-    pub(crate) fn load_nodes(records: Vec<(NodeIndex, &[u8])>) -> Result<Self, Error> {
-        let mut nodes = Nodes::default();
+    pub(crate) fn load_nodes(
+        records: Vec<(NodeIndex, &[u8])>,
+        app_data: AppData,
+    ) -> Result<Self, Error> {
+        let mut nodes = Nodes { app_data, ..Nodes::default() };
         for (at, record) in records {
             Reader::whole(record, |reader| nodes.load(at, reader))?;
         }

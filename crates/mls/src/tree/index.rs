@@ -33,9 +33,13 @@ impl Entry {
     }
 }
 
+/// That of an id begins with the id's last two bytes, so ids that end alike lie together.
 fn fingerprint(field: Field, value: &[u8]) -> u32 {
     let [a, b, c, d, ..] = hash(&[&[field as u8], value]);
-    u32::from_be_bytes([a, b, c, d])
+    match (field, value) {
+        (Field::MemberId, &[.., y, z]) => u32::from_be_bytes([y, z, c, d]),
+        _ => u32::from_be_bytes([a, b, c, d]),
+    }
 }
 
 /// The child for `fingerprint` in a branch below which `used` of its bits have been decided.
@@ -62,6 +66,22 @@ impl Trie {
         Self::Branch(std::array::from_fn(|child| {
             Arc::new(Self::of(&sorted[start(child)..start(child + 1)], used + BRANCH_BITS))
         }))
+    }
+
+    /// Appends the nodes whose fingerprints begin with these 16 bits.
+    fn collect(&self, prefix: u32, used: u32, found: &mut Vec<NodeIndex>) {
+        match self {
+            Self::Bucket(entries) => {
+                let matching = entries.iter().filter(|entry| entry.fingerprint >> 16 == prefix);
+                found.extend(matching.map(|entry| entry.node));
+            }
+            Self::Branch(children) if used < 16 => {
+                children[slot(prefix << 16, used)].collect(prefix, used + BRANCH_BITS, found);
+            }
+            Self::Branch(children) => {
+                children.iter().for_each(|child| child.collect(prefix, used + BRANCH_BITS, found));
+            }
+        }
     }
 
     fn edit(self: &mut Arc<Self>, fingerprint: u32, used: u32, edit: impl FnOnce(&mut Vec<Entry>)) {
@@ -99,6 +119,15 @@ impl Index {
                 entries.remove(at);
             }
         });
+    }
+
+    /// Every leaf whose member's id ends with `suffix`, and perhaps other nodes, in order.
+    pub(super) fn suffix_candidates(&self, suffix: [u8; 2]) -> Vec<NodeIndex> {
+        let mut found = Vec::new();
+        self.0.collect(u16::from_be_bytes(suffix).into(), 0, &mut found);
+        found.sort_unstable();
+        found.dedup();
+        found
     }
 
     /// Every node that holds `value`, and perhaps others.

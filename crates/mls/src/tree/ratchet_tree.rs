@@ -7,6 +7,7 @@ use super::index::{Entry, Field, Index};
 use super::math::NodeIndex;
 use super::parent::ParentNode;
 use super::subtree::Subtree;
+use crate::app_data::AppData;
 use crate::error::Violation;
 use crate::member::{Member, MemberId};
 use crate::suite::Digest;
@@ -21,13 +22,15 @@ pub(crate) struct Tree {
     pub(super) root: Arc<Subtree>,
     depth: u32,
     index: Index,
+    /// No part of the RFC's tree, but it goes wherever that does.
+    pub(crate) app_data: AppData,
 }
 
 impl Tree {
     pub(crate) fn new(root: Arc<Subtree>, depth: u32) -> Self {
         let mut all = Vec::new();
         root.visit(NodeIndex::root(depth), &mut |at, node| all.extend(entries(at, node)));
-        Self { root, depth, index: Index::of(all) }
+        Self { root, depth, index: Index::of(all), app_data: AppData::default() }
     }
 
     pub(crate) fn of_one(member: Member) -> Self {
@@ -106,6 +109,12 @@ impl Tree {
         let candidates = self.index.candidates(Field::SignatureKey, key);
         let members = candidates.filter_map(|at| self.subtree(at)?.member());
         members.filter(move |member| member.node().signature_key() == key)
+    }
+
+    pub(crate) fn members_with_id_suffix(&self, suffix: [u8; 2]) -> impl Iterator<Item = &Member> {
+        let candidates = self.index.suffix_candidates(suffix).into_iter();
+        let members = candidates.filter_map(|at| self.subtree(at)?.member());
+        members.filter(move |member| member.id().0.ends_with(&suffix))
     }
 
     /// The node that has this encryption key.

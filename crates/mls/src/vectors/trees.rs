@@ -3,7 +3,8 @@
 use super::case::{Case, cases, rng};
 
 use crate::codec::{Decode, Encode};
-use crate::member::{AnyCredential, Member, MemberId};
+use crate::member::{Member, MemberId};
+use crate::public::AnyCredential;
 use crate::public::Judge;
 use crate::secrets::{OwnPath, PathKeys, node_key_pair};
 use crate::suite::{HpkePrivateKey, Secret, SigningKey};

@@ -4,7 +4,7 @@ use bytes::{Buf, Bytes};
 use hawser_protocol::fields::{fields, take_delimited};
 use hawser_protocol::limits::{ASK_BYTES, REQUEST_FIELDS};
 use hawser_protocol::wire::{
-    Addition, Follow, Message, PushCursor, Reason, Removal, Request, Sibling,
+    AccountId, Addition, Follow, Message, PushCursor, Reason, Removal, Request, Sibling,
 };
 use hawser_protocol::{Denial, DeviceId};
 
@@ -24,8 +24,10 @@ const fn item<T>() -> Lists {
     Lists(size_of::<T>(), &[])
 }
 
-const REMOVAL: Lists =
-    Lists(size_of::<Removal>(), &[(3, item::<DeviceId>()), (6, item::<Sibling>())]);
+const REMOVAL: Lists = Lists(
+    size_of::<Removal>(),
+    &[(3, item::<DeviceId>()), (6, item::<Sibling>()), (7, item::<AccountId>())],
+);
 const HELLO: Lists = Lists(0, &[(4, item::<Follow>()), (8, item::<Follow>())]);
 const ASK: Lists = Lists(0, &[(3, REMOVAL), (5, item::<Addition>())]);
 const PROPOSE: Lists = Lists(0, &[(3, item::<Bytes>())]);

@@ -171,6 +171,7 @@ impl Gateway {
                 let cursor = session.subscription(seat.group).map(|subscription| subscription.next);
                 if !cursor.is_some_and(|next| has_entered(next, seat.record)) {
                     let previous = seating.returning.get(device).copied();
+                    let seat = seating.placed.get(device).unwrap_or(seat);
                     if let Some(seat) = session.seats.admit(Seat { previous, ..seat.clone() }) {
                         self.tell(now, id, seat.into());
                     }

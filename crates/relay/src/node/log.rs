@@ -148,7 +148,11 @@ impl Node {
                         };
                         let later = added.iter().filter(|_| number > 0);
                         let returning = later.filter_map(previous).collect();
-                        Arc::new(Seating { offer, added, returning, removed })
+                        let own = |it: &DeviceId| {
+                            Some((*it, self.sequencer.offer_of_place(*it, &offer)?))
+                        };
+                        let placed = added.iter().filter(|_| number > 0).filter_map(own).collect();
+                        Arc::new(Seating { offer, added, returning, placed, removed })
                     });
                     let publication = Publication { group, number, record, sender, seating };
                     if self.service != Service::Closed {

@@ -131,6 +131,7 @@ impl Rig {
         log.seats.extend(added.iter().map(|device| (*device, (number, None))));
         removed.iter().for_each(|device| log.seats.get_mut(device).unwrap().1 = Some(number));
         let seating = Some(Arc::new(Seating {
+            placed: <_>::default(),
             offer: Seat { group, record: number, account: self.adder, ..Seat::default() },
             returning: <_>::default(),
             added: added.into(),

@@ -4,8 +4,10 @@ use bytes::Bytes;
 use hawser_mls::{PublicGroup, ValidatedCommit, Welcome};
 use hawser_protocol::Denial;
 use hawser_protocol::limits::{
-    COMMIT_DATA_BYTES, CONTEXT_BYTES, GROUP_INFO_BYTES, KEY_PACKAGE_BYTES, PROPOSAL_BYTES,
+    COMMIT_DATA_BYTES, CONTEXT_BYTES, CREDENTIAL_BYTES, GROUP_INFO_BYTES, KEY_PACKAGE_BYTES,
+    PROPOSAL_BYTES,
 };
+use hawser_protocol::rules::RollChange;
 use hawser_protocol::wire::Reason;
 
 /// More than the framing of a commit, its author's leaf and the public keys of its path.
@@ -14,7 +16,7 @@ const FIXED_BYTES: usize = 2 * KEY_PACKAGE_BYTES;
 const ITEM_BYTES: usize = 96;
 /// More than one joiner's encrypted group secrets in a Welcome, which have 115 bytes.
 const SECRETS_BYTES: usize = 256;
-/// More than one device's id in a Removal.
+/// More than one id in a Removal.
 const TARGET_BYTES: usize = 32;
 /// The most in an extension's type and length.
 const HEADER_BYTES: usize = 6;
@@ -23,10 +25,15 @@ pub(super) fn check_commit(
     encoded: &[u8],
     cited: &[Bytes],
     commit: &ValidatedCommit,
+    roll: &RollChange,
     warrant_bytes: usize,
 ) -> Result<(), Denial> {
     // A committer may add a Removal of its own to the warrants of its Turn.
-    let data_limit = COMMIT_DATA_BYTES + warrant_bytes + commit.removed().len() * TARGET_BYTES;
+    let ids = commit.removed().len() + roll.struck.len();
+    let data_limit = COMMIT_DATA_BYTES
+        + warrant_bytes
+        + ids * TARGET_BYTES
+        + roll.reserved.len() * CREDENTIAL_BYTES;
     let data = commit.authenticated_data().len();
     if data > data_limit {
         return Err(too_large("this commit's authenticated data", data_limit));

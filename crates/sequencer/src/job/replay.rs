@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_mls::{
-    CredentialCheck, KeyPackageRef, MemberId, PublicGroup, SignaturePublicKey, UnixTime, Welcome,
+    AppData, CommitSummary, CredentialCheck, KeyPackageRef, MemberId, PublicGroup,
+    SignaturePublicKey, UnixTime, Welcome,
 };
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Certificate, Create, Entry, Message, Reason, Record, record::Body};
@@ -37,6 +38,10 @@ impl CredentialCheck for Logged {
 
     fn records_seniority(&self) -> bool {
         true
+    }
+
+    fn next_app_data(&self, group: &PublicGroup, commit: &CommitSummary<'_>) -> AppData {
+        hawser_protocol::roll::next_app_data(group, commit)
     }
 }
 

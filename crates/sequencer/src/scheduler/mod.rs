@@ -4,6 +4,7 @@ mod additions;
 mod attempts;
 mod backoff;
 mod bucket;
+mod commit_check;
 mod cooldown;
 mod fan_out;
 mod moves;
@@ -15,13 +16,14 @@ mod removals;
 mod repair;
 mod reseat_packages;
 mod search;
+mod seatings;
 mod starved_senders;
 mod suspended_proposals;
 mod tree_search;
 mod turned_away;
 mod turns;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,6 +35,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use self::additions::{Additions, can_add};
 use self::attempts::Tried;
 pub(crate) use self::bucket::Buckets;
+use self::commit_check::{CommitCheck, only_removes};
 use self::cooldown::Cooldown;
 use self::fan_out::FanOut;
 pub use self::fan_out::GROUP_BYTES_PER_S;
@@ -41,10 +44,11 @@ use self::pacing::{Pacing, are_owned_by};
 use self::queue::CROWD;
 use self::recovery::Recovery;
 use self::removals::Removals;
-pub(crate) use self::removals::{check_removal, check_siblings, check_targets};
+pub(crate) use self::removals::{check_removal, check_targets};
 pub(crate) use self::removals::{find_siblings, split};
 use self::repair::Repair;
 pub(crate) use self::reseat_packages::ReseatPackages;
+use self::seatings::Seatings;
 use self::starved_senders::StarvedSenders;
 use self::suspended_proposals::SuspendedProposals;
 pub(crate) use self::tree_search::TreeSearch;
@@ -55,7 +59,7 @@ use crate::owner::{Candidate, Owner};
 use crate::room::Room;
 use crate::state::{Group, State};
 use crate::trees::Tree;
-use crate::turn_terms::{ForeignAdd, TurnTerms};
+use crate::turn_terms::TurnTerms;
 
 /// A lease allows for a distant phone's round trip, and for the work that its commit will take.
 const LEASE: Duration = Duration::from_millis(400);
@@ -75,6 +79,7 @@ pub(crate) struct CommitScheduler {
     pub(crate) turns: Turns,
     pub(crate) removals: Removals,
     pub(crate) additions: Additions,
+    pub(crate) seatings: Seatings,
     pub(crate) suspended_proposals: SuspendedProposals,
     pub(crate) repair: Repair,
     pub(crate) recovery: Recovery,
@@ -118,6 +123,7 @@ impl CommitScheduler {
             turns,
             removals,
             additions: Additions::default(),
+            seatings: Seatings::default(),
             suspended_proposals: SuspendedProposals::default(),
             repair,
             tree_search: None,
@@ -137,7 +143,7 @@ impl CommitScheduler {
 
     /// Whether any member's removal is waiting, or has been logged as a departure.
     fn is_removing(&self) -> bool {
-        !self.removals.is_empty() || self.tip.is_halted()
+        !self.removals.is_empty() || self.tip.has_departure()
     }
 
     /// The wait for what is under way, if anything is.
@@ -198,7 +204,7 @@ impl CommitScheduler {
         let next = if removing { self.removals.search(now) } else { self.chore(tree, state, time) };
         let Move::Wait(_) = next else { return next };
         let standby = || {
-            let standby = self.standby.take_if(|_| unanswered && self.tip.is_halted())?;
+            let standby = self.standby.take_if(|_| unanswered && self.tip.has_departure())?;
             (!self.tip.is_departing(standby.device)).then_some(Move::Invite(standby, Task::Change))
         };
         let wait = next.waking_by(self.additions.due()).waking_by(paused_until);
@@ -219,6 +225,10 @@ impl CommitScheduler {
             Move::Wait(until) => until,
             next => return next,
         };
+        let until = match self.seatings.next(reliable, (tree, state), time).waking_by(until) {
+            Move::Wait(until) => until,
+            next => return next,
+        };
         match self.additions.next(able, now).waking_by(until) {
             Move::Wait(until) => self.repair.next(tree, reliable, now).waking_by(until),
             next => next,
@@ -234,7 +244,7 @@ impl CommitScheduler {
     ) -> Result<(), Denial> {
         let asker = Owner::of(state, removal.asker);
         let is_own = are_owned_by(asker, &Vec::from_iter(self.tip.targets(&removal)), state);
-        self.removals.add(removal, &self.tip, now)?;
+        self.removals.add(removal, &self.tip, state, now)?;
         // Anyone may add and remove devices of their own. The debt keeps them from adding more.
         if is_own {
             self.pacing.charge_person(asker, true, now);
@@ -286,7 +296,7 @@ impl CommitScheduler {
         match task {
             Task::Change | Task::Add | Task::Own => {
                 let batch = self.removals.batch(&self.tip);
-                if !batch.devices.is_empty() {
+                if !(batch.devices.is_empty() && batch.strike.is_empty()) {
                     // One turn in an epoch may carry more. Whoever wastes turns must not use it up.
                     let is_retry = self.turns.attempts().had_full_turn()
                         || self.turns.is_backing_off(member.owner, now.instant);
@@ -295,6 +305,7 @@ impl CommitScheduler {
                     turn.removals_only = turn_terms.restricted || batch.is_partial || is_retry;
                 }
                 (turn.remove, turn.warrants) = (batch.devices, batch.warrants);
+                (turn_terms.named, turn_terms.strike) = (batch.named, batch.strike);
                 if !turn.removals_only {
                     // Those that are kept back count as left out, or such a holder could starve a crowd.
                     let room = &mut Room::new(&tree.public);
@@ -306,6 +317,18 @@ impl CommitScheduler {
                         turn.proposals = proposals;
                         turn_terms.foreign_adds.extend(proposed);
                         self.suspended_proposals.hand(task, room, &mut turn, &mut turn_terms);
+                        let going = BTreeSet::from_iter(
+                            turn.warrants.removals.iter().flat_map(|it| &it.accounts),
+                        );
+                        let (seat, adds) = self.seatings.hand(
+                            task,
+                            |it| going.contains(&it),
+                            room,
+                            (tree, state),
+                            now,
+                        );
+                        turn.seat = seat;
+                        turn_terms.foreign_adds.extend(adds);
                     }
                 }
             }
@@ -321,7 +344,7 @@ impl CommitScheduler {
         }
         let blanked = (turn.proposals.len() + turn.remove.len()) * tree.public.depth() as usize;
         let operations = (tree.path_cost(holder) + blanked).min(tree.public.member_count())
-            + RESEAT_OPERATIONS * turn.reseat.len();
+            + RESEAT_OPERATIONS * (turn.reseat.len() + turn.seat.len());
         let usual = LEASE + LEASE_PER_OPERATION * operations as u32;
         (turn_terms.remove, turn_terms.removals_only) = (turn.remove.clone(), turn.removals_only);
         (turn_terms.repair, turn_terms.reseat) = (turn.repair, task == Task::Reseat);
@@ -446,12 +469,7 @@ impl CommitScheduler {
             self.additions.forget_asker(*culprit);
             self.suspended_proposals.retain(|member| member.device() != *culprit);
         }
-        let is_news = |device| turn_terms.remove.binary_search(device).is_err();
-        let by_the_going = |add: &ForeignAdd| self.removals.is_going(add.author, &self.tip);
-        let overtaken = turn_terms.invited
-            && !turn_terms.removals_only
-            && (self.tip.departure.devices.iter().any(is_news)
-                || turn_terms.foreign_adds.iter().any(by_the_going));
+        let overtaken = self.commit_check(state).is_overtaken(turn_terms);
         let committer = Candidate::new(state, origin);
         if culprits.is_empty() && !overtaken {
             self.turns.refused(committer, &denial, now.instant);
@@ -467,62 +485,8 @@ impl CommitScheduler {
         }
     }
 
-    /// Checks what only the leader knows: that a valid commit is also the one that is due.
-    pub(crate) fn check(
-        &self,
-        change: &Change,
-        turn_terms: &TurnTerms,
-        state: &State,
-    ) -> Result<(), Denial> {
-        if self.tip.is_departing(change.committer) {
-            return Err(Reason::NotAMember.because("this device is leaving the group"));
-        }
-        let removes = |device: &DeviceId| change.removed.binary_search(device).is_ok();
-        if !turn_terms.remove.iter().all(removes) {
-            // Not final: it may answer an earlier turn, and a copy of it may yet be taken.
-            return Err(Reason::Halted.because("the commit leaves out a removal of its turn"));
-        }
-        // The group pauses after a rejoin, so those wait as such, and leave room for other changes.
-        if change.rejoin && turn_terms.invited && !turn_terms.rejoin {
-            return Err(Reason::Queued.because("ask for a turn to rejoin"));
-        }
-        let reseats = !change.reseated.is_empty();
-        if reseats && !turn_terms.reseat {
-            return Err(Reason::Forbidden.because("members are reseated only by invitation"));
-        }
-        let only_removes = change.added.is_empty() && !change.chooses_policy;
-        if turn_terms.restricted && !only_removes {
-            return Err(Reason::Overloaded.because("this person may commit only removals for now"));
-        }
-        if !change.rejoin && !reseats && !self.tip.departure.devices.iter().all(removes) {
-            // Departures can come faster than turns, or be too many for one. A commit may leave
-            // some for the next if it makes progress, and their warrants will still be good.
-            let voids = removals::voids_departure(change, &self.tip, state);
-            if turn_terms.remove.is_empty() || !only_removes || voids {
-                return Err(Reason::Halted.because("the commit leaves out a departure"));
-            }
-        }
-        // A member that is going can still sign, and another could commit what it signs. Only the
-        // removals that it asked for in time stand.
-        let is_going = |device: &DeviceId| self.removals.is_going(*device, &self.tip);
-        if change.cited_authorities.iter().any(is_going)
-            || change.askers.iter().any(|(device, asker)| is_going(asker) && !is_going(device))
-        {
-            return Err(Reason::Halted.because("the commit relies on a member that is going"));
-        }
-        // Otherwise an accomplice could keep a dismissed admin in office, by adding another device.
-        if change.swapped.iter().any(|device| self.removals.is_owner_going(*device, &self.tip)) {
-            return Err(Reason::Halted.because("the commit keeps an admin who is being removed"));
-        }
-        if !change.siblings.iter().all(|(device, _)| is_going(device)) {
-            return Err(Reason::Halted.because("the commit names a sibling that is not going"));
-        }
-        for (device, signed_at) in &change.warranted {
-            if self.tip.seat(*device)?.epoch > *signed_at {
-                return Err(Reason::Forbidden.because("a warrant is older than its target's seat"));
-            }
-        }
-        Ok(())
+    pub(crate) fn commit_check<'a>(&'a self, state: &'a State) -> CommitCheck<'a> {
+        CommitCheck { tip: &self.tip, removals: &self.removals, state }
     }
 
     /// The proposed epoch is committed. Returns its tree.
@@ -539,7 +503,7 @@ impl CommitScheduler {
             let owner = Owner::of(state, change.committer);
             self.recovery.committed(change, owner, &self.tip, wall_ms);
             self.turns.note_commit(change.rejoin);
-            if turn_terms.removals_only && change.added.is_empty() && !change.chooses_policy {
+            if turn_terms.removals_only && only_removes(change) {
                 self.turns.keep_place(change.committer, now);
             }
             self.pacing.rejoin_priority.note_commit(owner, now);
@@ -557,6 +521,7 @@ impl CommitScheduler {
             self.overtaken = change.removed.is_empty() && self.is_removing();
         }
         let served = change.as_ref().map_or(&[][..], |change| &change.served);
+        self.seatings.end_epoch();
         self.suspended_proposals.end_epoch(served);
         let suspended = self.suspended(state, wall_ms);
         // Those who may not commit lose their places, and are told why when they ask again.

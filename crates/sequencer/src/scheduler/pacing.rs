@@ -91,8 +91,7 @@ impl Pacing {
         if !change.reseated.is_empty() {
             return;
         }
-        let (owner, for_removals) =
-            (Owner::of(state, change.committer), !turn_terms.remove.is_empty());
+        let (owner, for_removals) = (Owner::of(state, change.committer), turn_terms.has_removals());
         if !for_removals {
             self.charge_group(change.closes_window, now);
         }
@@ -100,7 +99,9 @@ impl Pacing {
             || (change.chooses_policy && change.policy.is_some())
             || (!for_removals && are_owned_by(owner, &change.removed, state));
         let is_chore = for_removals || turn_terms.repair || turn_terms.optional;
-        if closes || !is_chore || change.added.len() > turn_terms.foreign_adds.len() {
+        let adds =
+            change.added.len() > turn_terms.foreign_adds.len() || !change.roll.reserved.is_empty();
+        if closes || !is_chore || adds {
             self.charge_person(owner, closes, now);
         }
         // Every member downloads each new leaf, so a person pays for each of their devices that

@@ -5,13 +5,13 @@
 //! them together are in proportion to the group. And one Turn or record carries at most
 //! [`WARRANT_BYTES`], with the rest left to the next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use hawser_protocol::limits::{SPARE_TARGETS, WARRANT_BYTES};
 use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{Message, Reason, Removal, Sibling, Warrants};
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::moves::Move;
 use super::search::Search;
@@ -28,8 +28,9 @@ const SIBLINGS: usize = 1024;
 pub(crate) struct Removals {
     /// In order of arrival, each with when its asker began to wait.
     waiting: Vec<(Removal, Instant)>,
-    /// The members that they remove.
+    /// The members that they remove, and the vacant places that they end.
     targets: BTreeSet<DeviceId>,
+    vacancies: BTreeSet<AccountId>,
     /// The members whose owners' removal has been asked for, even if they were going already.
     dismissed: BTreeSet<DeviceId>,
     search: Search,
@@ -37,8 +38,10 @@ pub(crate) struct Removals {
 
 /// The removals of one turn.
 pub(super) struct Batch {
-    /// In order.
+    /// These three are as in [`TurnTerms`](crate::turn_terms::TurnTerms).
     pub(super) devices: Vec<DeviceId>,
+    pub(super) named: Vec<DeviceId>,
+    pub(super) strike: Vec<AccountId>,
     pub(super) warrants: Warrants,
     /// Whether there are more than fit.
     pub(super) is_partial: bool,
@@ -54,30 +57,25 @@ impl Removals {
         self.targets.contains(&device) || group.is_departing(device)
     }
 
-    /// Whether a device is going because its owner is being removed.
-    pub(super) fn is_owner_going(&self, device: DeviceId, group: &Group) -> bool {
-        let waiting = self.waiting.iter().map(|(removal, _)| removal);
-        let mut all = waiting.chain(&group.departure.warrants.removals);
-        self.dismissed.contains(&device)
-            || all.any(|it| it.whole_accounts && group.targets(it).any(|target| target == device))
+    /// Those that are waiting, and those that have been logged.
+    pub(super) fn accepted<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = &'a Removal> {
+        self.waiting.iter().map(|(removal, _)| removal).chain(&group.departure.warrants.removals)
     }
 
-    /// Notes whose owners a removal that has been checked is meant for. That outlasts the removal
-    /// itself, which is dropped if its targets are also going for another reason.
-    pub(crate) fn note_owners(&mut self, removal: &Removal, group: &Group) {
-        self.dismissed.extend(group.targets(removal).filter(|_| removal.whole_accounts));
-    }
-
-    /// Whether every device that this removal would remove is going already.
+    /// Whether every seat and vacant place that this removal would end is going already.
     pub(crate) fn covers(&self, removal: &Removal, group: &Group) -> bool {
         group.targets(removal).all(|device| self.is_going(device, group))
+            && group.vacancies_in(removal).all(|account| self.is_striking(account, group))
     }
 
-    /// Whether it is the first to name the owner of a device that is only waiting to go. A turn that
-    /// began earlier can still add that person's next device, which must then go too.
-    pub(crate) fn names_new_owner(&self, removal: &Removal, group: &Group) -> bool {
-        let is_new = |device| !group.is_departing(device) && !self.dismissed.contains(&device);
-        removal.whole_accounts && group.targets(removal).any(is_new)
+    fn is_striking(&self, account: AccountId, group: &Group) -> bool {
+        self.vacancies.contains(&account) || group.is_striking(account)
+    }
+
+    /// Whether it is the first to name the owner of a device that is going. That person could
+    /// otherwise keep her place, or have her next device added by a turn that began earlier.
+    pub(crate) fn names_new_owner(&self, removal: &Removal, group: &Group, state: &State) -> bool {
+        dismissed_by(removal, group, state).any(|device| !self.dismissed.contains(&device))
     }
 
     /// When the earliest came.
@@ -90,21 +88,29 @@ impl Removals {
         &mut self,
         removal: Removal,
         group: &Group,
+        state: &State,
         now: Instant,
     ) -> Result<(), Denial> {
         // A member that wants more removed names them all again, and that replaces its last request.
         let named: BTreeSet<DeviceId> = group.targets(&removal).collect();
         let last = self.waiting.iter().rposition(|(old, _)| old.asker == removal.asker);
-        let replaced = last
-            .filter(|at| group.targets(&self.waiting[*at].0).all(|device| named.contains(&device)));
-        let inherited = replaced.map_or(0, |at| self.waiting[at].0.targets.len());
-        let new = named.iter().filter(|device| !self.is_going(**device, group)).count();
-        if removal.targets.len() > (2 * new + SPARE_TARGETS).max(inherited + new) {
+        let vacancies = BTreeSet::from_iter(group.vacancies_in(&removal));
+        let replaced = last.filter(|at| {
+            let (old, _) = &self.waiting[*at];
+            group.targets(old).all(|device| named.contains(&device))
+                && group.vacancies_in(old).all(|account| vacancies.contains(&account))
+        });
+        let size = |it: &Removal| it.targets.len().max(it.accounts.len());
+        let inherited = replaced.map_or(0, |at| size(&self.waiting[at].0));
+        let new = named.iter().filter(|device| !self.is_going(**device, group)).count()
+            + vacancies.iter().filter(|account| !self.is_striking(**account, group)).count();
+        if size(&removal) > (2 * new + SPARE_TARGETS).max(inherited + new) {
             // An honest asker asks again in the next epoch, for those who are still members then.
             return Err(Reason::Queued.because("most of these devices are gone or going already"));
         }
         self.targets.extend(named);
-        self.note_owners(&removal, group);
+        self.vacancies.extend(vacancies);
+        self.dismissed.extend(dismissed_by(&removal, group, state));
         let since = replaced.map_or(now, |at| self.waiting.remove(at).1);
         self.waiting.push((removal, since));
         Ok(())
@@ -113,14 +119,15 @@ impl Removals {
     /// Drops those that a commit has carried out, or left without authority.
     pub(crate) fn prune(&mut self, group: &Group, state: &State) {
         self.search = Search::default();
-        self.waiting.iter_mut().for_each(|(removal, _)| find_siblings(removal, group, state));
-        self.targets.clear();
+        self.waiting.iter_mut().for_each(|(removal, _)| find_siblings(removal, group));
+        (self.targets, self.vacancies) = Default::default();
         self.waiting.retain(|(removal, _)| {
             // Its asker may since have become the sibling of an earlier removal's target.
             let stands = !self.targets.contains(&removal.asker)
-                && group.targets(removal).next().is_some()
+                && group.is_unfulfilled(removal)
                 && check_removal(removal, group, state).is_ok();
             self.targets.extend(group.targets(removal).filter(|_| stands));
+            self.vacancies.extend(group.vacancies_in(removal).filter(|_| stands));
             stands
         });
         self.dismissed
@@ -158,14 +165,22 @@ impl Removals {
         let mut batches = split(all).into_iter();
         let warrants = batches.next().unwrap_or_default();
         let asked = warrants.removals.iter().flat_map(|removal| group.targets(removal));
+        let named =
+            BTreeSet::from_iter(warrants.removals.iter().flat_map(|it| group.dismissals(it)));
         let revoked = warrants.revocations.iter().map(|revocation| revocation.device);
-        let devices: BTreeSet<DeviceId> = asked.chain(revoked).collect();
-        Batch { devices: devices.into_iter().collect(), warrants, is_partial: batches.len() > 0 }
+        let revoked = revoked.filter(|device| group.find_seat(*device).is_some());
+        Batch {
+            devices: BTreeSet::from_iter(asked.chain(revoked)).into_iter().collect(),
+            named: named.into_iter().collect(),
+            strike: group.all_vacancies_in(&warrants).into_iter().collect(),
+            warrants,
+            is_partial: batches.len() > 0,
+        }
     }
 
     /// Gives them up, to be logged as a departure.
     pub(crate) fn take(&mut self) -> Warrants {
-        self.targets.clear();
+        (self.targets, self.vacancies) = Default::default();
         let removals = self.waiting.drain(..).map(|(removal, _)| removal).collect();
         Warrants { removals, revocations: Vec::new() }
     }
@@ -175,19 +190,23 @@ impl Removals {
 /// its asker, or by making its target an admin in succession.
 pub(super) fn voids_departure(change: &Change, group: &Group, state: &State) -> bool {
     let removes = |device: DeviceId| change.removed.binary_search(&device).is_ok();
-    let is_spared = |asker, target| {
-        let people = state.person(asker).zip(state.person(target));
-        let next = change.policy.as_ref().zip(people);
+    let is_spared = |asker, owner: Option<AccountId>| {
+        let next = change.policy.as_ref().zip(state.person(asker).zip(owner));
         next.is_some_and(|(policy, (asker, owner))| !policy.may_remove(asker, owner))
     };
     let left = || {
-        let removals = group.departure.warrants.removals.iter();
-        let asked = removals.flat_map(|it| group.targets(it).map(|target| (it.asker, target)));
-        asked.filter(|(_, target)| !removes(*target))
+        group.departure.warrants.removals.iter().flat_map(|removal| {
+            let seated =
+                group.targets(removal).filter(|it| !removes(*it)).map(|it| state.person(it));
+            let vacant = group
+                .vacancies_in(removal)
+                .filter(|it| change.roll.struck.binary_search(it).is_err());
+            seated.chain(vacant.map(Some)).map(|owner| (removal.asker, owner))
+        })
     };
     // If the warrants need several turns, the next would be this one again, for ever.
     left().any(|(asker, _)| removes(asker))
-        || (left().any(|(asker, target)| is_spared(asker, target))
+        || (left().any(|(asker, owner)| is_spared(asker, owner))
             && split(group.departure.warrants.clone()).len() == 1)
 }
 
@@ -219,49 +238,26 @@ pub(crate) fn split(warrants: Warrants) -> Vec<Warrants> {
     batches.into_iter().map(|(batch, _)| batch).collect()
 }
 
-/// Fills in the devices that the owners of a removal's targets have had added since it was signed,
-/// even if those targets have gone. An owner who left altogether and was added again has none.
-pub(crate) fn find_siblings(removal: &mut Removal, group: &Group, state: &State) {
-    removal.siblings = Vec::new();
-    let mut newcomers = group.siblings_added_after(removal.epoch).peekable();
-    if !removal.whole_accounts || newcomers.peek().is_none() {
-        return;
-    }
-    let owners = removal.targets.iter().filter_map(|it| Some((state.person(*it)?, *it)));
-    let asker = state.person(removal.asker);
-    let owners: BTreeMap<_, _> = owners.filter(|(owner, _)| Some(*owner) != asker).collect();
-    let sibling = |device| {
-        let target = *owners.get(&state.person(device)?)?;
-        let target_key = state.certificate(state.device(target)?).device_key;
-        Some(Sibling { device, target, target_key })
-    };
-    removal.siblings = newcomers.filter_map(sibling).take(SIBLINGS).collect();
+/// Fills in the devices that a removal's accounts have had added since it was signed. Someone who was
+/// struck from the roll and added again has none.
+pub(crate) fn find_siblings(removal: &mut Removal, group: &Group) {
+    let accounts = BTreeSet::from_iter(&removal.accounts);
+    let places = accounts.into_iter().filter_map(|it| group.places.as_of(*it, removal.epoch));
+    let is_later =
+        |it: &&DeviceId| group.find_seat(**it).is_some_and(|it| it.epoch > removal.epoch);
+    let later = places.flat_map(|place| &place.devices).filter(is_later).take(SIBLINGS);
+    removal.siblings = later.map(|&device| Sibling { device, ..Sibling::default() }).collect();
 }
 
-/// Refuses a removal whose siblings this node cannot tell, as it has yet to apply an enrolment.
-/// Only a new leader can be in that position, since a leader adds no device that it does not know.
-pub(crate) fn check_siblings(
-    removal: &Removal,
-    group: &Group,
-    state: &State,
-) -> Result<(), Denial> {
-    let mut newcomers = group.siblings_added_after(removal.epoch).peekable();
-    if !removal.whole_accounts || newcomers.peek().is_none() {
-        return Ok(());
-    }
-    // An id ends as its account's does, so devices of other partitions do not matter.
-    let is_unknown = |device| state.person(device).is_none();
-    let mut lacks_target = BTreeMap::<_, bool>::new();
-    for target in &removal.targets {
-        *lacks_target.entry(target.partition()).or_default() |= is_unknown(*target);
-    }
-    let is_in_doubt = |device: DeviceId| {
-        lacks_target.get(&device.partition()).is_some_and(|lacks| *lacks || is_unknown(device))
-    };
-    match newcomers.any(is_in_doubt) {
-        true => Err(Reason::Unavailable.because("the leader's directory is behind")),
-        false => Ok(()),
-    }
+/// The members that a removal removes along with their owners.
+fn dismissed_by<'a>(
+    removal: &'a Removal,
+    group: &'a Group,
+    state: &'a State,
+) -> impl Iterator<Item = DeviceId> {
+    let accounts = BTreeSet::from_iter(&removal.accounts);
+    let targets = group.targets(removal).take_while(|_| !removal.accounts.is_empty());
+    targets.filter(move |device| state.person(*device).is_some_and(|it| accounts.contains(&it)))
 }
 
 /// Refuses a removal that names devices which its asker cannot have seen as members.
@@ -287,9 +283,11 @@ pub(crate) fn check_removal(removal: &Removal, group: &Group, state: &State) -> 
         state.person(id).ok_or_else(behind)
     };
     let asker = person(removal.asker)?;
+    if removal.accounts.iter().any(|it| *it == asker || !group.policy.may_remove(asker, *it)) {
+        return Err(Reason::Forbidden.because(group.policy.removal_rule()));
+    }
     // A member that joined late cannot tell which targets came after the request, and checks all.
-    let named = removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device));
-    for target in named.filter(|device| group.seat(**device).is_ok()) {
+    for target in removal.targets.iter().filter(|device| group.seat(**device).is_ok()) {
         if !group.policy.may_remove(asker, person(*target)?) {
             return Err(Reason::Forbidden.because(group.policy.removal_rule()));
         }

@@ -16,11 +16,17 @@ pub(super) struct Search(Option<(Instant, Instant)>);
 impl Search {
     /// Asks the nodes, less and less often.
     pub(super) fn next(&mut self, now: Instant) -> Move {
+        self.next_within(LONGEST_GAP, Duration::ZERO, now)
+    }
+
+    /// The same, but with no longer `gap` during the first `span` of the search.
+    pub(super) fn next_within(&mut self, gap: Duration, span: Duration, now: Instant) -> Move {
         let (began, next) = self.0.get_or_insert((now, now));
         if now < *next {
             return Move::Wait(Some(*next));
         }
-        *next = now + ((now - *began) / 4).clamp(ANSWER, LONGEST_GAP);
+        let longest = if now - *began < span { gap } else { LONGEST_GAP };
+        *next = now + ((now - *began) / 4).clamp(ANSWER, longest);
         Move::PresenceQuery { until: *next }
     }
 

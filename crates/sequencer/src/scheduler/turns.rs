@@ -332,7 +332,7 @@ impl Turns {
         if std::mem::replace(&mut self.has_leased, true) {
             self.rejoins_yield = self.rejoins_yield.saturating_sub(1);
         }
-        if !turn_terms.remove.is_empty() {
+        if turn_terms.has_removals() {
             self.attempts.note(holder, turn_terms.removals_only);
         }
         if turn_terms.removals_only {
@@ -345,7 +345,7 @@ impl Turns {
         let is_sibling =
             |(it, _): &(Candidate, _)| it.owner == holder.owner && it.device() != holder.device();
         let sibling =
-            self.grants.iter().rposition(is_sibling).filter(|_| turn_terms.remove.is_empty());
+            self.grants.iter().rposition(is_sibling).filter(|_| !turn_terms.has_removals());
         let sibling = sibling.map(|place| self.grants.remove(place));
         self.queue.start_turn(holder.device());
         self.forget(holder);
@@ -375,7 +375,7 @@ impl Turns {
         let turn_terms = match (self.turn_terms(member.device()), self.phase) {
             (Some(turn_terms), Phase::Validating { .. } | Phase::Committing) => {
                 // If the other commit is refused, the removals still need a committer.
-                if !turn_terms.remove.is_empty() && !turn_terms.restricted {
+                if turn_terms.has_removals() && !turn_terms.restricted {
                     self.volunteer(member);
                 }
                 return None;

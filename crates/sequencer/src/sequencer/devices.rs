@@ -146,7 +146,10 @@ impl Sequencer {
     }
 
     /// Tells an account's devices of a new entry in its list, and shuts out those that it ended.
-    pub(super) fn listed(&mut self, Appended { news, audience, ended }: Appended) {
+    pub(super) fn listed(&mut self, Appended { news, audience, ended, is_closed, .. }: Appended) {
+        if is_closed {
+            self.visit_places_of(news.account);
+        }
         for to in audience {
             self.out.push_back(Output::Push { to, notice: Box::new(news.clone().into()) });
         }

@@ -179,7 +179,7 @@ impl Sequencer {
             self.leaderships[usize::from(self.state.layout.group_shard(group))].as_ref();
         let scheduler = leadership.and_then(|leadership| leadership.schedulers.get(&group));
         scheduler.is_some_and(|scheduler| {
-            !scheduler.removals.is_empty() || !scheduler.tip.departure.devices.is_empty()
+            !scheduler.removals.is_empty() || scheduler.tip.has_departure()
         })
     }
 

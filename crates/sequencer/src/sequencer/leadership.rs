@@ -9,6 +9,7 @@ use hawser_protocol::{About, GroupId};
 use super::Sequencer;
 use super::expulsions::Expulsion;
 use super::list_gate::ListGate;
+use super::seatings::PlaceVisits;
 use crate::entry::Action;
 use crate::job::DeviceRequest;
 use crate::layout::ShardId;
@@ -31,6 +32,7 @@ pub(super) struct LeaderState {
     pub(super) unreviewed: Option<GroupId>,
     /// The people whose ended devices' groups are being halted, in the order of their next slices.
     pub(super) expulsions: VecDeque<Expulsion>,
+    pub(super) visits: PlaceVisits,
     /// How many entries have been proposed and applied since it began.
     pub(super) proposed: u64,
     pub(super) applied: u64,

@@ -24,6 +24,7 @@ mod review;
 mod rollbacks;
 mod schedule;
 mod seat_queries;
+mod seatings;
 mod upkeep;
 
 use std::collections::hash_map::Entry::{Occupied, Vacant};
@@ -275,10 +276,15 @@ impl Sequencer {
                 // A message halts no group, so no revoker can be answered.
                 return Ok(());
             }
-            Applied::Stocked(device) => self.charge(time_ms, device, entry.len()),
-            Applied::Epoch(group, author, added) => {
+            Applied::Stocked(device, has_last_resort) => {
+                self.charge(time_ms, device, entry.len());
+                let owner = self.state.person(device).filter(|_| has_last_resort);
+                owner.into_iter().for_each(|account| self.visit_places_of(account));
+            }
+            Applied::Epoch(group, author, added, accounts) => {
                 self.charge(time_ms, author, entry.len());
                 self.epoch_began(group, &added);
+                self.visit_changed_places(group, &added, accounts);
                 for device in added.into_iter().filter(|it| self.state.subscriber(*it).is_some()) {
                     self.push.check_soon(device, group, now.instant);
                 }
@@ -407,7 +413,9 @@ impl Sequencer {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn deadline(&self) -> Instant {
-        if self.shard_to_review().is_some() || self.has_expulsions_due() {
+        if self.shard_to_review().or(self.shard_with_visits()).is_some()
+            || self.has_expulsions_due()
+        {
             return self.now.instant;
         }
         let alarm = self.alarms.first().map(|(at, _)| *at);
@@ -426,6 +434,7 @@ impl Sequencer {
         if let Some(shard) = self.shard_to_review() {
             self.review_slice(shard);
         }
+        self.shard_with_visits().into_iter().for_each(|shard| self.visit_slice(shard));
         self.continue_expulsions();
         self.push.advance(&self.state, now);
         self.propose_for_push();

@@ -15,10 +15,14 @@ use hawser_protocol::wire::{Offered, Offers, Seat};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::Sequencer;
+use crate::places::Place;
 use crate::state::Span;
 
 /// A slice ends once it has looked up this many memberships and groups.
 const SLICE_LOOKUPS: usize = 256;
+/// For so long after it enrols, a device may be a replacement. Without this limit, a stranger could
+/// always get past a device's quota by first adding another of its owner's.
+const REPLACING_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 
 /// Whose share an offer counts against.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -130,6 +134,8 @@ impl Sequencer {
             }
             let source = if scan.accepted.binary_search(&span.group).is_ok() {
                 Source::AcceptedGroup(span.group)
+            } else if self.is_replacement(device, span.group) {
+                Source::OwnAccount
             } else {
                 let adder = self.adder(device, span.group);
                 *scan.sources.entry(adder).or_insert_with(|| {
@@ -143,7 +149,7 @@ impl Sequencer {
         let offer = |&Span { group, record, epoch, .. }| {
             let current = self.state.group(group).filter(|it| it.seat(device).is_ok());
             let ended = current.is_none_or(|group| group.is_departing(device));
-            Seat { more, ended, ..self.offer_by(self.adder(device, group), group, record, epoch) }
+            Seat { more, ended, ..self.offer_to(device, group, record, epoch) }
         };
         Some(scan.known.values().chain(scan.unknown.values()).map(offer).collect())
     }
@@ -156,18 +162,48 @@ impl Sequencer {
         Seat { group, record, epoch, adder, account, handle, ..Seat::default() }
     }
 
+    /// The Seat for one of them instead, if it takes a place that was on the roll already.
+    pub fn offer_of_place(&self, device: DeviceId, offer: &Seat) -> Option<Seat> {
+        let Seat { group, record, epoch, .. } = *offer;
+        self.place_of(device, group).map(|_| self.offer_to(device, group, record, epoch))
+    }
+
+    fn offer_to(&self, device: DeviceId, group: GroupId, record: u64, epoch: u64) -> Seat {
+        let is_replacement = self.is_replacement(device, group);
+        Seat { is_replacement, ..self.offer_by(self.adder(device, group), group, record, epoch) }
+    }
+
+    /// A member's place, if that is older than its seat.
+    fn place_of(&self, device: DeviceId, group: GroupId) -> Option<&Place> {
+        let group = self.state.group(group).filter(|group| group.places.len() > 0)?;
+        group
+            .places
+            .as_of(self.state.person(device)?, group.find_seat(device)?.epoch.checked_sub(1)?)
+    }
+
+    fn is_replacement(&self, id: DeviceId, group: GroupId) -> bool {
+        let place = self.place_of(id, group).filter(|place| place.adder.is_none());
+        let Some((place, device)) = place.zip(self.state.device(id)) else { return false };
+        let enrolled_ms = self.state.directory(device.account).enrolled_ms(device);
+        let is_new = self.now.wall_ms < enrolled_ms.saturating_add(REPLACING_MS);
+        let is_replaced =
+            |it| self.state.has_ended(it) || self.state.superseded_owner(it).is_some();
+        is_new && place.devices.iter().all(|other| *other == id || is_replaced(*other))
+    }
+
     /// The record that began a device's last membership of a group before this record, if it is kept.
     pub fn previous_seat(&self, device: DeviceId, group: GroupId, record: u64) -> Option<u64> {
         Some(self.state.last_span_in(device, group, |span| span.record < record)?.record)
     }
 
-    /// Who committed a device's addition. That is not kept once it has been removed again, so the
-    /// group's creator then stands in.
+    /// Who reserved a device's place, or else committed its addition. That is not kept once it has been
+    /// removed again, so the group's creator then stands in.
     fn adder(&self, device: DeviceId, group: GroupId) -> DeviceId {
         let adder = |group: &crate::state::Group| {
             group.seat(device).map_or(group.creator, |seat| seat.adder)
         };
-        self.state.group(group).map(|group| adder(group)).unwrap_or_default()
+        let reserver = self.place_of(device, group).and_then(|place| place.adder);
+        reserver.or_else(|| self.state.group(group).map(|group| adder(group))).unwrap_or_default()
     }
 
     fn source(&self, device: DeviceId, adder: DeviceId, accepted: &[GroupId]) -> Source {

@@ -40,11 +40,11 @@ impl Sequencer {
             }
             for (device, scheduler) in &*found {
                 black_box(device.map(|it| it.account));
-                if let Some(CommitScheduler { tip, fan_out, starved_senders, .. }) =
+                if let Some(CommitScheduler { tip, fan_out, starved_senders, seatings, .. }) =
                     scheduler.map(Box::as_ref)
                 {
                     black_box((tip.next_record, tip.epoch(), tip.is_halted(), tip.policy.post));
-                    black_box(starved_senders.is_empty());
+                    black_box((starved_senders.is_empty(), seatings.is_empty()));
                     fan_out.prefetch();
                 }
             }
@@ -141,7 +141,13 @@ impl Sequencer {
         taken?;
         let members = scheduler.tip.member_count();
         scheduler.fan_out.charge(Owner::of(state, sender), bytes, members, rate, now.instant);
-        if scheduler.starved_senders.note_taken(sender, sequence, now.instant) {
+        let is_served = scheduler.starved_senders.note_taken(sender, sequence, now.instant);
+        // A sender may be gone again before the nodes are next asked who is online.
+        let can_seat = !scheduler.seatings.is_empty() && self.can_spare(sender);
+        if can_seat {
+            self.scheduler(group)?.seatings.note_present(&[origin]);
+        }
+        if is_served || can_seat {
             self.schedule(group);
         }
         Ok(())
@@ -180,9 +186,13 @@ impl Sequencer {
             return Err(Reason::TooLarge.because(format!("a record may have {RECORD_BYTES} bytes")));
         }
         tip.apply(&record, transition.as_deref())?;
-        let action = match alert {
-            Some(alert) => Action::AlertingMessage(encoded.into(), alert),
-            None => Action::Record(encoded.into(), transition),
+        let action = match (alert, transition) {
+            (Some(alert), _) => Action::AlertingMessage(encoded.into(), alert),
+            (None, Some(mut transition)) if !transition.places.is_empty() => {
+                let places = std::mem::take(&mut transition.places);
+                Action::RollCommit(encoded.into(), transition, places)
+            }
+            (None, transition) => Action::Record(encoded.into(), transition),
         };
         self.propose_behind(fence, shard, action);
         Ok(())

@@ -1,7 +1,8 @@
 //! A leader's pass over its shard's groups, for work that no entry will remind it of.
 //!
 //! An earlier leader may have left a group halted, or died before it halted the groups of a revoked
-//! device, and a snapshot may skip a revocation. The pass goes a slice at a time, between other
+//! device, and a snapshot may skip a revocation or an enrolment.
+//! The pass goes a slice at a time, between other
 //! work. A revocation is confirmed only once its groups have logged it, so no promise waits on it.
 
 use hawser_protocol::DeviceId;
@@ -34,8 +35,10 @@ impl Sequencer {
             let is_revoked = |it: &DeviceId| self.state.has_ended(*it) && !group.has_expelled(*it);
             let mut revoked = Vec::from_iter(group.members().filter(is_revoked));
             revoked.sort_by_cached_key(|device| (self.state.person(*device), *device));
-            work += 1 + group.members().len();
-            if !revoked.is_empty() || !group.departure.devices.is_empty() {
+            let superseded = group.members().filter_map(|it| self.state.superseded_owner(it));
+            leadership.visits.add(id, superseded.chain(group.places.vacancies()).collect());
+            work += 1 + 2 * group.members().len() + group.places.len();
+            if !revoked.is_empty() || group.has_departure() {
                 work += SCHEDULE_MEMBERS * (1 + revoked.len());
                 unsettled.push((id, revoked));
             }

@@ -14,9 +14,7 @@ use super::seat_queries::list_seats;
 use crate::origin::{Now, Origin};
 use crate::output::Output;
 use crate::owner::Candidate;
-use crate::scheduler::{
-    Move, Task, check_removal, check_siblings, check_targets, find_siblings, split,
-};
+use crate::scheduler::{Move, Task, check_removal, check_targets, find_siblings, split};
 use crate::trees::Tree;
 
 /// The least time before the end of a group is logged again, and how much more for each byte of it.
@@ -37,6 +35,7 @@ impl Sequencer {
             helpers.retain(|origin| scheduler.tip.seat(origin.device).is_ok());
             scheduler.note_present(present, state, now);
             scheduler.additions.note_present(&helpers);
+            scheduler.seatings.note_present(&helpers);
             scheduler
                 .suspended_proposals
                 .note_present(helpers.iter().map(|it| Candidate::new(state, *it)));
@@ -47,7 +46,7 @@ impl Sequencer {
 
     /// Whether a device may be asked to commit what others want. It is charged for that, so they
     /// could otherwise use up its person's quota, and silence it in every group.
-    fn can_spare(&self, device: DeviceId) -> bool {
+    pub(super) fn can_spare(&self, device: DeviceId) -> bool {
         !self.state.person(device).is_some_and(|it| self.quota.is_half_spent(it, self.now.wall_ms))
     }
 
@@ -178,21 +177,18 @@ impl Sequencer {
     ) -> Result<(), Denial> {
         let now = self.now;
         let (scheduler, state) = self.scheduler_and_state(id)?;
-        find_siblings(&mut removal, &scheduler.tip, state);
+        find_siblings(&mut removal, &scheduler.tip);
         // A device that is on its way out removes nobody: of two that name each other, one stays.
         if scheduler.removals.is_going(asker, &scheduler.tip) {
             return Ok(());
         }
-        check_siblings(&removal, &scheduler.tip, state)?;
-        if scheduler.removals.covers(&removal, &scheduler.tip) {
-            if removal.asker != asker || check_removal(&removal, &scheduler.tip, state).is_err() {
-                return Ok(());
-            }
-            let names_new_owner = scheduler.removals.names_new_owner(&removal, &scheduler.tip);
-            scheduler.removals.note_owners(&removal, &scheduler.tip);
-            if !names_new_owner {
-                return Ok(());
-            }
+
+        if scheduler.removals.covers(&removal, &scheduler.tip)
+            && (removal.asker != asker
+                || check_removal(&removal, &scheduler.tip, state).is_err()
+                || !scheduler.removals.names_new_owner(&removal, &scheduler.tip, state))
+        {
+            return Ok(());
         }
         let forged = || Reason::Invalid.because("the removal is not signed by this device");
         if removal.asker != asker {

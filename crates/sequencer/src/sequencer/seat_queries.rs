@@ -1,6 +1,8 @@
 //! Telling a member that is behind which seats its removals have yet to end.
 
-use hawser_protocol::wire::{HeldSeat, SeatList, SeatQuery};
+use std::collections::BTreeSet;
+
+use hawser_protocol::wire::{HeldSeat, SeatList, SeatQuery, Warrants};
 use hawser_protocol::{DeviceId, GroupId};
 
 use crate::state::State;
@@ -28,6 +30,18 @@ pub(super) fn list_seats(
         |it: &DeviceId| partitions.contains(&it.partition()) && !group.is_departing(*it);
     let mut devices = Vec::from_iter(group.members().filter(is_wanted));
     devices.sort_unstable();
+    // The owner of a device that has only been revoked is about to have a vacant place.
+    let Warrants { removals, revocations } = &group.departure.warrants;
+    let mut ended = BTreeSet::from_iter(
+        revocations.iter().filter(|it| it.closed_account().is_none()).map(|it| it.device),
+    );
+    ended.retain(|device| partitions.contains(&device.partition()));
+    let named = removals.iter().filter(|_| !ended.is_empty()).flat_map(|it| group.targets(it));
+    list.has_vacancy = !ended.is_subset(&named.collect())
+        || group
+            .places
+            .vacancies()
+            .any(|it| partitions.contains(&it.partition()) && !group.is_striking(it));
     let mut room = CERTIFICATES;
     for device in devices {
         let seat = group.find_seat(device)?;

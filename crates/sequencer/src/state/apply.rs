@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::wire::{ListEntry, Message, Reason, Record, record::Body};
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 use super::group::Seat;
 use super::push::AlertRecord;
@@ -21,9 +21,10 @@ pub(crate) enum Applied {
     Routine,
     /// A device sent the message with this number. If it alerts: in which group, and whom it mentions.
     Message(DeviceId, u64, Option<(GroupId, Vec<DeviceId>)>),
-    Stocked(DeviceId),
-    /// A device began a group's epoch, with these new members.
-    Epoch(GroupId, DeviceId, Vec<DeviceId>),
+    /// With whether it included a last resort.
+    Stocked(DeviceId, bool),
+    /// A device began a group's epoch, with these new members, and changed these accounts' places.
+    Epoch(GroupId, DeviceId, Vec<DeviceId>, Vec<AccountId>),
     Checkpoint,
     /// A device list has taken an entry, or had it already, or has refused it.
     Listed(Result<Option<Appended>, Denial>),
@@ -64,6 +65,10 @@ impl StateMachine {
         match entry.action {
             Action::Record(bytes, transition) => {
                 return state.apply_record(bytes, transition.as_deref(), None, effects);
+            }
+            Action::RollCommit(bytes, transition, places) => {
+                let transition = Transition { places, ..*transition };
+                return state.apply_record(bytes, Some(&transition), None, effects);
             }
             Action::AlertingMessage(bytes, alert) => {
                 return state.apply_record(bytes, None, Some(alert), effects);
@@ -107,16 +112,18 @@ impl StateMachine {
                 let appended = state.directory.append(account, entry, &skeleton, time_ms);
                 let ended = appended.iter().flatten().flat_map(|it| &it.ended);
                 ended.for_each(|device| effects.push.unsubscribe(*device));
+                appended.iter().flatten().for_each(|it| state.roll_index.note_listed(it));
                 return Ok(Applied::Listed(appended));
             }
             Action::Stock { device: id, batch, one_time, last_resort, expires_ms } => {
                 let until_ms = expires_ms.min(state.retention.stocked_until_ms(time_ms));
                 let Some(device) = state.valid_device(id) else { return Ok(Applied::Routine) };
+                let has_last_resort = !last_resort.is_empty();
                 let numbers = device.stock(batch, one_time.len(), last_resort, time_ms, until_ms);
                 for (number, package) in numbers.zip(one_time) {
                     effects.append(Stream::KeyPackages(id), number, package);
                 }
-                return Ok(Applied::Stocked(id));
+                return Ok(Applied::Stocked(id, has_last_resort));
             }
             Action::Claim { device, claimer, person, id } => {
                 let claim = ClaimId { device, claimer, id };
@@ -214,7 +221,7 @@ impl Shard {
             _ => (transition.map(|t| t.founders.clone()).unwrap_or_default(), Vec::new()),
         };
 
-        if let Some(Transition { group_info, welcomes, checkpoint, .. }) = transition {
+        if let Some(Transition { group_info, welcomes, checkpoint, places, .. }) = transition {
             let start = EpochStart { record: bytes.clone(), group_info: group_info.clone() };
             effects.append(Stream::Epochs(id), epoch, format::encode_derived(&start));
             if let Some(welcomes) = welcomes {
@@ -227,7 +234,9 @@ impl Shard {
                 self.memberships.begin(*device, id, group.seat(*device)?);
             }
             effects.push.forget_members(id, &removed);
-            applied = Applied::Epoch(id, author, added.clone());
+            self.roll_index.note_commit(id, places);
+            let changed = places.iter().filter(|(_, place)| place.is_some()).map(|it| it.0);
+            applied = Applied::Epoch(id, author, added.clone(), changed.collect());
         }
         let published =
             Published { group: id, number, epoch, record: bytes, sender, author, added, removed };

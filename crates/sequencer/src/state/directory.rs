@@ -69,6 +69,9 @@ pub(crate) struct Appended {
     pub(crate) news: DeviceList,
     pub(crate) audience: Vec<DeviceId>,
     pub(crate) ended: Vec<DeviceId>,
+    /// The valid devices whose invitations are earlier than that of another.
+    pub(crate) superseded: Vec<DeviceId>,
+    pub(crate) is_closed: bool,
 }
 
 impl Directory {
@@ -110,6 +113,11 @@ impl Directory {
             Some(Event::Enrolled(enrolment)) => enrolment.certificate,
             _ => Bytes::new(),
         }
+    }
+
+    pub(crate) fn enrolled_ms(&self, device: &Device) -> u64 {
+        let entry = self.entries(device.account).get(device.position as usize);
+        entry.and_then(|entry| ListEntry::decode(entry.clone()).ok()).map_or(0, |it| it.time_ms)
     }
 
     /// The evidence that a device has ended, without replaying its list.
@@ -229,10 +237,15 @@ impl Directory {
         account.valid_devices().chain(ended()).for_each(|device| self.index(id, device));
         let audience = account.valid_devices().filter(|device| device.position < position);
         let entries = account.entries()[position as usize..].into();
+        let serial = |device: &ListedDevice| device.certificate.grant.serial;
+        let latest = account.valid_devices().map(serial).max().unwrap_or(0);
+        let superseded = account.valid_devices().filter(|device| serial(device) < latest);
         Ok(Some(Appended {
             news: DeviceList { account: id, from: position, entries },
             audience: audience.map(|device| device.id).collect(),
             ended: ended().map(|device| device.id).collect(),
+            superseded: superseded.map(|device| device.id).collect(),
+            is_closed: account.is_closed(),
         }))
     }
 

@@ -3,10 +3,10 @@
 //! The leader applies each record to its own copy before proposing it, so that a stale message
 //! never reaches a disk. Every replica applies it again once committed, with the same checks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hawser_protocol::wire::{
-    CommitBody, MessageBody, Policy, Reason, Record, Removal, Sibling, Warrants, record::Body,
+    CommitBody, MessageBody, Policy, Reason, Record, Removal, Revocation, Warrants, record::Body,
 };
 use hawser_protocol::{AccountId, Denial, DeviceId, Window};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,7 @@ use super::checkpoints::Checkpoints;
 use crate::entry::Transition;
 use crate::history::EpochDigest;
 use crate::message_entry::MessageHeader;
+use crate::places::Places;
 use crate::reseats::Reseats;
 use crate::table::Table;
 
@@ -44,10 +45,12 @@ impl Seat {
 #[repr(C)]
 pub(crate) struct Departure {
     pub(crate) devices: Vec<DeviceId>,
+    /// The accounts whose vacant places are to end, in order. No message waits for that.
+    pub(crate) accounts: Box<[AccountId]>,
     pub(crate) warrants: Warrants,
     /// The times of its first record and its latest.
     pub(crate) since_ms: u64,
-    time_ms: u64,
+    pub(super) time_ms: u64,
 }
 
 /// The fields that every message reads come first, and `repr(C)` keeps them together in the cache.
@@ -56,15 +59,14 @@ pub(crate) struct Departure {
 pub(crate) struct Group {
     pub(crate) creator: DeviceId,
     pub(crate) next_record: u64,
-    seats: Table<DeviceId, Seat>,
-    window: Window,
+    pub(super) seats: Table<DeviceId, Seat>,
+    pub(super) window: Window,
     pub(crate) departure: Departure,
     pub(crate) policy: Policy,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) epoch_digest: EpochDigest,
-    reseats: Option<Box<Reseats>>,
-    /// For each member whose account was in the group before it: since which epoch, without a break.
-    account_epochs: BTreeMap<DeviceId, u64>,
+    pub(super) reseats: Option<Box<Reseats>>,
+    pub(crate) places: Places,
     /// The creator's account, for as long as the group counts against its allowance.
     pub(super) maker: Option<AccountId>,
 }
@@ -89,7 +91,7 @@ impl Group {
             epoch_digest: epoch_digest(record, transition),
             window: Window::new(creation.epoch),
             reseats: None,
-            account_epochs: BTreeMap::new(),
+            places: Places::default(),
             maker: transition.maker,
             seats: transition.founders.iter().map(|device| (*device, seat)).collect(),
         })
@@ -161,13 +163,8 @@ impl Group {
         self.window.advance(record.time_ms, transition.closes_window);
         for device in &commit.removed {
             self.seats.remove(device);
-            self.account_epochs.remove(device);
         }
-        for (device, sibling) in &transition.joins_sibling {
-            let since = self.account_epochs.get(sibling).copied();
-            let since = since.or_else(|| Some(self.find_seat(*sibling)?.epoch));
-            self.account_epochs.extend(since.map(|since| (*device, since)));
-        }
+        self.places.apply(&transition.places);
         self.prune_departure();
         let seat = Seat::new(record.number, commit.epoch, commit.committer);
         self.seats.extend(commit.added.iter().map(|device| (*device, seat)));
@@ -193,7 +190,7 @@ impl Group {
         let mut named = BTreeSet::new();
         for removal in &warrants.removals {
             let is_new = |device| !self.is_departing(device) && !named.contains(&device);
-            if self.targets(removal).any(is_new) {
+            if self.targets(removal).any(is_new) || self.may_end_more_places(removal) {
                 named.extend(self.targets(removal));
                 self.departure.warrants.removals.push(removal.clone());
             }
@@ -201,10 +198,14 @@ impl Group {
         let mut revoked = BTreeSet::new();
         for revocation in &warrants.revocations {
             let device = revocation.device;
-            if self.seat(device).is_ok() && !self.has_revocation(device) && revoked.insert(device) {
+            let is_new =
+                self.seat(device).is_ok() && !self.has_revocation(device) && revoked.insert(device);
+            if is_new || self.closed_vacancy(revocation).is_some_and(|it| !self.is_striking(it)) {
                 self.departure.warrants.revocations.push(revocation.clone());
             }
         }
+        self.departure.accounts =
+            self.all_vacancies_in(&self.departure.warrants).into_iter().collect();
         let departure = &mut self.departure;
         if departure.devices.is_empty() {
             departure.since_ms = time_ms;
@@ -214,6 +215,14 @@ impl Group {
         // A stable sort merges the sorted runs in linear time.
         departure.devices.sort();
         departure.devices.dedup();
+    }
+
+    /// Whether a removal whose targets are all departing still matters. A device that is only revoked
+    /// leaves its owner on the roll.
+    fn may_end_more_places(&self, removal: &Removal) -> bool {
+        let is_about_place = |it| !removal.accounts.is_empty() || self.has_revocation(it);
+        (self.targets(removal).any(is_about_place) || self.vacancies_in(removal).next().is_some())
+            && !self.departure.warrants.removals.contains(removal)
     }
 
     /// Whether the departure holds a revocation of this device.
@@ -231,15 +240,21 @@ impl Group {
     fn prune_departure(&mut self) {
         let mut departure = std::mem::take(&mut self.departure);
         let Warrants { removals, revocations } = &mut departure.warrants;
-        removals.retain(|removal| self.targets(removal).next().is_some());
-        revocations.retain(|it| self.seat(it.device).is_ok());
+        removals.retain(|removal| self.is_unfulfilled(removal));
+        revocations.retain(|it| self.seat(it.device).is_ok() || self.closed_vacancy(it).is_some());
+        departure.accounts = self.all_vacancies_in(&departure.warrants).into_iter().collect();
         departure.devices.retain(|device| self.seats.get(device).is_some());
-        if !departure.devices.is_empty() {
+        if !(departure.devices.is_empty() && departure.accounts.is_empty()) {
             self.departure = departure;
         }
     }
 
-    /// Whether a departure is outstanding, so that the gate takes no message.
+    /// Whether the log holds a departure that no member has committed.
+    pub(crate) fn has_departure(&self) -> bool {
+        self.is_halted() || !self.departure.accounts.is_empty()
+    }
+
+    /// Whether any device is departing, so that the gate takes no message.
     pub(crate) fn is_halted(&self) -> bool {
         !self.departure.devices.is_empty()
     }
@@ -292,23 +307,48 @@ impl Group {
         let meant = |device: &DeviceId| {
             self.seats.get(device).is_some_and(|seat| seat.epoch <= removal.epoch)
         };
-        let goes_too = move |it: &&Sibling| self.has_joined_siblings(it.device, removal.epoch);
-        let siblings = removal.siblings.iter().filter(goes_too).map(|it| it.device);
+        let is_later =
+            |it: &DeviceId| self.seats.get(it).is_some_and(|it| it.epoch > removal.epoch);
+        let siblings = removal.siblings.iter().map(|it| it.device).filter(is_later);
         removal.targets.iter().copied().filter(meant).chain(siblings)
     }
 
-    /// Whether this is a member whose account has been in the group ever since this epoch, by way of
-    /// other devices.
-    fn has_joined_siblings(&self, device: DeviceId, epoch: u64) -> bool {
-        self.account_epochs.get(&device).is_some_and(|since| *since <= epoch)
+    /// Those of them whose owners can keep no vacant place. A sibling of release 0.1.0 is not among them.
+    pub(crate) fn dismissals<'a>(&'a self, removal: &'a Removal) -> impl Iterator<Item = DeviceId> {
+        let is_signed =
+            |it: &DeviceId| self.seats.get(it).is_some_and(|it| it.epoch <= removal.epoch);
+        self.targets(removal)
+            .filter(move |device| !removal.accounts.is_empty() || is_signed(device))
     }
 
-    /// Those of them that were added after that epoch, in order.
-    pub(crate) fn siblings_added_after(&self, epoch: u64) -> impl Iterator<Item = DeviceId> {
-        self.account_epochs.keys().copied().filter(move |device| {
-            self.has_joined_siblings(*device, epoch)
-                && self.find_seat(*device).is_some_and(|seat| seat.epoch > epoch)
+    /// Those of a removal's accounts that still have the place that its asker meant, but no device.
+    pub(crate) fn vacancies_in<'a>(
+        &'a self,
+        removal: &'a Removal,
+    ) -> impl Iterator<Item = AccountId> {
+        removal.accounts.iter().copied().filter(|account| {
+            self.places.as_of(*account, removal.epoch).is_some_and(|it| it.devices.is_empty())
         })
+    }
+
+    /// The vacant places that these warrants end.
+    pub(crate) fn all_vacancies_in(&self, warrants: &Warrants) -> BTreeSet<AccountId> {
+        let asked = warrants.removals.iter().flat_map(|removal| self.vacancies_in(removal));
+        asked.chain(warrants.revocations.iter().filter_map(|it| self.closed_vacancy(it))).collect()
+    }
+
+    fn closed_vacancy(&self, revocation: &Revocation) -> Option<AccountId> {
+        revocation.closed_account().filter(|account| self.places.is_vacant(*account))
+    }
+
+    /// Whether a removal has any seat or place left to end.
+    pub(crate) fn is_unfulfilled(&self, removal: &Removal) -> bool {
+        self.targets(removal).next().is_some() || self.vacancies_in(removal).next().is_some()
+    }
+
+    /// Whether the departure ends this account's vacant place.
+    pub(crate) fn is_striking(&self, account: AccountId) -> bool {
+        self.departure.accounts.binary_search(&account).is_ok()
     }
 
     /// Every member, in no order.
@@ -321,7 +361,7 @@ impl Group {
         self.seats.is_empty()
     }
 
-    fn ended_before(&self, time_ms: u64) -> bool {
+    pub(super) fn ended_before(&self, time_ms: u64) -> bool {
         self.is_over() && !self.is_disbanded() && self.departure.time_ms < time_ms
     }
 
@@ -343,7 +383,7 @@ impl Group {
     pub(crate) fn disband(&mut self) -> Vec<(DeviceId, Seat)> {
         let mut seats = Vec::from_iter(std::mem::take(&mut self.seats).into_entries());
         seats.sort_unstable_by_key(|(device, _)| *device);
-        self.account_epochs.clear();
+        self.places = Places::default();
         (self.departure, self.policy, self.checkpoints, self.reseats) = Default::default();
         seats
     }

@@ -11,7 +11,9 @@ mod memberships;
 mod messages;
 mod push;
 mod retention;
+mod roll_index;
 mod sweep;
+mod v9;
 
 use std::sync::Arc;
 
@@ -33,6 +35,7 @@ use self::push::PushState;
 pub(crate) use self::push::{Subscriber, find_cursor};
 use self::retention::Retention;
 pub(crate) use self::retention::STOP_MS;
+use self::roll_index::RollIndex;
 use self::sweep::Sweep;
 pub(crate) use self::sweep::Swept;
 use crate::continuity::Continuity;
@@ -47,19 +50,6 @@ pub struct Snapshot {
     pub(crate) shard: Shard,
     pub(crate) debts: Vec<Debt>,
     pub(crate) push: PushState,
-}
-
-/// A [`Snapshot`] of format 9, which had no push.
-#[derive(Deserialize)]
-struct SnapshotV9 {
-    shard: Shard,
-    debts: Vec<Debt>,
-}
-
-impl From<SnapshotV9> for Snapshot {
-    fn from(SnapshotV9 { shard, debts }: SnapshotV9) -> Self {
-        Self { shard, debts, push: PushState::default() }
-    }
 }
 
 impl Snapshot {
@@ -77,7 +67,7 @@ impl Snapshot {
 
     /// Reads what [`encode`](Self::encode) wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
-        format::decode_or_migrate::<SnapshotV9, _>(bytes)
+        format::decode_or_migrate::<v9::Snapshot, _>(bytes)
     }
 }
 
@@ -106,6 +96,7 @@ pub(crate) struct Shard {
     pub(crate) directory: Directory,
     known_endings: KnownEndings,
     claims: Claims,
+    pub(crate) roll_index: RollIndex,
 }
 
 impl Shard {
@@ -215,6 +206,11 @@ impl State {
     /// The evidence of that, for members.
     pub(crate) fn revocation(&self, id: DeviceId) -> Option<Revocation> {
         self.shard(self.layout.device_shard(id)).directory.revocation(id)
+    }
+
+    /// A valid device's account, if that has used a later invitation than the device's.
+    pub(crate) fn superseded_owner(&self, id: DeviceId) -> Option<AccountId> {
+        self.shard(self.layout.device_shard(id)).roll_index.superseded_owner(id)
     }
 
     /// A device that is enrolled and has not ended.

@@ -104,6 +104,10 @@ impl Shard {
             }
             let Some(group) = self.groups.get_mut(&id) else { continue };
             if group.has_expired_parts(retained_ms) {
+                if group.ended_before(retained_ms) {
+                    group.places.vacancies().for_each(|it| self.roll_index.forget_vacancy(it, id));
+                    work += group.places.len();
+                }
                 for (device, seat) in Arc::make_mut(group).expire(retained_ms) {
                     self.memberships.forget(device, id, seat);
                     work += 1;

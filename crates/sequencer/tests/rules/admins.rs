@@ -87,7 +87,7 @@ fn an_accomplice_cannot_keep_a_dismissed_admin_in_office_by_swapping_her_phone()
         if revokes_first {
             dock.node.request(dock.id(new), dock.revocation(1));
         }
-        let removal = dock.phones[0].identity.removal_of_owners(GROUP, epoch, vec![dock.id(1)]);
+        let removal = dock.dismissal(1, epoch);
         dock.send(0, Ask { group: GROUP, removals: vec![removal], ..Ask::default() });
         let (turn, add) = (turn_for_phone_3(&mut dock), dock.add(new));
         assert_eq!(answer(&mut dock, &turn, vec![add]), Some(Reason::Halted));
@@ -107,7 +107,7 @@ fn a_dismissed_admin_cannot_stay_by_leaving_while_an_accomplice_adds_her_next_ph
         if leaves_first {
             dock.ask_to_remove(1, 1);
         }
-        let removal = dock.phones[0].identity.removal_of_owners(GROUP, epoch, vec![dock.id(1)]);
+        let removal = dock.dismissal(1, epoch);
         dock.send(0, Ask { group: GROUP, removals: vec![removal], ..Ask::default() });
         let add = dock.add(new);
         assert_eq!(answer(&mut dock, &early, vec![add]), None);
@@ -161,7 +161,9 @@ fn only_an_admin_renames_and_a_successor_keeps_the_name() {
     assert_eq!(dock.refusal(1, commit), Some(Reason::Forbidden));
     dock.commit(0, vec![named(2, &policy)]);
 
-    let due = policy.after_removing(&public, &[dock.id(0)], &[]).unwrap();
+    let due = policy
+        .after_removing(&public, &[dock.id(0)], &[dock.phones[0].identity.account()])
+        .unwrap();
     let warrants = Warrants { removals: dock.removal(0, 0).removals, ..Warrants::default() };
     let time_ms = dock.node.host.now.wall_ms;
     for (byte, is_valid) in [(1, false), (2, true)] {

@@ -6,7 +6,7 @@ use hawser_mls::rand_core::SeedableRng;
 use hawser_mls::{Group, Proposal, SigningKey};
 use hawser_protocol::wire::{
     Amendment, Ask, Commit, Create, Enter, Entry, Federation, Hello, Invitation, Need, Policy,
-    Reason, Request, Turn, Who, amendment::Action, notice::Kind, record::Body,
+    Reason, Removal, Request, Turn, Who, amendment::Action, notice::Kind, record::Body,
 };
 use hawser_protocol::{AccountId, Authority, DeviceId, Terms};
 use rand_chacha::ChaCha20Rng;
@@ -22,6 +22,12 @@ pub(crate) struct Dock {
 }
 
 impl Dock {
+    /// Phone 0's Removal of a phone and its owner, signed in this epoch.
+    pub(crate) fn dismissal(&self, phone: usize, epoch: u64) -> Removal {
+        let (devices, owners) = (vec![self.id(phone)], vec![self.phones[phone].identity.account()]);
+        self.phones[0].identity.removal_of_people(GROUP, epoch, devices, owners)
+    }
+
     /// A group in which anyone may do anything.
     pub(crate) fn open(members: usize) -> Self {
         Self::new(members, Who::Anyone)

@@ -194,8 +194,7 @@ fn remove_a_person_at_a_lagging_leader(drops_phone: bool) {
     let add = dock.add(phone);
     commit(&mut dock, &mut cluster, add);
     let epoch = dock.phones[0].mls().epoch().0;
-    let removals =
-        vec![dock.phones[0].identity.removal_of_owners(GROUP, epoch, vec![dock.id(phone)])];
+    let removals = vec![dock.dismissal(phone, epoch)];
     let ask = Ask { group: GROUP, removals, ..Ask::default() };
 
     cluster.lagging.push((2, LAYOUT.device_shard(dock.id(phone))));

@@ -102,7 +102,7 @@ fn a_device_that_turns_out_to_be_going_as_a_sibling_removes_nobody() {
     let add = dock.add(sibling);
     let commit = dock.phones[1].commit(vec![add], &turn, dock.node.host.now.wall_ms);
     let slow = offer_slowly(&mut dock, 1, commit);
-    let removals = vec![dock.phones[0].identity.removal_of_owners(GROUP, 1, vec![dock.id(1)])];
+    let removals = vec![dock.dismissal(1, 1)];
     dock.node.request(dock.id(0), Ask { group: GROUP, removals, ..Ask::default() });
     dock.node.host.stalled = true;
     dock.node.host.sequencer.handle_done(dock.node.host.now, slow.run());

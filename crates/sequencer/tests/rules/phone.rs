@@ -6,9 +6,10 @@ use hawser_mls::{
     BuiltCommit, CommitRequest, Group, Held, KeyPackageSecrets, Lifetime, Padding, PendingCommit,
     Proposal, SigningKey, TreeSource, UpdateSecret, Welcome,
 };
+use hawser_protocol::roll::Roll;
 use hawser_protocol::rules::{judge_commit, unix_time};
 use hawser_protocol::wire::{
-    Certificate, Commit, Entry, Invitation, Message, Policy, Post, Propose, Record, Removal, Turn,
+    Commit, Entry, Invitation, Message, Policy, Post, Propose, Record, Removal, Turn, Warrants,
     record::Body,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, Trust, sequence_data};
@@ -87,11 +88,12 @@ impl Phone {
     /// A commit of its own proposals, and of all that the turn asks for.
     pub(crate) fn commit(&mut self, mut own: Vec<Proposal>, turn: &Turn, time_ms: u64) -> Commit {
         own.extend(turn.remove.iter().map(|device| self.remove(*device)));
-        own.extend(self.end_of_rights(&own));
+        own.extend(self.end_of_rights(&own, &turn.warrants));
+        let note = Roll::of(self.mls().public()).note(Vec::new());
         let request = CommitRequest {
             proposals: own,
             cited: turn.proposals.iter().map(AsRef::as_ref).collect(),
-            authenticated_data: &turn.warrants.encode_to_vec(),
+            authenticated_data: &[turn.warrants.encode_to_vec(), note.encode_to_vec()].concat(),
             ..CommitRequest::default()
         };
         let group = self.group.as_ref().expect("a member");
@@ -103,19 +105,20 @@ impl Phone {
         commit
     }
 
-    /// The policy that must go with these proposals, if they leave an admin with no member.
-    fn end_of_rights(&self, proposals: &[Proposal]) -> Option<Proposal> {
-        let (public, mut removed, mut added) = (self.mls().public(), Vec::new(), Vec::new());
+    /// The policy that must go with these proposals, if they strike an admin from the roll.
+    fn end_of_rights(&self, proposals: &[Proposal], warrants: &Warrants) -> Option<Proposal> {
+        let (public, mut removed) = (self.mls().public(), Vec::new());
         for proposal in proposals {
             match proposal {
                 Proposal::Remove(leaf) => removed.push(public.member(*leaf)?.id().into()),
-                Proposal::Add(it) => added.push(Certificate::in_leaf(&it.leaf_node).account()),
                 Proposal::GroupContextExtensions(_) => return None,
                 _ => {}
             }
         }
         removed.sort_unstable();
-        let due = Policy::of(public.extensions()).ok()?.after_removing(public, &removed, &added)?;
+        let struck = Roll::of(public).settle(&removed, warrants).struck;
+        let due =
+            Policy::of(public.extensions()).ok()?.after_removing(public, &removed, &struck)?;
         Some(Proposal::GroupContextExtensions(due.to_extensions()))
     }
 

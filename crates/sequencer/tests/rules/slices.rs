@@ -394,8 +394,8 @@ fn a_removal_whose_asker_the_last_commit_removes_does_not_halt_the_group() {
 fn a_person_is_removed_with_the_device_that_the_last_commit_adds() {
     let (mut dock, ..) = with_turn_and_siblings();
     let newer = dock.sponsor(2);
-    let (epoch, targets) = (dock.phones[0].mls().epoch().0, vec![dock.id(2)]);
-    let removals = vec![dock.phones[0].identity.removal_of_owners(GROUP, epoch, targets)];
+    let epoch = dock.phones[0].mls().epoch().0;
+    let removals = vec![dock.dismissal(2, epoch)];
     dock.send(0, Ask { group: GROUP, removals, ..Ask::default() });
     let add = dock.add(newer);
     let commit = dock.build(1, vec![add]);

@@ -14,7 +14,7 @@ use hawser_protocol::{DeviceId, handle};
 use super::{Aim, Intents, Pending};
 use crate::context::Scope;
 use crate::event::{MessageId, Peer};
-use crate::group::targets::sign_removals;
+use crate::group::targets::sign_removal;
 use crate::handle_set::HandleSet;
 use crate::intent::IntentId;
 use crate::roster::Roster;
@@ -23,9 +23,8 @@ use crate::store::Part;
 /// The wait before a query is repeated. It doubles with each repeat.
 const FIRST_WAIT_MS: u64 = 250;
 const MOST_DOUBLINGS: u32 = 5;
-/// The most batches of intents in an Ask. Each has Removals of people and of devices, for two
-/// epochs.
-const BATCHES: usize = ASK_REMOVALS / 4;
+/// The most batches of intents in an Ask. Each has a Removal for each of two epochs.
+const BATCHES: usize = ASK_REMOVALS / 2;
 
 /// A group's SeatQueries. None of this is saved.
 #[derive(Debug, Default)]
@@ -128,7 +127,8 @@ impl Intents {
             partitions.extend(intent.partitions(cx.device.id));
         }
         let (id, answer) = (queries.last_id, queries.answer.take());
-        let known = Vec::from_iter(roster.peers_in(&partitions).map(|it| (it, None)));
+        let absent = roster.absentees().filter(|it| partitions.contains(&it.account.partition()));
+        let known = Vec::from_iter(roster.peers_in(&partitions).chain(absent).map(|it| (it, None)));
         let mut removals = self.sign(&ready, &known, roster.epoch(), cx);
         if let Some(Answer { epoch, seats }) = answer.filter(|it| it.epoch > roster.epoch()) {
             let listed = Vec::from_iter(seats.into_iter().map(|(it, record)| (it, Some(record))));
@@ -167,7 +167,7 @@ impl Intents {
         // A relay refuses a whole Removal if one target is forbidden, so intents share as few as
         // can be.
         let batches = ready.chunks(ready.len().div_ceil(BATCHES).max(1));
-        batches.flat_map(|batch| self.sign_batch(batch, members, epoch, cx)).collect()
+        batches.filter_map(|batch| self.sign_batch(batch, members, epoch, cx)).collect()
     }
 
     fn sign_batch(
@@ -176,7 +176,7 @@ impl Intents {
         members: &[(Peer, Option<u64>)],
         epoch: u64,
         cx: &mut Scope,
-    ) -> Vec<Removal> {
+    ) -> Option<Removal> {
         let (mut devices, mut owners) = (BTreeSet::new(), BTreeSet::new());
         for at in batch {
             let intent = &mut self.pending[*at];
@@ -184,17 +184,17 @@ impl Intents {
                 if intent.names(peer, cx.device.id)
                     && record.is_none_or(|it| !intent.asked.precedes(it))
                 {
-                    devices.insert(peer.device);
+                    devices.extend((!peer.is_absent()).then_some(peer.device));
                     if matches!(&intent.aim, Aim::Remove(it) if it.people().contains(&peer.person))
                     {
-                        owners.insert(peer.device);
+                        owners.insert(peer.account);
                     }
                     intent.may_be_sent = true;
                     cx.touch(Part::Intent(intent.id));
                 }
             }
         }
-        sign_removals(&devices, &owners, epoch, cx)
+        sign_removal(&devices, &owners, epoch, cx)
     }
 
     /// Moves live intents past the seats that an answer lists. The answer to a repeated query may
@@ -228,8 +228,8 @@ impl Intents {
             (peer.device == seat.device).then_some((peer, seat.record.max(list.asker_record?)))
         };
         let seats = Vec::from_iter(list.seats.iter().filter_map(identify));
-        // A leader that has been deposed may not know of a seat.
-        let is_whole = seats.len() == list.seats.len() && list.next >= cursor;
+        // A leader that has been deposed may not know of a seat. Only the log says whose a vacancy is.
+        let is_whole = seats.len() == list.seats.len() && list.next >= cursor && !list.has_vacancy;
         let is_member = list.asker_record.is_some();
         let seated = HandleSet::from_iter(seats.iter().map(|(peer, _)| peer.person.clone()));
         self.queries.note_people(list.id, &seated, is_whole && is_member);

@@ -14,11 +14,10 @@ use crate::intent::{IntentId, Outcome};
 use crate::roster::{Roster, Verdict};
 use crate::store::Part;
 
-/// What the going of these members of `roster` comes to, where `stays` says whether an account has
+/// What the going of these members or absentees comes to, where `stays` says whether an account has
 /// another device.
 pub(in crate::group) fn losses(
-    going: impl Iterator<Item = DeviceId>,
-    roster: &Roster,
+    going: impl Iterator<Item = Peer>,
     stays: impl Fn(&Peer) -> bool,
     warrants: &Warrants,
     is_own: bool,
@@ -29,12 +28,21 @@ pub(in crate::group) fn losses(
         removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device))
     });
     let own = BTreeSet::from_iter(own);
+    let (mut people, mut own_people) = (BTreeSet::<&_>::new(), BTreeSet::<&_>::new());
+    for removal in &warrants.removals {
+        people.extend(&removal.accounts);
+        own_people.extend(removal.accounts.iter().filter(|_| removal.asker == me));
+    }
     let loss = |peer: Peer| Loss {
-        is_last: !revoked.contains(&peer.device) && !stays(&peer),
-        is_own_doing: is_own || own.contains(&peer.device),
+        is_last: peer.is_absent()
+            || ((people.contains(&peer.account) || !revoked.contains(&peer.device))
+                && !stays(&peer)),
+        is_own_doing: is_own
+            || own.contains(&peer.device)
+            || (peer.is_absent() && own_people.contains(&peer.account)),
         peer,
     };
-    going.filter_map(|device| roster.peer(device)).map(loss).collect()
+    going.map(loss).collect()
 }
 
 impl Intents {
@@ -54,10 +62,9 @@ impl Intents {
         cx: &mut Scope,
     ) {
         let is_explained = |loss: &Loss| {
-            let device = loss.peer.device;
-            self.pending.iter().any(
-                |intent| matches!(&intent.aim, Aim::Remove(it) if it.devices.contains(&device)),
-            )
+            self.pending
+                .iter()
+                .any(|intent| matches!(&intent.aim, Aim::Remove(it) if it.is_removing(&loss.peer)))
         };
         let traces =
             Vec::from_iter(losses.iter().filter(|it| it.is_own_doing && !is_explained(it)));
@@ -79,7 +86,7 @@ impl Intents {
                 continue;
             }
             let was_asked_first = |loss: &&Loss| {
-                let names = |other: &Pending| matches!(&other.aim, Aim::Remove(it) if it.devices.contains(&loss.peer.device));
+                let names = |other: &Pending| matches!(&other.aim, Aim::Remove(it) if it.is_removing(&loss.peer));
                 loss.is_own_doing && earlier.iter().any(names)
             };
             for loss in losses.iter().filter(|loss| !was_asked_first(loss)) {
@@ -125,7 +132,10 @@ impl Intents {
         let (change, after, me) = (&verdict.change, &verdict.next, cx.device.id);
         let epoch = after.epoch();
         let gone = Vec::from_iter(change.removed.iter().filter_map(|it| before.peer(*it)));
-        let gone_people = BTreeSet::from_iter(gone.iter().map(|it| &it.person));
+        let reserved = Vec::from_iter(change.reserved.iter().cloned().map(Peer::absent));
+        let gone_people = BTreeSet::from_iter(
+            gone.iter().map(|it| &it.person).chain(change.struck.iter().map(|it| &it.person)),
+        );
         // A commit does not say who asked for an addition, so this is who could have.
         let targets = if change.added.is_empty() { Vec::new() } else { self.targets_in(before) };
         let may_be_by_target = |newcomer: &Peer| {
@@ -148,10 +158,11 @@ impl Intents {
             match (&mut intent.aim, intent.begun) {
                 (Aim::Add(entrants), Some(_)) => {
                     acted = strike_out(&mut entrants.devices, &change.added);
-                    is_changed = entrants.barred().next().is_some();
+                    is_changed = entrants.barred().next().is_some() || entrants.has_reservations();
+                    acted |= entrants.strike_out_reservations(after, &verdict.reservations);
                 }
                 (Aim::Remove(leavers), Some(_)) => {
-                    for peer in &change.newcomers {
+                    for peer in change.newcomers.iter().chain(&reserved) {
                         if leavers.accounts.contains(&peer.account)
                             || (leavers.names(peer) && is_own_addition(peer))
                         {
@@ -159,18 +170,17 @@ impl Intents {
                             is_changed = true;
                         }
                     }
-                    acted = strike_out(&mut leavers.devices, &change.removed);
-                    if acted && !leavers.accounts.is_empty() {
-                        // Whoever is out has been removed, and may be added again.
-                        let left = leavers.devices.iter().filter_map(|it| after.peer(*it));
-                        leavers.accounts = left.map(|peer| peer.account).collect();
-                    }
+                    acted = strike_out(&mut leavers.devices, &change.removed)
+                        || change.struck.iter().any(|it| leavers.accounts.contains(&it.account));
+                    leavers.forget_outsiders(after);
                 }
                 (Aim::Remove(_), None) if change.removed.contains(&me) => {
                     intent.outlasts_seat = !intent.asked.precedes(record + 1);
                 }
                 (Aim::Remove(leavers), None) if precedes => {
-                    for peer in change.newcomers.iter().filter(|it| !is_own_addition(it)) {
+                    for peer in
+                        change.newcomers.iter().chain(&reserved).filter(|it| !is_own_addition(it))
+                    {
                         if leavers.may_have_accomplice || may_be_by_target(peer) {
                             leavers.may_have_accomplice |= !leavers.names(peer);
                             is_changed = true;
@@ -197,7 +207,9 @@ impl Intents {
             }
             intent.draft = None;
             // No member acts on an Addition that is older than a removal from its device's account.
+            // A Reservation is only ever in a commit of this device's, and each ends with its epoch.
             intent.drop_barred(|device, owner| {
+                let Some(device) = device else { return true };
                 change.removed.binary_search(&device).is_ok()
                     || owner.is_some_and(|it| gone_people.contains(it))
             });
@@ -286,7 +298,7 @@ impl Intents {
                         "somebody whom it names was added in records that have expired unread";
                     intent.snag.get_or_insert(Reason::Expired.because(why));
                 } else if intent.early.had_targets
-                    && !roster.peers().any(|it| leavers.is_about(&it))
+                    && !roster.everyone().any(|it| leavers.is_about(&it))
                 {
                     intent.done = Some(roster.epoch());
                 }
@@ -318,7 +330,7 @@ impl Intents {
     /// Every member is departing, so the removals that were asked for have come about.
     pub(in crate::group) fn note_disbanding(&mut self, epoch: u64, cx: &mut Scope) {
         let judge = |intent: &mut Pending, _: &[Pending]| {
-            let is_asked = matches!(&intent.aim, Aim::Remove(it) if !it.devices.is_empty());
+            let is_asked = matches!(&intent.aim, Aim::Remove(it) if !it.is_empty());
             (is_asked && intent.begun.is_some()).then_some(Outcome::Done { epoch })
         };
         self.end_if(judge, cx);

@@ -225,7 +225,8 @@ impl Relay {
                 for id in self.ready_sessions() {
                     let (device, sequencer) = (self.sessions[&id].device, &self.host.sequencer);
                     if published.added.contains(&device) {
-                        let mut seat = sequencer.offer_by(published.author, group, record, epoch);
+                        let seat = sequencer.offer_by(published.author, group, record, epoch);
+                        let mut seat = sequencer.offer_of_place(device, &seat).unwrap_or(seat);
                         seat.previous = sequencer.previous_seat(device, group, record);
                         self.tell(id, seat);
                     }

@@ -1,0 +1,67 @@
+//! What the directory's answers do to the intents that add people.
+
+use hawser_protocol::wire::Reservation;
+use hawser_protocol::{Denial, DeviceId};
+
+use super::{Aim, Intents};
+use crate::absence::add_failure;
+use crate::context::Scope;
+use crate::event::Peer;
+use crate::roster::Roster;
+use crate::store::Part;
+
+impl Intents {
+    /// The directory has said which devices a person has, and what it takes to reserve her place.
+    pub(in crate::group) fn resolve(
+        &mut self,
+        person: &str,
+        found: &Result<Vec<Peer>, Denial>,
+        reservation: Option<&Reservation>,
+        roster: &Roster,
+        cx: &mut Scope,
+    ) {
+        for intent in self.pending.iter_mut().filter(|intent| intent.begun.is_some()) {
+            let Aim::Add(entrants) = &mut intent.aim else { continue };
+            if entrants.people.remove(person) {
+                for Peer { device, person: handle, .. } in found.iter().flatten() {
+                    let person = entrants.respell(person, handle);
+                    if !roster.contains(*device) {
+                        entrants.devices.insert(*device);
+                        entrants.learn_owner(*device, person);
+                    }
+                }
+                reservation.into_iter().for_each(|it| entrants.reserve(person, it));
+                // Others may have added these while the answer was on its way.
+                intent.done = intent.done.and(Some(roster.epoch()));
+                if let Err(denial) = found {
+                    add_failure(&mut intent.snag, denial.clone());
+                }
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+    }
+
+    /// A key package has said whose a device is.
+    pub(in crate::group) fn learn_owner(&mut self, device: DeviceId, person: &str, cx: &mut Scope) {
+        for intent in &mut self.pending {
+            if let Aim::Add(entrants) = &mut intent.aim
+                && entrants.learn_owner(device, person)
+            {
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+    }
+
+    /// Gives up adding one device.
+    pub(in crate::group) fn give_up(&mut self, device: DeviceId, denial: &Denial, cx: &mut Scope) {
+        for intent in self.pending.iter_mut().filter(|intent| intent.begun.is_some()) {
+            if let Aim::Add(entrants) = &mut intent.aim
+                && entrants.devices.remove(&device)
+            {
+                let why = format!("\"{}\": {denial}", entrants.name_of(&device));
+                add_failure(&mut intent.snag, denial.reason.because(why));
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+    }
+}

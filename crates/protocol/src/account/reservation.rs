@@ -1,0 +1,35 @@
+//! What a group must be told of an account, for the right ones of its invitations to be seated there.
+
+use super::{Account, InvitationState, decode};
+use crate::wire::Reservation;
+use crate::wire::list_entry::Event;
+
+impl Account {
+    /// What to commit in adding this person to a group, besides any valid devices. With it, no device
+    /// of an invitation that is used is ever due a seat there, nor of one that is cancelled or
+    /// expired, unless an earlier one is open.
+    ///
+    /// `None` if the valid devices say as much, or if no Reservation can do that and seat the person.
+    pub fn reservation(&self, time_ms: u64) -> Option<Reservation> {
+        let invited = |entry| match decode(entry).ok()?.event? {
+            Event::Invited(grant) => Some(grant),
+            _ => None,
+        };
+        let open = self.invitations(time_ms).filter(|(_, state)| *state == InvitationState::Open);
+        let open = Vec::from_iter(open.map(|(invitation, _)| &invitation.key));
+        let (open, dead): (Vec<_>, Vec<_>) =
+            self.entries.iter().filter_map(invited).partition(|it| open.contains(&&it.key));
+        let first_open = open.iter().min_by_key(|grant| grant.serial);
+        let dead = dead.iter().filter(|it| first_open.is_none_or(|open| it.serial < open.serial));
+        let used = self.devices.iter().map(|device| &device.certificate.grant);
+        let Some(spent) = used.chain(dead).max_by_key(|grant| grant.serial) else {
+            return Some(Reservation { grant: first_open?.clone(), is_spent: false });
+        };
+        let is_useful = match self.valid_devices().map(|it| it.certificate.grant.serial).max() {
+            Some(latest) => latest < spent.serial,
+            // All invitations of release 0.1.0 have one serial.
+            None => open.is_empty() || open.iter().any(|it| it.serial > spent.serial),
+        };
+        (is_useful && !self.is_closed).then(|| Reservation { grant: spent.clone(), is_spent: true })
+    }
+}

@@ -1,0 +1,67 @@
+//! What every node knows of a group's roll, without its tree.
+//!
+//! Only the places that were reserved, or whose devices have changed, are here. Any other account on
+//! the roll has just the members that it was added with, so whoever knows it knows them.
+
+use std::collections::BTreeMap;
+
+use hawser_protocol::rules::RollChange;
+use hawser_protocol::{AccountId, DeviceId, roll};
+use serde::{Deserialize, Serialize};
+
+/// A [`roll::Place`] without its names.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub(crate) since: u64,
+    pub(crate) next_serial: u64,
+    pub(crate) devices: Box<[DeviceId]>,
+    pub(crate) adder: Option<DeviceId>,
+}
+
+/// The places that a commit changes, with `None` for those that it ends.
+pub(crate) type PlaceUpdates = Vec<(AccountId, Option<Place>)>;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Places(BTreeMap<AccountId, Place>);
+
+impl Places {
+    pub(crate) fn get(&self, account: AccountId) -> Option<&Place> {
+        self.0.get(&account)
+    }
+
+    /// An account's place, unless that began after this epoch.
+    pub(crate) fn as_of(&self, account: AccountId, epoch: u64) -> Option<&Place> {
+        self.get(account).filter(|place| place.since <= epoch)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn is_vacant(&self, account: AccountId) -> bool {
+        self.get(account).is_some_and(|place| place.devices.is_empty())
+    }
+
+    /// The accounts that are on the roll with no device.
+    pub(crate) fn vacancies(&self) -> impl Iterator<Item = AccountId> {
+        self.0.iter().filter(|(_, place)| place.devices.is_empty()).map(|(account, _)| *account)
+    }
+
+    /// What to log with a commit.
+    pub(crate) fn updates(&self, change: &RollChange) -> PlaceUpdates {
+        let ended = change.struck.iter().filter(|it| self.0.contains_key(it)).map(|it| (*it, None));
+        let changed = |&roll::Place { account, since, next_serial, ref devices, adder, .. }| {
+            (account, Some(Place { since, next_serial, devices: devices[..].into(), adder }))
+        };
+        ended.chain(change.places.iter().map(changed)).collect()
+    }
+
+    pub(crate) fn apply(&mut self, updates: &PlaceUpdates) {
+        for (account, place) in updates {
+            match place {
+                Some(place) => self.0.insert(*account, place.clone()),
+                None => self.0.remove(account),
+            };
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Holding a valid commit to its turn, and to the removals that the leader has accepted.
+
+use std::collections::BTreeMap;
+
+use hawser_protocol::rules::Change;
+use hawser_protocol::wire::Reason;
+use hawser_protocol::{AccountId, Denial, DeviceId};
+
+use super::removals::{Removals, voids_departure};
+use crate::state::{Group, State};
+use crate::turn_terms::{ForeignAdd, TurnTerms};
+
+pub(crate) struct CommitCheck<'a> {
+    pub(super) tip: &'a Group,
+    pub(super) removals: &'a Removals,
+    pub(super) state: &'a State,
+}
+
+impl CommitCheck<'_> {
+    /// Checks what only the leader knows: that a valid commit is also the one that is due.
+    pub(crate) fn check(&self, change: &Change, turn_terms: &TurnTerms) -> Result<(), Denial> {
+        if self.tip.is_departing(change.committer) {
+            return Err(Reason::NotAMember.because("this device is leaving the group"));
+        }
+        let removes = |device: &DeviceId| change.removed.binary_search(device).is_ok();
+        let strikes = |account: &AccountId| change.roll.struck.binary_search(account).is_ok();
+        if !(turn_terms.remove.iter().all(removes) && turn_terms.strike.iter().all(strikes)) {
+            // Not final: it may answer an earlier turn, and a copy of it may yet be taken.
+            return Err(Reason::Halted.because("the commit leaves out a removal of its turn"));
+        }
+        // The group pauses after a rejoin, so those wait as such, and leave room for other changes.
+        if change.rejoin && turn_terms.invited && !turn_terms.rejoin {
+            return Err(Reason::Queued.because("ask for a turn to rejoin"));
+        }
+        let reseats = !change.reseated.is_empty();
+        if reseats && !turn_terms.reseat {
+            return Err(Reason::Forbidden.because("members are reseated only by invitation"));
+        }
+        let only_removes = only_removes(change);
+        if turn_terms.restricted && !only_removes {
+            return Err(Reason::Overloaded.because("this person may commit only removals for now"));
+        }
+        let departure = &self.tip.departure;
+        let is_whole =
+            departure.devices.iter().all(removes) && departure.accounts.iter().all(strikes);
+        if !change.rejoin && !reseats && !is_whole {
+            // Departures can come faster than turns, or be too many for one. A commit may leave
+            // some for the next if it makes progress, and their warrants will still be good.
+            let voids = voids_departure(change, self.tip, self.state);
+            if !turn_terms.has_removals() || !only_removes || voids {
+                return Err(Reason::Halted.because("the commit leaves out a departure"));
+            }
+        }
+        // A member that is going can still sign, and another could commit what it signs. Only the
+        // removals that it asked for in time stand.
+        let is_going = |device: &DeviceId| self.removals.is_going(*device, self.tip);
+        if change.cited_authorities.iter().any(is_going)
+            || change.askers.iter().any(|(device, asker)| is_going(asker) && !is_going(device))
+        {
+            return Err(Reason::Halted.because("the commit relies on a member that is going"));
+        }
+        if !change.siblings.iter().all(|(device, _)| is_going(device)) {
+            return Err(Reason::Halted.because("the commit names a sibling that is not going"));
+        }
+        for (device, signed_at) in &change.warranted {
+            if self.tip.seat(*device)?.epoch > *signed_at {
+                return Err(Reason::Forbidden.because("a warrant is older than its target's seat"));
+            }
+        }
+        self.check_roll(change, turn_terms)
+    }
+
+    /// Nobody whose removal has been accepted keeps a place, or gets a new device into it.
+    fn check_roll(&self, change: &Change, turn_terms: &TurnTerms) -> Result<(), Denial> {
+        let roll = &change.roll;
+        let mut named = turn_terms.named.iter().copied().chain(self.logged_targets());
+        if !roll.vacating.is_empty() && named.any(|it| roll.vacating.binary_search(&it).is_ok()) {
+            return Err(Reason::Halted.because("the commit keeps somebody who is being removed"));
+        }
+        if !roll.seated.is_empty() {
+            let going = self.going_accounts();
+            let mut places =
+                roll.places.iter().filter(|it| going.get(&it.account) >= Some(&it.since));
+            if places.any(|it| it.devices.iter().any(|it| roll.seated.binary_search(it).is_ok())) {
+                return Err(
+                    Reason::Halted.because("the commit seats somebody who is being removed")
+                );
+            }
+        }
+        for (asker, signature) in &roll.decisive {
+            let may_ask =
+                self.state.vouched(*asker).is_ok() && !self.removals.is_going(*asker, self.tip);
+            if !may_ask && self.removals.accepted(self.tip).all(|it| it.signature != *signature) {
+                return Err(Reason::Halted.because("the commit relies on a member that is going"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether an honest answer to a turn may be refused because of what came after the turn began.
+    pub(super) fn is_overtaken(&self, turn_terms: &TurnTerms) -> bool {
+        let TurnTerms { invited, removals_only, remove, named, strike, .. } = turn_terms;
+        let (departure, going) = (&self.tip.departure, self.going_accounts());
+        let has_departed = departure.devices.iter().any(|it| remove.binary_search(it).is_err())
+            || departure.accounts.iter().any(|it| strike.binary_search(it).is_err());
+        let is_void = |add: &ForeignAdd| {
+            self.removals.is_going(add.author, self.tip)
+                || (add.author == add.device && going.contains_key(&add.certificate.account()))
+        };
+        // The turn showed this device only as revoked.
+        let is_named_since =
+            |it| remove.binary_search(&it).is_ok() && named.binary_search(&it).is_err();
+        *invited
+            && (self.logged_targets().any(is_named_since)
+                || (!removals_only
+                    && (has_departed || turn_terms.foreign_adds.iter().any(is_void))))
+    }
+
+    fn logged_targets(&self) -> impl Iterator<Item = DeviceId> {
+        self.tip.departure.warrants.removals.iter().flat_map(|removal| self.tip.dismissals(removal))
+    }
+
+    /// The accounts that accepted removals name, each with the latest of their epochs.
+    fn going_accounts(&self) -> BTreeMap<AccountId, u64> {
+        let mut going = BTreeMap::new();
+        for removal in self.removals.accepted(self.tip) {
+            for account in &removal.accounts {
+                let epoch = going.entry(*account).or_default();
+                *epoch = removal.epoch.max(*epoch);
+            }
+        }
+        going
+    }
+}
+
+pub(super) fn only_removes(change: &Change) -> bool {
+    change.added.is_empty() && change.roll.reserved.is_empty() && !change.chooses_policy
+}

@@ -1,0 +1,182 @@
+//! Holding groups' rolls against the directory: which devices are due a seat, and which places
+//! belong to people who have been off-boarded.
+//!
+//! An account and a group are in different shards, so either may change first. A leader visits the
+//! place after each change, and a new leader's review visits all that may be unsettled. Visits are
+//! made a slice at a time, and people take turns.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use hawser_mls::KeyPackage;
+use hawser_protocol::wire::Warrants;
+use hawser_protocol::{Account, AccountId, DeviceId, GroupId};
+
+use super::Sequencer;
+use crate::layout::ShardId;
+use crate::state::Span;
+use crate::turn_terms::ForeignAdd;
+
+/// A slice ends once it has visited this many places and entries of device lists.
+const SLICE: usize = 256;
+/// How many of one person's groups are visited before the next person's.
+const GROUPS: usize = 64;
+
+/// The places that one shard's leader has yet to visit.
+#[derive(Default)]
+pub(super) struct PlaceVisits {
+    queue: VecDeque<(AccountId, Groups)>,
+    /// The walks in the queue that have not begun, by account and device. Asking again adds nothing.
+    unbegun: BTreeSet<(AccountId, Option<DeviceId>)>,
+}
+
+/// Some of an account's groups.
+enum Groups {
+    One(GroupId),
+    /// Those in which its place is vacant, from this one on.
+    Vacant(Option<GroupId>),
+    /// Those of one of its devices, from this membership on.
+    Of(DeviceId, Option<Span>),
+}
+
+impl PlaceVisits {
+    pub(super) fn add(&mut self, group: GroupId, accounts: BTreeSet<AccountId>) {
+        self.queue.extend(accounts.into_iter().map(|account| (account, Groups::One(group))));
+    }
+
+    fn add_walk(&mut self, account: AccountId, device: Option<DeviceId>) {
+        if self.unbegun.insert((account, device)) {
+            let groups = device.map_or(Groups::Vacant(None), |it| Groups::Of(it, None));
+            self.queue.push_back((account, groups));
+        }
+    }
+
+    fn pop(&mut self) -> Option<(AccountId, Groups)> {
+        let (account, groups) = self.queue.pop_front()?;
+        let (device, has_begun) = match groups {
+            Groups::One(_) => return Some((account, groups)),
+            Groups::Vacant(next) => (None, next.is_some()),
+            Groups::Of(device, next) => (Some(device), next.is_some()),
+        };
+        if !has_begun {
+            self.unbegun.remove(&(account, device));
+        }
+        // A walk that will start over covers the rest of this one.
+        (!self.unbegun.contains(&(account, device))).then_some((account, groups))
+    }
+}
+
+impl Sequencer {
+    /// An account has been closed, or a device of it has stocked a last-resort key package.
+    pub(super) fn visit_places_of(&mut self, account: AccountId) {
+        let own = &self.state.shard(self.state.layout.account_shard(account)).roll_index;
+        let devices = Vec::from_iter(own.superseded_devices(account));
+        for (shard, leadership) in (0..).zip(&mut self.leaderships) {
+            let Some(visits) = leadership.as_mut().map(|it| &mut it.visits) else { continue };
+            let index = &self.state.shard(shard).roll_index;
+            if index.vacancies(account, GroupId::default()).next().is_some() {
+                visits.add_walk(account, None);
+            }
+            devices.iter().for_each(|device| visits.add_walk(account, Some(*device)));
+        }
+    }
+
+    /// A commit or a creation has added these devices, and changed these accounts' places.
+    pub(super) fn visit_changed_places(
+        &mut self,
+        group: GroupId,
+        added: &[DeviceId],
+        accounts: Vec<AccountId>,
+    ) {
+        let shard = self.state.layout.group_shard(group);
+        if let Some(leadership) = &mut self.leaderships[usize::from(shard)] {
+            let owners = added.iter().filter_map(|device| self.state.superseded_owner(*device));
+            leadership.visits.add(group, owners.chain(accounts).collect());
+        }
+    }
+
+    pub(super) fn shard_with_visits(&self) -> Option<ShardId> {
+        let mut leaderships = (0..).zip(&self.leaderships);
+        let found =
+            leaderships.find(|(_, it)| it.as_ref().is_some_and(|it| !it.visits.queue.is_empty()));
+        found.map(|(shard, _)| shard)
+    }
+
+    pub(super) fn visit_slice(&mut self, shard: ShardId) {
+        let mut work = 0;
+        while work < SLICE
+            && let Some((id, groups)) = self.leadership(shard).ok().and_then(|it| it.visits.pop())
+        {
+            let (groups, rest) = self.next_groups(shard, id, groups);
+            let account = self.state.account(id);
+            work +=
+                1 + account.entries().len() + if rest.is_some() { GROUPS } else { groups.len() };
+            groups.into_iter().for_each(|group| self.visit_place(group, &account));
+            if let Ok(leadership) = self.leadership(shard) {
+                leadership.visits.queue.extend(rest.map(|rest| (id, rest)));
+            }
+        }
+    }
+
+    /// The first few of these groups, and the rest if there are any.
+    fn next_groups(
+        &self,
+        shard: ShardId,
+        account: AccountId,
+        groups: Groups,
+    ) -> (Vec<GroupId>, Option<Groups>) {
+        match groups {
+            Groups::One(group) => (vec![group], None),
+            Groups::Vacant(first) => {
+                let index = &self.state.shard(shard).roll_index;
+                let mut groups = index.vacancies(account, first.unwrap_or_default());
+                let some = groups.by_ref().take(GROUPS).collect();
+                (some, groups.next().map(|next| Groups::Vacant(Some(next))))
+            }
+            Groups::Of(device, first) => {
+                let mut spans = self.state.spans_in_shard(shard, device, first);
+                let current = spans.by_ref().take(GROUPS).filter(|it| it.last_record.is_none());
+                let some = current.map(|span| span.group).collect();
+                (some, spans.next().map(|next| Groups::Of(device, Some(next))))
+            }
+        }
+    }
+
+    /// It goes by what is applied, so that a settled group needs no scheduler. A commit that is on its
+    /// way brings another visit.
+    fn visit_place(&mut self, id: GroupId, account: &Account) {
+        let Some(group) = self.state.group(id).filter(|group| !group.is_over()) else { return };
+        if account.is_closed() {
+            return self.strike_closed(id, account);
+        }
+        let seated = account.devices().iter().filter(|it| group.find_seat(it.id).is_some());
+        let implied = || seated.map(|it| it.certificate.grant.serial.saturating_add(1)).max();
+        let stored = group.places.get(account.id()).map(|place| place.next_serial);
+        let Some(next_serial) = stored.or_else(implied) else { return };
+        let due = Vec::from_iter(account.valid_devices().filter_map(|device| {
+            let grant = &device.certificate.grant;
+            let is_due = next_serial <= grant.serial && self.now.wall_ms <= grant.seat_by_ms();
+            let package = self.state.device(device.id).filter(|_| is_due)?.last_resort.clone();
+            // It is its own author, as no member is to blame if it cannot be added after all.
+            let add =
+                ForeignAdd::new(device.id, device.id, &KeyPackage::from_bytes(&package).ok()?);
+            Some((package, add))
+        }));
+        if !due.is_empty()
+            && let Ok(scheduler) = self.scheduler(id)
+        {
+            due.into_iter().for_each(|(package, add)| scheduler.seatings.add(package, add));
+            self.schedule(id);
+        }
+    }
+
+    /// Has the group's next commit end the place of someone who is off-boarded, if it is vacant.
+    fn strike_closed(&mut self, group: GroupId, account: &Account) {
+        let Ok(scheduler) = self.scheduler(group) else { return };
+        if scheduler.tip.places.is_vacant(account.id()) && !scheduler.tip.is_striking(account.id())
+        {
+            let revocations = account.closure().into_iter().collect();
+            self.depart(group, Warrants { removals: Vec::new(), revocations });
+            self.schedule(group);
+        }
+    }
+}
