@@ -3,7 +3,7 @@
 //! A roster comes only from checking a whole tree, or from judging a commit by the same rules as
 //! the relay. So the relay's word is never enough to seat a reader.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hawser_mls::{GroupInfo, Member, PublicGroup, ValidatedCommit};
@@ -39,6 +39,8 @@ pub(crate) struct Verdict {
     pub(crate) siblings: Vec<(DeviceId, u64)>,
     /// The accounts for which it holds Reservations, with or without devices, in order.
     pub(crate) reservations: Vec<AccountId>,
+    /// The first epoch of each place that goes on with other devices.
+    pub(crate) places: BTreeMap<AccountId, u64>,
 }
 
 impl Verdict {
@@ -107,6 +109,7 @@ impl Roster {
             public: commit.next().clone(),
             policy: policy.clone().map_or_else(|| Arc::clone(&self.policy), Arc::new),
         };
+        let places = roll.places.iter().map(|place| (place.account, place.since)).collect();
         let vacant = roll.places.into_iter().filter(|place| place.devices.is_empty());
         let (reserved, vacated) = vacant
             .map(Person::from)
@@ -139,6 +142,7 @@ impl Roster {
             expired,
             siblings,
             reservations: roll.reserved,
+            places,
         })
     }
 
@@ -160,16 +164,16 @@ impl Roster {
 
     /// The policy once these departures have been committed, if they may change it. It is taken that
     /// nobody who loses her last device keeps her place.
-    pub(crate) fn policy_after(&self, departing: &BTreeSet<DeviceId>) -> Option<Policy> {
+    pub(crate) fn policy_after(
+        &self,
+        departing: &BTreeSet<DeviceId>,
+        striking: &BTreeSet<AccountId>,
+    ) -> Option<Policy> {
         let going = Vec::from_iter(departing.iter().copied());
-        let struck = self.roll().settle(&going, &Warrants::default()).struck;
+        let mut struck = self.roll().settle(&going, &Warrants::default()).struck;
+        struck.extend(striking);
+        struck.sort_unstable();
         self.policy.after_removing(&self.public, &going, &struck)
-    }
-
-    /// Whether those departures will make this person an admin.
-    pub(crate) fn is_successor(&self, person: AccountId, departing: &BTreeSet<DeviceId>) -> bool {
-        !self.policy.is_admin(person)
-            && self.policy_after(departing).is_some_and(|it| it.is_admin(person))
     }
 
     pub(crate) fn epoch(&self) -> u64 {

@@ -2,12 +2,14 @@
 //!
 //! It uses the schema's generated types, and none of Hawser's MLS, signatures, rules or client.
 
+mod roll;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_protocol::wire::{
     Ask, Certificate, Commit, DeviceId, Enter, Follow, GroupId, Hello, Invitation, LabelTexts,
-    Message, Need, Payload, Post, Stock, Text, Turn, notice::Kind, payload, record::Body,
+    Message, Need, Payload, Post, RollNote, Stock, Text, Turn, notice::Kind, payload, record::Body,
 };
 use mls_rs::client_builder::MlsConfig;
 use mls_rs::crypto::SignatureSecretKey;
@@ -22,9 +24,10 @@ use mls_rs::{
 };
 use mls_rs_crypto_awslc::AwsLcCryptoProvider;
 
+use self::roll::Entries;
 use crate::fleet::Fleet;
 use crate::line::Line;
-use crate::member::Member;
+use crate::member::{Member, text};
 
 const SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
 const POLICY: u16 = 0xF0A1;
@@ -57,15 +60,39 @@ fn an_mls_rs_member_joins_talks_commits_and_agrees() {
 
     // It is the only member online, and no admin, so it commits the leave on Bram's warrant.
     let leaving = bram.spawn(&["leave", "Quay"]);
-    while rusty.keys.roster().members().len() > 2 {
-        rusty.step();
-    }
+    rusty.step_until(2);
     leaving.succeeds();
     rusty.say("just us now");
     heard.push("rusty: just us now");
     ada.expect("Quay", &heard);
     let epoch = format!("--epoch={}", rusty.keys.current_epoch());
     ada.ok(&["verify", "Quay", &epoch, "--against", &rusty.code()]);
+}
+
+#[test]
+fn an_mls_rs_member_keeps_the_roll_and_seats_new_phones() {
+    let fleet = Fleet::start(3, "");
+    let [ada, nia, next] = ["ada", "nia", "ada-next"].map(|name| Member::at(&fleet, name));
+    let lost = ada.ok(&["enrol", &fleet.invite(&["ada"]).to_code()]).remove(0);
+    let mut line = Line::dial(&fleet, 2).unwrap();
+    let (client, key) = enrol(&fleet.invite(&["rusty"]), &mut line);
+    let nias = fleet.invite(&["nia"]);
+    ada.ok(&["create", "Quay", "nia", "rusty"]);
+    let (mut rusty, _) = Foreigner::join(&client, key, line);
+
+    fleet.admin(&["revoke", text(&lost["device"])]);
+    let adas = fleet.invite(&["ada", "--another-device"]);
+    rusty.step_until(1);
+    for (members, phone, invitation) in [(2, &next, adas), (3, &nia, nias)] {
+        phone.ok(&["enrol", &invitation.to_code()]);
+        rusty.step_until(members);
+    }
+    let (group, epoch) =
+        (rusty.group.to_string(), format!("--epoch={}", rusty.keys.current_epoch()));
+    let code = rusty.code();
+    rusty.say("all aboard");
+    next.expect(&group, &["rusty: all aboard"]);
+    next.ok(&["verify", &group, &epoch, "--against", &code]);
 }
 
 /// `SignWithLabel`, over fields that each follow their length.
@@ -147,8 +174,9 @@ struct Foreigner<C: MlsConfig> {
     sent: u64,
     saved: u64,
     turn: Option<Turn>,
-    /// The epoch in which each member joined. Nobody joins after this one does.
+    /// The epoch in which each member joined. Others add and remove nobody after this one has joined.
     since: BTreeMap<DeviceId, u64>,
+    entries: Entries,
 }
 
 impl<C: MlsConfig> Foreigner<C> {
@@ -157,7 +185,9 @@ impl<C: MlsConfig> Foreigner<C> {
         let group = seat.group;
         line.send(vec![Enter { group, epoch: seat.epoch, rejoin: false }.into()]);
         let Kind::Entry(entry) = hear(&mut line) else { panic!("an Entry was due") };
-        let (tree, epochs) = <(ExportedTree, Vec<u64>)>::mls_decode(&mut &entry.tree[..]).unwrap();
+        let mut rest = &entry.tree[..];
+        let (tree, epochs) = <(ExportedTree, Vec<u64>)>::mls_decode(&mut rest).unwrap();
+        let entries = Entries::decode(rest);
         let welcome = MlsMessage::from_bytes(&entry.welcome).unwrap();
         let (keys, info) = client.join_group(Some(tree), &welcome, None).unwrap();
         line.send(vec![Follow { group, next: entry.record + 1, ..Follow::default() }.into()]);
@@ -166,7 +196,8 @@ impl<C: MlsConfig> Foreigner<C> {
         let device = device_id(keys.current_member_signing_identity().unwrap());
         let members = keys.roster().members_iter().map(|it| device_id(&it.signing_identity));
         let since = members.zip(epochs).collect();
-        let member = Self { line, group, keys, key, device, sent: 0, saved: 0, turn: None, since };
+        let member =
+            Self { line, group, keys, key, device, sent: 0, saved: 0, turn: None, since, entries };
         (member, LabelTexts::decode(&name[..]).unwrap().name.unwrap().text)
     }
 
@@ -186,6 +217,12 @@ impl<C: MlsConfig> Foreigner<C> {
 
     fn next_message(&mut self) -> String {
         std::iter::repeat_with(|| self.step()).flatten().next().unwrap()
+    }
+
+    fn step_until(&mut self, members: usize) {
+        while self.keys.roster().members().len() != members {
+            self.step();
+        }
     }
 
     fn rotate(&mut self) {
@@ -252,10 +289,20 @@ impl<C: MlsConfig> Foreigner<C> {
     fn commit(&mut self, turn: &Turn) {
         turn.proposals.iter().for_each(|proposal| drop(self.take(proposal)));
         let members = self.keys.roster().members();
-        let mut builder =
-            self.keys.commit_builder().authenticated_data(turn.warrants.encode_to_vec());
+        let note = RollNote { roll_hash: self.entries.hash().into(), reservations: Vec::new() };
+        let data = [turn.warrants.encode_to_vec(), note.encode_to_vec()].concat();
+        let mut builder = self.keys.commit_builder().authenticated_data(data);
+        for package in turn.seat.iter().map(|it| MlsMessage::from_bytes(it).unwrap()) {
+            let device = device_id(package.as_key_package().unwrap().signing_identity());
+            self.since.insert(device, turn.epoch + 1);
+            builder = builder.add_member(package).unwrap();
+        }
         for member in members {
-            if turn.remove.contains(&device_id(&member.signing_identity)) {
+            let device = device_id(&member.signing_identity);
+            if turn.remove.contains(&device) {
+                let has_ended = turn.warrants.revocations.iter().any(|it| it.device == device);
+                let grant = certificate(&member.signing_identity).grant;
+                self.entries.note_loss(&grant, self.since[&device], has_ended);
                 builder = builder.remove_member(member.index).unwrap();
             }
         }
@@ -272,7 +319,7 @@ impl<C: MlsConfig> Foreigner<C> {
             commit: commit.into(),
             proposals: turn.proposals.clone(),
             group_info: self.next_group_info().to_bytes().unwrap().into(),
-            ..Commit::default()
+            welcome: built.welcome_messages.iter().flat_map(|it| it.to_bytes().unwrap()).collect(),
         };
         self.line.send(vec![commit.into()]);
     }
@@ -301,7 +348,8 @@ impl<C: MlsConfig> Foreigner<C> {
             };
             level = level.chunks(2).map(|pair| parent(pair.concat())).collect();
         }
-        level.remove(0)
+        level.extend((!self.entries.is_empty()).then(|| self.entries.hash()));
+        level.concat()
     }
 }
 

@@ -88,6 +88,11 @@ impl Member {
         cx: &mut Scope,
     ) -> Result<(), Pass> {
         let me = cx.device.id;
+        // An addition of somebody who is being removed is judged again once she has been.
+        let (nothing, going) = (Agenda::default(), turn.warrants.removals.iter());
+        let going = BTreeSet::from_iter(going.flat_map(|removal| &removal.accounts));
+        let clashes = !going.is_empty() && agenda.add.values().any(|it| going.contains(&owner(it)));
+        let agenda = if clashes { &nothing } else { agenda };
         let own = agenda.need() != Need::Nothing
             || !agenda.strike.is_empty()
             || agenda.remove.iter().any(|device| *device != me);

@@ -260,7 +260,7 @@ impl Group {
         if let Some(seat) = self.seats.first_entry().filter(|seat| *seat.get() == epoch) {
             let (from, _) = seat.remove_entry();
             self.outbox.renumber(0, cx);
-            self.senders.seat(cx.device.id, epoch, cx);
+            self.senders.seat(cx.device.id, epoch, 0, cx);
             self.stand_lost(epoch, from.saturating_add(1), cx);
             cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });
         }
@@ -273,7 +273,7 @@ impl Group {
         // Otherwise it could take a Removal from before its seat for its own departure.
         let seated = self.senders.seated(cx.device.id);
         self.stand(Membership::Lost { epoch }, cx);
-        self.senders.seat(cx.device.id, seated, cx);
+        self.senders.seat(cx.device.id, seated, 0, cx);
         self.pending_commits.clear(cx);
         self.departing.clear();
         self.restart_at(cursor);

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 
 use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{Policy, Reason};
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::{AccountId, Denial, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use super::asked::Asked;
@@ -86,6 +86,8 @@ pub(super) struct Intents {
     /// in the belief that it is still queued may be sent.
     pub(super) is_failure_untold: bool,
     pub(super) queries: SeatQueries,
+    /// The accounts whose vacant places the log says are to end.
+    pub(super) striking: BTreeSet<AccountId>,
 }
 
 /// What an intent is judged against.
@@ -192,7 +194,10 @@ impl Intents {
         departing: &BTreeSet<DeviceId>,
         cx: &Scope,
     ) -> bool {
-        !self.pending.is_empty() && roster.is_successor(cx.device.identity.account(), departing)
+        let me = cx.device.identity.account();
+        !self.pending.is_empty()
+            && !roster.policy().is_admin(me)
+            && roster.policy_after(departing, &self.striking).is_some_and(|it| it.is_admin(me))
     }
 
     /// Whether an intent would be found to be so already, by a roster that may be older than the

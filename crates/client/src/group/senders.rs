@@ -7,7 +7,7 @@ use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Scope;
-use crate::event::RelayMisbehaviour;
+use crate::event::{Peer, RelayMisbehaviour};
 use crate::roster::Verdict;
 use crate::store::Part;
 
@@ -19,8 +19,9 @@ pub(super) struct Sender {
     missed: bool,
     /// The epoch that began its seat, or 0 if that was not seen.
     seated: u64,
-    /// Only release 0.1.0 filled this in, and nothing reads it.
-    unused: u64,
+    /// The epoch that began its account's place, or 0 likewise. Where release 0.1.0 swapped a person's
+    /// devices, that is earlier than the roll says.
+    account_seated: u64,
     /// Whether a message of its has proved authentic.
     heard: bool,
 }
@@ -105,6 +106,11 @@ impl Senders {
         self.0.get(&device).map_or(0, |known| known.seated)
     }
 
+    /// Whether this device's account is known to have left the group since this epoch.
+    pub(super) fn account_has_outlived(&self, device: DeviceId, epoch: u64) -> bool {
+        self.0.get(&device).is_some_and(|known| known.account_seated > epoch)
+    }
+
     /// A seat's numbers begin and end with it.
     pub(super) fn note(&mut self, verdict: &Verdict, cx: &mut Scope) {
         let (change, epoch) = (&verdict.change, verdict.next.epoch());
@@ -113,13 +119,19 @@ impl Senders {
                 cx.touch(Part::Sender(*device));
             }
         }
-        for device in &change.added {
-            self.seat(*device, epoch, cx);
+        for Peer { device, account, .. } in &change.newcomers {
+            self.seat(*device, epoch, *verdict.places.get(account).unwrap_or(&epoch), cx);
         }
     }
 
-    pub(super) fn seat(&mut self, device: DeviceId, seated: u64, cx: &mut Scope) {
-        let sender = Sender { last: Some(0), seated, ..Sender::default() };
+    pub(super) fn seat(
+        &mut self,
+        device: DeviceId,
+        seated: u64,
+        account_seated: u64,
+        cx: &mut Scope,
+    ) {
+        let sender = Sender { last: Some(0), seated, account_seated, ..Sender::default() };
         self.0.insert(device, sender);
         cx.touch(Part::Sender(device));
     }

@@ -151,10 +151,11 @@ impl Group {
         let connected_ms = cx.device.now_ms.saturating_sub(cx.device.hello_ms);
         let is_stale = self.intents.pending.is_empty()
             && self.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
-        let (is_stale, tries) = (is_stale && !self.departing.is_empty(), self.turns.repeat.tries());
+        let has_departure = !(self.departing.is_empty() && self.intents.striking.is_empty());
+        let (is_stale, tries) = (is_stale && has_departure, self.turns.repeat.tries());
         self.turns.has_offered |= is_stale && (tries >= OFFERS || self.turns.repeat.is_barred());
         let pending_commits = is_stale && !self.turns.has_offered;
-        let is_held = (self.outbox.first().is_some() && !self.departing.is_empty())
+        let is_held = (self.outbox.first().is_some() && has_departure)
             || self.intents.await_departure(&member.roster, &self.departing, cx);
         let awaits_departure = is_held || pending_commits;
         // A commit of its own shows whether the relay counts those departures. A bare offer comes

@@ -73,15 +73,30 @@ impl CommitCheck<'_> {
     /// Nobody whose removal has been accepted keeps a place, or gets a new device into it.
     fn check_roll(&self, change: &Change, turn_terms: &TurnTerms) -> Result<(), Denial> {
         let roll = &change.roll;
+        if roll.is_outdated {
+            return Err(Reason::Invalid.because("the commit needs a RollNote"));
+        }
         let mut named = turn_terms.named.iter().copied().chain(self.logged_targets());
         if !roll.vacating.is_empty() && named.any(|it| roll.vacating.binary_search(&it).is_ok()) {
             return Err(Reason::Halted.because("the commit keeps somebody who is being removed"));
         }
-        if !roll.seated.is_empty() {
+        let is_returning = |device: &&DeviceId| {
+            roll.seated.binary_search(device).is_ok()
+                || (!roll.struck.is_empty()
+                    && self
+                        .state
+                        .person(**device)
+                        .is_some_and(|it| roll.struck.binary_search(&it).is_ok()))
+        };
+        let returning = Vec::from_iter(change.added.iter().filter(is_returning));
+        if !returning.is_empty() {
             let going = self.going_accounts();
-            let mut places =
-                roll.places.iter().filter(|it| going.get(&it.account) >= Some(&it.since));
-            if places.any(|it| it.devices.iter().any(|it| roll.seated.binary_search(it).is_ok())) {
+            let since = |account| self.tip.places.get(account).map_or(0, |place| place.since);
+            let places = BTreeMap::from_iter(roll.places.iter().map(|it| (it.account, it.since)));
+            let is_going = |it| {
+                going.get(&it).is_some_and(|epoch| *places.get(&it).unwrap_or(&since(it)) <= *epoch)
+            };
+            if returning.into_iter().filter_map(|it| self.state.person(*it)).any(is_going) {
                 return Err(
                     Reason::Halted.because("the commit seats somebody who is being removed")
                 );

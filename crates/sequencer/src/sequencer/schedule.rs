@@ -89,7 +89,7 @@ impl Sequencer {
         let need = if outcome.is_ok() { need } else { Need::Nothing };
         scheduler.turns.ask(member, need, now);
         match (ask.removals.is_empty(), need) {
-            (true, _) if volunteers && scheduler.tip.is_halted() => {
+            (true, _) if volunteers && scheduler.tip.has_departure() => {
                 // A device that has read the departure holds its message back, and says so thus.
                 scheduler.turned_away.note(now);
                 scheduler.volunteer(member, state, time.wall_ms)

@@ -212,9 +212,6 @@ fn remove_a_person_at_a_lagging_leader(drops_phone: bool) {
     going.sort_unstable();
 
     cluster.lead(2, LAYOUT.group_shard(GROUP));
-    cluster.request(dock.id(0), ask.clone());
-    assert_eq!((cluster.turn(), cluster.refusal()), (None, Some(Reason::Unavailable)));
-    cluster.catch_up();
     cluster.request(dock.id(0), ask);
     assert_eq!(cluster.turn(), Some(&going[..]));
 }

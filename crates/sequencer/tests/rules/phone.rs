@@ -24,7 +24,7 @@ pub(crate) struct Phone {
     pub(crate) group: Option<Group>,
     pub(crate) cursor: usize,
     package: Option<KeyPackageSecrets>,
-    commits: Vec<PendingCommit>,
+    pub(crate) commits: Vec<PendingCommit>,
     updates: Vec<UpdateSecret>,
 }
 

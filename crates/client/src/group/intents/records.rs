@@ -46,6 +46,35 @@ pub(in crate::group) fn losses(
 }
 
 impl Intents {
+    /// Notes the vacant places that a departure is to end, and returns those that are news. Nothing
+    /// is checked, as believing it only makes the device wait for a commit.
+    pub(in crate::group) fn note_strikes(
+        &mut self,
+        warrants: &Warrants,
+        roster: &Roster,
+        cx: &mut Scope,
+    ) -> Vec<Peer> {
+        let asked = warrants
+            .removals
+            .iter()
+            .flat_map(|it| it.accounts.iter().map(|account| (*account, it.epoch)));
+        let closed =
+            warrants.revocations.iter().filter_map(|it| Some((it.closed_account()?, u64::MAX)));
+        let vacancy = |(account, epoch)| {
+            roster.roll().place(account).filter(|it| it.devices.is_empty() && it.since <= epoch)
+        };
+        let news =
+            asked.chain(closed).filter_map(vacancy).filter(|it| self.striking.insert(it.account));
+        news.map(Peer::absent).inspect(|_| cx.touch(Part::Striking)).collect()
+    }
+
+    /// A commit that ends no place has shown that the relay counts none of them.
+    pub(in crate::group) fn forget_strikes(&mut self, verdict: &Verdict, cx: &mut Scope) {
+        let is_moot = verdict.is_plain() && verdict.change.struck.is_empty();
+        let done = self.striking.extract_if(.., |it| is_moot || !verdict.next.is_vacant(*it));
+        done.for_each(|_| cx.touch(Part::Striking));
+    }
+
     /// Whether any intent could undo a removal, or repeat one.
     pub(in crate::group) fn heed_losses(&self) -> bool {
         let heeds = |it: &Pending| matches!(it.aim, Aim::Add(_) | Aim::Policy(_));
@@ -346,6 +375,7 @@ impl Intents {
             _ => Some(Outcome::Refused(denial.clone())),
         };
         self.end_if(judge, cx);
+        std::mem::take(&mut self.striking).iter().for_each(|_| cx.touch(Part::Striking));
         self.failed_removal = None;
     }
 }

@@ -1,0 +1,287 @@
+//! A group's roll: membership that outlasts a person's devices, or comes before the first.
+
+use hawser_client::{Device, GroupEvent, Intent, Outcome, PolicyEdit, Quota, Status};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{
+    Ask, Close, Invitation, Policy, Request, Who, amendment::Action, notice,
+};
+use hawser_sequencer::Origin;
+
+use crate::recovery::numbered;
+use crate::world::{World, account};
+
+/// Four people, of whom only p0 may add or remove.
+fn closed_group() -> (World, GroupId) {
+    let mut world = World::new(1);
+    let (add, admins) = (Who::Admins.into(), vec![account("p0")]);
+    let group = world.form_group(4, Policy { add, admins, ..Policy::default() });
+    (world, group)
+}
+
+/// Hands the leader a request in a phone's name, or the operator's.
+fn inject(world: &mut World, phone: Option<usize>, request: impl Into<Request>) {
+    let device = phone.map(|it| world.id(it)).unwrap_or_default();
+    let (origin, host) =
+        (Origin { node: 0, session: 999, device, near: true }, &mut world.relay.host);
+    host.sequencer.handle_request(host.now, origin, request.into());
+    world.run(3000);
+}
+
+fn lose(world: &mut World, phone: usize) {
+    let (owner, device) = (world.phones[phone].device.identity().account(), world.id(phone));
+    world.go_offline(phone);
+    inject(world, None, world.authority.amend(owner, Action::Revoke(device)));
+}
+
+fn invite(world: &mut World, person: &str, serial: u64) -> Invitation {
+    let invitation = numbered(world, person, serial, false);
+    inject(world, None, invitation.grant.clone());
+    invitation
+}
+
+/// Enrols a phone, and gives it ten seconds.
+fn switch_on(world: &mut World, invitation: Invitation) -> usize {
+    let phone = world.unbox(invitation);
+    world.go_online(phone);
+    world.run(10_000);
+    phone
+}
+
+fn replace(world: &mut World, person: &str, serial: u64) -> usize {
+    let invitation = invite(world, person, serial);
+    switch_on(world, invitation)
+}
+
+fn is_in(world: &World, phone: usize, group: GroupId) -> bool {
+    world.phones[phone].device.group(group).is_some_and(|it| it.status() == Status::Member)
+}
+
+fn awaited(world: &World, phone: usize, group: GroupId) -> Vec<String> {
+    world.view(phone, group).awaited().into_iter().map(|it| it.person).collect()
+}
+
+fn add(person: &str) -> Intent {
+    Intent::AddPeople(vec![person.into()])
+}
+
+fn remove(person: &str) -> Intent {
+    Intent::RemovePeople(vec![person.into()])
+}
+
+#[track_caller]
+fn assert_agreed(world: &World, group: GroupId, phones: &[usize]) {
+    let codes = Vec::from_iter(phones.iter().map(|it| world.view(*it, group).agreement().unwrap()));
+    assert!(codes.iter().all(|code| *code == codes[0]));
+    let mut events = world.phones.iter().flat_map(|phone| phone.events(group));
+    assert_eq!(events.find(|it| matches!(it, GroupEvent::Alarm { .. })), None);
+}
+
+#[test]
+fn the_only_admin_keeps_her_role_through_one_lost_phone_after_another() {
+    let (mut world, group) = closed_group();
+    let mut phone = 0;
+    for serial in 1..=3 {
+        lose(&mut world, phone);
+        assert_eq!(awaited(&world, 1, group), ["p0"]);
+        assert_eq!(world.view(1, group).admins(), ["p0"]);
+        world.send(1, group, "while she is away");
+        (1..4).for_each(|it| world.crash(it));
+        phone = replace(&mut world, "p0", serial);
+        world.send(2, group, "welcome back");
+        world.settle();
+        assert_eq!(world.phones[phone].heard(group), ["welcome back"]);
+    }
+    assert!(matches!(world.grant(phone, group, remove("p3")), Outcome::Done { .. }));
+    assert_agreed(&world, group, &[phone, 1, 2]);
+}
+
+#[test]
+fn a_new_invitations_device_is_seated_beside_the_old_and_not_again_once_it_has_left() {
+    let (mut world, group) = closed_group();
+    let tablet = replace(&mut world, "p1", 1);
+    assert_agreed(&world, group, &[0, 1, tablet]);
+    world.grant(tablet, group, Intent::Leave);
+    let linked = world.enrol_sibling(tablet);
+    world.relay.fail_over();
+    world.run(10_000);
+    assert_eq!([1, tablet, linked].map(|it| is_in(&world, it, group)), [true, false, false]);
+}
+
+#[test]
+fn a_seating_outlasts_its_leader_and_waits_for_a_member() {
+    for is_lost in [false, true] {
+        let (mut world, group) = closed_group();
+        is_lost.then(|| lose(&mut world, 3));
+        (0..4).for_each(|it| world.go_offline(it));
+        let new = replace(&mut world, "p3", 1);
+        world.relay.fail_over();
+        world.run(600_000);
+        assert!(!is_in(&world, new, group));
+        world.go_online(2);
+        world.run(10_000);
+        assert_agreed(&world, group, &[2, new]);
+    }
+}
+
+#[test]
+fn a_replaced_phone_gets_more_groups_than_strangers_could_give_it_and_none_is_a_request() {
+    let (mut world, first) = closed_group();
+    let mut groups = vec![first];
+    for _ in 0..40 {
+        groups.push(world.phones[0].device.create_group("", Policy::open(), world.now_ms).unwrap());
+        world.grant(0, groups[groups.len() - 1], add("p1"));
+    }
+    lose(&mut world, 1);
+    world.config.unaccepted = Some(Quota::default());
+    let new = replace(&mut world, "p1", 1);
+    for group in groups {
+        assert!(is_in(&world, new, group) && world.view(new, group).request().is_none());
+    }
+}
+
+#[test]
+fn somebody_who_is_added_before_enrolling_is_seated_at_her_adders_request() {
+    // Release 0.1.0's invitations have serial 0.
+    for serial in [0, 1] {
+        let (mut world, group) = closed_group();
+        let invitation = invite(&mut world, "nia", serial);
+        assert!(matches!(world.grant(0, group, add("NIA")), Outcome::Done { .. }));
+        assert_eq!(world.grant(0, group, add("nia")), Outcome::Moot);
+        let edit = PolicyEdit { promote: vec!["nia".into()], ..PolicyEdit::default() };
+        assert!(matches!(world.grant(0, group, Intent::EditPolicy(edit)), Outcome::Done { .. }));
+        assert_eq!(awaited(&world, 2, group), ["nia"]);
+        world.go_offline(0);
+        world.config.unaccepted = Some(Quota::default());
+        let nia = switch_on(&mut world, invitation);
+        assert_agreed(&world, group, &[1, nia]);
+        assert_eq!(world.view(nia, group).request().unwrap().adder.person, "p0");
+        assert_eq!(world.view(nia, group).admins(), ["nia", "p0"]);
+    }
+}
+
+#[test]
+fn a_removal_calls_off_a_reservation_at_any_moment() {
+    for delay_ms in (0..400).step_by(10) {
+        let (mut world, group) = closed_group();
+        let invitation = invite(&mut world, "nia", 1);
+        world.request_change(0, group, add("nia"));
+        world.run(delay_ms);
+        world.grant(0, group, remove("nia"));
+        let nia = switch_on(&mut world, invitation);
+        assert!(!is_in(&world, nia, group), "after {delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_removal_wins_over_a_revocation_and_a_seating_whenever_it_is_asked_for() {
+    for delay_ms in (0..1200).step_by(40) {
+        let (mut world, group) = closed_group();
+        let code = numbered(&mut world, "p3", 1024, true);
+        let new = world.unbox(code);
+        world.go_offline(3);
+        world.go_online(new);
+        world.run(delay_ms);
+        let intent = world.request_change(0, group, remove("p3"));
+        world.send(0, group, "the new gate code");
+        world.run(10_000);
+        assert!(matches!(world.phones[0].outcome(group, intent), Some(Outcome::Done { .. })));
+        assert!(!is_in(&world, new, group) && awaited(&world, 1, group).is_empty(), "{delay_ms}");
+        assert_eq!([new, 1].map(|it| world.phones[it].heard(group).len()), [0, 1], "{delay_ms}");
+        assert_agreed(&world, group, &[0, 1, 2]);
+    }
+}
+
+#[test]
+fn a_removal_that_only_the_log_holds_bars_a_seating_under_the_next_leader() {
+    // The revocation has yet to be committed, or has been, or her next phone has been seated too.
+    for stage in 0..3 {
+        let (mut world, group) = closed_group();
+        let (epoch, admin) =
+            (world.view(0, group).epoch().unwrap(), world.phones[0].device.identity());
+        let removal = admin.removal_of_people(group, epoch, vec![world.id(3)], vec![account("p3")]);
+        (0..if stage == 0 { 3 } else { 1 }).for_each(|it| world.go_offline(it));
+        lose(&mut world, 3);
+        (stage == 2).then(|| replace(&mut world, "p3", 1));
+        (0..world.phones.len()).for_each(|it| world.go_offline(it));
+        inject(&mut world, Some(0), Ask { group, removals: vec![removal], ..Ask::default() });
+        world.relay.fail_over();
+        let new = replace(&mut world, "p3", 2);
+        world.go_online(1);
+        world.settle();
+        assert_eq!((world.view(1, group).member_count(), awaited(&world, 1, group).len()), (3, 0));
+        world.run(10_000);
+        assert!(world.phones[new].device.group(group).is_none(), "at stage {stage}");
+        assert_agreed(&world, group, &[1]);
+    }
+}
+
+#[test]
+fn somebody_who_leaves_and_then_loses_her_phone_stays_out() {
+    let (mut world, group) = closed_group();
+    (0..3).for_each(|it| world.go_offline(it));
+    world.request_change(3, group, Intent::Leave);
+    world.run(200);
+    lose(&mut world, 3);
+    world.go_online(1);
+    let new = replace(&mut world, "p3", 1);
+    assert!(!is_in(&world, new, group) && awaited(&world, 1, group).is_empty());
+}
+
+#[test]
+fn off_boarding_an_only_admin_who_has_no_phone_gives_the_group_a_successor() {
+    let (mut world, group) = closed_group();
+    lose(&mut world, 0);
+    let heir = (1..4).min_by_key(|it| account(&format!("p{it}"))).unwrap();
+    // A new phone does not make its owner the most junior.
+    lose(&mut world, heir);
+    let new = replace(&mut world, &format!("p{heir}"), 1);
+    (0..=new).for_each(|it| world.go_offline(it));
+    let closure = world.authority.amend(account("p0"), Action::Close(Close {}));
+    inject(&mut world, None, closure);
+    let intent = world.request_change(new, group, remove(&format!("p{}", heir % 3 + 1)));
+    world.go_online(new);
+    world.settle();
+    assert!(matches!(world.phones[new].outcome(group, intent), Some(Outcome::Done { .. })));
+    assert_eq!(world.view(new, group).admins(), [format!("p{heir}")]);
+}
+
+/// The last resort of a device that a thief makes with an invitation, on relays of his own.
+fn stolen_package(invitation: &Invitation) -> bytes::Bytes {
+    let mut world = World::new(1);
+    let device = Device::enrol(invitation, world.config.clone(), [7; 32]).unwrap();
+    let thief = world.add_phone(device, invitation.clone());
+    world.go_online(thief);
+    world.settle();
+    let stocked = world.requests.into_iter().find_map(|(_, request)| match request.kind {
+        Some(hawser_protocol::wire::request::Kind::Stock(stock)) => Some(stock.last_resort),
+        _ => None,
+    });
+    stocked.unwrap()
+}
+
+#[test]
+fn a_relay_has_nobody_seated_by_a_spent_invitation_or_off_the_roll_even_by_a_new_admin() {
+    let (mut world, group) = closed_group();
+    let (used, struck) = (invite(&mut world, "p1", 1), invite(&mut world, "p2", 1));
+    let (cancelled, open) = (invite(&mut world, "nia", 1), invite(&mut world, "nia", 2));
+    let stranger = invite(&mut world, "eve", 1);
+    let cancel = world.authority.amend(account("nia"), Action::Cancel(cancelled.grant.key.clone()));
+    inject(&mut world, None, cancel);
+    world.grant(0, group, add("nia"));
+    world.grant(0, group, remove("p2"));
+    let tablet = switch_on(&mut world, used.clone());
+    [tablet, 0].into_iter().for_each(|it| lose(&mut world, it));
+    let admin = replace(&mut world, "p0", 1);
+
+    for (invitations, members) in [(vec![used, struck, cancelled, stranger], 3), (vec![open], 4)] {
+        let packages = Vec::from_iter(invitations.iter().map(stolen_package));
+        world.tamper = Box::new(move |_, mut notice| {
+            if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
+                turn.seat.clone_from(&packages);
+            }
+            vec![notice]
+        });
+        world.grant(admin, group, Intent::Rotate);
+        assert_eq!(world.view(3, group).member_count(), members);
+    }
+}
