@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Policy, PushCursor, PushSubscription, Retention};
+use hawser_protocol::wire::{BlockList, Policy, PushCursor, PushSubscription, Retention};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +86,8 @@ pub(crate) enum Action {
     /// An encoded `Record` of a message that should wake devices.
     AlertingMessage(Bytes, Alert),
     Push(DeviceId, PushAction),
+    /// Replaces an account's block list, if its version is higher.
+    Block(AccountId, Arc<BlockList>),
     /// An encoded `Record` of a commit, with its transition and that transition's `places`.
     RollCommit(Bytes, Box<Transition>, PlaceUpdates),
 }

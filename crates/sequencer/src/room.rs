@@ -1,12 +1,14 @@
 //! How many more members a group can take.
 
 use hawser_mls::PublicGroup;
+use hawser_protocol::DeviceId;
 use hawser_protocol::limits::{
     CREDENTIAL_BYTES, GROUP_MEMBERS, HANDLE_BYTES, LEAF_OVERHEAD_BYTES, ROLL_ENTRIES_PER_LEAF,
     SPARE_ROLL_ENTRIES, TREE_BYTES,
 };
 use hawser_protocol::roll::Roll;
 
+use crate::state::State;
 use crate::turn_terms::ForeignAdd;
 
 /// A member's share of a tree's parents: one node, and a place in the unmerged leaves of each level.
@@ -24,15 +26,27 @@ const _: () =
     assert!(GROUP_MEMBERS * LEAF_BYTES + SPARE_ROLL_ENTRIES * ROLL_ENTRY_BYTES <= TREE_BYTES);
 
 /// What is left of a group's limit while additions are chosen for one commit.
-pub(crate) struct Room(usize);
+pub(crate) struct Room<'a> {
+    left: usize,
+    committer: DeviceId,
+    state: &'a State,
+}
 
-impl Room {
-    pub(crate) fn new(group: &PublicGroup) -> Self {
-        Self(Roll::of(group).room().unwrap_or(0))
+impl<'a> Room<'a> {
+    pub(crate) fn new(group: &PublicGroup, committer: DeviceId, state: &'a State) -> Self {
+        Self { left: Roll::of(group).room().unwrap_or(0), committer, state }
     }
 
     /// Reserves room for all of these and returns true, or for none.
+    ///
+    /// A newcomer takes the committer for its adder. So an addition is left to its author if the
+    /// newcomer has blocked either of them. A device that the roll makes due is its own author.
     pub(crate) fn reserve(&mut self, adds: &[ForeignAdd]) -> bool {
-        self.0.checked_sub(adds.len()).map(|left| self.0 = left).is_some()
+        let would_mislead = |add: &ForeignAdd| {
+            let has_blocked = |device| self.state.has_blocked(add.certificate.account(), device);
+            add.author != add.device && (has_blocked(add.author) || has_blocked(self.committer))
+        };
+        let left = self.left.checked_sub(adds.len()).filter(|_| !adds.iter().any(would_mislead));
+        left.map(|left| self.left = left).is_some()
     }
 }

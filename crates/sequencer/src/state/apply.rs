@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{ListEntry, Message, Reason, Record, record::Body};
+use hawser_protocol::wire::{BlockList, ListEntry, Message, Reason, Record, record::Body};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 use super::group::Seat;
@@ -35,6 +35,8 @@ pub(crate) enum Applied {
     PushReported(DeviceId),
     /// With the serial of the subscription.
     PushSent(DeviceId, GroupId, u64),
+    /// An account has a new block list.
+    Blocked(AccountId, Arc<BlockList>),
 }
 
 /// Where an entry's effects go.
@@ -87,6 +89,11 @@ impl StateMachine {
                     effects.push.apply(device, action, time_ms);
                 }
                 return Ok(applied);
+            }
+            Action::Block(account, list) => {
+                if self.blocks.replace(account, &list) {
+                    return Ok(Applied::Blocked(account, list));
+                }
             }
             Action::Checkpoint { group: id, epoch, checkpoint } => {
                 let group = state.groups.get_mut(&id).filter(|group| !group.is_disbanded());

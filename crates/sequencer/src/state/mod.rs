@@ -1,6 +1,7 @@
 //! What the committed logs add up to. Every node holds the same.
 
 mod apply;
+mod blocks;
 mod checkpoints;
 mod claims;
 mod device;
@@ -23,6 +24,7 @@ use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::Applied;
+use self::blocks::BlockLists;
 pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
 pub(crate) use self::device::Device;
@@ -50,6 +52,7 @@ pub struct Snapshot {
     pub(crate) shard: Shard,
     pub(crate) debts: Vec<Debt>,
     pub(crate) push: PushState,
+    pub(crate) blocks: BlockLists,
 }
 
 impl Snapshot {
@@ -122,6 +125,7 @@ pub(crate) struct StateMachine {
     id: ShardId,
     shard: Shard,
     push: PushState,
+    blocks: BlockLists,
 }
 
 /// Every shard's state machine, for the questions whose answers may lie in any of them.
@@ -282,7 +286,13 @@ impl State {
     }
 
     /// Replaces a shard's state, and returns the old one.
-    pub(crate) fn replace(&mut self, id: ShardId, shard: Shard, push: PushState) -> StateMachine {
-        std::mem::replace(self.machine(id), StateMachine { id, shard, push })
+    pub(crate) fn replace(
+        &mut self,
+        id: ShardId,
+        shard: Shard,
+        push: PushState,
+        blocks: BlockLists,
+    ) -> StateMachine {
+        std::mem::replace(self.machine(id), StateMachine { id, shard, push, blocks })
     }
 }

@@ -82,7 +82,7 @@ impl From<Snapshot> for super::Snapshot {
             claims: old.claims,
             roll_index: <_>::default(),
         };
-        Self { shard, debts: old.debts, push: <_>::default() }
+        Self { shard, debts: old.debts, blocks: <_>::default(), push: <_>::default() }
     }
 }
 
