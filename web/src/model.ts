@@ -184,6 +184,10 @@ export type Notice = Placed &
         left: People;
         linked: People;
         unlinked: People;
+        /** Those with a new device, those added with none, and those removed with none. */
+        seated: People;
+        reserved: People;
+        struck: People;
         policy: Policy | null;
       }
     | { kind: "renamed"; by: string; name: string; topic: string }
@@ -230,7 +234,7 @@ export interface Member {
 }
 
 export interface Listing {
-  /** Why a whole handle has no device, in words that follow it. */
+  /** Why a whole handle cannot be added, in words that follow it. */
   absence: string | null;
   people: { person: string; account: string; displayName: string | null; devices: string[] }[];
   more: boolean;
@@ -241,6 +245,8 @@ export interface Invitation {
   invitation: string;
   /** Whether it needs its passcode. */
   locked: boolean;
+  /** Whether it is a recovery code, which revokes the person's other devices. */
+  recovery: boolean;
   federation: string;
   regions: string[];
 }

@@ -101,8 +101,8 @@ export class Harbor {
   }
 
   /** A link that opens the app with an invitation. */
-  async invite(person: string, app = `http://127.0.0.1:${this.port}/`) {
-    const printed = await this.run(["invite", person, "--app", app]);
+  async invite(person: string, app = `http://127.0.0.1:${this.port}/`, ...flags: string[]) {
+    const printed = await this.run(["invite", person, "--app", app, ...flags]);
     const [link, passcode] = printed.trim().split("\nPasscode: ");
     passcodes.set(link, passcode);
     return link;

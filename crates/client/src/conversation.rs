@@ -20,7 +20,7 @@ use hawser_protocol::wire::{Attachment, Deletion, Payload, Text, payload};
 use serde::{Deserialize, Serialize};
 
 use crate::event::Peer;
-use crate::timeline::{Cause, Entry, Kind, Message, Position};
+use crate::timeline::{Cause, Entry, Kind, Message, Position, RollChange};
 pub use hawser_protocol::text::mentions;
 use message_view::Source;
 pub use message_view::{MessageView, Words};
@@ -495,8 +495,11 @@ fn is_edit(payload: &[u8]) -> bool {
 
 pub(crate) fn is_bookkeeping(kind: &Kind) -> bool {
     match kind {
-        Kind::Epoch { cause: Cause::Commit { added, removed, policy, .. }, .. } => {
-            added.is_empty() && removed.is_empty() && policy.is_none()
+        Kind::Epoch { cause: Cause::Commit { added, removed, policy, roll, .. }, .. } => {
+            added.is_empty()
+                && removed.is_empty()
+                && policy.is_none()
+                && **roll == RollChange::default()
         }
         kind => matches!(kind, Kind::Done { .. } | Kind::Disappeared { .. }),
     }

@@ -9,7 +9,7 @@ use hawser_protocol::{Account, Denial, DeviceId, handle};
 
 use crate::absence::Absence;
 use crate::context::Context;
-use crate::event::{Event, Listing, LookupId, Peer};
+use crate::event::{Event, Listing, LookupId, Peer, Person};
 use crate::lists::Suspicion;
 use crate::retry_timer::RetryTimer;
 
@@ -142,7 +142,12 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
         None if found.lists.is_empty() => Absence::Unknown,
         None => Absence::NoDevice,
     };
+    let awaited =
+        accounts.iter().filter(|it| !it.is_closed() && it.valid_devices().next().is_none());
     let listing = Listing {
+        awaited: awaited
+            .map(|it| Person { account: it.id(), person: it.handle().into() })
+            .collect(),
         absence: (devices.is_empty() && !prefix).then_some(absence),
         devices,
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),

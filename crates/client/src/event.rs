@@ -399,10 +399,24 @@ impl From<Certificate> for Peer {
 pub struct Listing {
     /// The valid devices, in order of handle.
     pub devices: Vec<Peer>,
+    /// The people who have no valid device and have not been off-boarded, in order of handle.
+    pub awaited: Vec<Person>,
     /// What their owners call themselves, if they have said. Anyone may take any such name.
     pub display_names: BTreeMap<AccountId, String>,
     /// Whether there were too many to list.
     pub more: bool,
     /// Why there is no device, if a whole handle was asked for.
     pub absence: Option<Absence>,
+}
+
+impl Listing {
+    /// Each person with their devices, if any, in order of handle.
+    pub fn people(&self) -> Vec<(Person, &[Peer])> {
+        let owner = |it: &Peer| Person { account: it.account, person: it.person.clone() };
+        let enrolled = self.devices.chunk_by(|one, two| one.account == two.account);
+        let mut people = Vec::from_iter(enrolled.map(|devices| (owner(&devices[0]), devices)));
+        people.extend(self.awaited.iter().map(|it| (it.clone(), &[][..])));
+        people.sort_by(|one, two| one.0.person.cmp(&two.0.person));
+        people
+    }
 }

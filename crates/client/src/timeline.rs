@@ -9,6 +9,7 @@
 //! Until then it is in [`GroupView::unsent`](crate::GroupView::unsent). The exception is a message
 //! that was [delayed](Kind::Delayed), which enters when it can be read, with the log's time.
 
+mod cause;
 mod gaps;
 mod operations;
 mod released;
@@ -16,12 +17,13 @@ mod timeline_writer;
 
 use bytes::Bytes;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Attachment, Payload, Policy};
+use hawser_protocol::wire::{Attachment, Payload};
 use serde::{Deserialize, Serialize};
 
 use crate::event::{MessageId, Peer};
 use crate::intent::IntentId;
 use crate::store::{LoadError, decode, encode};
+pub use cause::{Cause, RollChange};
 pub use operations::Operations;
 pub use timeline_writer::TimelineWriter;
 pub(crate) use timeline_writer::{LATEST_MS, message};
@@ -176,35 +178,6 @@ pub struct Message {
     pub epoch: Option<u64>,
     /// An encoded [`Payload`], kept as it came so that a later version can read more of it.
     pub payload: Bytes,
-}
-
-/// How a device came into an epoch.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum Cause {
-    /// It created the group.
-    Founded,
-    /// It was added.
-    Added,
-    /// It got new keys, after a gap.
-    Rejoined {
-        /// The record by which it did. The gap ends there.
-        record: u64,
-    },
-    /// By a commit. One that only replaces keys has no additions, removals or policy.
-    Commit {
-        /// Who made it, which may have been on others' behalf.
-        committer: Peer,
-        /// Devices that it gave a seat.
-        added: Vec<Peer>,
-        /// Devices whose seat it ended.
-        removed: Vec<Peer>,
-        /// The owners of those devices who are members both before and after.
-        staying: Vec<String>,
-        /// The new policy, if it set one.
-        policy: Option<Policy>,
-        /// The handles of that policy's admins, as far as they are members.
-        admins: Vec<String>,
-    },
 }
 
 impl Entry {

@@ -37,6 +37,7 @@ pub fn describe(code: &str) -> Result<String, JsError> {
     let about = json!({
         "person": grant.handle,
         "invitation": rows::invitation(invitation.key()),
+        "recovery": grant.recovery && invitation.link.is_none(),
         "locked": locked.is_some(),
         "federation": federation.name,
         "regions": federation.regions,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_client::conversation::Conversation;
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
-use hawser_client::{GroupView, HandleSet, Hold, Status, Task, UnverifiedRejoin, agreement_code};
+use hawser_client::{GroupView, Hold, Status, Task, UnverifiedRejoin, agreement_code};
 use hawser_protocol::text::search_key;
 use hawser_protocol::wire::Payload;
 use hawser_protocol::wire::payload::Kind;
@@ -189,10 +189,12 @@ struct Person {
 /// A group's people, by handle. It reads each member's certificate once.
 fn people(group: GroupView) -> BTreeMap<String, Person> {
     let mut people = BTreeMap::<_, Person>::new();
-    for peer in group.members() {
-        let person = people.entry(peer.person).or_default();
-        person.devices += 1;
-        person.is_admin |= group.policy().is_some_and(|it| it.is_admin(peer.account));
+    let members = group.members().into_iter().map(|it| (it.person, it.account, 1));
+    let awaited = group.awaited().into_iter().map(|it| (it.person, it.account, 0));
+    for (handle, account, devices) in members.chain(awaited) {
+        let person = people.entry(handle).or_default();
+        person.devices += devices;
+        person.is_admin |= group.policy().is_some_and(|it| it.is_admin(account));
     }
     people
 }
@@ -237,8 +239,7 @@ pub(crate) fn reactors(phone: &Phone, group: GroupId, at: Position) -> Result<Va
 /// Which of these people are members, and which are not.
 pub(crate) fn presence(phone: &Phone, group: GroupId, people: Vec<String>) -> Value {
     let group = phone.device.group(group).filter(|_| !people.is_empty());
-    let members =
-        HandleSet::from_iter(group.iter().flat_map(GroupView::members).map(|it| it.person));
+    let members = group.map(|it| it.handles()).unwrap_or_default();
     let (present, absent): (Vec<_>, _) = people.into_iter().partition(|it| members.contains(it));
     json!({ "present": present, "absent": absent })
 }

@@ -2,9 +2,7 @@
 
 use hawser_client::people_list::PeopleList;
 use hawser_client::timeline::{Operation, Position};
-use hawser_client::{
-    CommandError, GroupView, HandleSet, Intent, Label, NotMembers, PolicyEdit, Storage,
-};
+use hawser_client::{CommandError, GroupView, Intent, Label, NotMembers, PolicyEdit, Storage};
 use hawser_protocol::wire::{Payload, Policy, PushSubscription, Text, Who};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -530,7 +528,7 @@ fn check_members<'a>(
     group: GroupView,
     people: impl Iterator<Item = &'a String>,
 ) -> Result<(), Error> {
-    let members = HandleSet::from_iter(group.members().into_iter().map(|peer| peer.person));
+    let members = group.handles();
     let absent = Vec::from_iter(people.filter(|person| !members.contains(person)).cloned());
     if absent.is_empty() { Ok(()) } else { Err(NotMembers(absent).into()) }
 }

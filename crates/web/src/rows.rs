@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use hawser_client::conversation::{Body, Item, MessageView, Words};
 use hawser_client::timeline::{Cause, Kind};
-use hawser_client::{Announcement, Device, Label, Listing, Peer, PushStatus};
+use hawser_client::{Announcement, Device, Label, Listing, Peer, Person, PushStatus};
 use hawser_protocol::ListedDevice;
 use hawser_protocol::wire::{Attachment, Block, Payload, Policy, Who, payload};
 use serde_json::{Value, json};
@@ -36,12 +36,12 @@ pub(crate) fn policy(policy: &Policy, admins: &[String]) -> Value {
 }
 
 pub(crate) fn listing(listing: &Listing) -> Value {
-    let people = listing.devices.chunk_by(|one, two| one.person == two.person).map(|peers| {
+    let people = listing.people().into_iter().map(|(Person { account, person }, peers)| {
         let devices: Value = peers.iter().map(|peer| peer.device.to_string()).collect();
-        let name = listing.display_names.get(&peers[0].account);
-        json!({ "person": peers[0].person, "account": peers[0].account.to_string(), "displayName": name, "devices": devices })
+        let name = listing.display_names.get(&account);
+        json!({ "person": person, "account": account.to_string(), "displayName": name, "devices": devices })
     });
-    let absence = listing.absence.map(|it| it.to_string());
+    let absence = listing.absence.filter(|_| listing.awaited.is_empty()).map(|it| it.to_string());
     json!({ "people": people.collect::<Value>(), "more": listing.more, "absence": absence })
 }
 
@@ -116,13 +116,16 @@ fn notice(kind: &Kind) -> Value {
         Kind::Epoch { cause: Cause::Added, .. } => json!({ "kind": "added" }),
         Kind::Epoch { cause: Cause::Rejoined { .. }, .. } => json!({ "kind": "rejoined" }),
         Kind::Epoch {
-            cause: Cause::Commit { added, removed, staying, policy, admins, .. },
+            cause: Cause::Commit { added, removed, staying, policy, admins, roll, .. },
             ..
         } => json!({
             "kind": "change",
             "joined": people(added, |person| !staying.contains(person)),
             "left": people(removed, |person| !staying.contains(person)),
-            "linked": people(added, |person| staying.contains(person)),
+            "linked": people(added, |person| staying.contains(person) && !roll.seated.contains(person)),
+            "seated": names(&roll.seated),
+            "reserved": names(&roll.reserved),
+            "struck": names(&roll.struck),
             "unlinked": people(removed, |person| staying.contains(person)),
             "policy": policy.as_ref().map(|it| self::policy(it, admins)),
         }),
@@ -162,8 +165,11 @@ fn notice(kind: &Kind) -> Value {
 }
 
 fn people(peers: &[Peer], wanted: impl Fn(&String) -> bool) -> Value {
-    let people: BTreeSet<_> =
-        peers.iter().map(|peer| &peer.person).filter(|it| wanted(it)).collect();
+    names(peers.iter().map(|peer| &peer.person).filter(|it| wanted(it)))
+}
+
+fn names<'a>(people: impl IntoIterator<Item = &'a String>) -> Value {
+    let people = BTreeSet::from_iter(people);
     json!({ "names": people.iter().take(NAMES).collect::<Vec<_>>(), "count": people.len() })
 }
 

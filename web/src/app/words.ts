@@ -81,6 +81,8 @@ function rules({ adminsOnly, admins }: Policy): string {
   return `New rules: ${who(post)} can post, ${who(add)} can add, ${who(remove)} can remove. Admins: ${some(admins) || "none"}`;
 }
 
+const was = (people: People) => (people.count > 1 ? "were" : "was");
+
 export function notice(row: Notice): string {
   switch (row.kind) {
     case "founded":
@@ -96,8 +98,11 @@ export function notice(row: Notice): string {
     case "change":
       return [
         row.joined.count > 0 && `${names(row.joined)} joined`,
+        row.seated.count > 0 && `${names(row.seated)} joined on a new device`,
+row.reserved.count > 0 && `${names(row.reserved)} ${was(row.reserved)} added, with no device yet`,
+row.struck.count > 0 && `${names(row.struck)} ${was(row.struck)} removed`,
         row.left.count > 0 &&
-          `${names(row.left)} left or ${row.left.count > 1 ? "were" : "was"} removed`,
+          `${names(row.left)} left or ${was(row.left)} removed`,
         row.linked.count > 0 && `A device of ${names(row.linked)} joined`,
         row.unlinked.count > 0 && `A device of ${names(row.unlinked)} left or was removed`,
         row.policy && rules(row.policy),

@@ -74,7 +74,7 @@ export function Devices({ me }: { me: Overview }) {
         <Confirm
           className="item danger"
           title="Erase this device?"
-          text={`It is revoked and leaves all its groups, and its keys and messages are deleted for good.${others.length > 0 ? "" : " It is your only device, so you will need a new invitation."}`}
+          text={`It is revoked and leaves all its groups, and its keys and messages are deleted for good.${others.length > 0 ? "" : " It is your only device, so you will need a new invitation or your recovery code. You keep your place and role in each group that you have not left."}`}
           verb="Erase"
           onConfirm={() => attempt(call("erase", {}))}
         >
@@ -146,7 +146,7 @@ function Other({ device, groups, revoking, name, enrolledMs }: OwnDevice & { gro
         className="quiet danger"
         title={`Revoke ${label}?`}
         disabled={revoking}
-        text={`It joined on ${moment(enrolledMs)}. It can never connect again, and is removed from all its groups. You lose any group that none of your other devices is in. The one that you are using is in ${count(groups, "group")}.`}
+        text={`It joined on ${moment(enrolledMs)}. It can never connect again, and is removed from all its groups. To get back a group that none of your other devices is in, you must be added again or get a new invitation. The one that you are using is in ${count(groups, "group")}.`}
         verb="Revoke for good"
         onConfirm={() => attempt(call("revoke", { device }))}
       >

@@ -108,7 +108,7 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
           </a>
         )}
         {list?.people.map(({ person, devices, admin }) => {
-          const hint = `${person === me.person ? "You · " : ""}${count(devices, "device")}`;
+          const hint = `${person === me.person ? "You · " : ""}${devices ? count(devices, "device") : "No device yet"}`;
           const tag = admin && <span className="tag">Admin</span>;
           return choosing ? (
             <Person key={person} name={names.get(person)} {...{ person, hint }} {...picking}>

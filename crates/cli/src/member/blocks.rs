@@ -1,8 +1,8 @@
 //! `hawser block`, `unblock` and `blocked`.
 
 use anyhow::Result;
+use hawser_client::Absence;
 use hawser_client::native::CatchUp;
-use hawser_client::{Absence, Peer};
 use hawser_protocol::handle::selects;
 use hawser_protocol::wire::Block;
 use serde_json::json;
@@ -19,7 +19,7 @@ pub(crate) struct Person {
 
 pub(super) async fn block(Person { person }: Person, session: &Session) -> Result<()> {
     let listing = session.ask(session.client.lookup(&person, false)).await?;
-    let Some(Peer { account, person, .. }) = listing.devices.into_iter().next() else {
+    let Some((hawser_client::Person { account, person }, _)) = listing.people().pop() else {
         return Err(usage(format!("\"{person}\" {}", listing.absence.unwrap_or(Absence::Unknown))));
     };
     session.client.block(account, person.clone()).await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hawser_client::native::{CatchUp, Error, Ticket};
 use hawser_client::timeline::Operation;
-use hawser_client::{CommandError, Device, GroupView, HandleSet, Intent, Label, NotMembers};
+use hawser_client::{CommandError, Device, GroupView, Intent, Label, NotMembers};
 use hawser_protocol::{GroupId, handle};
 use serde_json::json;
 
@@ -21,8 +21,9 @@ pub(super) async fn add(which: Which, people: Vec<String>, session: &Session) ->
     let group = which.find_seat(session).await?;
     session.connect().await;
     let done = format!("Added {}", names(&people));
-    let ticket = session.client.request_change(group, Intent::AddPeople(people)).await?;
-    session.announce(ticket, &done, "They are in the group already.").await
+    let ticket = session.client.request_change(group, Intent::AddPeople(people.clone())).await?;
+    session.announce(ticket, &done, "They are in the group already.").await?;
+    session.tell_of_awaited(group, people).await
 }
 
 pub(super) async fn remove(which: Which, people: Vec<String>, session: &Session) -> Result<()> {
@@ -103,16 +104,15 @@ pub(super) async fn respell(
     mut people: Vec<String>,
     session: &Session,
 ) -> Result<Vec<String>> {
-    let members = session.view(group, |it| it.members()).await?;
-    let members = HandleSet::from_iter(members.into_iter().map(|it| it.person));
+    let members = session.view(group, |it| it.handles()).await?;
     let dotted = Vec::from_iter(members.iter().filter(|it| it.contains('İ')));
     for typed in people.iter_mut().filter(|it| !members.contains(it)) {
         let fits = |member: &String| handle::may_select(typed, member);
         if (dotted.iter().copied().any(fits) || (!typed.is_ascii() && members.iter().any(fits)))
-            && let Some(peer) =
-                session.ask(session.client.lookup(typed, false)).await?.devices.pop()
+            && let Some((found, _)) =
+                session.ask(session.client.lookup(typed, false)).await?.people().pop()
         {
-            *typed = peer.person;
+            *typed = found.person;
         }
     }
     Ok(people)
@@ -178,7 +178,7 @@ pub(super) async fn check_members(
 async fn strangers(group: GroupId, people: &[String], session: &Session) -> Result<Vec<String>> {
     let mut people = people.to_vec();
     let sift = move |group: GroupView| {
-        let members = HandleSet::from_iter(group.members().into_iter().map(|it| it.person));
+        let members = group.handles();
         let is_found = |it: &str| !group.is_caught_up() && group.has_found(it) == Some(true);
         people.retain(|it| !members.contains(it) && !is_found(it));
         people

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use hawser_client::native::{Client, Error};
-use hawser_client::{Announcement, Device, Intent, Peer, Status};
+use hawser_client::{Announcement, Device, Intent, Peer, Person, Status};
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{DeviceId, GroupId};
 use serde_json::json;
@@ -259,15 +259,15 @@ pub(crate) struct People {
 pub(super) async fn people(args: People, session: &Session) -> Result<()> {
     let listing = session.ask(session.client.lookup(&args.start, true)).await?;
     let mut rows = Vec::new();
-    for devices in listing.devices.chunk_by(|one, two| one.person == two.person) {
+    for (Person { person, account }, devices) in &listing.people() {
         let ids: Vec<_> = devices.iter().map(|peer| peer.device.to_string()).collect();
-        let Peer { person, account, .. } = &devices[0];
         let name = listing.display_names.get(account).map_or("", String::as_str);
         let account = account.to_string();
         let object =
             json!({ "person": person, "account": account, "display_name": name, "devices": ids });
         session.say(object, "")?;
-        rows.push([line(person), line(name), ids.iter().map(short).collect::<Vec<_>>().join(" ")]);
+        let ids = Vec::from_iter(ids.iter().map(short)).join(" ");
+        rows.push([line(person), line(name), if ids.is_empty() { "none yet".into() } else { ids }]);
     }
     session.options.say_aside(if rows.is_empty() {
         "Nobody.".into()

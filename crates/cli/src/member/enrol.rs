@@ -71,11 +71,19 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
 
     let (person, federation) = (&invitation.grant.handle, &invitation.federation.name);
     let account = invitation.grant.account.to_string();
+    let next = match invitation.grant.recovery && invitation.link.is_none() {
+        true => {
+            "Your other devices are revoked, and this one joins each of your groups when a member is online.\n\
+             The recovery code is used up, so ask for a new one."
+        }
+        false => {
+            "Others can now add you to their groups. To make one: hawser create NAME PERSON..."
+        }
+    };
     options.say(
         json!({ "person": person, "account": account, "device": device, "federation": federation }),
         format!(
-            "You are {} in {}, on device {}.\nIts keys are in {}, sealed with {sealed}.\n\
-             Others can now add you to their groups. To make one: hawser create NAME PERSON...",
+            "You are {} in {}, on device {}.\nIts keys are in {}, sealed with {sealed}.\n{next}",
             line(person),
             line(federation),
             short(&device),

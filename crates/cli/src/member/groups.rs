@@ -146,7 +146,8 @@ pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
         company = format!(" with {}", names(&args.people));
     }
     let text = format!("Made \"{}\" ({}){company}.", line(name), short(group));
-    session.say(session.view(group, shape::group).await?, text)
+    session.say(session.view(group, shape::group).await?, text)?;
+    session.tell_of_awaited(group, args.people).await
 }
 
 pub(super) async fn list(session: &Session) -> Result<()> {
@@ -188,6 +189,7 @@ pub(super) async fn show(group: GroupId, session: &Session) -> Result<()> {
         let mut object = shape::group(group);
         object["policy"] = json!(group.policy().map(|it| shape::policy(it, &group.admins())));
         object["members"] = shape::peers(&group.members());
+        object["awaited"] = group.awaited().iter().map(shape::person).collect();
         (object, describe(group))
     };
     let (object, text) = session.view(group, look).await?;
@@ -210,6 +212,7 @@ pub(super) fn describe(group: GroupView) -> String {
     for peer in group.members() {
         people.entry(peer.person).or_default().push(short(peer.device));
     }
+    people.extend(group.awaited().into_iter().map(|it| (it.person, vec!["none yet".into()])));
     let admins = group.admins();
     let role = |person| if admins.contains(person) { "admin" } else { "" }.to_owned();
     let rows: Vec<_> =

@@ -1,7 +1,7 @@
 //! The shapes that `--json` prints. `docs/cli.md` describes them.
 
 use hawser_client::timeline::{Cause, Entry, Kind, Position};
-use hawser_client::{GroupView, Hold, Label, Peer};
+use hawser_client::{GroupView, Hold, Label, Peer, Person};
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy};
 use serde_json::{Value, json};
@@ -11,6 +11,10 @@ use super::text::who;
 pub(super) fn peer(peer: &Peer) -> Value {
     let (account, device) = (peer.account.to_string(), peer.device.to_string());
     json!({ "person": peer.person, "account": account, "device": device })
+}
+
+pub(super) fn person(person: &Person) -> Value {
+    json!({ "person": person.person, "account": person.account.to_string() })
 }
 
 pub(super) fn peers(peers: &[Peer]) -> Value {
@@ -125,12 +129,15 @@ fn cause(cause: &Cause) -> Value {
         Cause::Founded => json!({ "kind": "founded" }),
         Cause::Added => json!({ "kind": "added" }),
         Cause::Rejoined { record } => json!({ "kind": "rejoined", "record": record }),
-        Cause::Commit { committer, added, removed, staying, policy, admins } => json!({
+        Cause::Commit { committer, added, removed, staying, policy, admins, roll } => json!({
             "kind": "commit",
             "committer": peer(committer),
             "added": peers(added),
             "removed": peers(removed),
             "staying": staying,
+            "seated": roll.seated,
+            "reserved": roll.reserved,
+            "struck": roll.struck,
             "policy": policy.as_ref().map(|it| self::policy(it, admins)),
         }),
     }

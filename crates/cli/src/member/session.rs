@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hawser_client::native::{CatchUp, Client, Error, Secret, State, Ticket};
 use hawser_client::timeline::{Entry, Kind, Operation};
-use hawser_client::{CommandError, Device, GroupView, Status};
+use hawser_client::{CommandError, Device, GroupView, HandleSet, Status};
 use hawser_protocol::GroupId;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::{Value, json};
@@ -144,6 +144,21 @@ impl Session {
     pub(super) async fn warn(&self, group: GroupId) -> Result<()> {
         if let Some(warning) = self.view(group, super::text::warning).await? {
             eprintln!("hawser: {warning}");
+        }
+        Ok(())
+    }
+
+    /// Says which of these people, who have just been added, cannot read yet.
+    pub(super) async fn tell_of_awaited(&self, group: GroupId, people: Vec<String>) -> Result<()> {
+        let (added, awaited) =
+            (HandleSet::from_iter(people), self.view(group, |it| it.awaited()).await?);
+        let awaited =
+            Vec::from_iter(awaited.iter().map(|it| &it.person).filter(|it| added.contains(it)));
+        if !awaited.is_empty() {
+            eprintln!(
+                "hawser: there is no device yet for {}. They can read what is sent once they have enrolled and joined",
+                super::text::names(awaited)
+            );
         }
         Ok(())
     }

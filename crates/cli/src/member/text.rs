@@ -187,14 +187,14 @@ fn lines(text: &str) -> String {
 }
 
 fn change(cause: &Cause) -> Option<String> {
-    let (added, removed, staying, rules, admins) = match cause {
+    let (added, removed, staying, rules, admins, roll) = match cause {
         Cause::Founded => return Some("You made the group".into()),
         Cause::Added => return Some("You were added".into()),
         Cause::Rejoined { .. } => {
             return Some("You have new keys, and can read on from here".into());
         }
-        Cause::Commit { added, removed, staying, policy, admins, .. } => {
-            (added, removed, staying, policy, admins)
+        Cause::Commit { added, removed, staying, policy, admins, roll, .. } => {
+            (added, removed, staying, policy, admins, roll)
         }
     };
     let list = |peers: &[Peer], stays, verb| {
@@ -208,10 +208,18 @@ fn change(cause: &Cause) -> Option<String> {
         (!peers.is_empty()).then(|| format!("{verb}: {}{devices}", names(people)))
     };
     let rules = rules.as_ref().map(|rules| format!("New rules: {}", policy(rules, admins)));
+    let linked =
+        Vec::from_iter(added.iter().filter(|it| !roll.seated.contains(&it.person)).cloned());
+    let named = |people: &[String], verb| {
+        (!people.is_empty()).then(|| format!("{verb}: {}", names(people)))
+    };
     let parts = [
+        named(&roll.seated, "Joined on a new device"),
         list(added, false, "Joined"),
+        named(&roll.reserved, "Added, with no device yet"),
+        named(&roll.struck, "Removed, with no device"),
         list(removed, false, "Left or removed"),
-        list(added, true, "Added a device"),
+        list(&linked, true, "Added a device"),
         list(removed, true, "Lost a device, but is still here"),
         rules,
     ];

@@ -192,6 +192,43 @@ fn a_released_federation_opens_whole_and_goes_on_talking() {
     assert_eq!(said(&finn.timeline(&quay)), ["dara: hello", "finn: hello"]);
 }
 
+/// Ada sleeps through the upgrade with Cleo's removal queued, while Cleo's phone is replaced.
+#[test]
+fn a_released_group_keeps_a_lost_phones_place_until_a_removal_that_was_queued_before() {
+    for is_replaced in [false, true] {
+        let fleet = fixture(10).launched();
+        let [ada, bram, new, operator] =
+            ["ada", "bram", "new", "operator"].map(|it| Member::at(&fleet, it));
+        let (quay, online) = (quay(&fleet), bram.spawn(&["notify"]));
+        let lost = operator.ok(&["admin", "person", "cleo"]).remove(0);
+        operator.ok(&["admin", "revoke", text(&lost["devices"][0]["device"])]);
+        let replace = |home: &Member| {
+            let invitation = operator.ok(&["invite", "cleo", "--another-device"]);
+            home.ok(&["enrol", text(&invitation[0]["code"])]);
+        };
+        if is_replaced {
+            replace(&new);
+            eventually("her seat", || {
+                new.ok(&["groups"]).into_iter().find(|it| it["group"] == quay)
+            });
+        }
+        drop(online);
+        let lists_her = |member: &Member, key: &str| {
+            member.ok(&["send", &quay, "who is here?"]);
+            member.ok(&["show", &quay])[0][key]
+                .as_array()
+                .unwrap()
+                .iter()
+                .any(|it| it["person"] == "cleo")
+        };
+        assert_eq!(
+            ["members", "awaited"].map(|key| lists_her(&bram, key)),
+            [is_replaced, !is_replaced]
+        );
+        assert_eq!(["members", "awaited"].map(|key| lists_her(&ada, key)), [false; 2]);
+    }
+}
+
 #[test]
 fn released_relays_open_whole_after_a_kill_at_each_early_write() {
     let mut fleet = fixture(10);

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::gaps::OpenGaps;
-use super::{Cause, Entry, Kind, Message, Operation};
+use super::{Cause, Entry, Kind, Message, Operation, RollChange};
 use crate::device::Device;
 use crate::event::{
-    Change, Entered, Event, Failure, GapCause, GroupEvent, MessageId, Peer, Received, Via,
+    Change, Entered, Event, Failure, GapCause, GroupEvent, MessageId, Peer, Person, Received, Via,
 };
 use crate::group::GroupView;
 use crate::intent::Outcome;
@@ -26,6 +26,8 @@ pub struct TimelineWriter {
     people: BTreeMap<DeviceId, Peer>,
     /// Each person's devices in each group.
     seats: BTreeMap<GroupId, BTreeMap<String, Vec<DeviceId>>>,
+    /// The handles of the people in each group who have no device there.
+    awaited: BTreeMap<GroupId, BTreeMap<AccountId, String>>,
     unsent: BTreeMap<(GroupId, MessageId), Bytes>,
     gaps: OpenGaps,
 }
@@ -37,6 +39,7 @@ impl TimelineWriter {
         let mut timeline_writer = Self {
             people,
             seats: BTreeMap::new(),
+            awaited: BTreeMap::new(),
             unsent: BTreeMap::new(),
             gaps: OpenGaps::default(),
         };
@@ -216,19 +219,39 @@ impl TimelineWriter {
         }
         let [going, coming] = [&removed, &change.newcomers]
             .map(|peers| BTreeSet::from_iter(peers.iter().map(|peer| &peer.person)));
+        let seated =
+            change.newcomers.iter().filter(|it| change.seated.binary_search(&it.device).is_ok());
+        let seated = BTreeSet::from_iter(seated.map(|it| &it.person));
+        let vacated = BTreeSet::from_iter(change.vacated.iter().map(|it| &it.person));
         // One who has no other seat stays too, if the commit both ends one of hers and begins one.
         let staying = moved().map(|peer| &peer.person).filter(|person| {
-            !seats[*person].is_empty() || (going.contains(person) && coming.contains(person))
+            !seats[*person].is_empty()
+                || seated.contains(person)
+                || vacated.contains(person)
+                || (going.contains(person) && coming.contains(person))
         });
         let staying = Vec::from_iter(staying.cloned().collect::<BTreeSet<_>>());
         for peer in &change.newcomers {
             seats.entry(peer.person.clone()).or_default().push(peer.device);
         }
+        let awaited = self.awaited.entry(group).or_default();
+        change.struck.iter().for_each(|it| _ = awaited.remove(&it.account));
+        change.newcomers.iter().for_each(|it| _ = awaited.remove(&it.account));
+        awaited.extend(change.reserved.iter().chain(&change.vacated).cloned().map(by_account));
         let members = seats.values().filter_map(|devices| self.people.get(devices.first()?));
         let admins = change.policy.iter().flat_map(|policy| {
-            members.clone().filter(|peer| policy.is_admin(peer.account)).map(|it| it.person.clone())
+            let present =
+                members.clone().filter(|peer| policy.is_admin(peer.account)).map(|it| &it.person);
+            present.chain(policy.admins.iter().filter_map(|it| awaited.get(it))).cloned()
         });
+        let struck = change.struck.iter().map(|it| &it.person).filter(|it| !going.contains(it));
+        let roll = RollChange {
+            seated: seated.into_iter().cloned().collect(),
+            reserved: change.reserved.iter().map(|it| it.person.clone()).collect(),
+            struck: struck.cloned().collect(),
+        };
         Cause::Commit {
+            roll: roll.into(),
             admins: admins.collect(),
             committer: self.peer(change.committer),
             added: change.newcomers.clone(),
@@ -240,6 +263,7 @@ impl TimelineWriter {
 
     fn meet(&mut self, group: Option<GroupView>) {
         let Some(group) = group else { return };
+        self.awaited.insert(group.id(), group.awaited().into_iter().map(by_account).collect());
         let seats = self.seats.entry(group.id()).or_default();
         seats.clear();
         for peer in group.members() {
@@ -253,6 +277,10 @@ impl TimelineWriter {
         let unknown = || Peer { device, account: AccountId::default(), person: device.to_string() };
         self.people.get(&device).cloned().unwrap_or_else(unknown)
     }
+}
+
+fn by_account(Person { account, person }: Person) -> (AccountId, String) {
+    (account, person)
 }
 
 pub(crate) fn message(received: &Received) -> Message {
@@ -277,6 +305,7 @@ mod tests {
         let mut timeline_writer = TimelineWriter {
             people,
             seats: BTreeMap::new(),
+            awaited: BTreeMap::new(),
             unsent: BTreeMap::new(),
             gaps: OpenGaps::default(),
         };

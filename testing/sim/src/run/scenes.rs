@@ -3,6 +3,7 @@
 mod balance;
 mod brief_connections;
 mod hung_threads;
+mod roll;
 mod slow_disks;
 mod thin_links;
 

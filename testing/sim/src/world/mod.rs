@@ -87,7 +87,7 @@ pub(crate) struct World {
     /// Answers to [`World::read_history`].
     pub(crate) pages: Vec<Page>,
     tripwire: Option<Tripwire>,
-    authority: Authority,
+    pub(crate) authority: Authority,
     federation: Federation,
     links: BTreeMap<u64, Link>,
     links_made: u64,

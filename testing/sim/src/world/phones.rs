@@ -27,6 +27,8 @@ pub(crate) struct Phone {
     pub(crate) stays_behind: bool,
     /// The same for one connection, which ends at this time by its own clock.
     hangs_up_ms: Option<u64>,
+    /// What a captured relay does to each notice for it.
+    pub(crate) tamper: Option<Tamper>,
     pub(super) run: u64,
     clock_ms: i64,
     config: Config,
@@ -40,16 +42,30 @@ pub(crate) struct Phone {
     alarm: Alarm,
 }
 
+type Tamper = Box<dyn FnMut(&mut Kind)>;
+
 /// A copy of a store, with how many commands and events it covers.
 type Backup = (BTreeMap<Vec<u8>, Vec<u8>>, usize, usize);
 
 impl World {
     /// The authority's invitation for one device of this person.
     pub(super) fn invite(&mut self, person: String) -> Invitation {
+        self.invite_with(person, 0, false)
+    }
+
+    /// The same with this serial, and perhaps as a recovery code.
+    pub(crate) fn invite_with(
+        &mut self,
+        person: String,
+        serial: u64,
+        is_recovery: bool,
+    ) -> Invitation {
         let terms = Terms::new(AccountId::from_seed(&person, &[]), &person, self.true_ms());
         let terms = Terms {
             enrol_within_ms: 900 * DAY_MS,
             term_ms: if crate::harsh::on("terms") { 50 } else { 900 } * DAY_MS,
+            serial,
+            is_recovery,
             ..terms
         };
         let mut rng = ChaCha20Rng::from_seed(self.dice.seed());
@@ -58,8 +74,13 @@ impl World {
 
     /// Adds a phone. Each person has two.
     pub(super) fn unbox(&mut self) {
+        let invitation = self.invite(format!("person{}", self.phones.len() / 2));
+        self.enrol(invitation);
+    }
+
+    /// Adds a phone that uses this invitation, and returns its index.
+    pub(crate) fn enrol(&mut self, invitation: Invitation) -> usize {
         let index = self.phones.len();
-        let invitation = self.invite(format!("person{}", index / 2));
         let config = Config {
             region: self.shape.region(index) as u32,
             credit_bytes: self.shape.credit_bytes,
@@ -86,6 +107,7 @@ impl World {
             hangs_up_ms: None,
             jitter: Duration::ZERO,
             dies_in: None,
+            tamper: None,
             run: 0,
             clock_ms: self.dice.of([
                 0,
@@ -105,6 +127,7 @@ impl World {
             alarm: Alarm::default(),
         });
         self.set_online(index, true);
+        index
     }
 
     /// Gives a device a command, at the time by its own clock.
@@ -221,6 +244,10 @@ impl World {
                     self.set_online(index, false);
                     self.set_online(index, online);
                     return Ok(());
+                }
+                if let Some(tamper) = &mut phone.tamper {
+                    notices.iter_mut().filter_map(|it| it.kind.as_mut()).for_each(tamper);
+                    frame = RelayFrame { notices: notices.clone() }.encode_to_vec().into();
                 }
                 if phone.stays_behind || phone.hangs_up_ms.is_some() {
                     notices.retain(|notice| !matches!(notice.kind, Some(Kind::Record(_))));

@@ -1,0 +1,87 @@
+//! How a device came into an epoch, and how that is stored.
+
+use hawser_protocol::wire::Policy;
+use serde::{Deserialize, Serialize};
+
+use crate::peer::Peer;
+
+/// How a device came into an epoch.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredCause", into = "StoredCause")]
+pub enum Cause {
+    /// It created the group.
+    Founded,
+    /// It was added.
+    Added,
+    /// It got new keys, after a gap.
+    Rejoined {
+        /// The record by which it did. The gap ends there.
+        record: u64,
+    },
+    /// By a commit. One that only replaces keys has no additions, removals or policy.
+    Commit {
+        /// Who made it, which may have been on others' behalf.
+        committer: Peer,
+        /// Devices that it gave a seat.
+        added: Vec<Peer>,
+        /// Devices whose seat it ended.
+        removed: Vec<Peer>,
+        /// The owners of those devices who are on the roll both before and after.
+        staying: Vec<String>,
+        /// The new policy, if it set one.
+        policy: Option<Policy>,
+        /// The handles of that policy's admins, as far as they are members.
+        admins: Vec<String>,
+        /// What it did to the roll, beyond adding and removing those devices.
+        roll: Box<RollChange>,
+    },
+}
+
+/// What a commit did to the people on a group's roll. Each list is of handles.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct RollChange {
+    /// Those who have a new device here, by a new invitation or a recovery code.
+    pub seated: Vec<String>,
+    /// Those who were added with no device.
+    pub reserved: Vec<String>,
+    /// Those who were removed while they had no device.
+    pub struck: Vec<String>,
+}
+
+/// The first four are as release 0.1.0 stored them.
+#[derive(Serialize, Deserialize)]
+enum StoredCause {
+    Founded,
+    Added,
+    Rejoined(u64),
+    Commit(StoredCommit),
+    CommitWithRoll(StoredCommit, Box<RollChange>),
+}
+
+type StoredCommit = (Peer, Vec<Peer>, Vec<Peer>, Vec<String>, Option<Policy>, Vec<String>);
+
+impl From<Cause> for StoredCause {
+    fn from(cause: Cause) -> Self {
+        match cause {
+            Cause::Founded => Self::Founded,
+            Cause::Added => Self::Added,
+            Cause::Rejoined { record } => Self::Rejoined(record),
+            Cause::Commit { committer, added, removed, staying, policy, admins, roll } => {
+                Self::CommitWithRoll((committer, added, removed, staying, policy, admins), roll)
+            }
+        }
+    }
+}
+
+impl From<StoredCause> for Cause {
+    fn from(cause: StoredCause) -> Self {
+        let ((committer, added, removed, staying, policy, admins), roll) = match cause {
+            StoredCause::Founded => return Self::Founded,
+            StoredCause::Added => return Self::Added,
+            StoredCause::Rejoined(record) => return Self::Rejoined { record },
+            StoredCause::Commit(commit) => (commit, Box::default()),
+            StoredCause::CommitWithRoll(commit, roll) => (commit, roll),
+        };
+        Self::Commit { committer, added, removed, staying, policy, admins, roll }
+    }
+}
