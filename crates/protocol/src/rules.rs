@@ -199,7 +199,7 @@ fn judge_change(
             }
         }
         check_proposers_stay(commit, &removed)?;
-        grounds = check_removals(trust, group, &policy, commit, time_ms)?;
+        grounds = check_removals(trust, group, &policy, commit, &roll.vacating, time_ms)?;
     } else if !(roll.struck.is_empty() && roll.reserved.is_empty()) {
         return Err(Reason::Invalid.because("a rejoin or a reseat may not change the roll"));
     }
@@ -337,17 +337,21 @@ fn proposers(commit: &ValidatedCommit) -> impl Iterator<Item = &Member> {
     proposers.filter_map(Proposer::member)
 }
 
+/// The `ended` devices, which must be sorted, need no further check.
 fn check_removals(
     trust: &Trust,
     group: &PublicGroup,
     policy: &Policy,
     commit: &ValidatedCommit,
+    ended: &[DeviceId],
     time_ms: u64,
 ) -> Result<Grounds, Denial> {
     let mut unjustified = BTreeMap::new();
     for gone in commit.removed() {
         let target = Certificate::of(&gone.member);
-        if !policy.may_remove(proposer(&gone.proposer)?.account(), target.account()) {
+        if !policy.may_remove(proposer(&gone.proposer)?.account(), target.account())
+            && ended.binary_search(&gone.member.id().into()).is_err()
+        {
             unjustified.insert(DeviceId::from(gone.member.id()), target);
         }
     }

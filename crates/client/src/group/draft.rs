@@ -11,6 +11,7 @@ use hawser_mls::{
     BuiltCommit, CommitRequest, Error, Extensions, GroupInfo, KeyPackage, Proposal,
     ValidatedProposal, hash,
 };
+use hawser_protocol::roll::Settlement;
 use hawser_protocol::rules::{judge_proposal, unix_time};
 use hawser_protocol::wire::{
     Certificate, Commit, CommitBody, Message, Need, Policy, Propose, Reservation, Turn, Warrants,
@@ -220,11 +221,13 @@ impl Member {
         cx: &Scope,
     ) -> (Warrants, Vec<AccountId>) {
         let (mut warrants, roll) = (turn.warrants.clone(), self.roster.roll());
-        let mut struck = roll.settle(removed, &warrants).struck;
+        let Settlement { mut struck, vacating, .. } = roll.settle(removed, &warrants);
         // A device that only an old request names would look as if removed on the relay's word.
         let named = warrants.removals.iter().flat_map(|removal| &removal.targets);
         let own = |it: &&DeviceId| removed.binary_search(it).is_ok() && !turn.remove.contains(it);
-        let devices = named.filter(own).copied().collect();
+        // A revocation of a device that this one removes would otherwise keep its owner's place.
+        let revoked = vacating.iter().filter(|device| agenda.remove.contains(device));
+        let devices = named.filter(own).chain(revoked).copied().collect();
         let accounts =
             agenda.strike.iter().copied().filter(|it| struck.binary_search(it).is_err()).collect();
         if let Some(removal) = sign_removal(&devices, &accounts, self.roster.epoch(), cx) {

@@ -3,7 +3,7 @@
 use hawser_client::{Device, GroupEvent, Intent, Outcome, PolicyEdit, Quota, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{
-    Ask, Close, Invitation, Policy, Request, Who, amendment::Action, notice,
+    Ask, Close, Invitation, Policy, Request, Revocation, Who, amendment::Action, notice, request,
 };
 use hawser_sequencer::Origin;
 
@@ -253,7 +253,7 @@ fn stolen_package(invitation: &Invitation) -> bytes::Bytes {
     world.go_online(thief);
     world.settle();
     let stocked = world.requests.into_iter().find_map(|(_, request)| match request.kind {
-        Some(hawser_protocol::wire::request::Kind::Stock(stock)) => Some(stock.last_resort),
+        Some(request::Kind::Stock(stock)) => Some(stock.last_resort),
         _ => None,
     });
     stocked.unwrap()
@@ -273,7 +273,9 @@ fn a_relay_has_nobody_seated_by_a_spent_invitation_or_off_the_roll_even_by_a_new
     [tablet, 0].into_iter().for_each(|it| lose(&mut world, it));
     let admin = replace(&mut world, "p0", 1);
 
-    for (invitations, members) in [(vec![used, struck, cancelled, stranger], 3), (vec![open], 4)] {
+    for (invitations, is_due) in
+        [(vec![used, struck, cancelled, stranger], false), (vec![open], true)]
+    {
         let packages = Vec::from_iter(invitations.iter().map(stolen_package));
         world.tamper = Box::new(move |_, mut notice| {
             if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
@@ -281,7 +283,29 @@ fn a_relay_has_nobody_seated_by_a_spent_invitation_or_off_the_roll_even_by_a_new
             }
             vec![notice]
         });
-        world.grant(admin, group, Intent::Rotate);
-        assert_eq!(world.view(3, group).member_count(), members);
+        world.requests.clear();
+        world.request_change(admin, group, Intent::Rotate);
+        world.run(1000);
+        // This relay is honest, and would refuse the commit.
+        let welcome = world.requests.iter().find_map(|(_, request)| match &request.kind {
+            Some(request::Kind::Commit(commit)) => Some(&commit.welcome),
+            _ => None,
+        });
+        assert_eq!(!welcome.unwrap().is_empty(), is_due);
     }
+}
+
+#[test]
+fn a_relay_cannot_keep_a_place_by_saying_that_a_removed_device_has_ended() {
+    let (mut world, group) = closed_group();
+    let device = world.id(3);
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
+            (turn.remove, turn.warrants.removals) = Default::default();
+            turn.warrants.revocations = vec![Revocation { device, ..Revocation::default() }];
+        }
+        vec![notice]
+    });
+    assert!(matches!(world.grant(0, group, Intent::Remove(vec![device])), Outcome::Done { .. }));
+    assert_eq!(awaited(&world, 1, group), [""; 0]);
 }

@@ -63,6 +63,7 @@ pub(super) fn judge(
     } else {
         let Settlement { struck, vacating, decisive, .. } = settlement;
         check_closures(trust, &warrants, &struck)?;
+        check_endings(trust, group, &warrants, &vacating, time_ms)?;
         change.reserved = check_reservations(trust, roll, policy, commit, note)?;
         change.decisive = decisive.iter().map(|it| (it.asker, it.signature.clone())).collect();
         (change.struck, change.vacating) = (struck, vacating);
@@ -92,6 +93,22 @@ fn check_closures(trust: &Trust, warrants: &Warrants, struck: &[AccountId]) -> R
         if revocation.closed_account().is_some_and(|account| unchecked.remove(&account)) {
             trust.verify_closure(revocation)?;
         }
+    }
+    Ok(())
+}
+
+/// A committer that may remove these devices needs no warrant for that, but their owners' places do.
+fn check_endings(
+    trust: &Trust,
+    group: &PublicGroup,
+    warrants: &Warrants,
+    vacating: &[DeviceId],
+    time_ms: u64,
+) -> Result<(), Denial> {
+    let mut unchecked = BTreeSet::from_iter(vacating);
+    for revocation in warrants.revocations.iter().filter(|it| unchecked.remove(&it.device)) {
+        let target = group.member_by_id(revocation.device.into()).map(Certificate::of);
+        trust.verify_revocation(revocation, &target.unwrap_or_default(), time_ms)?;
     }
     Ok(())
 }

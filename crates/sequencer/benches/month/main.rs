@@ -20,7 +20,7 @@
 //!
 //! It panics if a sample of devices is ever told wrongly what they may read. It needs about 10 GB of
 //! memory and 4 GB of disk. `SCALE=20` divides the population, `SEED=2` draws another, and `DAYS=0`
-//! stops after the first report.
+//! stops after the first report. With `REPLACED=10`, a tenth of all people begin on their second phone.
 
 mod node;
 mod population;
@@ -69,7 +69,12 @@ fn main() {
     }
     let setting = |name, default| env::var(name).map_or(default, |it| it.parse().expect(name));
     let scale = setting("SCALE", 1);
-    let mut month = Month::new(DEVICES / scale, GROUPS / scale, setting("SEED", 1).into());
+    let mut month = Month::new(
+        DEVICES / scale,
+        GROUPS / scale,
+        setting("REPLACED", 0),
+        setting("SEED", 1).into(),
+    );
     let days = setting("DAYS", 31).into();
     for day in 0..=days {
         if [0, days].contains(&day) {
@@ -87,7 +92,7 @@ fn main() {
 }
 
 impl Month {
-    fn new(devices: u32, groups: u32, seed: u64) -> Self {
+    fn new(devices: u32, groups: u32, replaced_percent: u32, seed: u64) -> Self {
         let mut population = Population::new(devices, groups, seed);
         eprintln!("{devices} devices, {groups} groups, {} memberships", population.seats());
         let base_mb = memory_mb("VmRSS");
@@ -101,6 +106,13 @@ impl Month {
             // A founder's leaf in the real entry is larger than a message, so it counts as one.
             let (entry, founders) = population.create(index, node.log());
             node.push("creation", entry, founders);
+            if replaced_percent > 0 {
+                node.push(
+                    "creation",
+                    population.replace(index, replaced_percent, node.log()),
+                    founders,
+                );
+            }
         }
         node.flush("creation");
         node.set_time(START_MS);

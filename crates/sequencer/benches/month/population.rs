@@ -118,6 +118,20 @@ impl Population {
         (log.create(group.id, founders.collect()), group.members.len())
     }
 
+    /// So many in a hundred of a group's members turn out to have replaced a phone.
+    pub(crate) fn replace(&mut self, index: u32, percent: u32, log: Entries) -> Entry {
+        let group = &mut self.groups[index as usize];
+        (group.next_record, group.epoch) = (2, 1);
+        let committer = self.devices[group.members[0].device as usize];
+        let chosen = group
+            .members
+            .iter()
+            .filter(|it| it.device % 100 < percent)
+            .map(|it| it.device as usize);
+        let members = chosen.map(|index| (self.accounts[index], self.devices[index]));
+        log.replacements(group.id, 1, CommitBody { committer, epoch: 1, ..<_>::default() }, members)
+    }
+
     /// One member of a group is replaced by another device, one of whose key packages is claimed.
     /// One such device in eight restocks, or every one if `restock` is set.
     pub(crate) fn churn(&mut self, log: Entries, restock: bool) -> Vec<Entry> {

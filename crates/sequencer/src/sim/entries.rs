@@ -13,6 +13,7 @@ use hawser_protocol::{AccountId, DeviceId, GroupId, handle};
 use crate::entry::{Action, LogEntry, Transition};
 use crate::format;
 use crate::layout::{Layout, ShardId};
+use crate::places::Place;
 
 /// An entry, and the shard whose log it belongs in.
 pub type Entry = (ShardId, Bytes);
@@ -65,6 +66,25 @@ impl Entries {
         let (closes_window, checkpoint) = (!body.removed.is_empty(), checkpoint.then(Bytes::new));
         let transition = Transition { closes_window, checkpoint, ..Transition::default() };
         self.record(group, number, Body::Commit(body), Some(transition))
+    }
+
+    /// A commit after which these members hold places that their owners had before them.
+    pub fn replacements(
+        self,
+        group: GroupId,
+        number: u64,
+        body: CommitBody,
+        members: impl Iterator<Item = (AccountId, DeviceId)>,
+    ) -> Entry {
+        let place =
+            |device| Place { since: 0, next_serial: 2, devices: [device].into(), adder: None };
+        let places = members.map(|(account, device)| (account, Some(place(device)))).collect();
+        let (time_ms, body) = (self.time_ms, Some(Body::Commit(body)));
+        let record = Record { group, number, time_ms, body, ..<_>::default() }.encode_to_vec();
+        self.entry(
+            self.layout.group_shard(group),
+            Action::RollCommit(record.into(), Box::default(), places),
+        )
     }
 
     /// A message.

@@ -270,7 +270,13 @@ mod tests {
         let body = Some(Body::Creation(CreationBody { creator, epoch: 1 }));
         let record = Record { group, body, ..Record::default() }.encode_to_vec().into();
         let (offer, returning, removed) = Default::default();
-        let seating = Seating { offer, added: vec![creator, founder], returning, removed };
+        let seating = Seating {
+            offer,
+            added: vec![creator, founder],
+            returning,
+            placed: <_>::default(),
+            removed,
+        };
         let (mut ledger, seating) = (Ledger::default(), Some(seating.into()));
         ledger.note(&Publication { group, number: 0, record, sender: None, seating }, 0).unwrap();
         let seated = [creator, founder, stranger].map(|it| ledger.was_member(group, it, 1));
