@@ -40,6 +40,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A removal is a signed request, not an MLS proposal](decisions/removals-are-warrants.md)
 - [An addition outlasts its asker's connection](decisions/additions-outlast-their-askers.md)
 - [The authority stays offline: an invitation is a one-time key](decisions/offline-authority.md)
+- [A recovery code is a numbered invitation, whose device revokes the others](decisions/recovery-codes.md)
 - [A person is an account with a list of devices, and a leaf carries no chain](decisions/accounts-are-device-lists.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)

@@ -49,6 +49,7 @@ test("a spreadsheet's list adds its people, and each bad row is named with its c
   phone,
 }) => {
   await Promise.all([harbor.member("Müller"), harbor.member("dana"), harbor.invite("emre")]);
+  await harbor.run(["admin", "offboard", "emre"]);
   const ada = await (await phone()).join(await harbor.invite("ada"));
   const choose = (buffer: Buffer) =>
     ada.page
@@ -68,11 +69,11 @@ test("a spreadsheet's list adds its people, and each bad row is named with its c
   const table = "\ufeffGang\tHandle\r\n4\tmüller\r\n4\tdnaa\r\n\r\n5\temre\r\n5\tDana\r\n";
   await choose(Buffer.from(table, "utf16le"));
   await ada.sees(`Row 3: "dnaa" is nobody's handle`);
-  await ada.sees(`Row 5: "emre" was invited, but has yet to enrol`);
+  await ada.sees(`Row 5: "emre" has been off-boarded`);
   await ada.tap("Add 4 people");
   await ada.sees(/(Müller and dana|dana and Müller) joined/);
   await ada.sees(`"dnaa" is nobody's handle`);
-  await ada.sees(`"emre" was invited`);
+  await ada.sees(`"emre" has been off-boarded`);
 
   await ada.manage(GROUP, "Members");
   await choose(Buffer.from("DANA\nemre\n"));

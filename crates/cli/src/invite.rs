@@ -24,7 +24,7 @@ const WEEK: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 pub(crate) struct Args {
     /// Their handle, by which others will find them. It must not look like anybody else's
     person: String,
-    /// Invite another device for the person who has this handle already
+    /// Invite another device for the person who has this handle already. It joins all their groups
     // This lets back in a person who has lost their only device. It is off because whoever uses the
     // invitation becomes that person. Give it only when you are sure who is asking. The gain was
     // not measured, and no journal entry covers it.

@@ -99,10 +99,10 @@ export function notice(row: Notice): string {
       return [
         row.joined.count > 0 && `${names(row.joined)} joined`,
         row.seated.count > 0 && `${names(row.seated)} joined on a new device`,
-row.reserved.count > 0 && `${names(row.reserved)} ${was(row.reserved)} added, with no device yet`,
-row.struck.count > 0 && `${names(row.struck)} ${was(row.struck)} removed`,
-        row.left.count > 0 &&
-          `${names(row.left)} left or ${was(row.left)} removed`,
+        row.reserved.count > 0 &&
+          `${names(row.reserved)} ${was(row.reserved)} added, with no device yet`,
+        row.struck.count > 0 && `${names(row.struck)} ${was(row.struck)} removed`,
+        row.left.count > 0 && `${names(row.left)} left or ${was(row.left)} removed`,
         row.linked.count > 0 && `A device of ${names(row.linked)} joined`,
         row.unlinked.count > 0 && `A device of ${names(row.unlinked)} left or was removed`,
         row.policy && rules(row.policy),

@@ -24,7 +24,13 @@ export function Picker({ me, ...picking }: Picking & { me: Overview }) {
       <Chosen {...picking} check={checkDirectory} />
       <div className="card">
         {people?.map(({ person, displayName, devices }) => (
-          <Person key={person} person={person} name={displayName ?? undefined} hint={devices.length ? undefined : "No device yet"} {...picking} />
+          <Person
+            key={person}
+            person={person}
+            name={displayName ?? undefined}
+            hint={devices.length ? undefined : "No device yet"}
+            {...picking}
+          />
         ))}
         {people?.length === 0 && <p className="hint">No name begins so.</p>}
         {listing?.more && <p className="hint">There are more. Type more of the name.</p>}

@@ -74,7 +74,7 @@ export function Devices({ me }: { me: Overview }) {
         <Confirm
           className="item danger"
           title="Erase this device?"
-          text={`It is revoked and leaves all its groups, and its keys and messages are deleted for good.${others.length > 0 ? "" : " It is your only device, so you will need a new invitation or your recovery code. You keep your place and role in each group that you have not left."}`}
+          text={`It is revoked and leaves all its groups, and its keys and messages are deleted for good.${others.length > 0 ? "" : " It is your only device, so you will need a new invitation, and must be added to your groups again."}`}
           verb="Erase"
           onConfirm={() => attempt(call("erase", {}))}
         >

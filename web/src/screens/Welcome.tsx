@@ -66,7 +66,11 @@ function Invited({ code }: { code: string }) {
   return (
     <Splash
       title={`Join ${about.federation}`}
-      text={about.recovery ? `This is the recovery code of ${about.person}. It revokes all your other devices, and brings your groups to this one, without their earlier messages. It works once.` : `You are invited as ${about.person}. Your keys are made on this device, and never leave it.`}
+      text={
+        about.recovery
+          ? `This is the recovery code of ${about.person}. It revokes all your other devices, and brings your groups to this one, without their earlier messages. It works once.`
+          : `You are invited as ${about.person}. Your keys are made on this device, and never leave it.`
+      }
     >
       {about.locked && (
         <label className="field">

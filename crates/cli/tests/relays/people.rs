@@ -8,6 +8,7 @@ fn a_spreadsheets_list_changes_a_group_or_names_each_row_and_its_cause() {
     let fleet = Fleet::start(1, "");
     let [ada, ..] = ["ada", "Müller", "Muller", "Ian"].map(|it| Member::enrol(&fleet, it, 0));
     fleet.invite(&["emre"]);
+    assert!(fleet.hawser(&["admin", "offboard", "emre"]).status.success());
     ada.ok(&["create", "Büro"]);
     let path = fleet.dir.path().join("crew.csv");
     let from = |verb, bytes: &[u8]| {
@@ -29,7 +30,7 @@ fn a_spreadsheets_list_changes_a_group_or_names_each_row_and_its_cause() {
     ada.fails(&from("add", b"Ian,Muller\r\n"), 2, "row 1 has a second column");
     let table = "\u{feff}Gang;Handle\r\n4;mu\u{308}ller\r\n4;lan\r\n\r\n5;\"Emre\"\r\n";
     ada.fails(&from("add", table.as_bytes()), 10, "crew.csv, row 3 (lan), row 5 (Emre): ");
-    for why in [r#"Emre\" was invited, but has yet to enrol"#, r#"lan\" is nobody's handle"#] {
+    for why in [r#"Emre\" has been off-boarded"#, r#"lan\" is nobody's handle"#] {
         ada.fails(&from("add", table.as_bytes()), 3, why);
     }
     assert_eq!(members(), ["Müller", "ada"]);

@@ -29,6 +29,11 @@ pub struct Settlement<'a> {
 }
 
 impl Revocation {
+    /// Whether the device revoked itself, which is a way to leave all its groups.
+    fn is_own(&self) -> bool {
+        self.amendment.as_ref().is_some_and(|it| it.signer() == Some(self.device))
+    }
+
     /// The account that this says has been off-boarded. No signature is checked.
     pub fn closed_account(&self) -> Option<AccountId> {
         let amendment = self.amendment.as_ref()?;
@@ -41,7 +46,8 @@ impl Roll<'_> {
     /// their word, and [`judge_commit`](crate::rules::judge_commit) checks them.
     pub fn settle<'a>(self, removed: &[DeviceId], warrants: &'a Warrants) -> Settlement<'a> {
         let goes = |device: &DeviceId| removed.binary_search(device).is_ok();
-        let ended = BTreeSet::from_iter(warrants.revocations.iter().map(|it| it.device));
+        let lost = warrants.revocations.iter().filter(|it| !it.is_own());
+        let ended = BTreeSet::from_iter(lost.map(|it| it.device));
         let closed = warrants.revocations.iter().filter_map(Revocation::closed_account);
         let closed = BTreeSet::from_iter(closed);
         let members = removed.iter().filter_map(|it| self.0.member_by_id((*it).into()));

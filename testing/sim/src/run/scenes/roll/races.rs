@@ -126,6 +126,14 @@ fn the_only_admin_keeps_her_role_without_a_phone_and_has_one_successor_once_off_
 }
 
 #[test]
+fn a_last_device_that_revokes_itself_takes_its_owner_off_the_roll() {
+    let (mut dock, phone) = Dock::with_ana(0);
+    dock.world.with_device(phone, |it, now_ms| it.device.revoke(it.device.id(), now_ms));
+    run_for(&mut dock.world, 3000);
+    assert_eq!(dock.anas_place(), None);
+}
+
+#[test]
 fn an_enrolment_and_an_addition_may_come_in_either_order() {
     for (seed, lead_ms) in leads() {
         for is_addition_first in [false, true] {
@@ -187,5 +195,7 @@ fn a_crowd_that_enrols_during_a_storm_of_rotations_is_seated_and_holds_up_no_rem
     }
     run_for(&mut dock.world, 10_000);
     assert_eq!(dock.view(MEMBER).unwrap().member_count(), 4 + count);
+    // The admin is a stranger to them, and the storm uses up what a request may download.
+    (5..5 + count).for_each(|phone| accept_requests(&mut dock.world, phone));
     assert_eq!(dock.anas_place(), None);
 }
