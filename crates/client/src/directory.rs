@@ -102,6 +102,8 @@ pub(crate) struct Answer {
     pub(crate) is_false: bool,
     /// See [`Account::reservation`]. A search gives none.
     pub(crate) reservation: Option<Reservation>,
+    /// See [`Account::reservation_for_newcomer`].
+    pub(crate) newcomer: Option<(DeviceId, Reservation)>,
 }
 
 /// The valid devices of the accounts in an answer that were asked for, and whose lists are sound.
@@ -154,5 +156,10 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
         more: found.more,
     };
     let account = accounts.first().filter(|_| !prefix && !is_false);
-    Answer { listing, is_false, reservation: account.and_then(|it| it.reservation(cx.log_ms())) }
+    Answer {
+        listing,
+        is_false,
+        newcomer: account.and_then(Account::reservation_for_newcomer),
+        reservation: account.and_then(|it| it.reservation(cx.log_ms())),
+    }
 }

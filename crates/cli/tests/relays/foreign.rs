@@ -81,7 +81,7 @@ fn an_mls_rs_member_keeps_the_roll_and_seats_new_phones() {
     let (mut rusty, _) = Foreigner::join(&client, key, line);
 
     fleet.admin(&["revoke", text(&lost["device"])]);
-    let adas = fleet.invite(&["ada", "--another-device"]);
+    let adas = fleet.invite(&["ada"]);
     rusty.step_until(1);
     for (members, phone, invitation) in [(2, &next, adas), (3, &nia, nias)] {
         phone.ok(&["enrol", &invitation.to_code()]);

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_mls::KeyPackage;
 use hawser_protocol::limits::{ASK_ADDITIONS, CLAIM_USE_MS};
 use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Addition, Claim, Lookup};
+use hawser_protocol::wire::{Addition, Claim, Lookup, Reservation};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::intents::Intents;
@@ -41,7 +41,10 @@ pub(super) struct Claims {
     excused: BTreeSet<DeviceId>,
     /// The first few claims' ids, and whether the relay has their Additions.
     membership: BTreeMap<DeviceId, (u64, bool)>,
-    denied: BTreeMap<DeviceId, Denial>,
+    /// With no reason if its owner's place is reserved instead, so that the intent does not fail.
+    denied: BTreeMap<DeviceId, Option<Denial>>,
+    /// For devices that may have no key packages yet: their owners' names and Reservations.
+    pub(super) fallbacks: BTreeMap<DeviceId, (String, Reservation)>,
     /// For each person, the latest revocation that was known when they were last looked up.
     pub(super) revocations_known: BTreeMap<String, u64>,
     /// Whether the open questions have been put on this connection.
@@ -130,7 +133,7 @@ impl Claims {
         untold.map(sign).collect()
     }
 
-    pub(super) fn deny(&mut self, device: DeviceId, denial: Denial) {
+    pub(super) fn deny(&mut self, device: DeviceId, denial: Option<Denial>) {
         self.spend(&[device]);
         self.denied.insert(device, denial);
     }
@@ -145,7 +148,7 @@ impl Claims {
     }
 
     /// The leaf key has been replaced, which voids every Addition. Returns the devices that were denied.
-    pub(super) fn rekeyed(&mut self) -> BTreeMap<DeviceId, Denial> {
+    pub(super) fn rekeyed(&mut self) -> BTreeMap<DeviceId, Option<Denial>> {
         self.membership.values_mut().for_each(|(_, told)| *told = false);
         std::mem::take(&mut self.denied)
     }

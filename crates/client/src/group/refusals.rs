@@ -56,10 +56,10 @@ impl Group {
     pub(super) fn give_up(&mut self, device: DeviceId, denial: Denial, cx: &mut Scope) {
         let may_sign = |it: &Roster| it.policy().may_add_others(cx.device.identity.account());
         if self.roster().is_some_and(may_sign) {
-            self.claims.deny(device, denial);
+            self.claims.deny(device, Some(denial));
         } else {
             self.claims.spend(&[device]);
-            self.intents.give_up(device, &denial, cx);
+            self.intents.give_up(device, Some(&denial), cx);
         }
     }
 
@@ -110,7 +110,7 @@ impl Group {
         let Some(Question::Devices(person)) = self.claims.answered(found.id) else { return };
         let known = self.claims.revocations_known.remove(&person);
         let is_overtaken = known != Some(cx.device.revoked.latest());
-        let Answer { listing, is_false, reservation } =
+        let Answer { listing, is_false, reservation, newcomer } =
             directory::read(found, &person, false, cx.device);
         if is_false && is_overtaken {
             // News of a revocation may have overtaken a true answer, so the person is looked up again.
@@ -123,6 +123,9 @@ impl Group {
             member.roster.roll().place(it.grant.account).is_some_and(|it| !it.devices.is_empty())
         };
         let reservation = reservation.filter(|it| !has_member(it));
+        let may_add = member.roster.policy().may_add_others(cx.device.identity.account());
+        let newcomer = newcomer.filter(|(_, it)| may_add && !has_member(it));
+        self.claims.fallbacks.extend(newcomer.map(|(device, it)| (device, (person.clone(), it))));
         let absence = listing.absence.filter(|_| reservation.is_none());
         let result = absence.map_or(Ok(listing.devices), |it| Err(it.denial(&person)));
         self.intents.resolve(&person, &result, reservation.as_ref(), &member.roster, cx);
@@ -287,7 +290,13 @@ impl Group {
 
     fn question_refused(&mut self, id: u64, denial: Denial, cx: &mut Scope) {
         match (self.claims.answered(id), &self.membership) {
-            (Some(Question::Package(device)), _) => self.give_up(device, denial, cx),
+            (Some(Question::Package(device)), _) => match self.claims.fallbacks.remove(&device) {
+                Some(fallback) if denial.reason == Reason::NoKeyPackage => {
+                    self.intents.reserve_instead(device, fallback, cx);
+                    self.claims.deny(device, None);
+                }
+                _ => self.give_up(device, denial, cx),
+            },
             (Some(Question::Devices(person)), Membership::Member(member)) => {
                 self.intents.resolve(&person, &Err(denial), None, &member.roster, cx);
             }

@@ -1,8 +1,8 @@
 //! What a group must be told of an account, for the right ones of its invitations to be seated there.
 
 use super::{Account, InvitationState, decode};
-use crate::wire::Reservation;
 use crate::wire::list_entry::Event;
+use crate::wire::{DeviceId, Reservation};
 
 impl Account {
     /// What to commit in adding this person to a group, besides any valid devices. With it, no device
@@ -31,5 +31,18 @@ impl Account {
             None => open.is_empty() || open.iter().any(|it| it.serial > spent.serial),
         };
         (is_useful && !self.is_closed).then(|| Reservation { grant: spent.clone(), is_spent: true })
+    }
+
+    /// The account's one valid device, if an invitation has just enrolled it, with what it takes for
+    /// that device to be seated once it has published key packages.
+    pub fn reservation_for_newcomer(&self) -> Option<(DeviceId, Reservation)> {
+        let device = self.valid_devices().next().filter(|it| it.sponsor.is_none())?;
+        let (_, earlier) =
+            self.entries.split_last().filter(|_| device.position + 1 == self.length())?;
+        let reservation = match earlier {
+            [] => Reservation { grant: device.certificate.grant.clone(), is_spent: false },
+            _ => Self::replay(self.id, earlier).ok()?.reservation(device.enrolled_ms)?,
+        };
+        Some((device.id, reservation))
     }
 }

@@ -10,10 +10,15 @@ use super::removals::{Removals, voids_departure};
 use crate::state::{Group, State};
 use crate::turn_terms::{ForeignAdd, TurnTerms};
 
+/// After so many turns, it may be that no member believes a logged Removal.
+const DOUBTED_TURNS: u32 = 3;
+
 pub(crate) struct CommitCheck<'a> {
     pub(super) tip: &'a Group,
     pub(super) removals: &'a Removals,
     pub(super) state: &'a State,
+    /// How many of this epoch's turns have carried removals.
+    pub(super) attempts: u32,
 }
 
 impl CommitCheck<'_> {
@@ -77,7 +82,11 @@ impl CommitCheck<'_> {
             return Err(Reason::Invalid.because("the commit needs a RollNote"));
         }
         let mut named = turn_terms.named.iter().copied().chain(self.logged_targets());
-        if !roll.vacating.is_empty() && named.any(|it| roll.vacating.binary_search(&it).is_ok()) {
+        let is_kept = |it| {
+            roll.vacating.binary_search(&it).is_ok()
+                && !(only_removes(change) && self.is_overridden(it))
+        };
+        if !roll.vacating.is_empty() && named.any(is_kept) {
             return Err(Reason::Halted.because("the commit keeps somebody who is being removed"));
         }
         let is_returning = |device: &&DeviceId| {
@@ -110,6 +119,14 @@ impl CommitCheck<'_> {
             }
         }
         Ok(())
+    }
+
+    /// An operator resumes a group whose members doubt a Removal by revoking its target. The owner's
+    /// place then stays, so a Removal of her account is still due.
+    fn is_overridden(&self, device: DeviceId) -> bool {
+        let revocations = self.tip.departure.warrants.revocations.iter();
+        let mut orders = revocations.filter(|it| it.device == device).flat_map(|it| &it.amendment);
+        self.attempts >= DOUBTED_TURNS && orders.any(|order| order.signer().is_none())
     }
 
     /// Whether an honest answer to a turn may be refused because of what came after the turn began.

@@ -486,7 +486,12 @@ impl CommitScheduler {
     }
 
     pub(crate) fn commit_check<'a>(&'a self, state: &'a State) -> CommitCheck<'a> {
-        CommitCheck { tip: &self.tip, removals: &self.removals, state }
+        CommitCheck {
+            tip: &self.tip,
+            removals: &self.removals,
+            state,
+            attempts: self.turns.attempts().count(),
+        }
     }
 
     /// The proposed epoch is committed. Returns its tree.

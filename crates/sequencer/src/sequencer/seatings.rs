@@ -170,9 +170,10 @@ impl Sequencer {
     }
 
     /// Has the group's next commit end the place of someone who is off-boarded, if it is vacant.
+    /// That is logged even if a Removal names her, in case members doubt that warrant.
     fn strike_closed(&mut self, group: GroupId, account: &Account) {
         let Ok(scheduler) = self.scheduler(group) else { return };
-        if scheduler.tip.places.is_vacant(account.id()) && !scheduler.tip.is_striking(account.id())
+        if scheduler.tip.places.is_vacant(account.id()) && !scheduler.tip.has_closure(account.id())
         {
             let revocations = account.closure().into_iter().collect();
             self.depart(group, Warrants { removals: Vec::new(), revocations });

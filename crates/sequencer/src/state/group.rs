@@ -200,7 +200,7 @@ impl Group {
             let device = revocation.device;
             let is_new =
                 self.seat(device).is_ok() && !self.has_revocation(device) && revoked.insert(device);
-            if is_new || self.closed_vacancy(revocation).is_some_and(|it| !self.is_striking(it)) {
+            if is_new || self.closed_vacancy(revocation).is_some_and(|it| !self.has_closure(it)) {
                 self.departure.warrants.revocations.push(revocation.clone());
             }
         }
@@ -240,7 +240,10 @@ impl Group {
     fn prune_departure(&mut self) {
         let mut departure = std::mem::take(&mut self.departure);
         let Warrants { removals, revocations } = &mut departure.warrants;
-        removals.retain(|removal| self.is_unfulfilled(removal));
+        // No member can check a Removal once its asker has gone, and a vacant place halts nothing.
+        let is_void =
+            |it: &Removal| self.find_seat(it.asker).is_none() && self.targets(it).next().is_none();
+        removals.retain(|removal| self.is_unfulfilled(removal) && !is_void(removal));
         revocations.retain(|it| self.seat(it.device).is_ok() || self.closed_vacancy(it).is_some());
         departure.accounts = self.all_vacancies_in(&departure.warrants).into_iter().collect();
         departure.devices.retain(|device| self.seats.get(device).is_some());
@@ -344,6 +347,12 @@ impl Group {
     /// Whether a removal has any seat or place left to end.
     pub(crate) fn is_unfulfilled(&self, removal: &Removal) -> bool {
         self.targets(removal).next().is_some() || self.vacancies_in(removal).next().is_some()
+    }
+
+    /// Whether the departure shows that this account, whose place is vacant, has been closed.
+    pub(crate) fn has_closure(&self, account: AccountId) -> bool {
+        let mut revocations = self.departure.warrants.revocations.iter();
+        self.is_striking(account) && revocations.any(|it| it.closed_account() == Some(account))
     }
 
     /// Whether the departure ends this account's vacant place.

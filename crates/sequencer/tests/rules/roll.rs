@@ -134,7 +134,8 @@ fn a_committer_cannot_strike_the_owner_of_a_revoked_phone() {
 #[test]
 fn a_committer_cannot_keep_a_removed_person_by_showing_only_her_revocation() {
     let mut dock = closed();
-    dock.node.request(dock.id(0), dock.revocation(1));
+    let tablet = dock.sponsor(1);
+    dock.send(tablet, dock.phones[tablet].identity.revoke(dock.id(1)));
     let removals = vec![dock.dismissal(1, dock.phones[0].mls().epoch().0)];
     dock.send(0, Ask { group: GROUP, removals, ..Ask::default() });
     let partial = |turn: Turn, note| data(&Warrants { removals: vec![], ..turn.warrants }, &note);

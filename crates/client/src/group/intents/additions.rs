@@ -52,14 +52,38 @@ impl Intents {
         }
     }
 
-    /// Gives up adding one device.
-    pub(in crate::group) fn give_up(&mut self, device: DeviceId, denial: &Denial, cx: &mut Scope) {
+    /// Reserves the place of a person whose device has no key packages yet.
+    pub(in crate::group) fn reserve_instead(
+        &mut self,
+        device: DeviceId,
+        (person, reservation): (String, Reservation),
+        cx: &mut Scope,
+    ) {
+        for intent in self.pending.iter_mut().filter(|intent| intent.begun.is_some()) {
+            if let Aim::Add(entrants) = &mut intent.aim
+                && entrants.devices.contains(&device)
+            {
+                entrants.reserve(&person, &reservation);
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+    }
+
+    /// Gives up adding one device. That is a failure if a reason is given.
+    pub(in crate::group) fn give_up(
+        &mut self,
+        device: DeviceId,
+        denial: Option<&Denial>,
+        cx: &mut Scope,
+    ) {
         for intent in self.pending.iter_mut().filter(|intent| intent.begun.is_some()) {
             if let Aim::Add(entrants) = &mut intent.aim
                 && entrants.devices.remove(&device)
             {
-                let why = format!("\"{}\": {denial}", entrants.name_of(&device));
-                add_failure(&mut intent.snag, denial.reason.because(why));
+                if let Some(denial) = denial {
+                    let why = format!("\"{}\": {denial}", entrants.name_of(&device));
+                    add_failure(&mut intent.snag, denial.reason.because(why));
+                }
                 cx.touch(Part::Intent(intent.id));
             }
         }
