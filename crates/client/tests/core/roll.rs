@@ -1,5 +1,7 @@
 //! A group's roll: membership that outlasts a person's devices, or comes before the first.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use hawser_client::{Device, GroupEvent, Intent, Outcome, PolicyEdit, Quota, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{
@@ -19,11 +21,16 @@ fn closed_group() -> (World, GroupId) {
 }
 
 /// Hands the leader a request in a phone's name, or the operator's.
-fn inject(world: &mut World, phone: Option<usize>, request: impl Into<Request>) {
+fn hand_in(world: &mut World, phone: Option<usize>, request: impl Into<Request>) {
     let device = phone.map(|it| world.id(it)).unwrap_or_default();
     let (origin, host) =
         (Origin { node: 0, session: 999, device, near: true }, &mut world.relay.host);
     host.sequencer.handle_request(host.now, origin, request.into());
+}
+
+/// The same, and lets it take effect.
+fn inject(world: &mut World, phone: Option<usize>, request: impl Into<Request>) {
+    hand_in(world, phone, request);
     world.run(3000);
 }
 
@@ -308,4 +315,82 @@ fn a_relay_cannot_keep_a_place_by_saying_that_a_removed_device_has_ended() {
     });
     assert!(matches!(world.grant(0, group, Intent::Remove(vec![device])), Outcome::Done { .. }));
     assert_eq!(awaited(&world, 1, group), [""; 0]);
+}
+
+/// The admin adds and removes five people, who meanwhile lose, replace and link phones, leave, sleep and
+/// crash, under changing leaders. `HAWSER_SEEDS=N` runs more.
+#[test]
+fn in_any_history_the_rolls_agree_the_removed_stay_out_and_the_due_are_seated() {
+    for seed in 0..std::env::var("HAWSER_SEEDS").map_or(12, |it| it.parse().unwrap()) {
+        println!("seed {seed}");
+        let mut world = World::new(seed);
+        let (only, admins) = (Who::Admins.into(), vec![account("p0")]);
+        let group = world.form_group(4, Policy { add: only, admins, ..Policy::default() });
+        let mut removals = BTreeMap::new();
+        for serial in 1..60 {
+            let person = format!("p{}", 1 + world.below(5));
+            match world.below(6) {
+                0 => {
+                    _ = removals
+                        .insert(person.clone(), world.request_change(0, group, remove(&person)))
+                }
+                1 => _ = (removals.remove(&person), world.request_change(0, group, add(&person))),
+                _ => disturb(&mut world, group, &person, serial),
+            }
+            let pause_ms = [0, 30, 200, 2000][world.below(4)];
+            world.run(pause_ms);
+        }
+        (0..world.phones.len()).for_each(|it| world.go_online(it));
+        world.run(120_000);
+        let members = world.view(0, group).members().into_iter().map(|it| it.person);
+        let roll = BTreeSet::from_iter(members.chain(awaited(&world, 0, group)));
+        for (person, intent) in removals {
+            let outcome = world.phones[0].outcome(group, intent);
+            assert!(!roll.contains(&person), "{person} is on the roll after {outcome:?}");
+        }
+        for person in (1..6).map(|n| format!("p{n}")) {
+            let phone = replace(&mut world, &person, 100);
+            assert_eq!(is_in(&world, phone, group), roll.contains(&person), "{person}");
+        }
+        let is_member = |it: &usize| world.view(0, group).member(world.id(*it)).is_some();
+        assert_agreed(&world, group, &Vec::from_iter((0..world.phones.len()).filter(is_member)));
+        assert!(!world.relay.host.sequencer.has_pending_removal(group));
+    }
+}
+
+fn disturb(world: &mut World, group: GroupId, person: &str, serial: u64) {
+    let is_hers = |it: &usize| world.phones[*it].device.identity().handle() == person;
+    let (phone, now_ms) = ((0..world.phones.len()).rfind(is_hers), world.now_ms);
+    let order = |world: &mut World, action| {
+        hand_in(world, None, world.authority.amend(account(person), action))
+    };
+    match (world.below(40), phone) {
+        (0..10, _) | (_, None) => {
+            let invitation = numbered(world, person, serial, false);
+            hand_in(world, None, invitation.grant.clone());
+            let phone = world.unbox(invitation);
+            (world.below(3) > 0).then(|| world.go_online(phone));
+        }
+        (10..20, _) => {
+            let devices = Vec::from_iter((0..world.phones.len()).map(|it| world.id(it)));
+            devices.into_iter().for_each(|device| order(world, Action::Revoke(device)));
+        }
+        (20, _) => order(world, Action::Close(Close {})),
+        (21..24, Some(phone)) => {
+            _ = world.phones[phone].device.request_change(group, Intent::Leave, now_ms)
+        }
+        (24..28, Some(phone)) => {
+            let link = world.phones[phone].device.sponsor(60_000, now_ms);
+            let linked = world.unbox(link);
+            world.go_online(linked);
+            world.run(500);
+            let (intent, now_ms) = (Intent::Add(vec![world.id(linked)]), world.now_ms);
+            _ = world.phones[phone].device.request_change(group, intent, now_ms);
+        }
+        (28..31, _) => world.relay.fail_over(),
+        (31..33, _) => (0..world.phones.len()).for_each(|it| world.go_offline(it)),
+        (33..35, _) => world.go_online(0),
+        (35..37, _) => world.crash(0),
+        (_, Some(phone)) => world.go_online(phone),
+    }
 }
