@@ -83,6 +83,27 @@ fn a_replacement_may_be_revoked_or_replaced_while_it_is_being_seated() {
     }
 }
 
+/// A device that hears of its sibling's revocation asks for its removal, which is no wish to leave.
+#[test]
+fn a_place_outlasts_two_devices_that_are_revoked_one_just_after_the_other() {
+for (seed, lead_ms) in leads() {
+for recovers in [false, true] {
+let (mut dock, phone) = Dock::with_ana(seed);
+let tablet = dock.enrol(2, 3000);
+let invitation = dock.invite(1026, recovers);
+(0..4).for_each(|member| dock.world.set_online(member, seed % 2 == 0));
+if !recovers {
+dock.revoke(phone, lead_ms);
+dock.revoke(tablet, 0);
+}
+let new = dock.enrol_with(invitation, 3000);
+(0..4).for_each(|member| dock.world.set_online(member, true));
+assert!(say(&mut dock.world, MEMBER, dock.group, "hello", 10_000));
+assert_eq!(dock.anas_place(), Some(vec![new]), "{lead_ms} ms, {recovers}");
+}
+}
+}
+
 #[test]
 fn one_of_a_replacement_and_the_device_that_it_links_is_seated_and_can_add_the_other() {
     for is_revoked in [false, true] {
