@@ -1,21 +1,22 @@
 import { expect } from "@playwright/test";
 import { test } from "./phone";
 
-test("a person is added before enrolling, and a recovery code brings her group and role back", async ({ harbor, phone }) => {
+test("a person is added before enrolling, and a recovery code brings her group and role back", async ({
+  harbor,
+  phone,
+}) => {
   const ada = await (await phone()).join(await harbor.invite("ada"));
   const link = await harbor.invite("noor");
   const code = await harbor.invite("noor", undefined, "--recovery");
   await ada.visit("New group");
   await ada.page.getByLabel("Name", { exact: true }).fill("Quay");
   await ada.page.getByRole("checkbox", { name: /noor.*No device yet/ }).check();
-  await ada.page.screenshot({path:"/tmp/people/r1.png"}); //SHOT
   await ada.tap(/^Create/);
   await ada.sees("noor was added, with no device yet");
   await ada.manage("Quay", "Members");
   await ada.page.getByRole("checkbox", { name: /noor.*No device yet/ }).check();
   await ada.tap("Make admin");
   await expect(ada.page.getByText("Admin", { exact: true })).toHaveCount(2);
-  await ada.page.screenshot({path:"/tmp/people/r2.png"}); //SHOT
 
   const lost = await (await phone()).join(link);
   await lost.visit("Quay");
@@ -26,7 +27,6 @@ test("a person is added before enrolling, and a recovery code brings her group a
   const found = await phone();
   await found.page.goto(code);
   await found.sees("It revokes all your other devices");
-  await found.page.screenshot({path:"/tmp/people/r3.png"}); //SHOT
   await found.accept(code);
   await found.sees("Quay");
   await found.visit("Quay");
@@ -34,10 +34,11 @@ test("a person is added before enrolling, and a recovery code brings her group a
   await expect(found.page.getByRole("region", { name: "Request" })).toHaveCount(0);
   await lost.sees(/revoked/);
   await ada.visit("Quay");
-  await expect(ada.page.locator("[data-position]", { hasText: "noor joined on a new device" })).toHaveCount(2);
+  await expect(
+    ada.page.locator("[data-position]", { hasText: "noor joined on a new device" }),
+  ).toHaveCount(2);
   await ada.say("Welcome back");
   await found.reads(["Welcome back"]);
-  await ada.page.screenshot({path:"/tmp/people/r4.png"}); //SHOT
   await expect(lost.page.getByText("Welcome back")).toHaveCount(0);
   await found.manage("Quay");
   await found.sees("Edit name and topic");

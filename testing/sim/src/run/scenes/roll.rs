@@ -92,6 +92,15 @@ impl Dock {
         self.order(self.world.authority.amend(ana(), action), then_ms);
     }
 
+    /// No Turn reaches this phone from now on.
+    fn lose_turns(&mut self, phone: usize) {
+        self.world.phones[phone].tamper = Some(Box::new(|notice| {
+            if let hawser_protocol::wire::notice::Kind::Turn(turn) = notice {
+                turn.group = GroupId::default();
+            }
+        }));
+    }
+
     fn kill_leader(&mut self) {
         let shard = ShardId(self.world.shape.layout.group_shard(self.group));
         let leader = self.world.servers[0].cluster().unwrap().leader(shard).unwrap();

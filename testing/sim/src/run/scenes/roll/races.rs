@@ -45,11 +45,7 @@ fn an_accepted_removal_of_someone_with_no_device_outlasts_its_asker_and_its_lead
     assert_eq!(dock.anas_place(), Some(vec![]));
     (1..4).for_each(|phone| dock.world.set_online(phone, false));
     // The admin gets no turn, so all that is left of her wish is what the relay has logged.
-    dock.world.phones[ADMIN].tamper = Some(Box::new(|notice| {
-        if let hawser_protocol::wire::notice::Kind::Turn(turn) = notice {
-            turn.group = GroupId::default();
-        }
-    }));
+    dock.lose_turns(ADMIN);
     let head = dock.world.ledger.head(dock.group);
     dock.ask(ADMIN, remove_ana(), 5000);
     assert_eq!(dock.world.ledger.head(dock.group), head + 1, "no departure was logged");
@@ -86,22 +82,23 @@ fn a_replacement_may_be_revoked_or_replaced_while_it_is_being_seated() {
 /// A device that hears of its sibling's revocation asks for its removal, which is no wish to leave.
 #[test]
 fn a_place_outlasts_two_devices_that_are_revoked_one_just_after_the_other() {
-for (seed, lead_ms) in leads() {
-for recovers in [false, true] {
-let (mut dock, phone) = Dock::with_ana(seed);
-let tablet = dock.enrol(2, 3000);
-let invitation = dock.invite(1026, recovers);
-(0..4).for_each(|member| dock.world.set_online(member, seed % 2 == 0));
-if !recovers {
-dock.revoke(phone, lead_ms);
-dock.revoke(tablet, 0);
-}
-let new = dock.enrol_with(invitation, 3000);
-(0..4).for_each(|member| dock.world.set_online(member, true));
-assert!(say(&mut dock.world, MEMBER, dock.group, "hello", 10_000));
-assert_eq!(dock.anas_place(), Some(vec![new]), "{lead_ms} ms, {recovers}");
-}
-}
+    for (seed, lead_ms) in leads() {
+        for recovers in [false, true] {
+            let (mut dock, phone) = Dock::with_ana(seed);
+            let tablet = dock.enrol(2, 3000);
+            let invitation = dock.invite(1026, recovers);
+            dock.lose_turns(tablet);
+            (0..4).for_each(|member| dock.world.set_online(member, seed % 2 == 0));
+            if !recovers {
+                dock.revoke(phone, lead_ms);
+                dock.revoke(tablet, 0);
+            }
+            let new = dock.enrol_with(invitation, 3000);
+            (0..4).for_each(|member| dock.world.set_online(member, true));
+            assert!(say(&mut dock.world, MEMBER, dock.group, "hello", 10_000));
+            assert_eq!(dock.anas_place(), Some(vec![new]), "{lead_ms} ms, {recovers}");
+        }
+    }
 }
 
 #[test]
