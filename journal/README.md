@@ -42,6 +42,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The authority stays offline: an invitation is a one-time key](decisions/offline-authority.md)
 - [A recovery code is a numbered invitation, whose device revokes the others](decisions/recovery-codes.md)
 - [A person is an account with a list of devices, and a leaf carries no chain](decisions/accounts-are-device-lists.md)
+- [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)
 - [A removal of a person covers devices that its signer never saw](decisions/removals-cover-siblings.md)

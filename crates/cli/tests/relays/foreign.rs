@@ -291,22 +291,40 @@ impl<C: MlsConfig> Foreigner<C> {
         let members = self.keys.roster().members();
         let note = RollNote { roll_hash: self.entries.hash().into(), reservations: Vec::new() };
         let data = [turn.warrants.encode_to_vec(), note.encode_to_vec()].concat();
-        let mut builder = self.keys.commit_builder().authenticated_data(data);
-        for package in turn.seat.iter().map(|it| MlsMessage::from_bytes(it).unwrap()) {
-            let device = device_id(package.as_key_package().unwrap().signing_identity());
-            self.since.insert(device, turn.epoch + 1);
-            builder = builder.add_member(package).unwrap();
-        }
+        let packages =
+            Vec::from_iter(turn.seat.iter().map(|it| MlsMessage::from_bytes(it).unwrap()));
+        let newcomers =
+            packages.iter().map(|it| device_id(it.as_key_package().unwrap().signing_identity()));
+        self.since.extend(newcomers.map(|device| (device, turn.epoch + 1)));
+        let mut leaves = Vec::new();
         for member in members {
             let device = device_id(&member.signing_identity);
             if turn.remove.contains(&device) {
                 let has_ended = turn.warrants.revocations.iter().any(|it| it.device == device);
                 let grant = certificate(&member.signing_identity).grant;
                 self.entries.note_loss(&grant, self.since[&device], has_ended);
-                builder = builder.remove_member(member.index).unwrap();
+                leaves.push(member.index);
             }
         }
-        let built = builder.build().unwrap();
+        let build = |keys: &mut Group<C>, extensions| {
+            let builder = keys
+                .commit_builder()
+                .authenticated_data(data.clone())
+                .set_group_info_ext(extensions);
+            let builder =
+                packages.iter().fold(builder, |it, new| it.add_member(new.clone()).unwrap());
+            leaves
+                .iter()
+                .fold(builder, |it, leaf| it.remove_member(*leaf).unwrap())
+                .build()
+                .unwrap()
+        };
+        // A trial shows where the newcomers sit, on which the Welcome's hash of seniorities depends.
+        let mut trial = self.keys.clone();
+        build(&mut trial, <_>::default());
+        trial.apply_pending_commit().unwrap();
+        let hashes = Extension::new(SENIORITY.into(), self.seniority(trial.roster()));
+        let built = build(&mut self.keys, vec![hashes].into());
         let commit = built.commit_message.to_bytes().unwrap();
         let hash = |bytes: &[u8]| suite().hash(bytes).unwrap();
         let mut cited: Vec<_> = turn.proposals.iter().map(|proposal| hash(proposal)).collect();

@@ -141,9 +141,9 @@ fn those_who_can_be_added_are_though_another_cannot() {
     let (mut world, group) = World::with_group(1);
     let good = world.enrol("good");
     world.config.key_packages = None;
-    world.enrol("bare");
+    let bare = world.enrol("bare");
     world.settle();
-    let outcome = world.grant(0, group, Intent::AddPeople(vec!["good".into(), "bare".into()]));
+    let outcome = world.grant(0, group, Intent::Add(vec![world.id(good), world.id(bare)]));
     assert!(matches!(outcome, Outcome::Partial(why) if why.reason == Reason::NoKeyPackage));
     assert_eq!(world.view(good, group).status(), Status::Member);
     let outcome = world.grant(0, group, Intent::AddPeople(vec!["nobody".into()]));

@@ -163,7 +163,7 @@ fn a_frame_of_many_requests_of_empty_items_does_not_swell() {
 fn a_persons_devices_share_the_memory_in_which_requests_wait() {
     // Each is just small enough to be decoded. An Ask with removals ignores congestion.
     let (rig, ask) =
-        (&mut Rig::new(Limits::default(), 1), field(1, field(8, [0x1a, 0].repeat(36))));
+        (&mut Rig::new(Limits::default(), 1), field(1, field(8, [0x1a, 0].repeat(29))));
     let ana = rig.identity();
     let (ana, devices) = (greeted(rig, &ana), household(rig, "eve"));
     let eve = Vec::from_iter(devices.iter().map(|it| greeted(rig, it)));
@@ -171,7 +171,7 @@ fn a_persons_devices_share_the_memory_in_which_requests_wait() {
         .iter()
         .for_each(|it| rig.gateway.handle_frame(rig.now, it.session, &ask.repeat(BURST)));
     let waiting = commands(rig);
-    let bytes = waiting.len() * (size_of::<Command>() + 36 * size_of::<Removal>());
+    let bytes = waiting.len() * (size_of::<Command>() + 29 * size_of::<Removal>());
     assert!(!waiting.is_empty() && bytes < 12 * MIB, "{bytes} bytes wait");
 
     // Nobody else is refused, even by a node that is short of memory, and nor is the owner's revocation.
