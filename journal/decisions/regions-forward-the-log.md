@@ -1,6 +1,6 @@
 # A large entry enters each region once, and the region's nodes take turns to pass it on
 
-This replaces half of [an earlier choice](leaders-send-to-everyone.md). Every node still votes.
+This replaces half of [an earlier choice](leaders-send-to-everyone.md). Every node still votes. [A later choice](followers-fetch.md) ended the standbys' copies, and the feeding of late followers by their leaders.
 
 ## The problem
 

@@ -278,7 +278,7 @@ mod tests {
             removed,
         };
         let (mut ledger, seating) = (Ledger::default(), Some(seating.into()));
-        ledger.note(&Publication { group, number: 0, record, sender: None, seating }, 0).unwrap();
+        ledger.note(&Publication { group, number: 0, record, seating }, 0).unwrap();
         let seated = [creator, founder, stranger].map(|it| ledger.was_member(group, it, 1));
         assert_eq!(seated, [true, true, false]);
     }
