@@ -36,3 +36,5 @@ The roll's design was read for attacks before it was built, and its code afterwa
 
 In the code, a committer that may remove anybody checked no revocation, so a relay could save a place with one that it had made up.
 And a last device that revoked itself kept its place, which left its groups without the successor that release 0.1.0 gave them. That now counts as leaving.
+A device also asks for the removal of a revoked sibling, and that ended the place if it was revoked next, as in every recovery. Twenty timings did not show it, since a leader drops the request once it knows of the revocation.
+It took a request that came first. Removing another device of one's own now ends no place.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_mls::{AppData, CommitSummary, PublicGroup};
+use hawser_mls::{AppData, CommitSummary, Member, PublicGroup};
 
 use super::entry::Entry;
 use super::{Place, Roll};
@@ -30,7 +30,7 @@ pub struct Settlement<'a> {
 
 impl Revocation {
     /// Whether the device revoked itself, which is a way to leave all its groups.
-    fn is_own(&self) -> bool {
+    pub(crate) fn is_own(&self) -> bool {
         self.amendment.as_ref().is_some_and(|it| it.signer() == Some(self.device))
     }
 
@@ -89,6 +89,7 @@ impl Roll<'_> {
     }
 
     /// Those of these places that a Removal ends, by naming the account or one of its last devices.
+    /// A person who removes another device of her own does not mean to leave.
     fn struck_by(
         self,
         removal: &Removal,
@@ -98,7 +99,12 @@ impl Roll<'_> {
             return BTreeSet::new();
         }
         let targets = removal.targets.iter().filter_map(|it| self.0.member_by_id((*it).into()));
-        let owners = targets.filter(|it| it.since().0 <= removal.epoch);
+        let asker = self.0.member_by_id(removal.asker.into()).map(Certificate::of);
+        let is_askers_other = |it: &Member| {
+            let is_askers = |asker: &Certificate| asker.account() == Certificate::of(it).account();
+            DeviceId::from(it.id()) != removal.asker && asker.as_ref().is_some_and(is_askers)
+        };
+        let owners = targets.filter(|it| it.since().0 <= removal.epoch && !is_askers_other(it));
         let owners = owners.map(|member| Certificate::of(member).account());
         let is_meant = |it: &AccountId| places.get(it).is_some_and(|it| it.since <= removal.epoch);
         let mut named =

@@ -106,9 +106,13 @@ fn check_endings(
     time_ms: u64,
 ) -> Result<(), Denial> {
     let mut unchecked = BTreeSet::from_iter(vacating);
-    for revocation in warrants.revocations.iter().filter(|it| unchecked.remove(&it.device)) {
+    for revocation in
+        warrants.revocations.iter().filter(|it| !it.is_own() && unchecked.remove(&it.device))
+    {
         let target = group.member_by_id(revocation.device.into()).map(Certificate::of);
-        trust.verify_revocation(revocation, &target.unwrap_or_default(), time_ms)?;
+        trust
+            .verify_revocation(revocation, &target.unwrap_or_default(), time_ms)
+            .map_err(|why| Reason::Forbidden.because(why))?;
     }
     Ok(())
 }

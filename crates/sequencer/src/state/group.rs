@@ -320,8 +320,12 @@ impl Group {
     pub(crate) fn dismissals<'a>(&'a self, removal: &'a Removal) -> impl Iterator<Item = DeviceId> {
         let is_signed =
             |it: &DeviceId| self.seats.get(it).is_some_and(|it| it.epoch <= removal.epoch);
-        self.targets(removal)
-            .filter(move |device| !removal.accounts.is_empty() || is_signed(device))
+        // An id ends as its account's does, and removing another device of one's own ends no place.
+        let is_askers_other =
+            |it: &DeviceId| *it != removal.asker && it.partition() == removal.asker.partition();
+        self.targets(removal).filter(move |it| {
+            !removal.accounts.is_empty() || (is_signed(it) && !is_askers_other(it))
+        })
     }
 
     /// Those of a removal's accounts that still have the place that its asker meant, but no device.

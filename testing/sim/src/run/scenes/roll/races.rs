@@ -89,6 +89,10 @@ fn a_place_outlasts_two_devices_that_are_revoked_one_just_after_the_other() {
             let invitation = dock.invite(1026, recovers);
             dock.lose_turns(tablet);
             (0..4).for_each(|member| dock.world.set_online(member, seed % 2 == 0));
+            // That request reaches a leader which lags behind the directory before the revocation does.
+            if seed % 4 == 1 {
+                dock.ask(tablet, Intent::Remove(ids(&dock.world, phone..phone + 1)), 50);
+            }
             if !recovers {
                 dock.revoke(phone, lead_ms);
                 dock.revoke(tablet, 0);
