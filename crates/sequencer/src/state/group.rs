@@ -324,7 +324,7 @@ impl Group {
         let is_askers_other =
             |it: &DeviceId| *it != removal.asker && it.partition() == removal.asker.partition();
         self.targets(removal).filter(move |it| {
-            !removal.accounts.is_empty() || (is_signed(it) && !is_askers_other(it))
+            !is_askers_other(it) && (!removal.accounts.is_empty() || is_signed(it))
         })
     }
 

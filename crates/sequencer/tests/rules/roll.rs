@@ -166,3 +166,23 @@ fn a_note_needs_the_right_to_add_for_a_reservation_and_must_be_of_the_same_roll(
     dock.commit(0, vec![Proposal::GroupContextExtensions(policy.to_extensions())]);
     assert_eq!(attempt(&mut dock, vec![], |_, _| reserving.encode_to_vec()), Some(Reason::Invalid));
 }
+
+#[test]
+fn an_admins_removal_of_a_person_and_of_her_own_other_device_can_be_committed_after_she_loses_both()
+{
+    let mut dock = closed();
+    let [tablet, next] = [(); 2].map(|()| dock.sponsor(0));
+    let add = dock.add(tablet);
+    dock.commit(0, vec![add]);
+    let (admin, epoch) = (&dock.phones[0].identity, dock.phones[0].mls().epoch().0);
+    let (devices, people) =
+        (vec![dock.id(1), dock.id(tablet)], vec![dock.phones[1].identity.account()]);
+    let removals = vec![admin.removal_of_people(GROUP, epoch, devices, people)];
+    dock.send(0, Ask { group: GROUP, removals, ..Ask::default() });
+    for lost in [tablet, 0] {
+        dock.send(next, dock.phones[next].identity.revoke(dock.id(lost)));
+    }
+    assert_eq!(attempt(&mut dock, vec![], honest), None);
+    let roll = Roll::of(dock.phones[3].mls().public());
+    assert_eq!([0, 1].map(|it| roll.contains(dock.phones[it].identity.account())), [true, false]);
+}

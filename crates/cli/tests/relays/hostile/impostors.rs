@@ -93,8 +93,10 @@ fn an_expired_invitation_is_worth_nothing() {
 fn a_revoked_phone_evicts_nobody() {
     let mut quay = strict(4);
     let stolen = quay.enrol("p0");
+    quay.run_until("its seating", |quay| quay.view(3).member_count() == 5);
     quay.settle();
     revoke(&mut quay, 0, stolen);
+    quay.run_until("its removal", |quay| quay.view(3).member_count() == 4);
     let (admin, thief) = (quay.id(0), quay.handsets[stolen].identity.clone());
     let amendment = thief.revoke(admin);
     assert_eq!(quay.refusal(3, amendment.clone()).reason(), Reason::Revoked);
