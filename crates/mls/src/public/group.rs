@@ -1,16 +1,14 @@
-//! One epoch's public state: how it is entered, saved and asked about.
+//! One epoch's public state: how it is saved and asked about.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::CredentialCheck;
 use super::context::{Context, interim_transcript_hash};
-use super::leaf_rules::{Judge, check_external_senders};
 use crate::app_data::AppData;
 use crate::codec::{Decode, Encode, Reader};
-use crate::error::{Error, Missing, Violation};
+use crate::error::{Error, Violation};
 use crate::member::{Member, MemberId};
-use crate::suite::{CIPHER_SUITE, Digest, SignaturePublicKey, hash};
+use crate::suite::{Digest, SignaturePublicKey, hash};
 use crate::tree::Tree;
 use crate::wire::{Epoch, Extension, Extensions, GroupContext, GroupInfo, LeafIndex};
 
@@ -35,36 +33,6 @@ impl PublicGroup {
         let interim_transcript_hash =
             interim_transcript_hash(&context.confirmed_transcript_hash, &confirmation_tag);
         Self(Arc::new(State { context, tree, confirmation_tag, interim_transcript_hash }))
-    }
-
-    /// Validates a group at any epoch, in O(n) (§12.4.3.1). `tree` may come from anyone; without
-    /// it, `info` must carry the tree. Lifetimes are not checked: they bound when a leaf may
-    /// enter a group, not how long it may stay.
-    pub fn new(
-        info: &GroupInfo,
-        tree: Option<&[u8]>,
-        check: &dyn CredentialCheck,
-    ) -> Result<Self, Error> {
-        let context = &info.context;
-        if context.cipher_suite != CIPHER_SUITE {
-            return Err(Violation::CipherSuite.into());
-        }
-        let tree = tree.or(info.extensions.get(Extension::RATCHET_TREE)).ok_or(Missing::Tree)?;
-        let judge = Judge { check, now: None };
-
-        check_external_senders(&context.extensions, judge)?;
-        let tree = judge.tree(tree, context)?;
-        if tree.hash()[..] != context.tree_hash {
-            return Err(Violation::TreeHash.into());
-        }
-        tree.verify()?;
-        if tree.members().any(|member| member.since() > context.epoch) {
-            return Err(Violation::GroupInfoMismatch.into());
-        }
-        let tag = Reader::whole(&info.confirmation_tag, Reader::array)?;
-        let group = Self::assemble(Context::new(context.clone()), tree, tag);
-        group.verify_group_info(info)?;
-        Ok(group)
     }
 
     /// Checks that `info` describes exactly this state and that a member signed it, and returns

@@ -7,6 +7,7 @@ mod context;
 mod draft;
 mod group;
 mod handshake;
+mod import;
 mod leaf_rules;
 mod proposal;
 

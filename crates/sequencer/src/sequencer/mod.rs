@@ -18,6 +18,7 @@ mod offers;
 mod posts;
 mod proposals;
 mod push;
+mod queries;
 mod quota;
 mod reseats;
 mod retention;
@@ -37,7 +38,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Notice, PushSaved, Reason, Refusal, Request, Subject, request::Kind};
-use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId};
+use hawser_protocol::{About, Denial, DeviceId, GroupId};
 
 use self::expulsions::Revokers;
 pub use self::halts::{
@@ -63,7 +64,7 @@ use crate::origin::{Now, Origin};
 use crate::output::{Fence, Output, Purpose, Ticket};
 use crate::push::Dispatcher;
 use crate::scheduler::{CommitScheduler, GROUP_BYTES_PER_S};
-use crate::state::{Applied, Snapshot, Span, State, stranger};
+use crate::state::{Applied, Snapshot, State, stranger};
 use crate::trees::Trees;
 
 /// How many devices each node should name in answer to an [`Output::PresenceQuery`].
@@ -451,44 +452,6 @@ impl Sequencer {
         if self.upkeep_at <= now.instant {
             self.upkeep();
         }
-    }
-
-    /// What a device may read, as far as this node has applied: in order of group, then record.
-    pub fn seats(&self, device: DeviceId) -> Vec<Span> {
-        let mut spans = Vec::from_iter(self.state.spans(device));
-        spans.sort_by_key(|span| span.group);
-        spans
-    }
-
-    /// The last of its seats in one group that began at this record or before.
-    pub fn seat_as_of(&self, device: DeviceId, group: GroupId, record: u64) -> Option<Span> {
-        self.state.last_span_in(device, group, |span| span.record <= record)
-    }
-
-    /// Whose device this is, if this node knows of it.
-    pub fn person(&self, device: DeviceId) -> Option<AccountId> {
-        self.state.person(device)
-    }
-
-    /// The latest time on any entry that this node has applied.
-    pub fn logged_ms(&self) -> u64 {
-        let times = (0..self.state.layout.shards()).map(|shard| self.state.shard(shard).time_ms);
-        times.max().unwrap_or(0)
-    }
-
-    /// The number of a group's next record, if this node knows of the group.
-    pub fn head(&self, group: GroupId) -> Option<u64> {
-        self.state.group(group).map(|group| group.next_record)
-    }
-
-    /// A group's current epoch, if this node knows of the group.
-    pub fn epoch(&self, group: GroupId) -> Option<u64> {
-        self.state.group(group).map(|group| group.epoch())
-    }
-
-    /// The number of a member's next message.
-    pub fn next_sequence(&self, device: DeviceId, group: GroupId) -> Option<u64> {
-        Some(self.state.group(group)?.find_seat(device)?.sequence)
     }
 
     fn leadership(&mut self, shard: ShardId) -> Result<&mut LeaderState, Denial> {
