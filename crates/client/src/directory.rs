@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::FOUND_ACCOUNTS;
 use hawser_protocol::text::{name_keys, search_key};
-use hawser_protocol::wire::{Found, Lookup, Refusal};
+use hawser_protocol::wire::{Found, Lookup, Refusal, Reservation};
 use hawser_protocol::{Account, Denial, DeviceId, handle};
 
 use crate::absence::Absence;
 use crate::context::Context;
-use crate::event::{Event, Listing, LookupId, Peer};
+use crate::event::{Event, Listing, LookupId, Peer, Person};
 use crate::lists::Suspicion;
 use crate::retry_timer::RetryTimer;
 
@@ -60,7 +60,7 @@ impl Directory {
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Context) {
         let Some((lookup, _)) = self.lookups.remove(&found.id) else { return };
         let latest = cx.revoked.latest();
-        let (listing, is_false) = listing(found, &lookup.handle, lookup.prefix, cx);
+        let Answer { listing, is_false, .. } = read(found, &lookup.handle, lookup.prefix, cx);
         match self.checks.get(&found.id) {
             // News of a revocation may have overtaken a true answer.
             Some((devices, known)) if is_false && *known != latest => {
@@ -95,17 +95,22 @@ impl Directory {
     }
 }
 
+/// What a Found comes to.
+pub(crate) struct Answer {
+    pub(crate) listing: Listing,
+    /// Whether a list contradicts a revocation that this device knows of.
+    pub(crate) is_false: bool,
+    /// See [`Account::reservation`]. A search gives none.
+    pub(crate) reservation: Option<Reservation>,
+    /// See [`Account::reservation_for_newcomer`].
+    pub(crate) newcomer: Option<(DeviceId, Reservation)>,
+}
+
 /// The valid devices of the accounts in an answer that were asked for, and whose lists are sound.
-/// With them goes whether a list contradicts a revocation that this device knows of.
 ///
 /// A list is not sound if it lacks such a revocation: its revoked device could have signed anything
 /// from there on. From one that has it, whatever a dead credential has enrolled is left out.
-pub(crate) fn listing(
-    found: &Found,
-    typed: &str,
-    prefix: bool,
-    cx: &mut Context,
-) -> (Listing, bool) {
+pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -> Answer {
     let lists = found.lists.iter().take(if prefix { FOUND_ACCOUNTS } else { 1 });
     let mut accounts =
         Vec::from_iter(lists.filter_map(|list| Account::verify(list, &cx.trust).ok()));
@@ -139,11 +144,22 @@ pub(crate) fn listing(
         None if found.lists.is_empty() => Absence::Unknown,
         None => Absence::NoDevice,
     };
+    let awaited =
+        accounts.iter().filter(|it| !it.is_closed() && it.valid_devices().next().is_none());
     let listing = Listing {
+        awaited: awaited
+            .map(|it| Person { account: it.id(), person: it.handle().into() })
+            .collect(),
         absence: (devices.is_empty() && !prefix).then_some(absence),
         devices,
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
         more: found.more,
     };
-    (listing, is_false)
+    let account = accounts.first().filter(|_| !prefix && !is_false);
+    Answer {
+        listing,
+        is_false,
+        newcomer: account.and_then(Account::reservation_for_newcomer),
+        reservation: account.and_then(|it| it.reservation(cx.log_ms())),
+    }
 }

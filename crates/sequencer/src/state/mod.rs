@@ -12,7 +12,9 @@ mod memberships;
 mod messages;
 mod push;
 mod retention;
+mod roll_index;
 mod sweep;
+mod v9;
 
 use std::sync::Arc;
 
@@ -35,6 +37,7 @@ use self::push::PushState;
 pub(crate) use self::push::{Subscriber, find_cursor};
 use self::retention::Retention;
 pub(crate) use self::retention::STOP_MS;
+use self::roll_index::RollIndex;
 use self::sweep::Sweep;
 pub(crate) use self::sweep::Swept;
 use crate::continuity::Continuity;
@@ -52,19 +55,6 @@ pub struct Snapshot {
     pub(crate) blocks: BlockLists,
 }
 
-/// A [`Snapshot`] of format 9, which had no push and no block lists.
-#[derive(Deserialize)]
-struct SnapshotV9 {
-    shard: Shard,
-    debts: Vec<Debt>,
-}
-
-impl From<SnapshotV9> for Snapshot {
-    fn from(SnapshotV9 { shard, debts }: SnapshotV9) -> Self {
-        Self { shard, debts, push: PushState::default(), blocks: BlockLists::default() }
-    }
-}
-
 impl Snapshot {
     /// Its bytes, for a disk or a peer.
     pub fn encode(&self) -> Bytes {
@@ -80,7 +70,7 @@ impl Snapshot {
 
     /// Reads what [`encode`](Self::encode) wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
-        format::decode_or_migrate::<SnapshotV9, _>(bytes)
+        format::decode_or_migrate::<v9::Snapshot, _>(bytes)
     }
 }
 
@@ -109,6 +99,7 @@ pub(crate) struct Shard {
     pub(crate) directory: Directory,
     known_endings: KnownEndings,
     claims: Claims,
+    pub(crate) roll_index: RollIndex,
 }
 
 impl Shard {
@@ -219,6 +210,11 @@ impl State {
     /// The evidence of that, for members.
     pub(crate) fn revocation(&self, id: DeviceId) -> Option<Revocation> {
         self.shard(self.layout.device_shard(id)).directory.revocation(id)
+    }
+
+    /// A valid device's account, if that has used a later invitation than the device's.
+    pub(crate) fn superseded_owner(&self, id: DeviceId) -> Option<AccountId> {
+        self.shard(self.layout.device_shard(id)).roll_index.superseded_owner(id)
     }
 
     /// A device that is enrolled and has not ended.
