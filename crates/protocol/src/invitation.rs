@@ -42,11 +42,14 @@ impl Invitation {
         format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(self.encode_to_vec()))
     }
 
-    /// The invitation as a link may carry it, and the passcode that must go with that.
+    /// The invitation as a link may carry it, and the passcode that must go with that. It names
+    /// only a few relays, so that it fits a QR code however many there are.
     pub fn lock(&self) -> (LockedInvitation, String) {
         let digits = self.passcode();
         let groups = Vec::from_iter((0..digits.len()).step_by(4).map(|at| &digits[at..at + 4]));
-        (LockedInvitation(self.masked(&digits)), groups.join("-"))
+        let mut locked = self.masked(&digits);
+        locked.federation.keep_few_relays(self.key());
+        (LockedInvitation(locked), groups.join("-"))
     }
 
     /// It follows from the secrets, so it also shows whether they have been decrypted rightly.
@@ -119,6 +122,25 @@ fn decode(encoded: &str) -> Result<Invitation, BadInvitation> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::Relay;
+
+    #[test]
+    fn a_link_names_six_relays_in_service_from_every_region_and_the_fallback() {
+        let relay = |it: u32| Relay {
+            name: format!("n{it}"),
+            region: it / 8,
+            retired: it % 8 > 5,
+            ..<_>::default()
+        };
+        let fallback = Relay { name: "fallback.invalid".into(), ..relay(7) };
+        let mut invitation = Invitation { secret: vec![1; 32].into(), ..Invitation::default() };
+        invitation.federation.relays = (0..40).map(relay).chain([fallback.clone()]).collect();
+        let (locked, passcode) = invitation.lock();
+        let mut relays = locked.unlock(&passcode).unwrap().federation.relays;
+        assert_eq!(relays.pop(), Some(fallback));
+        assert!(relays.len() == 6 && relays.iter().all(|it| !it.retired));
+        assert!((0..5).all(|region| relays.iter().any(|it| it.region == region)));
+    }
 
     #[test]
     fn a_locked_invitation_holds_neither_secret_and_opens_only_with_its_passcode() {

@@ -3,8 +3,13 @@
 //! The list comes from a relay, which may lie. So a relay that it leaves out is only retired, and
 //! is still tried when others fail: a captured relay cannot make a device forget the honest ones.
 
+use std::collections::BTreeMap;
+
 use crate::limits::RELAYS;
 use crate::wire::{Federation, Relay};
+
+/// How many relays in service a link names. A device learns of the rest when it connects.
+const LINKED_RELAYS: usize = 6;
 
 /// Equal for lists whose relays in service are the same, in any order. Never zero.
 pub fn relays_digest(relays: &[Relay]) -> u64 {
@@ -17,6 +22,28 @@ pub fn relays_digest(relays: &[Relay]) -> u64 {
 }
 
 impl Federation {
+    /// Keeps a few relays, from as many regions as it can, and any fallback address. Different
+    /// seeds keep different relays.
+    pub(crate) fn keep_few_relays(&mut self, seed: &[u8]) {
+        if self.relays.len() <= LINKED_RELAYS {
+            return;
+        }
+        let fallback = self.relays.iter().find(|it| it.name == "fallback.invalid").cloned();
+        self.relays.retain(|it| Some(it) != fallback.as_ref());
+        self.relays
+            .sort_by_cached_key(|it| (it.retired, hawser_mls::hash(&[seed, it.name.as_bytes()])));
+        let mut counts = BTreeMap::new();
+        let mut ranked = Vec::from_iter(self.relays.drain(..).map(|it| {
+            (
+                (it.retired, *counts.entry(it.region).and_modify(|count| *count += 1).or_insert(0)),
+                it,
+            )
+        }));
+        ranked.sort_by_key(|(rank, _)| *rank);
+        self.relays =
+            ranked.into_iter().map(|(_, it)| it).take(LINKED_RELAYS).chain(fallback).collect();
+    }
+
     /// Takes these relays as they are listed, and retires the rest. Known relays keep their places,
     /// except that a full list gives up the retired relay that it learned of last.
     pub fn learn_relays(&mut self, listed: &[Relay]) {
