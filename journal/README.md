@@ -40,6 +40,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A removal is a signed request, not an MLS proposal](decisions/removals-are-warrants.md)
 - [An addition outlasts its asker's connection](decisions/additions-outlast-their-askers.md)
 - [The authority stays offline: an invitation is a one-time key](decisions/offline-authority.md)
+- [A clerk is a delegated key, and a roster is applied by comparing](decisions/clerks-and-rosters.md)
 - [A recovery code is a numbered invitation, whose device revokes the others](decisions/recovery-codes.md)
 - [A person is an account with a list of devices, and a leaf carries no chain](decisions/accounts-are-device-lists.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)

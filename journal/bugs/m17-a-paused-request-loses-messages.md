@@ -23,3 +23,5 @@ error, and the web app says so in the request's banner.
 `a_device_that_connects_daily_loses_nothing_of_a_request_that_has_used_its_share` for too many bytes. Both are expected to fail.
 
 At first the web app warned only someone who opened the request. The list of groups now does too, as "the list of groups warns of a request that has paused" shows in `web/tests/answers.spec.ts`.
+
+**Narrowed.** The clerk who invited a person is now her contact, so up to 128 groups of a [roster](../decisions/clerks-and-rosters.md) are no requests. Anybody else's still are.

@@ -4,6 +4,7 @@ mod accounts;
 mod addresses;
 mod call_off;
 mod certificates;
+mod clerks;
 mod console;
 mod disks;
 mod forecast;
@@ -26,7 +27,7 @@ use anyhow::{Context, Result};
 use hawser_protocol::{DeviceId, GroupId, Shortening};
 use hawser_relay::federation::{Directory, Member, load_authority};
 
-pub(crate) use self::accounts::{Accounts, Invitee, invitation_id};
+pub(crate) use self::accounts::{Accounts, Invitee, date, invitation_id};
 use self::console::{Console, joiners};
 use self::nodes::{Goal, Mode};
 
@@ -145,7 +146,9 @@ enum Command {
         accept_loss: bool,
     },
     /// Show a group's epoch, the health of its tree, and why it is halted if it is
-    Group { group: GroupId },
+    Group {
+        group: GroupId,
+    },
     /// List the groups that take no messages: since when, for whose removal, and who fails to commit it
     Halted,
     /// Bar a person from changing a group's keys and members. They can still read, send and leave
@@ -158,7 +161,9 @@ enum Command {
         span: Duration,
     },
     /// Show a device: whose it is, whether it is revoked, and its groups
-    Device { device: DeviceId },
+    Device {
+        device: DeviceId,
+    },
     /// List everyone who has an account
     People,
     /// Show a person's account, devices and open invitations
@@ -180,7 +185,15 @@ enum Command {
         person: String,
     },
     /// End a device for good: it is cut off, and removed from all its groups
-    Revoke { device: DeviceId },
+    Revoke {
+        device: DeviceId,
+    },
+    AppointClerk(clerks::Args),
+    /// End a clerk for good, cancel its open invitations, and list the devices that it has enrolled
+    RevokeClerk {
+        /// Its name, or its id
+        clerk: String,
+    },
 }
 
 #[derive(clap::Args)]
@@ -255,6 +268,8 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
             halts::suspend(&reconciled(directory)?, group, device, span)
         }
         Command::Device { device } => accounts(directory)?.device(device),
+        Command::AppointClerk(args) => clerks::appoint(&directory, &args, json),
+        Command::RevokeClerk { clerk } => clerks::revoke(reconciled(directory)?, &clerk),
         Command::People => accounts(directory)?.people(),
         Command::Person { person } => accounts(directory)?.person(&person),
         Command::Invitations => accounts(directory)?.invitations(),

@@ -22,6 +22,16 @@ const WEEK: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// enrol as that person, so pass it privately.
 #[derive(clap::Args)]
 pub(crate) struct Args {
+    #[command(flatten)]
+    wanted: Wanted,
+    /// The directory that `hawser init` made
+    #[arg(long, value_name = "DIR", env = "HAWSER_FEDERATION", default_value = ".")]
+    federation: PathBuf,
+}
+
+// What both the authority and a clerk can be asked for.
+#[derive(clap::Args)]
+pub(crate) struct Wanted {
     /// Their handle, by which others will find them. It must not look like anybody else's
     person: String,
     /// Invite another device for the person who has this handle already. It joins all their groups
@@ -35,9 +45,6 @@ pub(crate) struct Args {
     /// They keep it, apart from their phone. Enrolling with it replaces all their devices, and needs no operator.
     #[arg(long, conflicts_with = "another_device")]
     recovery: bool,
-    /// The directory that `hawser init` made
-    #[arg(long, value_name = "DIR", env = "HAWSER_FEDERATION", default_value = ".")]
-    federation: PathBuf,
     /// Print a link to the web app at this address and its passcode, and on a terminal its QR code too
     // This lets a person join by a link, with nothing to install. The gain was not measured. It is
     // off because the command cannot know where the app is served, and a link needs a typed
@@ -54,20 +61,31 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args, json: bool) -> Result<()> {
-    let Args { valid_for, another_device: is_another_device, recovery: is_recovery, .. } = args;
-    let expires_in = args.expires_in.unwrap_or(if is_recovery { valid_for } else { WEEK });
-    let invitee =
-        Invitee { name: &args.person, is_another_device, is_recovery, expires_in, valid_for };
-    let invitation = admin::accounts(&args.federation)?.invite(&invitee)?;
-    let (grant, id) = (&invitation.grant, invitation_id(invitation.key()));
-    let (mut object, text) = present(&invitation, args.app.as_deref());
-    (object["person"], object["account"]) = (json!(grant.handle), json!(grant.account.to_string()));
-    (object["invitation"], object["expires_ms"]) = (json!(id), json!(grant.enrol_by_ms));
-    say(json, object, text)?;
-    if stdout().is_terminal() {
-        eprintln!("To take it back: hawser admin cancel {id}");
+    let invitation = admin::accounts(&args.federation)?.invite(&args.wanted.invitee())?;
+    args.wanted.print(&invitation, json, "admin cancel")
+}
+
+impl Wanted {
+    pub(crate) fn invitee(&self) -> Invitee<'_> {
+        let Self { valid_for, another_device: is_another_device, recovery: is_recovery, .. } =
+            *self;
+        let expires_in = self.expires_in.unwrap_or(if is_recovery { valid_for } else { WEEK });
+        Invitee { name: &self.person, is_another_device, is_recovery, expires_in, valid_for }
     }
-    Ok(())
+
+    /// `cancel` is the command that takes it back, given its id.
+    pub(crate) fn print(&self, invitation: &Invitation, json: bool, cancel: &str) -> Result<()> {
+        let (grant, id) = (&invitation.grant, invitation_id(invitation.key()));
+        let (mut object, text) = present(invitation, self.app.as_deref());
+        (object["person"], object["account"]) =
+            (json!(grant.handle), json!(grant.account.to_string()));
+        (object["invitation"], object["expires_ms"]) = (json!(id), json!(grant.enrol_by_ms));
+        say(json, object, text)?;
+        if stdout().is_terminal() {
+            eprintln!("To take it back: hawser {cancel} {id}");
+        }
+        Ok(())
+    }
 }
 
 /// An invitation as it is passed on: bare, or as a link to the app and its passcode, on a terminal

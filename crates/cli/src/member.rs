@@ -3,6 +3,7 @@
 mod blocks;
 mod changes;
 mod chat;
+mod clerk;
 mod confirm;
 mod devices;
 mod enrol;
@@ -19,6 +20,7 @@ mod preview;
 mod read;
 mod requests;
 mod restored;
+mod roster;
 mod send;
 mod session;
 mod storage;
@@ -112,6 +114,9 @@ pub(crate) enum Enrolled {
     Verify(verify::Args),
     Confirm(confirm::Args),
     Devices(devices::Args),
+    Clerk(clerk::Args),
+    #[command(subcommand)]
+    Roster(roster::Command),
 }
 
 impl Enrolled {
@@ -214,6 +219,8 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Policy(args) => policy::run(args, session).await,
         Enrolled::Verify(args) => verify::run(args, session).await,
         Enrolled::Confirm(args) => confirm::run(args, session).await,
+        Enrolled::Clerk(args) => clerk::run(args, session).await,
+        Enrolled::Roster(roster::Command::Apply(args)) => roster::apply(args, session).await,
         Enrolled::Devices(args) => devices::run(args, session).await,
     }
 }

@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::event::{Event, Listing, LookupId, Peer, Person};
 use crate::lists::Suspicion;
 use crate::retry_timer::RetryTimer;
+use crate::submissions::Submissions;
 
 #[derive(Debug, Default)]
 pub(crate) struct Directory {
@@ -21,6 +22,7 @@ pub(crate) struct Directory {
     /// the latest revocation that was known then.
     checks: BTreeMap<LookupId, (BTreeSet<DeviceId>, u64)>,
     pub(crate) repeat: RetryTimer,
+    pub(crate) submissions: Submissions,
 }
 
 impl Directory {
@@ -154,6 +156,7 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
         devices,
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
         more: found.more,
+        list: accounts.first().filter(|_| !prefix).and(found.lists.first()).cloned().map(Box::new),
     };
     let account = accounts.first().filter(|_| !prefix && !is_false);
     Answer {

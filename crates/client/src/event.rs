@@ -407,6 +407,8 @@ pub struct Listing {
     pub more: bool,
     /// Why there is no device, if a whole handle was asked for.
     pub absence: Option<Absence>,
+    /// The verified device list, if a whole handle was asked for and has an account.
+    pub list: Option<Box<hawser_protocol::wire::DeviceList>>,
 }
 
 impl Listing {

@@ -73,7 +73,10 @@ impl Inbox {
         if adder.account == cx.identity.account() {
             return if verified { Consent::Given } else { Consent::Implied(Box::new(adder)) };
         }
-        if others().any(|group| group.consent.is_given() && group.has_member(adder.device)) {
+        let is_inviter = cx.identity.certificate().grant.inviter == Some(adder.account);
+        if is_inviter
+            || others().any(|group| group.consent.is_given() && group.has_member(adder.device))
+        {
             let adders = others().filter(|group| !group.is_over()).filter_map(|group| match &group
                 .consent
             {

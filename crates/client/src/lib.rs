@@ -58,6 +58,7 @@ mod shared;
 mod shelf;
 mod storage;
 mod store;
+mod submissions;
 pub mod timeline;
 mod uploads;
 

@@ -34,6 +34,7 @@
 mod alerts;
 mod arrivals;
 mod catch_up;
+mod clerk;
 mod client;
 mod clock;
 mod dial_failures;
@@ -58,6 +59,7 @@ mod tls;
 
 pub use alerts::Alerts;
 pub use catch_up::CatchUp;
+pub use clerk::ClerkSession;
 pub use client::{Client, Ticket};
 pub use enrolment::{Enrolment, InvitationError};
 pub use error::Error;

@@ -1,9 +1,13 @@
 //! A list of people, as a text editor or a spreadsheet saves it.
 
+mod roster;
+
 use std::collections::BTreeSet;
 
 use hawser_protocol::limits::TYPED_HANDLE_BYTES;
 use hawser_protocol::text::{fold, fold_handle};
+
+pub use self::roster::{RosterFile, RosterRow};
 
 /// No handle has any of these in it.
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -45,6 +49,9 @@ pub enum BadList {
     /// The row has other cells, or its cell is far too long or has several lines.
     #[error("row {0} has no handle")]
     NoHandle(usize),
+    /// Two people would share one account.
+    #[error("rows {0} and {1} give one handle two names")]
+    TwoNames(usize, usize),
 }
 
 /// A row that is not blank.
@@ -57,8 +64,7 @@ struct Record {
 impl PeopleList {
     /// Reads a file's text, in which U+FFFD stands for bytes that could not be decoded.
     pub fn parse(text: &str) -> Result<Self, BadList> {
-        let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
-        let records = records(&text, delimiter(&text));
+        let records = records(text);
         let heading = heading(&records);
         let (body, column) = match heading {
             Some((at, column)) => (&records[at + 1..], column),
@@ -87,7 +93,6 @@ impl Record {
     /// `width` is that of the headings, if there are any.
     fn row(&self, column: usize, width: Option<usize>) -> Result<Row, BadList> {
         let (number, person) = (self.number, self.cells.get(column).cloned().unwrap_or_default());
-        let is_garbled = |it: char| it == '\u{fffd}' || (it.is_control() && !it.is_whitespace());
         if person.contains(is_garbled) {
             Err(BadList::Encoding(number))
         } else if self.is_unclosed {
@@ -103,6 +108,10 @@ impl Record {
             Ok(Row { number, person })
         }
     }
+}
+
+fn is_garbled(it: char) -> bool {
+    it == '\u{fffd}' || (it.is_control() && !it.is_whitespace())
 }
 
 fn is_heading(cell: &str) -> bool {
@@ -130,9 +139,10 @@ fn heading(records: &[Record]) -> Option<(usize, usize)> {
     records[..at].last().is_none_or(is_apart).then_some((at, column))
 }
 
-fn records(text: &str, delimiter: u8) -> Vec<Record> {
+fn records(text: &str) -> Vec<Record> {
+    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
     let mut builder = csv::ReaderBuilder::new();
-    builder.has_headers(false).flexible(true).delimiter(delimiter);
+    builder.has_headers(false).flexible(true).delimiter(delimiter(&text));
     let mut reader = builder.from_reader(text.as_bytes());
     let (mut records, mut read) = (Vec::new(), csv::StringRecord::new());
     let (mut number, mut start) = (0, 0);

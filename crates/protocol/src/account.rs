@@ -7,6 +7,7 @@
 //!
 //! The relay and devices run these same rules. `SECURITY.md` has them as a table.
 
+mod clerks;
 mod reservation;
 mod rules;
 mod serials;
@@ -40,6 +41,8 @@ pub struct Account {
     changed_ms: u64,
     /// How many entries have counted against [`FREE_LIST_ENTRIES`](crate::limits::FREE_LIST_ENTRIES).
     limited_entries: u64,
+    /// How many have counted against the like allowance that clerks have.
+    clerk_entries: u64,
     /// The list's length when the display name was last set.
     named_at: u64,
     serials: Serials,
@@ -89,6 +92,8 @@ pub struct ListedInvitation {
     pub serial: u64,
     /// Whether it is a recovery code.
     pub is_recovery: bool,
+    /// The public key of the clerk who made it, if one did.
+    pub clerk: Option<Bytes>,
     is_cancelled: bool,
 }
 
@@ -188,8 +193,10 @@ impl Account {
 
     fn take(&mut self, entry: ListEntry, encoded: Bytes) -> Result<bool, Denial> {
         let event = entry.event.ok_or_else(|| Reason::Malformed.because("an empty entry"))?;
+        let is_counted = self.check_clerk(&event, entry.time_ms)?;
         let is_new = self.apply(event, entry.time_ms)?;
         if is_new {
+            self.clerk_entries += u64::from(is_counted);
             if self.entries.is_empty() {
                 self.opened_ms = entry.time_ms;
             }

@@ -12,7 +12,9 @@ use crate::retention::Shortening;
 use crate::statement::{Statement, public_key};
 use crate::trust::Trust;
 use crate::wire::amendment::Action;
-use crate::wire::{AccountId, Amendment, Federation, Grant, Invitation, Retention};
+use crate::wire::{
+    AccountId, Amendment, ClerkRevocation, Delegation, Federation, Grant, Invitation, Retention,
+};
 
 /// Whom an invitation is for, and for how long.
 #[derive(Debug, Clone)]
@@ -49,6 +51,38 @@ impl Terms {
             is_recovery: false,
         }
     }
+
+    /// The invitation, under the authority's key or that of this clerk.
+    pub(crate) fn sign(
+        self,
+        key: &SigningKey,
+        clerk: Option<Delegation>,
+        inviter: Option<AccountId>,
+        federation: Federation,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Invitation, BadCredential> {
+        let Terms { account, handle, issued_ms, enrol_within_ms, term_ms, serial, is_recovery } =
+            self;
+        handle::check(&handle)?;
+        let mut seed = [0; 32];
+        rng.fill_bytes(&mut seed);
+        let mut grant = Grant {
+            account,
+            handle,
+            key: public_key(&SigningKey::from_seed(&seed)),
+            enrol_by_ms: issued_ms.saturating_add(enrol_within_ms.min(term_ms)),
+            valid_until_ms: issued_ms.saturating_add(term_ms),
+            term_ms,
+            serial,
+            recovery: is_recovery,
+            clerk: clerk.map(Box::new),
+            inviter,
+            signature: Bytes::new(),
+        };
+        grant.signature = Statement::grant(&grant).sign(key);
+        let secret = Bytes::copy_from_slice(&seed);
+        Ok(Invitation { federation, grant, secret, ..Invitation::default() })
+    }
 }
 
 /// The key that decides who belongs to a federation. No relay ever holds it.
@@ -80,25 +114,19 @@ impl Authority {
         terms: Terms,
         rng: &mut impl CryptoRng,
     ) -> Result<Invitation, BadCredential> {
-        let Terms { account, handle, issued_ms, enrol_within_ms, term_ms, serial, is_recovery } =
-            terms;
-        handle::check(&handle)?;
-        let mut seed = [0; 32];
-        rng.fill_bytes(&mut seed);
-        let mut grant = Grant {
-            account,
-            handle,
-            key: public_key(&SigningKey::from_seed(&seed)),
-            enrol_by_ms: issued_ms.saturating_add(enrol_within_ms.min(term_ms)),
-            valid_until_ms: issued_ms.saturating_add(term_ms),
-            term_ms,
-            serial,
-            recovery: is_recovery,
-            signature: Bytes::new(),
-        };
-        grant.signature = Statement::grant(&grant).sign(&self.key);
-        let secret = Bytes::copy_from_slice(&seed);
-        Ok(Invitation { federation, grant, secret, ..Invitation::default() })
+        terms.sign(&self.key, None, None, federation, rng)
+    }
+
+    /// Makes this key a clerk's, for the handles that begin with `prefix`, until this time.
+    pub(crate) fn appoint(&self, key: &SigningKey, prefix: &str, until_ms: u64) -> Delegation {
+        let (key, prefix) = (public_key(key), prefix.into());
+        let delegation = Delegation { key, prefix, until_ms, signature: Bytes::new() };
+        Delegation { signature: Statement::delegation(&delegation).sign(&self.key), ..delegation }
+    }
+
+    /// Ends the clerk who has this public key.
+    pub fn revoke_clerk(&self, key: Bytes) -> ClerkRevocation {
+        ClerkRevocation { signature: Statement::clerk_revocation(&key).sign(&self.key), key }
     }
 
     /// A change to an account. It holds whatever the account's list has come to by then.

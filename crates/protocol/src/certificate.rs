@@ -31,6 +31,10 @@ pub enum BadCredential {
     NotOwner,
     #[error("the device's first term is not over")]
     NotExpired,
+    #[error("that handle is outside this clerk's scope")]
+    OutOfScope,
+    #[error("this clerk's key has expired")]
+    ClerkExpired,
 }
 
 impl From<BadCredential> for Denial {

@@ -16,7 +16,9 @@ mod attachment;
 mod authority;
 mod block_list;
 mod certificate;
+mod clerk;
 mod commit;
+mod delegation;
 mod directory_key;
 pub mod fields;
 pub mod handle;
@@ -48,6 +50,7 @@ pub use account::{Account, Ending, InvitationState, ListedDevice, ListedInvitati
 pub use attachment::{BadPart, digest_number};
 pub use authority::{Authority, Terms};
 pub use certificate::BadCredential;
+pub use clerk::{BadClerkKey, Clerk};
 pub use directory_key::DirectoryKey;
 pub use id::BadId;
 pub use identity::Identity;

@@ -135,7 +135,7 @@ impl Request {
             Some(Kind::PushReport(report)) => (Subject::Push, none, report.id),
             Some(Kind::Sleep(_)) => (Subject::Push, none, 0),
             Some(Kind::BlockList(list)) => (Subject::BlockList, none, list.version),
-            Some(Kind::Register(_)) => (Subject::Amend, none, 0),
+            Some(Kind::Register(grant)) => (Subject::Amend, none, digest_number(&grant.signature)),
             Some(Kind::Upload(it)) => (Subject::Upload, it.group, digest_number(&it.digest)),
             Some(Kind::Fetch(it)) => (Subject::Fetch, it.group, digest_number(&it.digest)),
         };

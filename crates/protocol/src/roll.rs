@@ -70,7 +70,9 @@ impl<'a> Roll<'a> {
     /// Whether any member may add a device that has this grant.
     pub fn is_due(self, grant: &Grant, time_ms: u64) -> bool {
         time_ms <= grant.seat_by_ms()
-            && self.place(grant.account).is_some_and(|place| place.next_serial <= grant.serial)
+            && self.place(grant.account).is_some_and(|place| {
+                place.next_serial <= grant.serial && place.handle == grant.handle
+            })
     }
 
     /// How many more devices the group can take. `None` if it has too many, or too many entries.

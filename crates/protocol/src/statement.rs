@@ -5,8 +5,8 @@ use hawser_mls::{Deferred, SignaturePublicKey, SigningKey, hash};
 
 use crate::wire::amendment::Action;
 use crate::wire::{
-    AccountId, Addition, Amendment, Certificate, Challenge, DeviceId, Grant, GroupId, GroupName,
-    Link, ListHead, Removal, Retention,
+    AccountId, Addition, Amendment, Certificate, Challenge, Delegation, DeviceId, Grant, GroupId,
+    GroupName, Link, ListHead, Removal, Retention,
 };
 
 /// The bytes under a signature.
@@ -23,6 +23,13 @@ pub(crate) fn public_key(key: &SigningKey) -> Bytes {
 impl Statement {
     pub(crate) fn grant(grant: &Grant) -> Self {
         let head = match (grant.serial, grant.recovery) {
+            (serial, recovery) if grant.clerk.is_some() || grant.inviter.is_some() => {
+                Self::new("hawser delegated grant")
+                    .sized(grant.clerk.as_ref().map_or(&[], |it| &it.signature))
+                    .sized(&Vec::from_iter(grant.inviter.iter().flat_map(|it| it.to_bytes())))
+                    .number(serial)
+                    .number(recovery.into())
+            }
             (0, false) => Self::new("hawser grant"),
             (serial, recovery) => {
                 Self::new("hawser numbered grant").number(serial).number(recovery.into())
@@ -34,6 +41,17 @@ impl Statement {
             .number(grant.enrol_by_ms)
             .number(grant.valid_until_ms)
             .number(grant.term_ms)
+    }
+
+    pub(crate) fn delegation(delegation: &Delegation) -> Self {
+        Self::new("hawser delegation")
+            .sized(&delegation.key)
+            .sized(delegation.prefix.as_bytes())
+            .number(delegation.until_ms)
+    }
+
+    pub(crate) fn clerk_revocation(key: &[u8]) -> Self {
+        Self::new("hawser clerk revocation").sized(key)
     }
 
     pub(crate) fn certificate(certificate: &Certificate) -> Self {

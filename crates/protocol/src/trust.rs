@@ -15,7 +15,8 @@ use crate::statement::Statement;
 use crate::wire::amendment::Action;
 use crate::wire::list_entry::Event;
 use crate::wire::{
-    Amendment, Certificate, Countersignature, Enrolment, Federation, Grant, Retention, Revocation,
+    Amendment, Certificate, ClerkRevocation, Countersignature, Delegation, Enrolment, Federation,
+    Grant, Message, Retention, Revocation,
 };
 
 /// A committer knows the log's time only roughly, so an expiry is accepted this much too early.
@@ -84,9 +85,15 @@ impl Trust {
         }
         self.verify_amendment(amendment)?;
         if let Some(signer) = amendment.signer() {
-            if self.verify(revocation.revoker.clone())?.device() != signer {
+            let revoker = self.verify(revocation.revoker.clone())?;
+            if revoker.device() != signer || revoker.handle() != target.handle() {
                 return Err(BadCredential::NotOwner);
             }
+        }
+        if amendment.clerk().is_some_and(|clerk| !clerk.covers(target.handle())) {
+            return Err(BadCredential::OutOfScope);
+        }
+        if amendment.needs_countersignature() {
             self.verify_countersignature(amendment, revocation.countersignature.as_ref())?;
         }
         Ok(())
@@ -96,6 +103,18 @@ impl Trust {
     pub(crate) fn verify_closure(&self, revocation: &Revocation) -> Result<(), BadCredential> {
         let amendment = revocation.amendment.as_ref().filter(|it| it.signer().is_none());
         self.verify_amendment(amendment.ok_or(BadCredential::NotOwner)?)
+    }
+
+    /// Checks that the authority appointed this clerk.
+    pub fn verify_delegation(&self, clerk: &Delegation) -> Result<(), BadCredential> {
+        require(self.has_appointed(clerk, None))
+    }
+
+    /// Checks that the authority revoked this clerk.
+    pub fn verify_clerk_revocation(&self, it: &ClerkRevocation) -> Result<(), BadCredential> {
+        require(
+            Statement::clerk_revocation(&it.key).is_signed_by(&self.authority_key, &it.signature),
+        )
     }
 
     /// Checks that the authority made this change of retention.
@@ -116,12 +135,35 @@ impl Trust {
     }
 
     fn verify_amendment(&self, amendment: &Amendment) -> Result<(), BadCredential> {
+        if let Some(clerk) = amendment.clerk() {
+            use Action::{Cancel, DisplayName, Revoke};
+            return require(
+                matches!(amendment.action, Some(Revoke(_) | Cancel(_) | DisplayName(_)))
+                    && clerk.encoded_len() == amendment.signer_key.len()
+                    && self.has_appointed(&clerk, None)
+                    && Statement::amendment(amendment)
+                        .is_signed_by(&clerk.key, &amendment.signature),
+            );
+        }
         let key = amendment.signer().map_or(&self.authority_key, |_| &amendment.signer_key);
         require(Statement::amendment(amendment).is_signed_by(key, &amendment.signature))
     }
 
-    fn has_signed(&self, grant: &Grant, deferred: Option<&mut Deferred>) -> bool {
-        Statement::grant(grant).may_be_signed_by(&self.authority_key, &grant.signature, deferred)
+    fn has_appointed(&self, clerk: &Delegation, deferred: Option<&mut Deferred>) -> bool {
+        Statement::delegation(clerk).may_be_signed_by(
+            &self.authority_key,
+            &clerk.signature,
+            deferred,
+        )
+    }
+
+    fn has_signed(&self, grant: &Grant, mut deferred: Option<&mut Deferred>) -> bool {
+        let is_entitled = grant.clerk.as_ref().is_none_or(|clerk| {
+            clerk.check(&grant.handle, grant.enrol_by_ms).is_ok()
+                && self.has_appointed(clerk, deferred.as_deref_mut())
+        });
+        let key = grant.clerk.as_ref().map_or(&self.authority_key, |clerk| &clerk.key);
+        is_entitled && Statement::grant(grant).may_be_signed_by(key, &grant.signature, deferred)
     }
 
     fn is_sound(&self, certificate: &Certificate, mut deferred: Option<&mut Deferred>) -> bool {

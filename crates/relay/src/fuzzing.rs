@@ -83,6 +83,7 @@ pub fn administer(data: &[u8], trust: &Trust) {
         );
         match order {
             Order::Register(grant) => _ = trust.verify_event(&Event::Invited(grant)),
+            Order::RevokeClerk(it) => _ = trust.verify_clerk_revocation(&it),
             Order::Amend(amendment) => _ = trust.verify_event(&Event::Amended(amendment)),
             _ => {}
         }

@@ -90,6 +90,8 @@ pub(crate) enum Action {
     Block(AccountId, Arc<BlockList>),
     /// An encoded `Record` of a commit, with its transition and that transition's `places`.
     RollCommit(Bytes, Box<Transition>, PlaceUpdates),
+    /// The shard's device lists take nothing more from the clerk who has this public key.
+    RevokeClerk(Bytes),
 }
 
 /// What is logged with such a message, but not sent to members.

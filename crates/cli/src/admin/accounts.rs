@@ -55,6 +55,24 @@ impl Accounts {
         }
     }
 
+    pub(super) fn at(console: Console, node: Member) -> Self {
+        Self { console, node }
+    }
+
+    /// Cancels a clerk's open invitations, and shows the valid devices that it has enrolled.
+    pub(super) fn review_clerk(&self, key: &[u8]) -> Result<()> {
+        let after = |last: &AccountReport| AccountQuery::After(Some(last.handle.clone()));
+        self.each(AccountQuery::After(None), after, |account| {
+            for it in open_invitations(account).filter(|it| it.clerk.as_deref() == Some(key)) {
+                self.cancel_key(account.account, it.key.clone())?;
+            }
+            let enrolled = account.devices.iter().filter(|it| it.clerk.as_deref() == Some(key));
+            enrolled
+                .filter(|it| it.ended.is_none())
+                .try_for_each(|it| self.show_device(account, it.device))
+        })
+    }
+
     /// Makes an invitation, and returns it only once the directory has recorded it.
     pub(crate) fn invite(&self, invitee: &Invitee) -> Result<Invitation> {
         let (name, rng) = (handle::normalize(invitee.name), &mut rand::rng());
@@ -334,7 +352,7 @@ fn open_invitations(report: &AccountReport) -> impl Iterator<Item = &InvitationR
     report.invitations.iter().filter(|invitation| invitation.state == InvitationState::Open)
 }
 
-fn date(time_ms: u64) -> String {
+pub(crate) fn date(time_ms: u64) -> String {
     let time = time_ms.try_into().ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
     time.map_or("the far future".into(), |time| time.strftime("%Y-%m-%d %H:%M UTC").to_string())
 }
@@ -359,7 +377,11 @@ fn describe(report: &DeviceReport) -> String {
         Some(Ending::Revoked) => "REVOKED".into(),
         Some(Ending::Expired) => "EXPIRED".into(),
     };
-    let how = sponsor.map_or("invited by the operator".into(), |it| format!("linked by {it}"));
+    let issuer = report
+        .clerk
+        .as_ref()
+        .map_or("the operator".into(), |it| format!("clerk {}", hex::encode(it)));
+    let how = sponsor.map_or(format!("invited by {issuer}"), |it| format!("linked by {it}"));
     let mut text = format!("Device {device}, of {handle:?}: {state}");
     text += &format!("\n  enrolled {}, {how}", date(report.enrolled_ms));
     text.extend(groups.iter().map(|group| format!("\n  in group {group}")));
@@ -386,6 +408,7 @@ fn shape_device(report: &DeviceReport) -> Value {
         "account": report.account.to_string(),
         "person": report.handle,
         "linked_by": report.sponsor.map(|it| it.to_string()),
+        "clerk": report.clerk.as_ref().map(hex::encode),
         "enrolled_ms": report.enrolled_ms,
         "valid_until_ms": report.valid_until_ms,
         "revoked": report.ended == Some(Ending::Revoked),

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use hawser_client::people_list::PeopleList;
+use hawser_client::people_list::{BadList, PeopleList};
 
 use super::groups::Which;
 use crate::exit::usage;
@@ -28,7 +28,7 @@ impl Targets {
     ) -> Result<()> {
         let Self { which, mut people, from } = self;
         let Some(path) = from else { return change(which, people).await };
-        let list = read(&path)?;
+        let list = read(&path, PeopleList::parse)?;
         people.extend(list.rows.iter().map(|row| row.person.clone()));
         change(which, people).await.map_err(|error| {
             let reason = error.to_string();
@@ -42,12 +42,11 @@ impl Targets {
     }
 }
 
-fn read(path: &Path) -> Result<PeopleList> {
+pub(super) fn read<T>(path: &Path, parse: fn(&str) -> Result<T, BadList>) -> Result<T> {
     let bytes = std::fs::read(path).with_context(|| path.display().to_string())?;
     // This obeys a byte-order mark, so it reads UTF-16 too.
     let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
-    PeopleList::parse(&text)
-        .map_err(|why| usage(format!("nothing was done: {}: {why}", path.display())))
+    parse(&text).map_err(|why| usage(format!("nothing was done: {}: {why}", path.display())))
 }
 
 /// The handles in a line that was typed. One that has spaces is in quotation marks.

@@ -1,6 +1,6 @@
 //! Where the device stands with its account, and with its person's other devices.
 
-use hawser_protocol::wire::Reason;
+use hawser_protocol::wire::{Reason, Request};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::Device;
@@ -27,6 +27,28 @@ impl Device {
     /// Whether a [revocation](Self::revoke) of this device is waiting for the relays.
     pub fn is_revoking(&self, device: DeviceId) -> bool {
         self.account.revoking().contains(&device)
+    }
+
+    /// Sends a [clerk's](hawser_protocol::Clerk) grant or amendment once, if the device is connected.
+    /// Repeat it until it is [answered](Self::submission_answer) or a lookup shows it, and then
+    /// [forget](Self::forget_submission) it.
+    pub fn submit(&mut self, request: Request, now_ms: u64) {
+        self.set_time(now_ms);
+        self.directory.submissions.note_sent(&request);
+        if self.cx.connected {
+            self.cx.output.request(request);
+        }
+        self.hurry();
+    }
+
+    /// A submission's final refusal, or for a revocation, the relays' word that it is in force.
+    pub fn submission_answer(&self, request: &Request) -> Option<Result<(), Denial>> {
+        self.directory.submissions.answer(request)
+    }
+
+    /// Stops waiting for that.
+    pub fn forget_submission(&mut self, request: &Request) {
+        self.directory.submissions.forget(request);
     }
 
     /// The groups to which it could add another device of its person's, which is not in them.

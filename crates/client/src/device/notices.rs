@@ -129,6 +129,7 @@ impl Device {
                 None => self.directory.handle_found(&found, &mut self.cx),
             },
             Kind::Revoked(revoked) => {
+                self.directory.submissions.handle_revoked(revoked.device);
                 self.account.handle_revoked(revoked.device, Ok(()), &mut self.cx);
             }
             Kind::Retention(retention) => self.cx.learn_retention(Some(retention)),
@@ -290,6 +291,7 @@ impl Device {
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
             Subject::BlockList => return self.cx.put_off(refusal, &mut self.blocks.repeat),
+            Subject::Amend if self.directory.submissions.handle_refusal(refusal) => return,
             Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),
             Subject::Lookup if self.account.is_asking(refusal.number) => {
                 return self.account.handle_refusal(refusal, &mut self.cx);

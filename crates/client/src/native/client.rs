@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use hawser_protocol::wire::{Invitation, Payload, Policy};
-use hawser_protocol::{AccountId, DeviceId, GroupId};
+use hawser_protocol::{Account, AccountId, DeviceId, GroupId};
 use tokio::sync::watch;
 
 use super::driver::Opening;
@@ -302,6 +302,12 @@ impl Client {
             Question::Lookup(session.device.lookup(&person, prefix, session.now_ms()), reply)
         });
         asking.await
+    }
+
+    /// The account that a handle selects, with all its devices and invitations.
+    pub async fn account(&self, person: &str) -> Result<Option<Account>, Error> {
+        let list = self.lookup(person, false).await?.list;
+        Ok(list.and_then(|it| Account::replay(it.account, &it.entries).ok()))
     }
 
     /// An invitation for another device of this person, to be used within this time.

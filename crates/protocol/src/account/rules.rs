@@ -33,13 +33,14 @@ impl Account {
             return Ok(false);
         }
         self.serials.note(&grant);
-        let Grant { handle, key, enrol_by_ms, serial, recovery: is_recovery, .. } = grant;
+        let Grant { handle, key, enrol_by_ms, serial, recovery: is_recovery, clerk, .. } = grant;
         self.handle = handle;
         self.invitations.push(ListedInvitation {
             key,
             enrol_by_ms,
             serial,
             is_recovery,
+            clerk: clerk.map(|it| it.key),
             is_cancelled: false,
         });
         Ok(true)
@@ -106,10 +107,11 @@ impl Account {
                 Reason::BadCredential.because("a linked device must have its sponsor's grant")
             );
         }
-        self.check_allowance(time_ms).map(|()| sponsor.id)
+        self.check_allowance(self.limited_entries, time_ms).map(|()| sponsor.id)
     }
 
     fn amend(&mut self, amendment: Amendment, time_ms: u64) -> Result<bool, Denial> {
+        let is_by_clerk = amendment.clerk().is_some();
         let (signer, Amendment { account, seen, action, .. }) = (amendment.signer(), amendment);
         if account != self.id || self.entries.is_empty() {
             return Err(Reason::UnknownDevice.because(format!("there is no account {account}")));
@@ -127,6 +129,10 @@ impl Account {
             (Some(Action::Revoke(device)), _) => Ok(self.end(device, Ending::Revoked)),
             (Some(Action::Renew(_)), Some(signer)) => self.renew(signer, &seen, time_ms),
             (Some(Action::DisplayName(name)), Some(_)) => self.rename(name, &seen, time_ms),
+            (Some(Action::DisplayName(name)), None) if is_by_clerk => {
+                // Having seen nothing, it can replace no name.
+                self.rename(name, &ListHead::default(), time_ms)
+            }
             (Some(Action::Cancel(key)), None) => self.cancel(key),
             (Some(Action::Close(_)), None) => Ok(self.close()),
             _ => Err(Reason::Forbidden.because("this signer may not make that change")),
@@ -162,7 +168,7 @@ impl Account {
         if seen.length < self.named_at {
             return Err(Reason::Invalid.because("the display name has been changed since"));
         }
-        self.check_allowance(time_ms)?;
+        self.check_allowance(self.limited_entries, time_ms)?;
         self.limited_entries += 1;
         (self.display_name, self.named_at) = (name, self.length() + 1);
         Ok(true)
@@ -180,6 +186,7 @@ impl Account {
             enrol_by_ms: 0,
             serial: 0,
             is_recovery: false,
+            clerk: None,
             is_cancelled: true,
         });
         Ok(true)
@@ -198,7 +205,7 @@ impl Account {
         device.map(|device| device.ended = ended).is_some()
     }
 
-    fn invitation(&self, key: &[u8]) -> Option<&ListedInvitation> {
+    pub(super) fn invitation(&self, key: &[u8]) -> Option<&ListedInvitation> {
         self.invitations.iter().find(|invitation| invitation.key == key)
     }
 
@@ -239,10 +246,10 @@ impl Account {
         }
     }
 
-    fn check_allowance(&self, time_ms: u64) -> Result<(), Denial> {
+    pub(super) fn check_allowance(&self, used: u64, time_ms: u64) -> Result<(), Denial> {
         self.check_room(LINKING_LIST_BYTES)?;
         let days = time_ms.saturating_sub(self.opened_ms) / DAY_MS;
-        match self.limited_entries < FREE_LIST_ENTRIES + days {
+        match used < FREE_LIST_ENTRIES + days {
             true => Ok(()),
             false => {
                 Err(Reason::TooLarge.because("this account has changed too often; wait a day"))

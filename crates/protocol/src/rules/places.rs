@@ -74,6 +74,12 @@ pub(super) fn judge(
     for device in added {
         let grant @ Grant { account, serial, .. } =
             grant(commit.next(), device).unwrap_or_default();
+        // Rights go by account, and a clerk's scope by handle, so the two must stay together.
+        let has_handle =
+            |roll: Roll| roll.place(account).is_none_or(|it| it.handle == grant.handle);
+        if !has_handle(roll) || !has_handle(next) {
+            return Err(Reason::BadCredential.because("it gives one account two handles"));
+        }
         if goes_on(&account) {
             touched.insert(account);
             if spent.insert((account, serial)) && roll.is_due(&grant, time_ms) {

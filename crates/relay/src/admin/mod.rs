@@ -9,7 +9,7 @@ pub(crate) mod pass;
 mod status;
 
 pub use hawser_archive::{DiskSpace, Forecast, Obstacle, Readability, SpaceLevel};
-use hawser_protocol::wire::{Amendment, Grant, Retention};
+use hawser_protocol::wire::{Amendment, ClerkRevocation, Grant, Retention};
 use hawser_protocol::{DeviceId, GroupId};
 pub use hawser_sequencer::{
     AccountQuery, AccountReport, DepartureReport, DeviceReport, FailedTurns, GroupReport,
@@ -87,4 +87,6 @@ pub enum Order {
     Amend(Amendment),
     /// Submits the authority's change to how long records are kept.
     Retain(Retention),
+    /// Revokes a clerk in the shards that the node leads. Answered with whether all shards have that.
+    RevokeClerk(ClerkRevocation),
 }

@@ -1,7 +1,7 @@
 //! What an operator can ask of a node, besides changes to the cluster.
 
 use hawser_cluster::ShardId;
-use hawser_protocol::wire::Request;
+use hawser_protocol::wire::{ClerkRevocation, Request};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 use hawser_sequencer::{
     AccountQuery, AccountReport, GroupReport, HaltCounts, HaltReport, Rollback,
@@ -46,6 +46,13 @@ impl Node {
         self.drain_sequencer();
         let shard = ShardId(self.settings.layout.group_shard(group));
         saved.map(|is_saved| self.cluster.leadership(shard).filter(|_| is_saved))
+    }
+
+    /// Revokes a clerk in the shards that this node leads, and says whether all shards have saved that.
+    pub fn revoke_clerk(&mut self, revocation: &ClerkRevocation) -> bool {
+        let is_saved = self.sequencer.revoke_clerk(self.now, &revocation.key);
+        self.drain_sequencer();
+        is_saved
     }
 
     /// Describes accounts.

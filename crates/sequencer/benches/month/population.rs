@@ -88,6 +88,8 @@ impl Population {
         let grant = Grant {
             serial: 1,
             recovery: false,
+            clerk: None,
+            inviter: None,
             account: AccountId::from_seed(&handle, &random(16)),
             handle,
             key: random(32),

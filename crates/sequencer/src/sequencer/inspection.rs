@@ -62,6 +62,8 @@ pub struct DeviceReport {
     pub sponsor: Option<DeviceId>,
     /// The public key of the invitation or link that it used.
     pub invitation: Vec<u8>,
+    /// The public key of the clerk who invited it or its sponsor, if one did.
+    pub clerk: Option<Vec<u8>>,
     /// When it enrolled.
     pub enrolled_ms: u64,
     /// When it expires, unless it renews.
@@ -109,6 +111,8 @@ pub struct InvitationReport {
     pub state: InvitationState,
     /// Whether it is a recovery code.
     pub is_recovery: bool,
+    /// The public key of the clerk who made it, if one did.
+    pub clerk: Option<Vec<u8>>,
 }
 
 /// Which accounts to describe. A list is given a page at a time, and ends with an empty one.
@@ -275,6 +279,7 @@ impl Sequencer {
                 handle: account.handle().into(),
                 sponsor: listed.sponsor,
                 invitation: listed.invitation.to_vec(),
+                clerk: listed.certificate.grant.clerk.as_ref().map(|it| it.key.to_vec()),
                 enrolled_ms: listed.enrolled_ms,
                 valid_until_ms: listed.valid_until_ms,
                 ended: listed.ended.map(|(ending, _)| ending),
@@ -287,6 +292,7 @@ impl Sequencer {
             key: listed.key.to_vec(),
             enrol_by_ms: listed.enrol_by_ms,
             is_recovery: listed.is_recovery,
+            clerk: listed.clerk.as_ref().map(|key| key.to_vec()),
             state,
         };
         AccountReport {

@@ -75,7 +75,11 @@ impl ListGate {
         if !matches!(verdict, Ok(Verdict::Accepted)) {
             self.keep_account(account);
         }
-        match verdict? {
+        let verdict = verdict?;
+        if !matches!(verdict, Verdict::Repeat) {
+            state.shard(state.layout.account_shard(id)).revoked_clerks.check(&request.event)?;
+        }
+        match verdict {
             Verdict::Repeat => return Ok(false),
             Verdict::Accepted if has_place => {}
             Verdict::Accepted | Verdict::Doubtful => {

@@ -2,6 +2,7 @@
 
 mod additions;
 mod blocks;
+mod clerks;
 mod commits;
 mod devices;
 mod entries;

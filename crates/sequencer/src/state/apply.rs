@@ -116,7 +116,8 @@ impl StateMachine {
             }
             Action::List { account, entry, skeleton } => {
                 let entry = ListEntry::decode(entry).map_err(|e| Reason::Malformed.because(e))?;
-                let appended = state.directory.append(account, entry, &skeleton, time_ms);
+                let if_new = entry.event.iter().try_for_each(|it| state.revoked_clerks.check(it));
+                let appended = state.directory.append(account, entry, &skeleton, time_ms, if_new);
                 let ended = appended.iter().flatten().flat_map(|it| &it.ended);
                 ended.for_each(|device| effects.push.unsubscribe(*device));
                 appended.iter().flatten().for_each(|it| state.roll_index.note_listed(it));
@@ -162,6 +163,7 @@ impl StateMachine {
                 state.known_endings.advance(marks);
                 return Ok(Applied::EndingsAcknowledged);
             }
+            Action::RevokeClerk(key) => state.revoked_clerks.insert(&key),
             Action::Barrier => {}
             Action::Lead(key) => state.continuity.note_leader(key, previous_ms, time_ms),
             Action::Rollback { lost_ms } => state.continuity.note_lost(lost_ms),

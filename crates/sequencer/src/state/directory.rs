@@ -200,13 +200,14 @@ impl Directory {
     }
 
     /// Appends to an account's list, if its rules allow. `skeleton` is that of the handle in the
-    /// entry, if it has one. Returns `None` for a repeat.
+    /// entry, if it has one. Returns `None` for a repeat. Anything else must also pass `if_new`.
     pub(super) fn append(
         &mut self,
         id: AccountId,
         entry: ListEntry,
         skeleton: &str,
         time_ms: u64,
+        if_new: Result<(), Denial>,
     ) -> Result<Option<Appended>, Denial> {
         let mut account = self.account(id);
         let position = account.head().length;
@@ -215,6 +216,7 @@ impl Directory {
         if !account.append(entry, time_ms)? {
             return Ok(None);
         }
+        if_new?;
         self.lists.insert(id, account.entries().into());
         if account.display_name() != old_name {
             name_entries(&old_name, id).for_each(|it| _ = self.name_index.remove(&it));

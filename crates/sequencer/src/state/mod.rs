@@ -4,6 +4,7 @@ mod apply;
 mod blocks;
 mod checkpoints;
 mod claims;
+mod clerks;
 mod device;
 mod directory;
 mod endings;
@@ -27,6 +28,7 @@ pub(crate) use self::apply::Applied;
 use self::blocks::BlockLists;
 pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
+use self::clerks::RevokedClerks;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
 use self::endings::KnownEndings;
@@ -100,6 +102,7 @@ pub(crate) struct Shard {
     known_endings: KnownEndings,
     claims: Claims,
     pub(crate) roll_index: RollIndex,
+    pub(crate) revoked_clerks: RevokedClerks,
 }
 
 impl Shard {

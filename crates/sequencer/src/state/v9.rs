@@ -80,6 +80,7 @@ impl From<Snapshot> for super::Snapshot {
             directory: old.directory,
             known_endings: old.known_endings,
             claims: old.claims,
+            revoked_clerks: <_>::default(),
             roll_index: <_>::default(),
         };
         Self { shard, debts: old.debts, blocks: <_>::default(), push: <_>::default() }

@@ -81,6 +81,13 @@ pub(super) fn obey(
             }
             Err(error) => Some(Response::text(409, error)),
         },
+        Order::RevokeClerk(it) => match config.federation.trust().verify_clerk_revocation(&it) {
+            Ok(()) => {
+                tracing::info!(key = hex::encode(&it.key), "an operator asked to revoke a clerk");
+                Some(Response::json(&shared.visit(move |node| node.revoke_clerk(&it))?))
+            }
+            Err(error) => Some(Response::text(409, error)),
+        },
         Order::Register(grant) => submit(Event::Invited(grant.clone()), grant.into()),
         Order::Amend(amendment) => {
             let (account, action) = (amendment.account, &amendment.action);

@@ -1,0 +1,267 @@
+//! `hawser roster apply`. Each run compares the file with how things stand, so it keeps no progress.
+
+mod invitations;
+mod plan;
+
+use std::io::{IsTerminal, stdin};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hawser_client::native::{ClerkSession, Error};
+use hawser_client::people_list::RosterFile;
+use hawser_client::timeline::Operation;
+use hawser_client::{Device, Intent};
+use hawser_protocol::wire::{Policy, Who};
+use hawser_protocol::{AccountId, Terms};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tokio::task::JoinSet;
+
+use self::invitations::InvitationFile;
+use self::plan::{Plan, known_groups};
+use super::clerk::{ClerkKey, millis, now_ms};
+use super::session::{Session, queued};
+use super::text::{count, names};
+use crate::exit::{Stop, usage};
+
+/// How many people are dealt with at once. A relay checks about 50 of one person's requests at a time.
+const IN_FLIGHT: usize = 48;
+
+/// Invite people and put them in groups, from a spreadsheet
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    Apply(Args),
+}
+
+/// Invite the people in a file who have no account, make its groups, and add everyone
+///
+/// It removes nobody, and is safe to interrupt and repeat. You are the admin of the groups that it makes.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// CSV with a column headed "handle", and perhaps "name" and "groups"
+    file: PathBuf,
+    #[command(flatten)]
+    key: ClerkKey,
+    /// Where the invitations go [default: beside FILE, ending in .invitations.csv]
+    #[arg(long, value_name = "FILE")]
+    invitations: Option<PathBuf>,
+    /// Give each invitation also as a link to the web app at this address, with its passcode
+    #[arg(long, value_name = "URL", env = "HAWSER_APP")]
+    app: Option<String>,
+    /// The invitations must be used within this time
+    #[arg(long, value_name = "TIME", default_value = "7days", value_parser = humantime::parse_duration)]
+    expires_in: Duration,
+    /// Show what would be done for each row, and do none of it
+    #[arg(long)]
+    dry_run: bool,
+    /// Do not ask before going ahead. Only a terminal is asked
+    #[arg(long)]
+    yes: bool,
+}
+
+pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
+    let RosterFile { rows, ignored } = super::targets::read(&args.file, RosterFile::parse)?;
+    if !ignored.is_empty() {
+        eprintln!("hawser: only handle, name and groups are read, and not {}", names(&ignored));
+    }
+    let (client, clerk) = (&session.client, args.key.open(session).await?);
+    session.catch_up().await?;
+    // What an interrupted run left queued comes first, so that nothing is planned twice.
+    for ticket in client.inspect(queued).await? {
+        if !matches!(ticket.operation, Operation::Message(_)) {
+            session
+                .ask(async { problem(client.outcome(ticket).await) })
+                .await
+                .context("an earlier change is still queued")?;
+        }
+    }
+    let lookups = rows.iter().map(|row| {
+        let (client, person) = (client.clone(), row.person.clone());
+        async move { client.account(&person).await }
+    });
+    let accounts = run_all("Looking up", lookups.collect(), session).await?;
+    let (known, me) = client.inspect(|it| (known_groups(it), it.person().to_owned())).await?;
+    let mut plan = Plan::new(rows.into_iter().zip(accounts), &known, &me, clerk.as_ref(), now_ms());
+    let (object, text) = plan.summary();
+    session.say(object, text)?;
+
+    let (acts, mut saved_in) = (!args.dry_run && !plan.is_empty(), None);
+    if acts {
+        confirm(&plan, &args)?;
+        let again = "the roster is applied only in part; run this again to finish";
+        if let Some(clerk) = &clerk {
+            saved_in = invite(&mut plan, &args, clerk, session).await?;
+        }
+        fill_groups(&mut plan, session).await.context(again)?;
+    }
+    for (object, text) in plan.people.iter().map(|it| it.report(!args.dry_run)) {
+        session.say(object, text)?;
+    }
+    if let Some(path) = saved_in {
+        let text = format!("The invitations are in {}. Pass each on privately.", path.display());
+        session.options.say_aside(text)?;
+    }
+    let troubled = plan.troubled().count();
+    let summary = format!("there is a problem in {}", count(troubled, "row"));
+    match troubled {
+        0 => Ok(()),
+        _ if acts => Err(anyhow::Error::from(Stop::Partial).context(summary)),
+        _ => Err(Error::Refused(summary).into()),
+    }
+}
+
+fn confirm(plan: &Plan, args: &Args) -> Result<()> {
+    if args.yes || !stdin().is_terminal() {
+        return Ok(());
+    }
+    plan.troubled().for_each(|it| eprintln!("{}", it.report(false).1));
+    eprint!("Go ahead? [y/N] ");
+    let answer = stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
+    if matches!(answer.trim(), "y" | "yes") { Ok(()) } else { Err(usage("nothing was done")) }
+}
+
+/// Opens and names accounts. Returns where the invitations are, if it has made any.
+async fn invite(
+    plan: &mut Plan,
+    args: &Args,
+    clerk: &ClerkSession,
+    session: &Session,
+) -> Result<Option<PathBuf>> {
+    let path = args.invitations.clone().unwrap_or(args.file.with_extension("invitations.csv"));
+    let (mut file, rng) = (InvitationFile::open(&path)?, &mut rand::rng());
+    for person in &plan.people {
+        // Somebody else has taken the handle since an interrupted run.
+        let saved = file.get(&person.handle).zip(person.account.as_ref());
+        if saved.is_some_and(|(it, account)| it.grant.account != account.id()) {
+            file.remove(&person.handle);
+        }
+    }
+    let mut people =
+        Vec::from_iter(plan.people.iter_mut().filter(|it| it.is_invited || it.is_named));
+    let mut jobs = Vec::new();
+    for person in &people {
+        // An interrupted run's invitation may yet reach the relays.
+        let unregistered = file.get(&person.handle).map(|it| it.grant.clone()).filter(|it| {
+            let is_its = person.account.as_ref().is_none_or(|account| account.id() == it.account);
+            is_its && now_ms() < it.enrol_by_ms
+        });
+        let (mut id, serial) = match &person.account {
+            Some(account) => (account.id(), account.next_serial(now_ms())),
+            None => (AccountId::random(&person.handle, rng), 1),
+        };
+        let grant = match unregistered {
+            _ if !person.is_invited => None,
+            Some(grant) => {
+                id = grant.account;
+                Some(grant)
+            }
+            None => {
+                let terms = Terms::new(id, &person.handle, now_ms());
+                let terms = Terms { serial, enrol_within_ms: millis(args.expires_in), ..terms };
+                let invitation = clerk.sign(terms, rng)?;
+                file.insert(invitation.clone());
+                Some(invitation.grant)
+            }
+        };
+        let name = person.is_named.then(|| person.row.name.clone());
+        let (clerk, handle) = (clerk.clone(), person.handle.clone());
+        jobs.push(async move {
+            if let Some(grant) = grant
+                && let Some(why) = problem(clerk.register(&grant).await)?
+            {
+                return Ok((Some(why), None));
+            }
+            let Some(name) = name else { return Ok((None, None)) };
+            Ok((None, problem(clerk.name(id, &handle, &name).await)?))
+        });
+    }
+    file.save(args.app.as_deref())?;
+    let outcomes = run_all("Inviting", jobs, session).await;
+    let outcomes = outcomes.context("not everyone is invited yet; run this again to finish")?;
+    for (person, (uninvited, unnamed)) in people.iter_mut().zip(outcomes) {
+        if uninvited.is_some() {
+            file.remove(&person.handle);
+            (person.is_invited, person.added) = (false, Vec::new());
+        }
+        if let Some(why) = uninvited.or(unnamed) {
+            person.is_named = false;
+            person.problems.push(why);
+        }
+    }
+    file.save(args.app.as_deref())?;
+    Ok(people.iter().any(|it| it.is_invited).then_some(file.path))
+}
+
+async fn fill_groups(Plan { people, groups }: &mut Plan, session: &Session) -> Result<()> {
+    let client = &session.client;
+    let admins = vec![client.inspect(Device::account).await?];
+    let policy = Policy { remove: Who::Admins.into(), admins, ..Policy::default() };
+    let mut jobs = Vec::new();
+    for group in groups.iter_mut() {
+        group.newcomers.retain(|it| people[*it].added.contains(&group.name));
+        let handles = Vec::from_iter(group.newcomers.iter().map(|it| people[*it].handle.clone()));
+        let (client, policy, name, id) =
+            (client.clone(), policy.clone(), group.name.clone(), group.id);
+        jobs.push(async move {
+            let id = match id {
+                Some(id) => id,
+                None => {
+                    let creation = client.create_group(&name, policy).await?;
+                    if let Some(why) = problem(client.outcome(creation).await)? {
+                        return Ok(Some((why, Default::default())));
+                    }
+                    creation.group
+                }
+            };
+            let added = async {
+                client.outcome(client.request_change(id, Intent::AddPeople(handles)).await?).await
+            };
+            let Some(why) = problem(added.await)? else { return Ok(None) };
+            Ok(Some((why, client.inspect_group(id, |it| it.handles()).await?)))
+        });
+    }
+    for (group, failure) in groups.iter().zip(run_all("Filling groups", jobs, session).await?) {
+        let Some((why, roll)) = failure else { continue };
+        for index in &group.newcomers {
+            if !roll.contains(&people[*index].handle) {
+                people[*index].fail_in(&group.name, &why);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Parts what concerns one row or group from what ends the run.
+fn problem<T>(result: Result<T, Error>) -> Result<Option<String>, Error> {
+    match result {
+        Ok(_) => Ok(None),
+        Err(Error::Refused(why) | Error::Partial(why)) => Ok(Some(why)),
+        Err(why @ (Error::Command(_) | Error::Unknown(_))) => Ok(Some(why.to_string())),
+        Err(error) => Err(error),
+    }
+}
+
+/// Runs jobs side by side under a progress bar, and returns their results in order.
+async fn run_all<T: Send + 'static>(
+    doing: &'static str,
+    jobs: Vec<impl Future<Output = Result<T, Error>> + Send + 'static>,
+    session: &Session,
+) -> Result<Vec<T>> {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {pos} of {len}")?;
+    let bar = ProgressBar::new(jobs.len() as u64).with_style(style).with_message(doing);
+    let bar = bar.with_finish(ProgressFinish::AndClear);
+    let (mut waiting, mut running, mut results) =
+        (jobs.into_iter().enumerate(), JoinSet::new(), Vec::new());
+    loop {
+        for (index, job) in waiting.by_ref().take(IN_FLIGHT - running.len()) {
+            running.spawn(async move { job.await.map(|result| (index, result)) });
+        }
+        let Some(joined) = session.ask(async { Ok(running.join_next().await) }).await? else {
+            break;
+        };
+        results.push(joined??);
+        bar.inc(1);
+    }
+    results.sort_by_key(|(index, _)| *index);
+    Ok(results.into_iter().map(|(_, result)| result).collect())
+}

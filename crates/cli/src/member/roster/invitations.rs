@@ -1,0 +1,96 @@
+//! The file of a roster's invitations. Each is saved here before the relays hear of it, so an
+//! interrupted run opens no account whose invitation is lost.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use hawser_protocol::text::fold_handle;
+use hawser_protocol::wire::Invitation;
+use tempfile::NamedTempFile;
+
+use crate::admin::date;
+use crate::exit::usage;
+
+pub(super) struct InvitationFile {
+    pub(super) path: PathBuf,
+    /// By folded handle.
+    invitations: BTreeMap<String, Invitation>,
+    is_changed: bool,
+    /// The file's folder, which is locked against another run.
+    folder: File,
+}
+
+impl InvitationFile {
+    /// Reads the codes in it wherever they are, as a spreadsheet may have saved it since.
+    pub(super) fn open(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        let named = || path.display().to_string();
+        let folder = File::open(path.parent().unwrap_or(&path)).with_context(named)?;
+        folder
+            .try_lock()
+            .context("another roster is being applied in that folder")
+            .with_context(named)?;
+        let bytes = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => read.with_context(named)?,
+        };
+        let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
+        let cells = text.split([',', ';', '\t', '"', '\r', '\n']);
+        let codes = cells.filter_map(|it| it.parse::<Invitation>().ok());
+        let invitations = BTreeMap::from_iter(codes.map(|it| (fold_handle(&it.grant.handle), it)));
+        if invitations.is_empty() && !text.trim().is_empty() {
+            return Err(usage(format!(
+                "{} is not a file of invitations; give another with --invitations",
+                named()
+            )));
+        }
+        Ok(Self { path, invitations, is_changed: false, folder })
+    }
+
+    pub(super) fn get(&self, person: &str) -> Option<&Invitation> {
+        self.invitations.get(&fold_handle(person))
+    }
+
+    pub(super) fn insert(&mut self, invitation: Invitation) {
+        self.invitations.insert(fold_handle(&invitation.grant.handle), invitation);
+        self.is_changed = true;
+    }
+
+    pub(super) fn remove(&mut self, person: &str) {
+        self.is_changed |= self.invitations.remove(&fold_handle(person)).is_some();
+    }
+
+    /// Replaces the file at one stroke, with one that only its owner can read.
+    pub(super) fn save(&mut self, app: Option<&str>) -> Result<()> {
+        if !std::mem::take(&mut self.is_changed) && (app.is_none() || self.invitations.is_empty()) {
+            return Ok(());
+        }
+        let mut text = String::new();
+        if !self.invitations.is_empty() {
+            text =
+                format!("\u{feff}handle,expires,code{}\r\n", app.map_or("", |_| ",link,passcode"));
+        }
+        for invitation in self.invitations.values() {
+            let grant = &invitation.grant;
+            text +=
+                &format!("{},{},{}", grant.handle, date(grant.enrol_by_ms), invitation.to_code());
+            if let Some(app) = app {
+                let (locked, passcode) = invitation.lock();
+                text +=
+                    &format!(",\"{}#{}\",{passcode}", app.replace('"', "\"\""), locked.to_code());
+            }
+            text += "\r\n";
+        }
+        let write = || -> Result<()> {
+            let mut file = NamedTempFile::new_in(self.path.parent().unwrap_or(&self.path))?;
+            file.write_all(text.as_bytes())?;
+            file.as_file().sync_all()?;
+            file.persist(&self.path)?;
+            Ok(self.folder.sync_all()?)
+        };
+        write().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+}
