@@ -65,10 +65,6 @@ pub struct PacketCounters {
     pub retransmitted: u64,
     /// Packets of any kind that its interfaces dropped on the way out.
     pub dropped: u64,
-    /// The relay's own QUIC packets.
-    pub quic_sent: u64,
-    /// How often it has found some of those lost.
-    pub quic_losses: u64,
 }
 
 /// Decides how many small writes a second the node's gateways may make together.
@@ -161,16 +157,11 @@ impl Controller {
     }
 }
 
-/// The share of either transport's packets that were lost between two readings, if phones' own links
-/// do not explain it.
+/// The share of segments that were sent again between two readings, if phones' own links do not explain it.
 fn overflow((earlier, later): (PacketCounters, PacketCounters)) -> f64 {
-    let grown = |count: fn(PacketCounters) -> u64| count(later).saturating_sub(count(earlier));
-    let share = |lost: u64, sent: u64| {
-        let share = lost as f64 / sent.max(1) as f64;
-        if lost >= LOSS.1 && share >= LOSS.0 { share } else { 0.0 }
-    };
-    let tcp = share(grown(|it| it.retransmitted), grown(|it| it.sent));
-    tcp.max(share(grown(|it| it.quic_losses), grown(|it| it.quic_sent)))
+    let lost = later.retransmitted.saturating_sub(earlier.retransmitted);
+    let share = lost as f64 / later.sent.saturating_sub(earlier.sent).max(1) as f64;
+    if lost >= LOSS.1 && share >= LOSS.0 { share } else { 0.0 }
 }
 
 #[cfg(test)]

@@ -28,7 +28,7 @@ fn parse_tcp(snmp: &str) -> PacketCounters {
         received: get("InSegs"),
         sent: get("OutSegs"),
         retransmitted: get("RetransSegs"),
-        ..PacketCounters::default()
+        dropped: 0,
     }
 }
 
@@ -48,7 +48,7 @@ mod tests {
         let snmp = "Ip: InSegs\nIp: 1\nTcp: MaxConn InSegs OutSegs RetransSegs\nTcp: -1 7 8 9\n";
         assert_eq!(
             parse_tcp(snmp),
-            PacketCounters { received: 7, sent: 8, retransmitted: 9, ..<_>::default() }
+            PacketCounters { received: 7, sent: 8, retransmitted: 9, dropped: 0 }
         );
         assert_eq!(parse_tcp(""), PacketCounters::default());
     }

@@ -21,20 +21,15 @@ use crate::node::Node;
 use crate::round::{Machine, Round};
 
 /// The real clock and kernel.
-struct Host<'a>(&'a Shared);
+struct Host;
 
-impl Machine for Host<'_> {
+impl Machine for Host {
     fn instant(&mut self) -> Instant {
         Instant::now()
     }
 
     fn packet_counters(&mut self) -> PacketCounters {
-        let mut counters = packet_counters();
-        for quic in self.0.gateways.iter().map(|it| it.figures().quic) {
-            counters.quic_sent += quic.sent;
-            counters.quic_losses += quic.losses;
-        }
-        counters
+        packet_counters()
     }
 }
 
@@ -52,7 +47,7 @@ pub(super) fn run(
 ) -> Result<(), RelayError> {
     let (mut mail, mut round) = (Vec::new(), Round::new(balanced));
     let mut batches: Vec<Vec<Update>> = shared.gateways.iter().map(|_| Vec::new()).collect();
-    let (mut began, mut host) = (Instant::now(), Host(shared));
+    let (mut began, mut host) = (Instant::now(), Host);
     let mut rests = Rest::new(began, longest_rest);
     while !shared.is_stopped() {
         let rest = rests.duration(node.batch_interval());
