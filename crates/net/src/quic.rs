@@ -17,6 +17,7 @@ mod resets;
 mod socket;
 mod stream;
 mod timers;
+mod waiting;
 
 pub use self::acks::Ack;
 pub use self::client::{Client, Dialer, is_refusal};

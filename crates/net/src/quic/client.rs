@@ -20,6 +20,7 @@ use super::config::{self, FROM_RELAY_BYTES, PACKET_BYTES};
 use super::framing::{self, Reassembler};
 use super::socket::Socket;
 use super::stream::Stream;
+use super::waiting::{Clock, QUEUED};
 
 /// What all of a device's connections share.
 #[derive(Clone)]
@@ -48,8 +49,8 @@ impl Dialer {
         let mut endpoint = Endpoint::new(self.endpoint.clone(), None, false, None);
         let connected = endpoint.connect(now, self.client.clone(), address, name);
         let stream = Stream::new(connected.map_err(io::Error::other)?);
-        let (reassembler, held, heard, progress, failure) = Default::default();
-        let state = State { endpoint, stream, reassembler, held, heard, progress, failure };
+        let (clock, reassembler, held, heard, progress, failure) = Default::default();
+        let state = State { endpoint, stream, clock, reassembler, held, heard, progress, failure };
         let mut client = Client { socket, state };
         client.transmit(now);
         Ok(client)
@@ -68,6 +69,7 @@ pub struct Client {
 struct State {
     endpoint: Endpoint,
     stream: Stream,
+    clock: Clock,
     reassembler: Reassembler,
     /// While this is set, the connection is not asked for packets, as it would only acknowledge.
     held: Option<Held>,
@@ -80,18 +82,19 @@ impl Client {
     /// Hands over the frames in one batch of packets, each of at most `limit` bytes, and does
     /// whatever is due. Returns whether more packets may be waiting. An error is final.
     pub fn receive(&mut self, limit: usize, mut arrived: impl FnMut(Bytes)) -> io::Result<bool> {
-        let (state, now) = (&mut self.state, Instant::now());
-        let take = |_: &_, packet| state.handle_packet(now, packet, limit, &mut arrived);
+        let state = &mut self.state;
+        let take = |_: &_, packet| state.handle_packet(packet, limit, &mut arrived);
         let has_more = self.socket.receive(take).unwrap_or_else(|error| {
             // The kernel reports an error ahead of earlier packets, which may hold a refusal.
             state.failure.replace(error).is_none()
         });
+        let now = self.state.clock.now();
         // Data that only now has room to go shows that earlier data has arrived.
         self.state.progress += u64::from(self.transmit(now) > PACKET_BYTES / 2);
         if has_more {
             return Ok(true);
         }
-        if self.deadline().is_some_and(|at| at <= now) {
+        if self.deadline().is_some_and(|at| Some(at) <= self.state.clock.reaches(now)) {
             self.state.held = None;
             self.state.stream.connection.handle_timeout(now);
             self.state.stream.handle_events(&mut self.state.endpoint);
@@ -104,15 +107,15 @@ impl Client {
     pub fn send(&mut self, frame: &[u8]) {
         self.state.held = None;
         self.state.stream.write(framing::chunks(frame).into());
-        self.transmit(Instant::now());
+        self.transmit(self.state.clock.now());
     }
 
     /// When [`receive`](Self::receive) is next due, even if nothing arrives.
     pub fn deadline(&mut self) -> Option<Instant> {
         match self.state.held {
             _ if self.state.failure.is_some() => Some(Instant::now()),
-            Some(held) => Some(held.until),
-            None => self.state.stream.connection.poll_timeout(),
+            Some(held) => self.state.clock.reaches(held.until),
+            None => self.state.clock.reaches(self.state.stream.connection.poll_timeout()?),
         }
     }
 
@@ -145,7 +148,7 @@ impl Client {
 
     /// Tells the relay that the connection is over, in one packet that is not sent again.
     pub fn close(&mut self) {
-        let now = Instant::now();
+        let now = self.state.clock.now();
         self.state.held = None;
         self.state.stream.connection.close(now, 0u8.into(), Bytes::new());
         self.transmit(now);
@@ -154,10 +157,14 @@ impl Client {
     /// Returns the size of the largest packet.
     fn transmit(&mut self, now: Instant) -> usize {
         let mut largest = 0;
-        let (State { stream, held, failure, .. }, mut packet) = (&mut self.state, Vec::new());
+        let (State { stream, held, heard, failure, .. }, mut packet) =
+            (&mut self.state, Vec::new());
         while held.is_none() && stream.connection.poll_transmit(now, 1, &mut packet).is_some() {
+            // The relay answers any first packet with a Retry, and keeps none of them.
+            let is_useful = heard.is_some() || largest == 0;
             // A packet that the kernel has no room for counts as lost on the way.
-            if let Err(error) = self.socket.udp.send(&packet)
+            if is_useful
+                && let Err(error) = self.socket.udp.send(&packet)
                 && error.kind() != io::ErrorKind::WouldBlock
                 && rustix::io::Errno::from_io_error(&error) != Some(rustix::io::Errno::NOBUFS)
             {
@@ -171,14 +178,11 @@ impl Client {
 }
 
 impl State {
-    fn handle_packet(
-        &mut self,
-        now: Instant,
-        packet: BytesMut,
-        limit: usize,
-        arrived: &mut impl FnMut(Bytes),
-    ) {
+    fn handle_packet(&mut self, packet: BytesMut, limit: usize, arrived: &mut impl FnMut(Bytes)) {
         let connection = &mut self.stream.connection;
+        self.clock
+            .set_stopped(*packet == QUEUED && self.heard.is_some() && connection.is_handshaking());
+        let now = self.clock.now();
         // Only a connection that has no timer, and so nothing in flight, can be left alone.
         let held =
             self.held.or_else(|| connection.poll_timeout().is_none().then(|| Held::new(now)));
@@ -186,7 +190,7 @@ impl State {
         let event = self.endpoint.handle(now, from, None, None, packet, &mut Vec::new());
         let Some(DatagramEvent::ConnectionEvent(_, event)) = event else { return };
         connection.handle_event(event);
-        let is_first = self.heard.replace(now).is_none();
+        let is_first = self.heard.replace(Instant::now()).is_none();
         let has_advanced =
             self.stream.handle_events(&mut self.endpoint) && self.read(limit, arrived);
         self.progress += u64::from(is_first || has_advanced);

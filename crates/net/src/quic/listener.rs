@@ -19,6 +19,7 @@ use super::resets::{ResetTable, Resets, Row};
 use super::socket::{self, SendQueue, Socket};
 use super::stream::Stream;
 use super::timers::Timers;
+use super::waiting::QUEUED;
 
 /// What it asks of the kernel, for each direction. That holds about 10,000 small packets.
 const BUFFER_BYTES: usize = 4 << 20;
@@ -183,6 +184,16 @@ impl Listener {
         peers.all[index] = Some(peer.into());
         peers.timers.set(now, index, now);
         Ok(Key(index))
+    }
+
+    /// Tells a device that its handshake must wait, so that it sends nothing meanwhile.
+    pub fn postpone(&mut self, Incoming(incoming): &Incoming) {
+        let (destination, src_ip) = (incoming.remote_address(), incoming.local_ip());
+        self.peers.queue.push(&self.socket, |_, out| {
+            out.extend(QUEUED);
+            let size = out.len();
+            Some(quinn_proto::Transmit { destination, src_ip, size, ecn: None, segment_size: None })
+        });
     }
 
     /// Turns a handshake away, in one packet.

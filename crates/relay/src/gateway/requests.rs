@@ -83,6 +83,7 @@ impl Gateway {
                     Kind::Ping(_) if !session.is_open() && !session.outbox.is_empty() => {}
                     Kind::Ping(_) => {
                         self.stats.pings += 1;
+                        session.reassure(self.busy_ms);
                         self.tell(now, id, Pong {}.into());
                     }
                     _ => {}

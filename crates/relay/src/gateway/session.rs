@@ -111,8 +111,9 @@ pub(super) struct Session {
     fresh: bool,
     /// The weight of the small live records that have come since the last write.
     gathered: usize,
-    /// The outbox holds a Turn. Its lease is running, and its group may be halted until it is used.
-    has_turn: bool,
+    /// Its next write must not be held. That may have a Turn, whose lease is running, and whose group
+    /// may be halted until it is used.
+    is_urgent: bool,
     /// It has not been lent out since it was open, with every cursor located.
     new: bool,
 }
@@ -144,7 +145,7 @@ impl Session {
             busy_ms: 0,
             fresh: false,
             gathered: 0,
-            has_turn: false,
+            is_urgent: false,
             new: true,
         }
     }
@@ -234,7 +235,7 @@ impl Session {
     pub(super) fn push_notice(&mut self, notice: impl Into<Notice>) {
         self.fresh = true;
         let notice = notice.into();
-        self.has_turn |= matches!(notice.kind, Some(notice::Kind::Turn(_)));
+        self.is_urgent |= matches!(notice.kind, Some(notice::Kind::Turn(_)));
         self.credit -= self.outbox.push_notice(notice) as i64;
     }
 
@@ -259,10 +260,16 @@ impl Session {
         }
     }
 
+    /// Its device has pinged. If that knows nothing of so long a hold, it is about to dial other relays,
+    /// which would cost far more than a write.
+    pub(super) fn reassure(&mut self, delay_ms: u32) {
+        self.is_urgent |= self.busy_ms < delay_ms;
+    }
+
     pub(super) fn lend(&mut self) {
         let locating = |it: &Subscription| it.progress == Progress::Locating;
         self.new = self.new && (!self.is_open() || self.subscriptions.iter().any(locating));
-        (self.held, self.gathered, self.has_turn) = (true, 0, false);
+        (self.held, self.gathered, self.is_urgent) = (true, 0, false);
     }
 
     /// The lane in which the session should next be served, if it needs to be.
@@ -272,7 +279,7 @@ impl Session {
             (_, true, _) => self.wants_history().then_some(Lane::Backlog),
             (_, _, false) => Some(Lane::Backlog),
             _ if self.outbox.weight() > LIVE_BYTES + self.gathered => Some(Lane::Bulk),
-            _ if self.new || self.has_turn => Some(Lane::Greeting),
+            _ if self.new || self.is_urgent => Some(Lane::Greeting),
             _ => Some(Lane::Live),
         }
     }

@@ -55,10 +55,11 @@ impl Connection {
         }
     }
 
-    /// Shows a device that must wait that this process is running. QUIC's Retry has done that.
-    pub(super) fn show_life(&mut self) {
-        if let Transport::Tcp(tcp) = &mut self.transport {
-            tcp.show_life();
+    /// Shows a device that must wait that this process is running.
+    pub(super) fn show_life(&mut self, udp: &mut Listener) {
+        match &mut self.transport {
+            Transport::Tcp(tcp) => tcp.show_life(),
+            Transport::Quic(quic) => quic.postpone(udp),
         }
     }
 

@@ -46,6 +46,12 @@ impl Quic {
         matches!(self.stage, Stage::Waiting(_))
     }
 
+    pub(super) fn postpone(&self, udp: &mut Listener) {
+        if let Stage::Waiting(incoming) = &self.stage {
+            udp.postpone(incoming);
+        }
+    }
+
     pub(super) fn admit(&mut self, udp: &mut Listener, id: SessionId) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Failed) {
             Stage::Waiting(it) => udp.accept(it, id.slot()).map_or(Stage::Failed, Stage::Open),

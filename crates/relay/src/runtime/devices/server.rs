@@ -372,15 +372,18 @@ impl Server {
             if let Some(connection) = connection(&mut self.slots, id) {
                 connection.admit(&mut self.udp);
                 self.gateway.set_queued(now, id, false);
-                self.budget.spend_on_handshake();
                 self.figures.admitted += 1;
                 self.read(now, id.slot(), LIVE_READ_BYTES);
+                // Over QUIC it shows only now that a dial was abandoned, and then nothing is sent.
+                if self.slots[id.slot()].is_some() {
+                    self.budget.spend_on_handshake();
+                }
             }
         }
         let told = self.arrivals.len().saturating_sub(std::mem::take(&mut self.untold));
         for place in told..self.arrivals.len() {
             let waiting = connection(&mut self.slots, self.arrivals[place]);
-            waiting.into_iter().for_each(Connection::show_life);
+            waiting.into_iter().for_each(|it| it.show_life(&mut self.udp));
         }
     }
 
