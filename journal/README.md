@@ -104,6 +104,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 
 ### Speed
 
+- [Messages are packed, and history is not](decisions/messages-are-packed.md)
 - [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
 - [A gateway works in rounds: all live traffic, then a share for whatever can wait](decisions/gateway-rounds.md)
@@ -116,6 +117,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
 - [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
+- [A leader sends only the head of its log, and a follower fetches the rest](decisions/followers-fetch.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 - [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
 
@@ -128,6 +130,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A refused message keeps its number, and a blank fills it](decisions/numbers-never-move.md)
 - [Suspect a relay early, and leave it only when another answers](decisions/suspect-early-switch-late.md)
 - [Only a device that is watched pings often](decisions/only-the-watched-ping-often.md)
+- [A sleeping device pings only to keep its path open](decisions/a-sleeping-device-pings-seldom.md)
 - [A used key is erased by overwriting its seed, in a row that never moves](decisions/seeds-that-never-move.md)
 - [Processes pass the device between them, and all read one timeline](decisions/processes-pass-the-device.md)
 - [Each group is caught up by itself, and the store says when](decisions/catching-up-is-per-group.md)
@@ -252,7 +255,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N85: Additions with messages between them are made one after another](bugs/n85-additions-wait-behind-their-own-queue.md)
 - [N114: A device list could grow too long to be fetched](bugs/n114-a-device-list-could-outgrow-a-lookup.md)
 - [N122: A removal gave a stolen phone masks that its disk had erased](bugs/n122-a-removal-gave-erased-masks.md)
-- [N131: Relays that catch up on thin links hold up everybody's writes](bugs/n131-catching-up-stopped-the-others-writes.md)
 - [N135: A restored victim of poison cannot get its gap again](bugs/n135-a-restored-victim-cannot-ask-again.md)
 - [N144: A node that stalls turns its queue of handshakes away](bugs/n144-a-stall-turns-the-queue-away.md)
 - [N147: The month's check takes recovery from restarts for a rise in latency](bugs/n147-the-months-check-takes-restarts-for-drift.md)
@@ -461,6 +463,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N128: A victim that had been reseated got nothing from its removal](bugs/n128-a-reseated-victim-got-nothing.md)
 - [N129: Overwritten entries that came back beyond a gap stopped the node](bugs/n129-overwritten-entries-came-back-beyond-a-gap.md)
 - [N130: The simulator misplaced the messages that followed a refused file in a gap](bugs/n130-the-checker-forgot-a-blank-in-a-gap.md)
+- [N131: Relays that catch up on thin links hold up everybody's writes](bugs/n131-catching-up-stopped-the-others-writes.md)
 - [N132: A new leader that lagged behind the directory removed a person in part](bugs/n132-a-lagging-leader-removed-a-person-in-part.md)
 - [N133: A relay's new data folder was not synced in its parent](bugs/n133-a-new-data-folder-was-not-synced-in-its-parent.md)
 - [N134: A removal gave a device the mask of the epoch that added it](bugs/n134-a-removal-gave-the-mask-of-the-addition.md)

@@ -34,7 +34,7 @@ use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
-use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer};
+use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, UnpackedBatch};
 
 use self::admission::BaseDelay;
 use self::balance::Balance;
@@ -129,6 +129,7 @@ pub struct Node {
     balance: Balance,
     next_tick: Instant,
     updates: VecDeque<Update>,
+    unpacked: UnpackedBatch,
     /// `None` until somebody asks for them.
     unpublished: Option<Vec<Publication>>,
     deferred: Vec<Deferred>,
@@ -172,6 +173,7 @@ impl Node {
             balance: Balance::default(),
             next_tick: now.instant,
             updates: VecDeque::new(),
+            unpacked: <_>::default(),
             unpublished: None,
             deferred: Vec::new(),
             jobs: VecDeque::new(),
