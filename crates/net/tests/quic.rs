@@ -214,6 +214,38 @@ fn the_table_is_enough_to_reset_a_device_that_says_nothing() {
 }
 
 #[test]
+fn a_dial_sends_one_packet_until_it_is_answered_and_none_while_it_is_queued() {
+    let ((server, dialer), began) = (tls(), Instant::now());
+    let mut listener = Listener::bind("127.0.0.1:0".parse().unwrap(), server, b"secret").unwrap();
+    let mut client = dialer.dial(listener.address(), "relay").unwrap();
+    while listener.counts().received == 0 {
+        listener.receive();
+    }
+    assert_eq!(listener.counts().received, 1);
+    let (mut queue, mut frames) = (Vec::new(), 0);
+    while client.deadline().is_some() {
+        assert!(began.elapsed() < TIMEOUT);
+        listener.receive();
+        if let Some(Event::Incoming(incoming)) = listener.poll_event() {
+            listener.postpone(&incoming);
+            queue.push(incoming);
+        }
+        listener.flush();
+        client.receive(0, drop).unwrap();
+    }
+    let key = listener.accept(queue.pop().unwrap(), 0).unwrap();
+    listener.write(&key, &[0x80, 1, 0], Ack::Prompt);
+    while frames == 0 {
+        assert!(began.elapsed() < TIMEOUT);
+        listener.receive();
+        listener.flush();
+        client.receive(1, |_| frames += 1).unwrap();
+    }
+    client.send(b"hello");
+    assert!(client.deadline().is_some(), "its timers run again");
+}
+
+#[test]
 fn a_listener_on_every_address_answers_from_the_one_that_was_dialled() {
     for any in ["0.0.0.0:0", "[::]:0"] {
         let ((server, dialer), began) = (tls(), Instant::now());

@@ -64,6 +64,8 @@ pub struct GatewayLoad {
     pub usual_lag: Duration,
     /// The longest that a record has waited in any of them since the last round.
     pub worst_lag: Duration,
+    /// Whether one has stopped running. It would still be given its share of new devices.
+    pub is_any_stuck: bool,
 }
 
 /// The state that a node's rounds share.
@@ -137,7 +139,7 @@ impl Round {
         &mut self,
         now: Instant,
         node: &mut Node,
-        GatewayLoad { connections, spent, worst_lag, .. }: GatewayLoad,
+        GatewayLoad { connections, spent, worst_lag, is_any_stuck, .. }: GatewayLoad,
         backpressure: &Backpressure,
         machine: &mut impl Machine,
     ) {
@@ -150,6 +152,7 @@ impl Round {
         backpressure.set_write_limit(limit);
         if let Some(limit) = self.balanced {
             let delay = node.cluster().log_lag() + worst_lag + egress_delay;
+            let limit = if is_any_stuck { 0 } else { limit };
             node.handle_load(Load { devices: connections, limit, delay });
         }
     }

@@ -21,6 +21,8 @@ use crate::{gateway, node};
 
 /// A thread that takes longer than this to get to a visit is stuck.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// However idle a gateway is, it begins a round well within this time.
+const ROUND_GAP: Duration = Duration::from_secs(1);
 
 pub(super) struct Shared {
     pub(super) node: Mailbox<NodeMail>,
@@ -73,6 +75,8 @@ pub(super) struct GatewayPost {
     lag_us: AtomicU64,
     /// The longest that a record has waited there, for its budget too, since the node looked.
     pub(super) worst_lag_us: AtomicU64,
+    /// When its latest round began.
+    round_began: Mutex<Option<Instant>>,
     figures: Mutex<Figures>,
 }
 
@@ -105,6 +109,7 @@ impl Shared {
             overloaded: false.into(),
             lag_us: 0.into(),
             worst_lag_us: 0.into(),
+            round_began: Mutex::default(),
             figures: Mutex::default(),
         };
         Self {
@@ -145,9 +150,15 @@ impl Shared {
             load.connections += post.connections.load(Ordering::Relaxed);
             load.spent += post.spent.load(Ordering::Relaxed);
             load.usual_lag = load.usual_lag.max(usual_lag);
-            load.worst_lag = load.worst_lag.max(worst_lag);
+            let silence = post.silence();
+            load.worst_lag = load.worst_lag.max(worst_lag).max(silence.saturating_sub(ROUND_GAP));
+            load.is_any_stuck |= silence > TIMEOUT;
         }
         load
+    }
+
+    pub(super) fn is_any_gateway_stuck(&self) -> bool {
+        self.gateways.iter().any(|it| it.silence() > TIMEOUT)
     }
 
     pub(super) fn is_overloaded(&self) -> bool {
@@ -211,6 +222,15 @@ impl Shared {
 }
 
 impl GatewayPost {
+    pub(super) fn note_round(&self, began: Instant) {
+        *self.round_began.lock().unwrap_or_else(PoisonError::into_inner) = Some(began);
+    }
+
+    fn silence(&self) -> Duration {
+        let began = *self.round_began.lock().unwrap_or_else(PoisonError::into_inner);
+        began.map_or(Duration::ZERO, |at| at.elapsed())
+    }
+
     /// Only the gateway's own thread may call this. One stall barely shows.
     pub(super) fn note_lag(&self, lag: Duration) {
         let usual_us = self.lag_us.load(Ordering::Relaxed);
@@ -235,6 +255,16 @@ pub(super) fn now() -> Now {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_gateway_that_has_begun_no_round_for_seconds_is_late_and_stuck() {
+        let gateways = vec![(Mailbox::new(|| {}), FollowedGroups::default())];
+        let shared = Shared::new(Mailbox::new(|| {}), Mailbox::new(|| {}), gateways);
+        assert!(!shared.is_any_gateway_stuck());
+        shared.gateways[0].note_round(Instant::now() - 2 * TIMEOUT);
+        let load = shared.take_load();
+        assert!(shared.is_any_gateway_stuck() && load.is_any_stuck && load.worst_lag > TIMEOUT);
+    }
 
     /// A visitor waits for as long as its sender exists.
     #[test]

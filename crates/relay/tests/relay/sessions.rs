@@ -344,6 +344,20 @@ fn a_stalled_node_neither_challenges_nor_accepts_those_that_wait_until_it_resume
     assert!(matches!(rig.take(greeting)[0].kind, Some(Kind::Ready(_))));
 }
 
+#[test]
+fn a_pong_passes_the_held_writes_only_if_its_device_does_not_know_of_the_hold() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let id = greeted(&mut rig).session;
+    rig.gateway.set_busy_ms(4096);
+    let passes = [(); 2].map(|()| {
+        rig.send(id, Ping {});
+        let waiting = rig.gateway.waiting(Lane::Greeting);
+        rig.settle();
+        waiting
+    });
+    assert_eq!(passes, [1, 0]);
+}
+
 /// Advises the gateway of one other relay, and returns the notice that names it.
 fn advise(rig: &mut Rig, is_slow: bool, to: Destination) -> Notice {
     let destinations = vec![Destination { relay: "two".into(), ..to }];

@@ -7,7 +7,7 @@
 //! | The holder of the operator's certificate | also give [orders](crate::admin) |
 //!
 //! Every answer needs a visit to the consensus thread and to the node's, so a relay is not healthy
-//! if either is stuck.
+//! if either is stuck. Nor is it if a gateway's is.
 
 mod callers;
 pub(crate) mod http;
@@ -129,6 +129,7 @@ impl Port {
     fn answer(&self, request: &Request, rank: Rank, shared: &Shared) -> Option<Response> {
         let report = || Report::gather(&self.config, &self.certificate, shared);
         Some(match request.path.as_str() {
+            "/healthz" if shared.is_any_gateway_stuck() => Response::text(503, report::STUCK),
             "/healthz" => {
                 shared.visit_consensus(|_| ())?;
                 shared.visit(|_| Response::text(200, "healthy"))?

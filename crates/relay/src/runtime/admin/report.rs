@@ -72,6 +72,8 @@ struct Inside {
     archive: hawser_archive::Stats,
 }
 
+pub(super) const STUCK: &str = "a thread that serves devices is stuck";
+
 impl Report {
     /// `None` if the node is stuck.
     pub(super) fn gather(
@@ -91,6 +93,7 @@ impl Report {
         let expired = UnixTime::now().as_secs() > certificate.expires_s();
         let waiting_for = match expired {
             true => Some("its certificate has expired: renew it".into()),
+            false if shared.is_any_gateway_stuck() => Some(STUCK.into()),
             false => (!inside.ready).then(|| inside.why_not_ready(config)),
         };
         let listen = &config.file.listen;

@@ -141,6 +141,7 @@ impl Server {
             self.wait(&post.mailbox, &mut events, began, shared.rest())?;
             let now = now();
             began = now.instant;
+            post.note_round(began);
             self.round(now, &events, shared);
         }
         Ok(())
