@@ -29,7 +29,7 @@ const ASLEEP_MS: u64 = 60_000;
 /// in service would always look untried, and no retired one would be reached.
 const REMEMBERED: usize = hawser_protocol::limits::RELAYS;
 /// Relays choose no dial after this many, so that false ones cannot keep a device among themselves.
-const SUGGESTED_DIALS: usize = 4;
+const SUGGESTED_DIALS: usize = 8;
 
 /// What the pace of a search depends on, besides its own past.
 #[derive(Debug, Clone, Copy)]
@@ -102,6 +102,8 @@ impl Search {
         // Refusals or earlier alarms would have shown a cluster that is only busy.
         let many_lost = calm && self.unanswered.is_none() && self.tried.len() > 2 && extra == 0;
         let gap_ms = match (self.searched_ms / fraction).clamp(gap_ms, gap_ms << doublings) {
+            // A suggestion is soon out of date, as others are given it too.
+            _ if self.suggestion.is_some() => URGENT_GAP_MS,
             _ if urgent && pending && many_lost => conditions.least_gap_ms(),
             gap_ms if pending => gap_ms.min(SILENT_GAP_MS),
             gap_ms if self.unanswered != Some(0) => {
@@ -142,8 +144,9 @@ impl Search {
         }
     }
 
+    /// A relay that has been tried may be named again, as it may have room by now.
     pub(super) fn suggest(&mut self, relay: usize) {
-        if self.tried.len() < SUGGESTED_DIALS && !self.tried.contains(&relay) {
+        if self.tried.len() < SUGGESTED_DIALS && self.tried.last() != Some(&relay) {
             self.suggestion = Some(relay);
         }
     }

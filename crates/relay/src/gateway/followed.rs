@@ -21,7 +21,7 @@ pub(crate) struct FollowedGroups {
 }
 
 impl FollowedGroups {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let counters = (0..COUNTERS).map(|_| AtomicU32::new(0)).collect();
         Self { counters, hasher: RandomState::default() }
     }

@@ -15,6 +15,8 @@ use crate::link::{Advice, Destination};
 const ASK_AGAIN: (Duration, u8) = (Duration::from_secs(2), 7);
 /// The most that a slow relay turns away of its newcomers. One of them may reach no other relay.
 const TURNED_AWAY: f64 = 0.75;
+/// A gateway looks at every session in the time of this many pieces of advice.
+const SWEEP_REVIEWS: f64 = 4.0;
 /// A delay below this is within the timeouts that devices have anyway.
 const NEGLIGIBLE_MS: u32 = 250;
 
@@ -59,8 +61,8 @@ impl Referrer {
         Self { rng: ChaCha12Rng::from_seed(seed), advice, referrals, returns, redirects }
     }
 
-    /// What is left of the last advice lapses. While a region's own devices are waiting to return, no
-    /// others are sent there.
+    /// What is left of the last advice lapses, except that a region's quota is kept for about as long
+    /// as a sweep takes to find its devices. While those wait to return, no others are sent there.
     pub(super) fn follow(&mut self, advice: Arc<Advice>) {
         self.advice = advice;
         let earlier = std::mem::take(&mut self.returns);
@@ -71,8 +73,13 @@ impl Referrer {
         self.referrals = self.draw(|to| to.referrals - reserved(to));
         self.redirects = if self.advice.is_slow { self.referrals.clone() } else { Vec::new() };
         for region in BTreeSet::from_iter(self.advice.destinations.iter().map(|to| to.region)) {
-            let quota =
-                self.draw(|to| if to.region == region { to.returns + reserved(to) } else { 0.0 });
+            let each = |to: &Destination| {
+                if to.region == region { to.returns + reserved(to) } else { 0.0 }
+            };
+            let total: f64 = self.advice.destinations.iter().map(each).sum();
+            let left = earlier.iter().find(|it| it.region == region).map_or(0, |it| it.quota.len());
+            let kept = (left as f64).min((SWEEP_REVIEWS * total).ceil());
+            let quota = self.draw(|to| each(to) * (1.0 + kept / total.max(f64::MIN_POSITIVE)));
             self.returns.push(Returns { region, quota, has_run_out: false });
         }
     }

@@ -67,7 +67,8 @@ impl Gateway {
             (Some(Kind::Hello(hello)), Phase::Challenged(nonce), _) => {
                 let challenge = challenge(&self.settings.node, nonce.clone());
                 if let Err(denial) = self.handle_hello(now, id, hello, &challenge) {
-                    self.dismiss(now, id, About::subject(Subject::Hello).refusal(denial));
+                    let to = self.referrer.alternative().filter(|_| denial == full());
+                    self.dismiss_to(now, id, About::subject(Subject::Hello).refusal(denial), to);
                 }
                 self.enforce_budgets(now, id);
             }

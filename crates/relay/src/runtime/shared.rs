@@ -258,7 +258,7 @@ mod tests {
 
     #[test]
     fn a_gateway_that_has_begun_no_round_for_seconds_is_late_and_stuck() {
-        let gateways = vec![(Mailbox::new(|| {}), FollowedGroups::default())];
+        let gateways = vec![(Mailbox::new(|| {}), FollowedGroups::new())];
         let shared = Shared::new(Mailbox::new(|| {}), Mailbox::new(|| {}), gateways);
         assert!(!shared.is_any_gateway_stuck());
         shared.gateways[0].note_round(Instant::now() - 2 * TIMEOUT);

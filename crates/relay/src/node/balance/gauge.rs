@@ -18,7 +18,7 @@ const INTAKE: f64 = 0.005;
 /// However quick it is, it takes no more a second than this. Its link may be just short of full.
 const MOST_INTAKE: f64 = 1000.0;
 /// How long a relay that has been slow takes no devices. Only taking some shows whether it has
-/// recovered, so each relapse doubles this and halves its pace.
+/// recovered, so each relapse doubles this and halves the pace at which it then begins.
 const BACKOFF: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(32);
 /// Relapses are forgotten after this long without one.
 const FORGIVEN: Duration = Duration::from_secs(90);
@@ -92,7 +92,9 @@ impl Gauge {
         match self.backoff {
             None => 1.0,
             Some((at, wait)) if now < at + wait => 0.0,
-            Some((_, wait)) => BACKOFF.start().div_duration_f64(wait),
+            Some((at, wait)) => {
+                (*BACKOFF.start() + (now - at - wait) / 2).div_duration_f64(wait).min(1.0)
+            }
         }
     }
 }

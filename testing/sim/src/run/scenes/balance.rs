@@ -1,4 +1,4 @@
-//! Scenes about which relay a device is on.
+//! Scenes about which relay a device is on. `BALANCE_SEED` plays them with another seed.
 
 use super::*;
 
@@ -16,7 +16,8 @@ impl Port {
     fn new(regions: u8, nodes: usize, connections: usize) -> Self {
         let mut shape = Shape { gateways: 1, connections, ..shape(nodes, 20 * nodes) };
         shape.layout.regions = regions;
-        let mut world = started(shape, 1);
+        let mut world =
+            started(shape, std::env::var("BALANCE_SEED").map_or(1, |it| it.parse().unwrap()));
         let group = found(&mut world, Who::Anyone, &[]);
         Self { world, group, said: 0 }
     }
@@ -127,7 +128,7 @@ fn a_relay_that_is_cut_off_frees_its_devices_at_once_though_every_link_is_full()
 fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() {
     for are_full in [true, false] {
         let mut port = if are_full { Port::with_full_links(3) } else { Port::new(3, 3, 1000) };
-        port.world.hardware.narrow([(NodeId(2), NodeId(1))], 20_000);
+        port.world.hardware.narrow([(NodeId(2), NodeId(1))], 4000);
         let policy = open_policy(&port.world, 2);
         let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
         port.talk(2000);
