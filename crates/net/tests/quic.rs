@@ -43,6 +43,14 @@ struct Pair {
 
 impl Pair {
     fn new() -> Self {
+        let mut pair = Self::accepted();
+        pair.deliver(b"challenge", Ack::Prompt);
+        pair.settle();
+        pair
+    }
+
+    /// The relay has not sent its first flight yet.
+    fn accepted() -> Self {
         let ((server, dialer), any) = (tls(), "127.0.0.1:0".parse().unwrap());
         let mut listener = Listener::bind(any, server, b"secret").unwrap();
         let table = ResetTable::new(tempfile::tempfile().unwrap());
@@ -53,8 +61,6 @@ impl Pair {
         let ((key, down, up, failure), loses) = (Default::default(), Box::new(|_| false));
         let mut pair = Self { listener, key, table, path, loses, client, down, up, failure };
         pair.until(|it| it.key.is_some());
-        pair.deliver(b"challenge", Ack::Prompt);
-        pair.settle();
         pair
     }
 
@@ -191,6 +197,15 @@ fn a_burst_that_is_too_large_to_delay_is_acknowledged_even_after_a_gap() {
     pair.until(|it| it.down.len() == 8);
     let is_held = pair.client.deadline() >= Some(began + Duration::from_secs(1));
     assert!(!is_held || began.elapsed() > Duration::from_millis(100));
+}
+
+/// Bug N431. The device cannot acknowledge data before it has the keys.
+#[test]
+fn early_data_leaves_room_to_send_a_lost_server_hello_again() {
+    let mut pair = Pair::accepted();
+    pair.lose_the_relays_next();
+    pair.write(&[1; 16_000], Ack::Prompt);
+    pair.deliver(&[2; 16_000], Ack::Prompt);
 }
 
 #[test]

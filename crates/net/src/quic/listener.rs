@@ -24,6 +24,8 @@ use super::timers::Timers;
 const BUFFER_BYTES: usize = 4 << 20;
 /// What a connection may hold beyond its congestion window. More would only hide that it is slow.
 const UNSENT_BYTES: u64 = 64 << 10;
+/// What may go out with the handshake. It is enough for a Challenge or a refusal.
+const EARLY_BYTES: u64 = 1 << 10;
 /// The most batches that one call receives, so that a flood leaves time for other work.
 const BATCHES: usize = 32;
 /// How soon to try again if the kernel has had no room.
@@ -212,8 +214,7 @@ impl Listener {
     /// Sends [chunks](super::put_chunk) that ask for this acknowledgement, or queues them.
     pub fn write(&mut self, key: &Key, chunks: &[u8], ack: Ack) {
         let (Peer { stream, probe, .. }, now) = (self.peers.get(key), Instant::now());
-        let window = stream.connection.congestion_state().window() + UNSENT_BYTES;
-        stream.connection.set_send_window(window.min(FROM_RELAY_BYTES.into()));
+        fit_send_window(&mut stream.connection);
         stream.write(Bytes::copy_from_slice(chunks));
         *probe = (ack == Ack::Prompt).then(|| Probe::new(now, stream.connection.rtt()));
         self.peers.transmit(&self.socket, now, key.0);
@@ -300,6 +301,9 @@ impl Peers {
     fn report(&mut self, index: usize) {
         let Some(Peer { stream, token, .. }) = self.all[index].as_deref_mut() else { return };
         let was_blocked = stream.is_blocked();
+        if was_blocked {
+            fit_send_window(&mut stream.connection);
+        }
         if stream.handle_events(&mut self.endpoint) {
             self.events.push_back(Event::Readable(*token));
         }
@@ -324,6 +328,13 @@ impl Peers {
             None => *probe = None,
         }
     }
+}
+
+/// A device can acknowledge no data until its handshake is done. If that filled the congestion
+/// window, a lost part of the handshake could never be sent again.
+fn fit_send_window(connection: &mut quinn_proto::Connection) {
+    let most = if connection.is_handshaking() { EARLY_BYTES } else { FROM_RELAY_BYTES.into() };
+    connection.set_send_window(most.min(connection.congestion_state().window() + UNSENT_BYTES));
 }
 
 impl AsRawFd for Listener {

@@ -23,8 +23,10 @@ const QUEUE_BYTES: usize = 4 << 20;
 /// Binds a port that this user's other sockets may share.
 pub(super) fn bind_shared(address: SocketAddr) -> io::Result<UdpSocket> {
     let (socket, address) = crate::listener::open(address, socket2::Type::DGRAM)?;
-    socket.set_reuse_port(true)?;
+    // A port that the kernel chooses must not be one that is in use already.
+    socket.set_reuse_port(address.port() != 0)?;
     socket.bind(&address.into())?;
+    socket.set_reuse_port(true)?;
     Ok(socket.into())
 }
 
