@@ -38,3 +38,5 @@ In the code, a committer that may remove anybody checked no revocation, so a rel
 And a last device that revoked itself kept its place, which left its groups without the successor that release 0.1.0 gave them. That now counts as leaving.
 A device also asks for the removal of a revoked sibling, and that ended the place if it was revoked next, as in every recovery. Twenty timings did not show it, since a leader drops the request once it knows of the revocation.
 It took a request that came first. Removing another device of one's own now ends no place.
+
+The simulator's scene of a crowd that enrols during a storm of rotations has 150 people, and has also passed with 600. With 2,000 it was stopped when it had taken 12 GB of memory, so that size is untested.

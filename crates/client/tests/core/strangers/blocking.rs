@@ -5,6 +5,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Subject};
 
 use super::{FRIEND, VICTIM, accept, add_to_new, decline, scene};
+use crate::recovery::numbered;
 use crate::world::{World, account};
 
 const PEST: usize = 2;
@@ -132,4 +133,21 @@ fn edits_from_two_devices_all_count_through_lost_requests_and_a_crash() {
         assert_eq!(handles, ["b", "c"]);
     }
     assert_eq!(world.phones[FRIEND].device.blocks(), []);
+}
+
+/// Bug N490.
+#[test]
+#[should_panic(expected = "the new phone shows it")]
+fn a_replacement_does_not_show_a_group_that_a_blocked_person_added_its_predecessor_to() {
+    let (mut world, real) = scene(1);
+    block(&mut world, VICTIM, "stranger0");
+    world.settle();
+    world.go_offline(VICTIM);
+    let group = add_to_new(&mut world, PEST, 1)[0];
+    let code = numbered(&mut world, "p1", 1024, true);
+    let new = world.unbox(code);
+    world.go_online(new);
+    world.run(10_000);
+    assert!(lists(&world, new, real));
+    assert!(!lists(&world, new, group), "the new phone shows it");
 }
