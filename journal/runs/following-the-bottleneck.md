@@ -8,3 +8,5 @@ Does a ceiling on the write limit end that, and what decides the p99 then? Forwa
 **The question for 120 machines.** With the window mended, QUIC, placement by delay, fetching from neighbours and smaller records, what is the peak's p99, and what decides it?
 
 **The question for 100 machines.** What do `peak-loss.toml`'s faults cost? One machine cannot carry the peak's log forty times, or feed thirteen returning nodes beside it.
+
+**The question for 104 machines.** What is the peak's p99 now over WebSocket, as browsers connect?

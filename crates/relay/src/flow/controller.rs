@@ -52,6 +52,8 @@ pub struct Signals {
     pub spent: u64,
     /// How many connections the gateways have.
     pub connections: usize,
+    /// The longest that a record has waited in them since the last signals.
+    pub lag: Duration,
 }
 
 /// The machine's totals of packets.
@@ -88,6 +90,8 @@ pub struct Controller {
     /// Those at the last review, if it read them.
     counters: Option<PacketCounters>,
     ceiling: Ceiling,
+    /// The longest wait since the last review.
+    lag: Duration,
     /// Whether loss has taken the limit below the floor, and it is still there.
     has_overflowed: bool,
 }
@@ -107,6 +111,7 @@ impl Controller {
         read_counters: impl FnOnce() -> PacketCounters,
     ) -> Option<f64> {
         let (then, before) = *self.last.get_or_insert((now, signals.spent));
+        self.lag = self.lag.max(signals.lag);
         if now < then + REVIEW {
             return self.in_force;
         }
@@ -133,7 +138,7 @@ impl Controller {
         let loss = readings.filter(|_| is_standing).map_or(0.0, overflow);
 
         let demand = self.rate.max(floor(FLOOR));
-        let ceiling = self.ceiling.review(demand, dropped);
+        let ceiling = self.ceiling.review(demand, dropped, std::mem::take(&mut self.lag));
         // Losses are reported for a while after the drops that the ceiling has already answered.
         let is_recovering = self.ceiling.is_recent() && ceiling > 2.0 * floor(FLOOR);
         let loss = if is_recovering { 0.0 } else { loss };
@@ -337,6 +342,19 @@ mod tests {
             controller.review(start + REVIEW * review, signals, || counters)
         }));
         assert!(limits[20].is_some() && limits[1799].is_none());
+    }
+
+    #[test]
+    fn a_ceiling_that_a_burst_set_low_doubles_in_ten_seconds_if_records_wait_for_it() {
+        let (mut controller, start) = (Controller::default(), Instant::now());
+        let limits = Vec::from_iter((0..121).map(|review| {
+            let (spent, lag) = (2500 * u64::from(review), Duration::from_millis(1200));
+            let dropped = if review < 20 { 0 } else { 5000 };
+            let counters = PacketCounters { dropped, ..<_>::default() };
+            let signals = Signals { spent, lag, ..<_>::default() };
+            controller.review(start + REVIEW * review, signals, || counters)
+        }));
+        assert!(limits[21] < Some(20_000.0) && limits[120] > Some(40_000.0), "{limits:.0?}");
     }
 
     #[test]

@@ -145,7 +145,14 @@ impl Round {
         node.set_link_shared(self.controller.is_busy());
         let is_stalled = node.cluster().stall().is_some();
         let regional_delay = node.cluster().regional_delay();
-        let signals = Signals { is_stalled, egress_delay, regional_delay, spent, connections };
+        let signals = Signals {
+            is_stalled,
+            egress_delay,
+            regional_delay,
+            spent,
+            connections,
+            lag: worst_lag,
+        };
         let limit = self.controller.review(now, signals, || machine.packet_counters());
         backpressure.set_write_limit(limit);
         if let Some(limit) = self.balanced {
