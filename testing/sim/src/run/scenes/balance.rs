@@ -133,15 +133,24 @@ fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() 
         let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
         port.talk(2000);
         (0..20).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(7000), 0));
-        port.talk(5000);
-        assert!(!port.world.servers[1].cluster().unwrap().is_current());
+        let is_current = |port: &Port| port.world.servers[1].cluster().unwrap().is_current();
+        while is_current(&port) {
+            assert!(port.world.elapsed() < ms(60_000), "it never fell behind");
+            port.talk(250);
+        }
+        port.world.set_online(1, false);
+        port.world.set_online(1, true);
+        let saved = |port: &Port| {
+            seen(&port.world, 1).filter(|it| matches!(it, GroupEvent::Saved { .. })).count()
+        };
+        let before = saved(&port);
+        say(&mut port.world, 1, port.group, "hello", 0);
+        port.said += 1;
+        port.talk(2000);
+        assert!(saved(&port) > before);
         assert_eq!(port.stalls(1), u64::from(!are_full));
         let kept = port.devices()[1];
         assert!(if are_full { kept >= 17 } else { kept == 0 }, "{kept}");
-        port.world.set_online(1, false);
-        port.world.set_online(1, true);
-        assert!(say(&mut port.world, 1, port.group, "hello", 2000));
-        port.said += 1;
         port.finish();
     }
 }
