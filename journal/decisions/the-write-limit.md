@@ -70,8 +70,8 @@ The controller now reads the count of packets that the machine's interfaces drop
 
 By itself, [on forty VMs](../runs/following-the-bottleneck.md), it cut a relay's drops in the first 30 s from 380-720 a second to 36-57, and retransmissions from about 1,200 to 390. It cost about a seventh of the writes. The two runs had different VMs.
 
-**At first a pause of the VM cost far more than it should.** The share that was dropped came off the limit for good, and the same losses cut it again when devices reported them. A relay fell from 50,000 to under 10,000 and held records for 2 s,
-for five seconds. About one relay in forty was in that state at a time, which was the p99. Now that share is shed for one review only, and for two seconds the limit ignores reported loss and returns quickly to the ceiling.
+**At first a pause of the VM cost far more than it should.** The share that was dropped came off the limit for good, and the pause's delay and retransmissions cut it again. A relay fell from 50,000 to under 10,000 and held records for 2 s,
+for five seconds. About one relay in forty was in that state at a time, which was the p99. Now that share is shed for one review only, and for two seconds the limit ignores retransmissions and returns quickly to the ceiling.
 In the unit test of such a pause, it is back above 33,000 in one second and not six.
 
 **And the ceiling was too slow to rise.** The reconnections after a region's power cut left it near 26,000 on VMs that had carried twice that, and records waited about a second for the next 90 s.

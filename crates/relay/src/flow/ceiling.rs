@@ -54,3 +54,30 @@ impl Ceiling {
         self.rate
     }
 }
+
+/// Tells retransmissions that this node causes from those that phones' own links always need.
+///
+/// A full way in delays devices' acknowledgements by seconds and drops nothing. If it queues fairly,
+/// heartbeats do not show it either. Needless retransmissions do.
+#[derive(Debug, Default)]
+pub(super) struct Retransmissions {
+    /// Their usual share of segments.
+    usual: Option<f64>,
+}
+
+impl Retransmissions {
+    /// What is allowed besides twice the usual share, as a share and as a count.
+    const MARGIN: (f64, f64) = (0.003, 10.0);
+    /// How much of the way the usual share moves in a review: down, and up.
+    const LEARNING: (f64, f64) = (0.05, 0.003);
+
+    /// Takes a review's counts of segments, and returns how many more were sent again than usual.
+    pub(super) fn excess(&mut self, sent: u64, again: u64) -> u64 {
+        let (sent, again) = (sent.max(1) as f64, again as f64);
+        let usual = self.usual.get_or_insert(again / sent);
+        let excess = again - (2.0 * *usual + Self::MARGIN.0) * sent - Self::MARGIN.1;
+        let error = again / sent - *usual;
+        *usual += error * if error < 0.0 { Self::LEARNING.0 } else { Self::LEARNING.1 };
+        excess as u64
+    }
+}

@@ -10,7 +10,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::ceiling::Ceiling;
+use super::ceiling::{Ceiling, Retransmissions};
 
 /// The mean delays to aim at. They leave room for the log's own bursts.
 const EGRESS_TARGET: Duration = Duration::from_millis(6);
@@ -90,6 +90,7 @@ pub struct Controller {
     /// Those at the last review, if it read them.
     counters: Option<PacketCounters>,
     ceiling: Ceiling,
+    retransmissions: Retransmissions,
     /// The longest wait since the last review.
     lag: Duration,
     /// Whether loss has taken the limit below the floor, and it is still there.
@@ -127,6 +128,10 @@ impl Controller {
         let counters = (has_queue || self.rate > floor(FLOOR)).then(read_counters);
         let readings = std::mem::replace(&mut self.counters, counters).zip(counters);
         let dropped = readings.map_or(0, |(old, new)| new.dropped.saturating_sub(old.dropped));
+        let resent = readings.filter(|_| self.rate > floor(FLOOR)).map_or(0, |(old, new)| {
+            let again = new.retransmitted.saturating_sub(old.retransmitted);
+            self.retransmissions.excess(new.sent.saturating_sub(old.sent), again)
+        });
         // A link that is too full for heartbeats must not look like an idle one.
         if signals.is_stalled && !has_queue && dropped == 0 {
             return self.in_force;
@@ -138,15 +143,15 @@ impl Controller {
         let loss = readings.filter(|_| is_standing).map_or(0.0, overflow);
 
         let demand = self.rate.max(floor(FLOOR));
-        let ceiling = self.ceiling.review(demand, dropped, std::mem::take(&mut self.lag));
-        // Losses are reported for a while after the drops that the ceiling has already answered.
+        let ceiling = self.ceiling.review(demand, dropped + resent, std::mem::take(&mut self.lag));
+        // Retransmissions go on for a while after the drops that the ceiling has already answered.
         let is_recovering = self.ceiling.is_recent() && ceiling > 2.0 * floor(FLOOR);
         let loss = if is_recovering { 0.0 } else { loss };
         let shed = dropped as f64 / (demand * (now - then).as_secs_f64());
         let from = match is_standing {
             // To cut a limit that does not bind would change nothing.
             true => self.limit.map_or(demand, |limit| limit.min(1.25 * demand)),
-            false if dropped > 0 => self.limit.unwrap_or(ceiling).min(ceiling),
+            false if dropped + resent > 0 => self.limit.unwrap_or(ceiling).min(ceiling),
             false => self.limit?,
         };
         if loss > 0.0 {
@@ -313,7 +318,7 @@ mod tests {
         }
     }
 
-    /// The machine pauses for 200 ms. Devices that delay their acknowledgements report it for a second.
+    /// The machine pauses for 200 ms. What it dropped is sent again for most of a second.
     #[test]
     fn a_pause_costs_a_quarter_of_the_limit_and_no_more_once_it_is_over() {
         let (mut controller, start) = (Controller::default(), Instant::now());
@@ -321,7 +326,7 @@ mod tests {
         let limits = Vec::from_iter((0..100).map(|review| {
             counters.sent += limit.min(50_000.0) as u64 / 10;
             counters.dropped += if (20..22).contains(&review) { 1800 } else { 0 };
-            counters.retransmitted += if (21..33).contains(&review) { 300 } else { 0 };
+            counters.retransmitted += if (21..29).contains(&review) { 300 } else { 0 };
             let egress_delay =
                 Duration::from_millis(if (19..24).contains(&review) { 50 } else { 3 });
             let signals = Signals { egress_delay, spent: counters.sent, ..<_>::default() };
@@ -355,6 +360,13 @@ mod tests {
             controller.review(start + REVIEW * review, signals, || counters)
         }));
         assert!(limits[21] < Some(20_000.0) && limits[120] > Some(40_000.0), "{limits:.0?}");
+    }
+
+    #[test]
+    fn a_rise_in_retransmissions_sets_a_ceiling_and_phones_usual_loss_does_not() {
+        assert_eq!(least(&limits(|_| 1, |_| 0.03)), f64::INFINITY);
+        let limits = limits(|_| 1, |review| if (50..80).contains(&review) { 0.05 } else { 0.0 });
+        assert!((44_000.0..55_000.0).contains(&limits[80]), "{}", limits[80]);
     }
 
     #[test]
