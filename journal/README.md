@@ -564,4 +564,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [X6: Nobody was told who had made a poisoned commit](bugs/x6-nobody-was-told-who-poisoned.md)
 - [N224: A group that 0.1.0 opened to removals lost its last admin when she left](bugs/n224-an-old-open-group-can-lose-its-last-admin.md)
 - [N410: A backlog that commands only previewed expired unread](bugs/n410-a-previewed-backlog-expires.md)
+- [N430: An acknowledgement that was due was delayed again](bugs/n430-a-due-acknowledgement-was-delayed.md)
+- [N431: Early data starved a QUIC handshake](bugs/n431-early-data-starved-a-handshake.md)
 - [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
