@@ -16,7 +16,7 @@ use quinn_proto::{
 use rustls::pki_types::CertificateDer;
 
 use super::acks::{Ack, Held};
-use super::config::{self, FROM_RELAY_BYTES, PACKET_BYTES};
+use super::config::{self, FROM_RELAY_BYTES, MOST_TRANSMITS, PACKET_BYTES};
 use super::framing::{self, Reassembler};
 use super::socket::Socket;
 use super::stream::Stream;
@@ -172,7 +172,11 @@ impl Client {
         let mut largest = 0;
         let (State { stream, held, heard, failure, .. }, mut packet) =
             (&mut self.state, Vec::new());
-        while held.is_none() && stream.connection.poll_transmit(now, 1, &mut packet).is_some() {
+        // Whatever is left goes when these have been acknowledged.
+        for _ in 0..MOST_TRANSMITS {
+            if held.is_some() || stream.connection.poll_transmit(now, 1, &mut packet).is_none() {
+                break;
+            }
             // The relay answers any first packet with a Retry, and keeps none of them.
             let is_useful = heard.is_some() || largest == 0;
             // A packet that the kernel has no room for counts as lost on the way.
