@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p hawser-cluster --example feeding -- SCENE SHARDS SEED`
 //!
-//! The scenes are `even`, `uneven`, `thin`, `starved`, `paused` and `region`. The peak has 42 shards.
+//! The scenes are `even`, `uneven`, `thin`, `starved`, `paused`, `minority` and `region`. The peak has 42 shards.
 
 #[path = "../tests/cluster/capped_links.rs"]
 mod capped_links;
@@ -34,6 +34,7 @@ fn main() {
         }),
         "starved" => links.starved = SLOW.into(),
         "paused" => links.hardware.freeze(NodeId(22), secs(5)),
+        "minority" => (0..19).for_each(|at| links.cut_power(at * 17 % 40)),
         "region" => return lose_region(links),
         _ => panic!("there is no such scene"),
     }

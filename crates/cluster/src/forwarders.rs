@@ -60,7 +60,7 @@ impl Region {
     }
 
     /// Chooses among two or more `recipients`, which come in order of id, each with its
-    /// [lateness](crate::peer::Peer::lateness). Gives none when it is this node's own turn, or all are silent.
+    /// [lateness](crate::peer::Peer::lateness). Gives none when it is this node's own turn.
     pub(crate) fn choose(
         &mut self,
         recipients: &[(NodeId, Option<Duration>)],
@@ -70,9 +70,6 @@ impl Region {
         let mut prompt = prompt_nodes(recipients);
         prompt.extend(self.own);
         prompt.sort_unstable();
-        if prompt.is_empty() {
-            return None;
-        }
         let (at, until, left) = match self.turn {
             Some(Turn { node, until, bytes_left }) if now < until && bytes <= bytes_left => {
                 (prompt.partition_point(|it| *it < node), until, bytes_left)
@@ -116,7 +113,8 @@ impl Region {
 fn prompt_nodes(nodes: &[(NodeId, Option<Duration>)]) -> Vec<NodeId> {
     let mut heard = Vec::from_iter(nodes.iter().filter_map(|&(node, it)| Some((it?, node))));
     heard.sort_unstable();
-    let Some(&(least, _)) = heard.first() else { return Vec::new() };
+    // If all are silent, this node's own link has probably stalled, and can least afford a copy for each.
+    let Some(&(least, _)) = heard.first() else { return nodes.iter().map(|it| it.0).collect() };
     let (median, _) = heard[(heard.len() - 1) / 2];
     let limit = median + (median - least) + LATENESS_MARGIN;
     let fewest = heard.len() - (heard.len() / 4).max(1);

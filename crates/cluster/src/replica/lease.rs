@@ -27,6 +27,11 @@ impl Lease {
         Self { elected: context.now, elected_awake: context.awake, voided: None }
     }
 
+    /// How long ago the election was, on the waking clock.
+    pub(super) fn age(&self, context: &Context) -> Duration {
+        context.awake - self.elected_awake
+    }
+
     /// What a heartbeat that is sent now carries.
     pub(super) fn stamp(&self, context: &Context) -> u64 {
         (context.now - self.elected).as_millis() as u64

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use super::Replica;
-use super::leader::Phase;
+use super::leader::{Leadership, Phase};
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::membership::Membership;
@@ -141,28 +141,41 @@ impl Replica {
         if self.election.is_backing_off(context) {
             return None;
         }
-        let followers = &self.leadership.as_ref()?.followers;
+        let Leadership { followers, lease, .. } = self.leadership.as_ref()?;
+        let (now, timing) = (context.now, &context.config.timing);
         let outgoing = !self.membership.voters.contains(&self.id());
         // A leader that does not hear another shard's cannot act on what that shard has logged.
         let must_go = outgoing
             || context.should_hand_over()
             || context.is_forsaken
             || context.connectivity.is_poor();
-        if !must_go && context.is_quorum_slow() {
+        let should_go = must_go || context.slowness.is_slow();
+        // A new leader has a backlog, which its senders would all have to send again.
+        let is_new = lease.age(context) < 2 * timing.settle;
+        if !must_go && context.is_quorum_slow() || !should_go && is_new {
             return None;
         }
-        let candidates = match must_go || context.slowness.is_slow() {
+        let candidates = match should_go {
             true => context.placement.order(self.shard),
             false => context.placement.ahead_of(self.shard, context.config.id),
         };
         let is_slow = |node: &&NodeId| context.peers.get(node).is_some_and(Peer::is_slow);
+        // A node that will soon have settled is waited for, so that the shard moves only once.
+        let is_settling = |it: &Peer| it.is_fit() && !it.is_slow() && !it.is_settled(now, timing);
+        let awaited = context
+            .placement
+            .ahead_of(self.shard, context.config.id)
+            .iter()
+            .position(|node| context.peers.get(node).is_some_and(is_settling));
+        let awaited = awaited.filter(|_| !should_go);
+        let candidates = &candidates[..awaited.unwrap_or(candidates.len())];
         let last_resorts = candidates.iter().filter(|node| must_go && is_slow(node));
         candidates.iter().filter(|node| !is_slow(node)).chain(last_resorts).find_map(|node| {
             let (follower, peer) = (followers.get(node)?, context.peers.get(node)?);
             // The first node of a region to come back must not be given all of the region's shards.
             let is_first = context.placement.order(self.shard).first() == Some(node);
-            let settled = peer.is_settled(context.now, &context.config.timing)
-                && (is_first || context.is_region_settled(*node));
+            let settled =
+                peer.is_settled(now, timing) && (is_first || context.is_region_settled(*node));
             let able = follower.keeping_up && self.membership.voters.contains(&follower.id);
             let yields =
                 peer.node_heartbeat().is_some_and(|it| context.connectivity.yields_to(it.degree));

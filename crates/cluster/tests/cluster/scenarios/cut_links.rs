@@ -54,6 +54,9 @@ fn most_nodes_serve_although_six_of_fifteen_are_cut_from_their_regions() {
             .for_each(|it| cut(&mut world, one, it));
     }
     world.run(secs(22));
-    let serving = ids(0..15).into_iter().filter(|id| world.cluster(*id).serving());
-    assert!(serving.count() > 7, "bug N380");
+    for second in 22..90 {
+        let serving = ids(0..15).into_iter().filter(|id| world.cluster(*id).serving());
+        assert!(serving.count() > 7, "bug N380, after {second} s");
+        world.run(secs(1));
+    }
 }

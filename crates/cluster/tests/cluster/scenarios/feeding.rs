@@ -138,3 +138,27 @@ fn no_shard_moves_for_a_short_stall_or_when_every_leader_is_slow() {
     }
     assert_eq!(world.elections, elections);
 }
+
+#[test]
+fn a_shard_moves_only_once_when_its_region_returns() {
+    let mut world = few_leaders();
+    let region = [15, 12, 9, 6, 3, 0].map(NodeId);
+    region.into_iter().for_each(|id| world.cut_power(id));
+    world.run(secs(8));
+    let elections = world.elections;
+    for id in region {
+        world.start(id);
+        world.run(ms(300));
+    }
+    world.run_until("leaders are home", secs(8), |it| shards_led(it)[..6] == [3; 6]);
+    assert_eq!(world.elections - elections, 6);
+}
+
+#[test]
+fn a_leader_that_hears_nobody_for_a_moment_still_sends_each_region_one_copy() {
+    let mut links = CappedLinks::new(1, 3, 6.0);
+    (1..40).for_each(|id| links.hardware.cut(NodeId(id), NodeId(0)));
+    links.run(ms(560));
+    let crossings = links.take_outcome().crossings();
+    assert!(crossings < 2.5, "{crossings} crossings");
+}
