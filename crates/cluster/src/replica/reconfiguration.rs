@@ -179,7 +179,7 @@ impl Replica {
             let able = follower.keeping_up && self.membership.voters.contains(&follower.id);
             let yields =
                 peer.node_heartbeat().is_some_and(|it| context.connectivity.yields_to(it.degree));
-            (able && (outgoing || settled || yields || must_go && peer.is_fit()))
+            (able && (outgoing || settled || yields || should_go && peer.is_fit()))
                 .then_some(follower.id)
         })
     }
