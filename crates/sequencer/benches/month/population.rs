@@ -86,6 +86,8 @@ impl Population {
         let mut random = |length| Bytes::from_iter((0..length).map(|_| self.rng.u8(..)));
         let handle = format!("person-{index}");
         let grant = Grant {
+            serial: 1,
+            recovery: false,
             account: AccountId::from_seed(&handle, &random(16)),
             handle,
             key: random(32),
@@ -114,6 +116,20 @@ impl Population {
         }
         let founders = group.members.iter().map(|member| self.devices[member.device as usize]);
         (log.create(group.id, founders.collect()), group.members.len())
+    }
+
+    /// So many in a hundred of a group's members turn out to have replaced a phone.
+    pub(crate) fn replace(&mut self, index: u32, percent: u32, log: Entries) -> Entry {
+        let group = &mut self.groups[index as usize];
+        (group.next_record, group.epoch) = (2, 1);
+        let committer = self.devices[group.members[0].device as usize];
+        let chosen = group
+            .members
+            .iter()
+            .filter(|it| it.device % 100 < percent)
+            .map(|it| it.device as usize);
+        let members = chosen.map(|index| (self.accounts[index], self.devices[index]));
+        log.replacements(group.id, 1, CommitBody { committer, epoch: 1, ..<_>::default() }, members)
     }
 
     /// One member of a group is replaced by another device, one of whose key packages is claimed.
