@@ -55,15 +55,27 @@ fn a_region_regains_its_votes_though_its_way_in_is_too_thin_for_a_copy_to_each_n
     );
 }
 
+fn narrow_the_ways_out(world: &mut World, bytes_per_s: u32) {
+    for from in ids(0..9) {
+        let routes = ids(0..9).into_iter().map(|to| (from, to));
+        world.hardware.narrow(routes, bytes_per_s);
+    }
+}
+
 #[test]
 fn a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_the_load() {
-    let narrow = |world: &mut World| {
-        for from in ids(0..9) {
-            let routes = ids(0..9).into_iter().map(|to| (from, to));
-            world.hardware.narrow(routes, 8 * OFFERED_BYTES_PER_S * 7 / 10);
-        }
-    };
-    assert_votes_are_regained(narrow, assert_votes);
+    assert_votes_are_regained(
+        |world| narrow_the_ways_out(world, 2 * OFFERED_BYTES_PER_S * 7 / 10),
+        |cluster| assert!(!cluster.serving(), "the links are too wide"),
+    );
+}
+
+#[test]
+fn a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_a_copy_to_each_node() {
+    assert_votes_are_regained(
+        |world| narrow_the_ways_out(world, 8 * OFFERED_BYTES_PER_S * 7 / 10),
+        assert_votes,
+    );
 }
 
 fn assert_votes(cluster: &Cluster) {
