@@ -3,7 +3,7 @@
 //! It fetches from its neighbours. If none has the next entry, one node of the region *imports* it
 //! from another region, and the rest fetch it from that one and from each other. Each shard prefers a
 //! different importer. So what a whole region has missed crosses the wide area about once.
-//! A snapshot is fetched in the same way, but only if no node has the entries.
+//! A snapshot is fetched in the same way, but only if no node has the entries, or a neighbour took one.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -130,7 +130,10 @@ impl CatchUp {
         let ahead = self.holdings.iter().filter(|(_, (_, it))| it.last >= next);
         let costs = ahead.filter(|(node, _)| context.is_live(**node)).map(|(&node, (_, it))| {
             let is_trimmed = it.base >= next;
-            ((is_trimmed, is_slow(node, context), !context.is_neighbour(node)), node)
+            // A neighbour that is fetching and has a later snapshot will never import these entries.
+            let is_near = context.is_neighbour(node);
+            let is_last_resort = is_trimmed && !(is_near && it.is_fetching);
+            ((is_last_resort, is_slow(node, context), !is_near, is_trimmed), node)
         });
         let least = match next <= self.announced[PATIENCE_BEATS] {
             true => costs.clone().map(|(cost, _)| cost).min().unwrap_or_default(),
@@ -147,7 +150,7 @@ impl CatchUp {
         let order = region[first..].iter().chain(&region[..first]);
         order.take_while(|node| **node != context.config.id).any(|node| {
             let holding = self.holdings.get(node).filter(|_| !is_slow(*node, context));
-            holding.is_some_and(|(_, it)| it.can_import && it.last >= least)
+            holding.is_some_and(|(_, it)| it.can_import && (least..need.next).contains(&it.last))
         })
     }
 }
