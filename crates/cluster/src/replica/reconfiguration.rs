@@ -7,7 +7,6 @@
 //! nodes that are on both, would not outlast a minority of either.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use super::Replica;
 use super::leader::{Leadership, Phase};
@@ -17,9 +16,6 @@ use crate::membership::Membership;
 use crate::node_list::NodeList;
 use crate::peer::Peer;
 use crate::request::Request;
-
-/// The longest that a replica waits for others to get their votes with it.
-const GATHERING: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// Records a request in the list of nodes, unless it is void. For shard 0 only.
@@ -73,7 +69,7 @@ impl Replica {
                 context.expiry.renew(&mut next.node_list);
             }
             let voters = self.rightful_voters(context);
-            if voters != current.voters && !self.awaits_more_voters(context) {
+            if voters != current.voters {
                 (next.voters, next.outgoing) = (voters, current.voters.clone());
             }
         }
@@ -82,18 +78,6 @@ impl Replica {
         if differs && next.contains(self.id()) {
             self.append(next.to_entry());
         }
-    }
-
-    /// A change takes two commits, and the next must wait for it. So while commits take over a second,
-    /// a replica that is ready for its vote waits a little for the others that are catching up.
-    fn awaits_more_voters(&self, context: &Context) -> bool {
-        let Some(Leadership { followers, ends, .. }) = &self.leadership else { return false };
-        let learners = followers.values().filter(|it| !self.membership.contains(it.id));
-        let first_ready =
-            learners.clone().filter(|it| it.complete).map(|it| it.incomplete_at).min();
-        ends.last().is_some_and(|end| self.node.committed() < *end)
-            && first_ready.is_some_and(|at| context.awake < at + GATHERING)
-            && learners.into_iter().any(|it| !it.complete && it.is_present(context))
     }
 
     /// Goes by a committed list of nodes, since a proposed one may come to nothing. The nodes that

@@ -48,8 +48,6 @@ pub(super) struct Follower {
     /// Whether it has said that its node is [complete](crate::Completeness), and that its disk is
     /// marked as whole. A cold start takes a voter without that mark for one that was emptied.
     pub(super) complete: bool,
-    /// When it last said that it was not.
-    pub(super) incomplete_at: Duration,
 }
 
 impl Follower {
@@ -67,7 +65,6 @@ impl Follower {
             keeping_up: false,
             caught_up: false,
             complete: false,
-            incomplete_at: now,
         }
     }
 
@@ -144,9 +141,6 @@ impl Replica {
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&id.node()));
         if let Some(follower) = follower.filter(|follower| follower.id == id) {
             follower.complete |= answer.complete;
-            if !follower.complete {
-                follower.incomplete_at = follower.heard;
-            }
             follower.is_lagging = answer.lagging;
             follower.echo = follower.echo.max(answer.lease_stamp);
         }
