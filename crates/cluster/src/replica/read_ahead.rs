@@ -8,7 +8,8 @@ use raft::eraftpb::Entry;
 use crate::ids::ShardId;
 use crate::storage::{Job, Read};
 
-const READ_BYTES: usize = 512 << 10;
+/// About the most that one write has of a shard. Each read of any of that costs the whole write.
+const READ_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 pub(super) struct ReadAhead {
