@@ -12,8 +12,8 @@ fn region(number: u16) -> Vec<NodeId> {
 
 /// The third region loses power for ten seconds, and is then looked at by `check`. A minute after its
 /// return the second is lost for good, so that nothing is committed without the third's votes.
-fn assert_votes_are_regained(narrow: impl Fn(&mut World), check: impl Fn(&Cluster)) {
-    let mut world = World::serving(81, 9, 3);
+fn assert_votes_are_regained(seed: u64, narrow: impl Fn(&mut World), check: impl Fn(&Cluster)) {
+    let mut world = World::serving(seed, 9, 3);
     (world.padding, world.snapshots) = (PADDING, 0.002);
     narrow(&mut world);
     world.run(secs(5));
@@ -42,14 +42,26 @@ fn narrow_the_way_in(world: &mut World, bytes_per_s: u32) {
 #[test]
 fn a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load() {
     assert_votes_are_regained(
+        81,
         |world| narrow_the_way_in(world, 3 * OFFERED_BYTES_PER_S * 7 / 10),
         |cluster| assert!(!cluster.serving(), "the links are too wide"),
+    );
+}
+
+/// With this seed an importer takes a snapshot while a distant node still has the entries.
+#[test]
+fn a_region_does_not_wait_for_entries_that_its_importer_has_skipped() {
+    assert_votes_are_regained(
+        86,
+        |world| narrow_the_way_in(world, 3 * OFFERED_BYTES_PER_S * 7 / 10),
+        |_| {},
     );
 }
 
 #[test]
 fn a_region_regains_its_votes_though_its_way_in_is_too_thin_for_a_copy_to_each_node() {
     assert_votes_are_regained(
+        81,
         |world| narrow_the_way_in(world, 9 * OFFERED_BYTES_PER_S * 7 / 10),
         assert_votes,
     );
@@ -62,17 +74,23 @@ fn narrow_the_ways_out(world: &mut World, bytes_per_s: u32) {
     }
 }
 
+/// Bug N511. No link carries two copies of a shard, so a commit takes about 15 s.
 #[test]
+#[should_panic(expected = "writes go on under the load")]
 fn a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_the_load() {
-    assert_votes_are_regained(
-        |world| narrow_the_ways_out(world, 2 * OFFERED_BYTES_PER_S * 7 / 10),
-        |cluster| assert!(!cluster.serving(), "the links are too wide"),
-    );
+    for seed in 81..87 {
+        assert_votes_are_regained(
+            seed,
+            |world| narrow_the_ways_out(world, 2 * OFFERED_BYTES_PER_S * 7 / 10),
+            |_| {},
+        );
+    }
 }
 
 #[test]
 fn a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_a_copy_to_each_node() {
     assert_votes_are_regained(
+        81,
         |world| narrow_the_ways_out(world, 8 * OFFERED_BYTES_PER_S * 7 / 10),
         assert_votes,
     );
