@@ -12,7 +12,7 @@ There were two causes.
 They now take [the importer's snapshot](../decisions/followers-fetch.md), and wait for no node that is past the entry that they need. Seed 86 of the scenario with a thin way in showed it.
 
 **Open.** A change of voters takes two commits, and the next must wait for it. In the scenario each leader keeps 1 MiB uncommitted behind a link of 280 KB/s, so a commit takes about 15 s, and leaders change meanwhile.
-Five seeds of six failed. A relay's leader [admits far less](../decisions/one-limiter-for-each-resource.md), and we have not seen this on real relays. We did not run that width on the older code.
+Five seeds of six failed. A relay's leader [admits far less](../decisions/one-limiter-for-each-resource.md), and we have not seen this on real relays. `a34cc866`, from before fetching, fails at that width too.
 
 We guessed that a region's votes took two changes because one node was ready a moment sooner. Waiting up to 5 s for the others cured no seed, and was undone.
 

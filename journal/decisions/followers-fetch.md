@@ -84,4 +84,4 @@ At 50,000 sends a second on the VMs, a majority took 116 ms for a distance of ab
 A commit passes through a VM's link six times, of which forwarding adds two, and those links were 70 to 90% busy. We infer that the time goes there and to threads that wait for their hosts. We did not trace it, and cut none.
 
 The way to the leader took 23 ms on the VMs, by their unequal clocks, and 13 to 15 ms on one machine. About 5 of those are the gathering of datagrams, which we kept.
-At the peak a leader sent its peers 5,800 frames a second and a follower 2,200, which is 4 to 27% of their packets. Fetching changes neither.
+At the peak a leader sent its peers 5,800 frames a second and a follower 2,200, which is 4 to 26% of their packets. Fetching changes neither.
