@@ -1,4 +1,4 @@
-//! Scenes about which relay a device is on.
+//! Scenes about which relay a device is on. `BALANCE_SEED` plays them with another seed.
 
 use super::*;
 
@@ -16,7 +16,8 @@ impl Port {
     fn new(regions: u8, nodes: usize, connections: usize) -> Self {
         let mut shape = Shape { gateways: 1, connections, ..shape(nodes, 20 * nodes) };
         shape.layout.regions = regions;
-        let mut world = started(shape, 1);
+        let mut world =
+            started(shape, std::env::var("BALANCE_SEED").map_or(1, |it| it.parse().unwrap()));
         let group = found(&mut world, Who::Anyone, &[]);
         Self { world, group, said: 0 }
     }
@@ -127,20 +128,29 @@ fn a_relay_that_is_cut_off_frees_its_devices_at_once_though_every_link_is_full()
 fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() {
     for are_full in [true, false] {
         let mut port = if are_full { Port::with_full_links(3) } else { Port::new(3, 3, 1000) };
-        port.world.hardware.narrow([(NodeId(2), NodeId(1))], 20_000);
+        port.world.hardware.narrow([(NodeId(2), NodeId(1))], 4000);
         let policy = open_policy(&port.world, 2);
         let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
         port.talk(2000);
         (0..20).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(7000), 0));
-        port.talk(5000);
-        assert!(!port.world.servers[1].cluster().unwrap().is_current());
+        let is_current = |port: &Port| port.world.servers[1].cluster().unwrap().is_current();
+        while is_current(&port) {
+            assert!(port.world.elapsed() < ms(60_000), "it never fell behind");
+            port.talk(250);
+        }
+        port.world.set_online(1, false);
+        port.world.set_online(1, true);
+        let saved = |port: &Port| {
+            seen(&port.world, 1).filter(|it| matches!(it, GroupEvent::Saved { .. })).count()
+        };
+        let before = saved(&port);
+        say(&mut port.world, 1, port.group, "hello", 0);
+        port.said += 1;
+        port.talk(2000);
+        assert!(saved(&port) > before);
         assert_eq!(port.stalls(1), u64::from(!are_full));
         let kept = port.devices()[1];
         assert!(if are_full { kept >= 17 } else { kept == 0 }, "{kept}");
-        port.world.set_online(1, false);
-        port.world.set_online(1, true);
-        assert!(say(&mut port.world, 1, port.group, "hello", 2000));
-        port.said += 1;
         port.finish();
     }
 }
