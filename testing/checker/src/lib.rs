@@ -40,6 +40,7 @@ mod event;
 mod fingerprints;
 mod histogram;
 mod history;
+mod links;
 mod measures;
 mod observations;
 mod overtime;

@@ -6,6 +6,7 @@ use hawser_workload::{GroupId, Time, Workload};
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::{Histogram, Wait};
+use crate::links::LinkWaits;
 
 /// Unnamed groups are measured in three classes of starting size.
 pub(crate) const SIZE_CLASSES: [&str; 3] = ["upto_100", "upto_1000", "over_1000"];
@@ -23,6 +24,8 @@ pub(crate) struct Measures {
     pub(crate) counts: Counts,
     /// For each class of unnamed group, and then for each named group.
     pub(crate) deliveries: Vec<DeliveryWaits>,
+    /// For each `[[link]]`. The other waits leave out what its devices sent, received or asked for.
+    pub(crate) links: Vec<LinkWaits>,
     /// For each kind of change.
     pub(crate) changes: [Histogram; 4],
     pub(crate) catch_up: Histogram,
@@ -130,6 +133,7 @@ impl Measures {
         let slice = Slice { waits: Histogram::new(6), slow: 0, live: 0, catch_up: 0 };
         Self {
             deliveries: vec![DeliveryWaits::default(); SIZE_CLASSES.len() + workload.groups.len()],
+            links: LinkWaits::for_each_link(workload),
             slices: vec![slice; slices],
             stalls: vec![Wait(0); faults],
             majority_stall: Wait(0),
@@ -155,6 +159,7 @@ impl Measures {
         self.counts.merge(other.counts);
         self.deliveries.iter_mut().zip(&other.deliveries).for_each(|(a, b)| a.merge(b));
         self.changes.iter_mut().zip(&other.changes).for_each(|(a, b)| a.merge(b));
+        self.links.iter_mut().zip(&other.links).for_each(|(a, b)| a.merge(b));
         self.catch_up.merge(&other.catch_up);
         self.returning.merge(&other.returning);
         self.newest.merge(&other.newest);
@@ -184,6 +189,7 @@ impl Measures {
             .chain(rest)
             .chain([&mut self.newest])
             .chain(offline)
+            .chain(self.links.iter_mut().flat_map(LinkWaits::histograms_mut))
             .for_each(|waits| waits.coarsen(7));
         self.slices.iter_mut().for_each(|slice| slice.waits.coarsen(3));
     }

@@ -1,5 +1,7 @@
 //! What whoever ran the workload saw, beside what the devices did.
 
+use std::collections::BTreeMap;
+
 use hawser_workload::{DeviceId, FaultKind, GroupId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +28,8 @@ pub struct Observations {
     pub client_cpu_s: f64,
     /// The 99th percentile of how long a frame that had reached its phone waited for a CPU.
     pub frame_lag_p99_ms: f64,
+    /// By the name of each `[[link]]`, what it carried to its devices from warm-up on.
+    pub down_bytes: BTreeMap<String, u64>,
     /// How many devices shared nothing with any other.
     pub independent_devices: u64,
     /// How many were still connecting, catching up or waiting for an answer at the very end.
@@ -51,6 +55,9 @@ impl Observations {
         }
         self.client_cpu_s += other.client_cpu_s;
         self.frame_lag_p99_ms = self.frame_lag_p99_ms.max(other.frame_lag_p99_ms);
+        for (link, bytes) in other.down_bytes {
+            *self.down_bytes.entry(link).or_default() += bytes;
+        }
         self.independent_devices += other.independent_devices;
         self.unsettled_devices += other.unsettled_devices;
         self.attacks.extend(other.attacks);

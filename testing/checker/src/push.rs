@@ -74,7 +74,10 @@ pub fn check_pushes(dir: &Path, plan: &Plan, pushes: &[Push]) -> Result<PushFigu
             }
             for (acked, outcome) in inbox.outcomes(&absences(plan, device), timeout) {
                 match outcome {
-                    Outcome::Pushed(at) if measured.contains(&acked) => {
+                    Outcome::Pushed(at)
+                        if measured.contains(&acked)
+                            && plan.workload().link_of(device).is_none() =>
+                    {
                         waits.record(Wait::between(acked, at));
                     }
                     Outcome::Pushed(_) => {}

@@ -152,6 +152,7 @@ impl Crowd {
             shift: casting.shift.map(|size| size.div_ceil(switchboards)),
             measured: OnceLock::new(),
             lag: Lag::new(),
+            down_bytes: plan.workload().links.iter().map(|_| 0.into()).collect(),
             news: News::new(),
             stand_in: casting.stand_in,
             distant: false.into(),
@@ -367,6 +368,7 @@ impl Crowd {
         Findings {
             independent_devices: self.independent_devices,
             lag_p99: self.around.lag.p99(),
+            down_bytes: self.around.down_bytes_by_link(),
             besieged: self.around.siege.as_ref().and_then(Siege::report),
             secrets: secrets.into_iter().collect(),
             attacks: attack::mount(&spies, &self.around.names, &self.trust),

@@ -110,6 +110,7 @@ pub(crate) enum Word {
 pub(crate) struct Findings {
     pub(crate) independent_devices: u64,
     pub(crate) lag_p99: Duration,
+    pub(crate) down_bytes: Vec<(String, u64)>,
     pub(crate) attacks: Vec<Attack>,
     pub(crate) besieged: Option<Besieged>,
     pub(crate) secrets: Vec<Vec<u8>>,
@@ -129,6 +130,7 @@ impl Findings {
         Observations {
             name,
             client_cpu_s: cpu.as_secs_f64(),
+            down_bytes: self.down_bytes.iter().cloned().collect(),
             frame_lag_p99_ms: self.lag_p99.as_secs_f64() * 1e3,
             independent_devices: self.independent_devices,
             attacks: self.attacks.clone(),

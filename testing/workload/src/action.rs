@@ -23,7 +23,9 @@ pub enum ActionKind {
     Disconnect,
     /// Keeps its connection, but stops reading and asking.
     Stall,
-    /// Ends a stall.
+    /// Its link falls silent, and its connections are lost. Neither end is told.
+    Outage,
+    /// Ends a stall or an outage.
     Resume,
     /// Presses send on the message that [`crate::Plan::plaintext`] gives.
     Send {

@@ -21,6 +21,7 @@ mod churn;
 mod error;
 mod fault;
 mod ids;
+mod link;
 mod overrides;
 mod parse;
 mod past;
@@ -47,6 +48,6 @@ pub use population::{Device, Group, KeptBack};
 pub use time::Time;
 pub use timeline::{Arrival, Seat, Session};
 pub use workload::{
-    Churn, Cluster, EventEntry, EventKind, FaultEntry, FaultKind, NamedGroup, Population, Target,
-    Traffic, Tree, Workload,
+    Churn, Cluster, EventEntry, EventKind, FaultEntry, FaultKind, Link, NamedGroup, Population,
+    Target, Traffic, Tree, Workload,
 };

@@ -7,12 +7,12 @@ use toml::{Table, Value};
 use crate::action::ChangeKind;
 use crate::error::Error;
 use crate::ids::Region;
-use crate::overrides;
 use crate::section::{Bounds, Section, count, number};
 use crate::workload::{
     Churn, Cluster, EventEntry, EventKind, FaultEntry, FaultKind, NamedGroup, Population, Target,
     Traffic, Tree, Workload,
 };
+use crate::{link, overrides};
 
 /// Three days, which is well within what a plaintext's stamp can hold.
 const LONGEST_S: f64 = 259_200.0;
@@ -28,7 +28,7 @@ const MOST: u32 = 1_000_000_000;
 const RESERVED: [&str; 5] = ["all", "upto_100", "upto_1000", "over_1000", "unnamed"];
 
 const TOP: &str =
-    "seed warmup_s duration_s days drain_s cluster population group traffic churn event fault";
+    "seed warmup_s duration_s days drain_s cluster population group link traffic churn event fault";
 const CLUSTER: &str = "nodes rtt_ms client_rtt_ms";
 const POPULATION: &str =
     "devices groups size_median size_sigma size_max region_share locality device_sigma online push";
@@ -67,11 +67,15 @@ impl Workload {
             traffic: traffic(top.table("traffic", TRAFFIC)?)?,
             churn: churn(top.table("churn", CHURN)?)?,
             groups: Vec::new(),
+            links: Vec::new(),
             events: Vec::new(),
             faults: Vec::new(),
         };
         for section in top.tables("group", GROUP)? {
             workload.groups.push(group(section, &workload)?);
+        }
+        for section in top.tables("link", link::KEYS)? {
+            workload.links.push(link::parse(section, &workload.links)?);
         }
         for section in top.tables("event", EVENT)? {
             workload.events.push(event(section, &workload)?);

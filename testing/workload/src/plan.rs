@@ -186,7 +186,9 @@ impl Plan {
     pub fn floor(&self, sender: DeviceId, group: GroupId, recipient: DeviceId) -> Duration {
         let region = |device: DeviceId| self.devices[device.index()].region;
         let home = self.groups[group.index()].home;
-        self.workload.cluster.floor(region(sender), home, region(recipient))
+        let access = |device| self.workload.access_rtt(self.workload.link_of(device));
+        let floor = self.workload.cluster.floor(region(sender), home, region(recipient));
+        floor + (access(sender) + access(recipient)) / 2 - self.workload.access_rtt(None)
     }
 
     /// The mark that every plaintext of this plan bears.

@@ -1,12 +1,12 @@
 //! Who is online as the plan is drawn, and when each device's state next changes by itself.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, HashMap};
 
 use crate::action::{Action, ActionKind};
 use crate::ids::DeviceId;
 use crate::population::Device;
-use crate::random::Random;
+use crate::random::{Random, Stream};
 use crate::time::Time;
 use crate::timeline::{Arrival, Timeline};
 use crate::workload::Workload;
@@ -18,6 +18,7 @@ pub(crate) enum State {
     /// Offline until a `return` or the end of a `drop`.
     Held,
     Stalled,
+    InOutage,
 }
 
 /// Every device's state, and the actions and timeline that its changes have produced so far.
@@ -32,6 +33,15 @@ pub(crate) struct Presence {
     online_s: f64,
     offline_s: f64,
     random: Random,
+    /// For the devices whose links have outages.
+    outages: HashMap<DeviceId, Outages>,
+    outage_random: Random,
+}
+
+struct Outages {
+    every_s: f64,
+    for_s: f64,
+    next: Time,
 }
 
 impl Presence {
@@ -42,7 +52,14 @@ impl Presence {
         random: Random,
     ) -> Self {
         let (online_s, share) = (workload.churn.online_s, workload.population.online);
+        let outages = (0..devices.len() as u32).map(DeviceId).filter_map(|device| {
+            let link = &workload.links[workload.link_of(device)?];
+            let (every_s, for_s) = (link.outage_every_s, link.outage_s);
+            every_s.is_finite().then_some((device, Outages { every_s, for_s, next: Time::NEVER }))
+        });
         let mut presence = Self {
+            outages: outages.collect(),
+            outage_random: Random::new(workload.seed, Stream::Outages),
             actions: Vec::new(),
             timeline,
             states: vec![State::Held; devices.len()],
@@ -76,7 +93,12 @@ impl Presence {
             if self.due[device.index()] != at {
                 continue;
             }
-            if self.state(device) == State::Online {
+            let is_online = self.state(device) == State::Online;
+            let outage = self.outages.get(&device).filter(|it| is_online && it.next == at);
+            if let Some(&Outages { for_s, .. }) = outage {
+                self.go_offline(device, at, ActionKind::Outage);
+                self.enter(device, State::InOutage, at.after(for_s));
+            } else if is_online {
                 self.go_offline(device, at, ActionKind::Disconnect);
                 self.enter_freely(device, State::Offline, at);
             } else {
@@ -88,7 +110,7 @@ impl Presence {
     /// Brings a device online, or ends its stall.
     pub(crate) fn connect(&mut self, device: DeviceId, at: Time, arrival: Arrival) {
         let (kind, arrival) = match self.state(device) {
-            State::Stalled => (ActionKind::Resume, Arrival::Resume),
+            State::Stalled | State::InOutage => (ActionKind::Resume, Arrival::Resume),
             _ => (ActionKind::Connect, arrival),
         };
         self.actions.push(Action { at, device, kind });
@@ -130,7 +152,12 @@ impl Presence {
     fn enter_freely(&mut self, device: DeviceId, state: State, at: Time) {
         let mean_s = if state == State::Online { self.online_s } else { self.offline_s };
         let churns = self.online_s > 0.0 && mean_s.is_finite();
-        let until = if churns { at.after(self.random.exponential(mean_s)) } else { Time::NEVER };
+        let mut until =
+            if churns { at.after(self.random.exponential(mean_s)) } else { Time::NEVER };
+        if let Some(outages) = self.outages.get_mut(&device).filter(|_| state == State::Online) {
+            outages.next = at.after(self.outage_random.exponential(outages.every_s));
+            until = until.min(outages.next);
+        }
         self.enter(device, state, until);
     }
 

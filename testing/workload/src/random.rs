@@ -21,6 +21,8 @@ pub(crate) enum Stream {
     Faults,
     Plaintexts,
     Push,
+    Links,
+    Outages,
 }
 
 /// SplitMix64's finaliser: a permutation in which every bit affects every other.

@@ -25,7 +25,7 @@ pub enum Arrival {
     Connect,
     /// A `return` event connected it.
     Return,
-    /// Its stall ended.
+    /// Its stall or its outage ended.
     Resume,
 }
 

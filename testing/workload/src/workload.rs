@@ -33,6 +33,8 @@ pub struct Workload {
     pub population: Population,
     /// Each `[[group]]`.
     pub groups: Vec<NamedGroup>,
+    /// Each `[[link]]`.
+    pub links: Vec<Link>,
     /// `[traffic]`.
     pub traffic: Traffic,
     /// `[churn]`.
@@ -47,6 +49,12 @@ impl Workload {
     /// The id of the named group with this index in [`Workload::groups`].
     pub fn group_id(&self, named: usize) -> GroupId {
         GroupId(self.population.groups + named as u32)
+    }
+
+    /// The round trip to its own region of a device on this one of the [`Workload::links`], or on none.
+    pub fn access_rtt(&self, link: Option<usize>) -> Duration {
+        let rtt_ms = link.map_or(self.cluster.client_rtt_ms, |link| self.links[link].rtt_ms);
+        Duration::from_secs_f64(rtt_ms / 1e3)
     }
 }
 
@@ -143,6 +151,25 @@ pub enum Tree {
     Full,
     /// One member has just added all the others.
     Fresh,
+}
+
+/// A class of poor connection.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Link {
+    /// Its name in the report.
+    pub name: String,
+    /// The chance that a device is on it.
+    pub share: f64,
+    /// What it carries to a device.
+    pub down_kbit_s: f64,
+    /// What it carries from one.
+    pub up_kbit_s: f64,
+    /// Its round trip, in place of [`Cluster::client_rtt_ms`].
+    pub rtt_ms: f64,
+    /// The mean gap between outages, which is infinite if it has none.
+    pub outage_every_s: f64,
+    /// How long each lasts.
+    pub outage_s: f64,
 }
 
 /// Who sends how much.

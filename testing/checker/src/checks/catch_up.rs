@@ -45,7 +45,8 @@ impl<'a> CatchUp<'a> {
         for (device, finished) in self.own.clone().zip(&self.finished) {
             for (session, finished) in self.plan.sessions(DeviceId(device)).iter().zip(finished) {
                 let measured = (Time::ZERO..=self.plan.end()).contains(&session.from);
-                if !measured || session.arrival == Arrival::Resume {
+                let has_poor_link = self.plan.workload().link_of(DeviceId(device)).is_some();
+                if !measured || has_poor_link || session.arrival == Arrival::Resume {
                     continue;
                 }
                 let finished = Time(finished.load(Ordering::Relaxed));

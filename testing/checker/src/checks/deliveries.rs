@@ -164,13 +164,18 @@ fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) 
         false => CatchUp::owed_since_in_part(plan, message.sender, at, message.first_seen),
     };
     scope.setting.catch_up.owed(device, owed_since, t);
-    if message.steady && plan.steady(device, scope.id, at) {
+    if message.steady && plan.steady(device, scope.id, at) && scope.has_good_link(message.sender) {
+        let floor = plan.floor(message.sender, scope.id, device);
+        if let Some(link) = plan.workload().link_of(device) {
+            let class = named(scope).map_or(0, |named| 1 + named);
+            let (_, excess) = &mut scope.findings.measures.links[link].excess[class];
+            return excess.record(Wait::between(message.due + floor, t));
+        }
         let class = named(scope).map_or_else(
             || size_class(scope.group.founders.len()),
             |named| SIZE_CLASSES.len() + named,
         );
         let (measures, wait) = (&mut scope.findings.measures, Wait::between(message.due, t));
-        let floor = plan.floor(message.sender, scope.id, device);
         measures.deliveries[class].wait.record(wait);
         measures.deliveries[class].excess.record(Wait::between(message.due + floor, t));
         let slice = measures.slice(at, plan.end());

@@ -203,6 +203,7 @@ impl Message {
             && let Some(from) = faults.first().map(|first| first.at.max(pressed))
             && Wait::between(from, answered) > *longest
             && seat.next_seat(pressed).is_none()
+            && scope.plan.workload().link_of(self.sender).is_none()
             && scope.plan.online(self.sender, self.stamp.at, answered.min(scope.plan.limit()))
         {
             let nodes = scope.plan.workload().cluster.nodes.iter().sum();
@@ -223,6 +224,11 @@ impl Message {
             counts.acknowledged += u64::from(acked);
             counts.moot += u64::from(matches!(self.outcome, Outcome::Moot(_)));
             measures.lateness.record(Wait::between(at, pressed));
+        }
+        if scope.plan.workload().link_of(self.sender).is_some() {
+            return;
+        }
+        if measured {
             measures.hold(at, self.due);
         }
 

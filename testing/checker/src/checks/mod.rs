@@ -8,6 +8,7 @@ mod books;
 mod catch_up;
 mod chain;
 mod deliveries;
+mod entry_waits;
 mod messages;
 mod newest;
 mod offline;

@@ -49,7 +49,11 @@ pub(super) fn check(
     }
 
     let returned = scope.plan.sessions(device).iter().find(|it| it.arrival == Arrival::Return);
-    let Some(from) = returned.map(|it| it.from).filter(|it| scope.measured(*it)) else { return };
+    let Some(from) =
+        returned.map(|it| it.from).filter(|it| scope.measured(*it) && scope.has_good_link(device))
+    else {
+        return;
+    };
     let owed = messages.all.iter().filter(may_read).filter(|it| it.sender != device);
     let accepted = owed.map(|it| it.first_seen);
     let Some(newest) = accepted.filter(|it| *it <= from).max() else { return };

@@ -60,13 +60,15 @@ pub(super) fn check(
         }
 
         let done = story.ending.map_or(Some(Time::NEVER), |(t, epoch)| epoch.map(|_| t));
-        let measured = scope.measured(at);
+        let (measured, has_good_link) = (scope.measured(at), scope.has_good_link(asker));
         let measures = &mut scope.findings.measures;
         measures.counts.requests += 1;
         if measured {
             let rotated = *change == Change::Rotate && matches!(story.ending, Some((_, Some(_))));
             measures.counts.rotations += u64::from(rotated);
             measures.lateness.record(Wait::between(at, story.asked));
+        }
+        if measured && has_good_link {
             let due = unseated.due(asker, at);
             measures.hold(at, due);
             if let Some(done) = done.filter(|_| scope.plan.online(asker, at, at + Plan::STEADY)) {

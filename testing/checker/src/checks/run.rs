@@ -142,6 +142,7 @@ fn one_group(scope: &mut Scope<'_>, events: &[Seen], exported: &mut Vec<Exported
     let unseated = Unseated::read(scope, &chain, &seats);
     let messages = Messages::read(scope, &chain, &seats, &unseated);
     deliveries::check(scope, &chain, &seats, rosters.as_ref(), &messages);
+    super::entry_waits::measure(scope, &chain, &seats);
     requests::check(scope, &chain, &seats, rosters.as_ref(), &unseated);
     // A gap excuses deliveries that a sender in another part cannot know to leave out.
     if !scope.setting.whole && !scope.may_expire() {

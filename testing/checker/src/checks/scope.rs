@@ -71,6 +71,11 @@ impl Scope<'_> {
         step.age + Duration::from_secs(86_400) * self.plan.workload().days > RETENTION
     }
 
+    /// Whether a device is on no `[[link]]`.
+    pub(super) fn has_good_link(&self, device: DeviceId) -> bool {
+        self.plan.workload().link_of(device).is_none()
+    }
+
     /// Whether `t` is between time 0 and the end of traffic.
     pub(super) fn measured(&self, t: Time) -> bool {
         (Time::ZERO..=self.plan.end()).contains(&t)

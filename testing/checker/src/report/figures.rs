@@ -6,6 +6,7 @@ use super::days::{self, Day};
 use super::judgement::{ending, evidence, judge, owed_after_overtime};
 use super::units::grouped;
 use crate::histogram::Spread;
+use crate::links::LinkWaits;
 use crate::measures::{CommitCost, Counts, DeliveryWaits, SIZE_CLASSES, size_class};
 use crate::observations::{Observations, Struck};
 use crate::push::PushFigures;
@@ -27,6 +28,7 @@ pub(super) struct Figures {
     pub(super) overtime: Option<(f64, u64)>,
     /// All groups; each size class; the unnamed groups; each named group.
     pub(super) deliveries: Vec<DeliveryRow>,
+    pub(super) links: Vec<LinkWaits>,
     pub(super) changes: [(&'static str, Spread); 4],
     pub(super) catch_up: [(&'static str, Spread); 3],
     pub(super) lateness_p99_ms: f64,
@@ -109,6 +111,7 @@ impl Figures {
             overtime: owed_after_overtime(summary)
                 .map(|(_, owed)| (summary.overtime.lasted.as_secs_f64(), owed)),
             deliveries: delivery_rows(run, &measures.deliveries),
+            links: measures.links.clone(),
             changes: ChangeKind::ALL.map(|k| (k.name(), measures.changes[k as usize].spread())),
             catch_up: [
                 ("all", measures.catch_up.spread()),

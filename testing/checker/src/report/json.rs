@@ -53,6 +53,14 @@ pub(super) fn render(figures: &Figures) -> Value {
         let outcome = json!({"violations": standing.broken, "checked_against": standing.evidence});
         (standing.promise, outcome)
     });
+    let links = figures.links.iter().map(|link| {
+        let figures = json!({
+            "excess_ms": object(link.excess.iter().map(|(group, waits)| (group, waits.spread()))),
+            "entry_wait_ms": link.entry.spread(),
+            "down_bytes": observed.down_bytes.get(&link.name),
+        });
+        (&link.name, figures)
+    });
     json!({
         "workload": {
             "name": observed.name,
@@ -78,6 +86,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "commits": object(commits),
         "faults": faults.collect::<Value>(),
         "over_time": moments.collect::<Value>(),
+        "links": object(links),
         "push": figures.push,
         "attacker": observed.besieged,
         "relay": Relay { used: observed.relay, replication: observed.relay_metrics.replication() },

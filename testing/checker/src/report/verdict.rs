@@ -27,6 +27,11 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     figures.changes.iter().try_for_each(|&(kind, spread)| row(kind, "wait", spread))?;
     figures.catch_up.iter().try_for_each(|&(who, spread)| row("catch-up,", who, spread))?;
     figures.push.iter().try_for_each(|push| row("push", "wait", push.wait_ms))?;
+    for link in &figures.links {
+        let on = format!("on {},", link.name);
+        link.excess.iter().try_for_each(|(group, waits)| row(&on, group, waits.spread()))?;
+        row(&on, "entry wait", link.entry.spread())?;
+    }
     row("held", "with no seat", figures.held)?;
     figures.offline.iter().try_for_each(|&(wait, spread)| row("offline in", wait, spread))?;
 

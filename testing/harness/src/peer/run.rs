@@ -86,6 +86,7 @@ fn refuse_what_cannot_be_played(plan: &Plan) -> anyhow::Result<()> {
         (groups.any(|group| !plan.past(group).is_empty()), "groups with a past"),
         (!plan.requests().is_empty(), "joins, leaves, removals or rotations"),
         (plan.actions(Part::WHOLE).any(|action| action.kind == ActionKind::Stall), "stalls"),
+        (!plan.workload().links.is_empty(), "poor links"),
         (first != second || first != third, "regions with unequal numbers of nodes"),
     ];
     let refused: Vec<_> = features.iter().filter(|(has, _)| *has).map(|(_, what)| *what).collect();

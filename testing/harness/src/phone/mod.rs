@@ -7,6 +7,7 @@ mod link;
 mod loan;
 mod poison;
 mod pool;
+mod poor_link;
 mod seat;
 mod shifts;
 mod siege;

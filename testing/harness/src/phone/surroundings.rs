@@ -32,6 +32,8 @@ pub(crate) struct Surroundings {
     /// From time 0 to the end of traffic.
     pub(crate) measured: OnceLock<Range<Instant>>,
     pub(crate) lag: Lag,
+    /// What each `[[link]]` has carried to its phones.
+    pub(crate) down_bytes: Vec<AtomicU64>,
     pub(crate) news: News,
     /// Whether its phones only enrol, for another part's.
     pub(crate) stand_in: bool,
@@ -46,6 +48,11 @@ pub(crate) struct Surroundings {
 }
 
 impl Surroundings {
+    pub(crate) fn down_bytes_by_link(&self) -> Vec<(String, u64)> {
+        let links = self.plan.workload().links.iter().zip(&self.down_bytes);
+        links.map(|(link, bytes)| (link.name.clone(), bytes.load(Relaxed))).collect()
+    }
+
     /// The plan's numbers for these devices, less those of an attacker.
     pub(super) fn honest(
         &self,
@@ -55,10 +62,15 @@ impl Surroundings {
         ids.into_iter().filter(is_honest).map(|id| self.names.device(id))
     }
 
-    pub(super) fn round_trip(&self, device: Region, relay: Region) -> Duration {
+    pub(super) fn round_trip(
+        &self,
+        link: Option<usize>,
+        device: Region,
+        relay: Region,
+    ) -> Duration {
         let distant = self.distant.load(Relaxed);
         if distant {
-            self.plan.workload().cluster.client_rtt(device, relay)
+            self.plan.workload().access_rtt(link) + self.plan.workload().cluster.rtt(device, relay)
         } else {
             Duration::ZERO
         }

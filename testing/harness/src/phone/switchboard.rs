@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,7 @@ use super::handset::Phone;
 use super::input::{BRIEF, Input, Load, Operation};
 use super::link::{Broken, Link};
 use super::loan::Loan;
+use super::poor_link::{Passage, PoorLink, Way};
 use super::shifts::{LOOK, Shifts, Stage};
 use super::socket::Thirst;
 use super::surroundings::Surroundings;
@@ -69,6 +71,8 @@ enum Due {
     Pump(LinkId),
     Wake,
     ChangeShifts,
+    /// Traffic has ended, and the drain needs the descriptors of connections that outages have cut.
+    CloseCut,
 }
 
 struct Line {
@@ -91,6 +95,7 @@ struct Station {
     returned: Option<Instant>,
     region: Region,
     is_quic: bool,
+    poor_link: Option<Box<PoorLink>>,
     lines: Vec<Line>,
     inbox: Vec<Input>,
     /// That of the inbox.
@@ -129,7 +134,10 @@ impl Switchboard {
         let (sender, orders) = mpsc::channel();
         let handle =
             Handle { orders: sender, waker: Arc::new(Waker::new(poll.registry(), ORDERS)?) };
+        let workload = around.plan.workload();
         let station = |phone: Phone| Station {
+            poor_link: (workload.link_of(phone.number()))
+                .map(|class| Box::new(PoorLink::new(class, &workload.links[class]))),
             region: around.plan.devices()[phone.number().index()].region,
             is_quic: around.transport.is_quic(phone.number()),
             phone: Some(Box::new(phone)),
@@ -282,6 +290,7 @@ impl Switchboard {
                 station.wake_at = None;
                 self.give(place, Input::Timeout);
             }
+            Due::CloseCut => station.poor_link.iter_mut().for_each(|link| link.cut.clear()),
             Due::ChangeShifts => self.change_shifts(),
             Due::Download(..) | Due::Wake => {}
         }
@@ -298,7 +307,9 @@ impl Switchboard {
         match action.kind {
             ActionKind::Connect => self.connect(place, action.at >= self.around.plan.end()),
             ActionKind::Disconnect => self.hang_up(place),
-            ActionKind::Stall | ActionKind::Resume => {}
+            ActionKind::Stall => {}
+            ActionKind::Outage => self.set_silent(place, true, action.at),
+            ActionKind::Resume => self.set_silent(place, false, action.at),
             ActionKind::Send { group, n } => {
                 self.give(place, operation(group, Operation::Send(Stamp { n, at: action.at })));
             }
@@ -322,6 +333,18 @@ impl Switchboard {
         }
     }
 
+    fn set_silent(&mut self, place: usize, is_silent: bool, at: plan::Time) {
+        let Station { poor_link: Some(link), lines, .. } = &mut self.stations[place] else {
+            return;
+        };
+        link.is_silent = is_silent;
+        if is_silent {
+            link.cut.extend(lines.drain(..).map(|line| line.link));
+            let end = Instant::now() + self.around.plan.end().since(at);
+            self.timers.set(end, (place, Due::CloseCut));
+        }
+    }
+
     fn hang_up(&mut self, place: usize) {
         self.stations[place].lines.clear();
         self.give(place, Input::Offline);
@@ -340,13 +363,26 @@ impl Switchboard {
     fn pump(&mut self, place: usize, id: LinkId, thirst: Thirst) {
         let station = &mut self.stations[place];
         let (region, stalled) = (station.region, station.stalled);
-        let Some(line) = station.line(id) else { return };
+        let (class, mut poor_link, lines) = station.split(&self.around);
+        let Some(line) = lines.iter_mut().find(|line| line.id == id) else { return };
         line.brimming &= thirst == Thirst::Sip;
         if stalled || line.brimming {
             return;
         }
-        let due = Instant::now() + self.around.round_trip(region, line.region) / 2;
-        let mut arrive = |input| self.timers.set(due, (place, Due::Download(id, input)));
+        let due = Instant::now() + self.around.round_trip(class, region, line.region) / 2;
+        let mut arrive = |mut input| {
+            let mut due = due;
+            if let Some(link) = &mut poor_link {
+                let bytes = if let Input::Frame(_, frame, _) = &input { frame.len() } else { 0 };
+                let passage = link.carry(id, Way::Down, bytes, due);
+                self.around.down_bytes[link.class].fetch_add(passage.wire_bytes as u64, Relaxed);
+                due = report_activity(&passage, place, id, &mut self.timers);
+            }
+            if let Input::Frame(.., arrived) = &mut input {
+                *arrived = due;
+            }
+            self.timers.set(due, (place, Due::Download(id, input)));
+        };
         let was_answered = line.link.is_partly_answered();
         match line.link.pump(thirst, |frame| arrive(Input::Frame(id, frame, due))) {
             // The native client reports this too. A browser cannot.
@@ -408,10 +444,18 @@ impl Switchboard {
     fn take_back(&mut self, place: usize, mut phone: Box<Phone>) {
         let station = &mut self.stations[place];
         let home = station.region;
-        let round_trip = |region| self.around.round_trip(home, region);
-        for (at, action) in phone.take_actions() {
+        for (mut at, action) in phone.take_actions() {
+            let (class, poor_link, lines) = station.split(&self.around);
+            let round_trip = |region| self.around.round_trip(class, home, region);
             match action {
+                Action::Dial { .. } if poor_link.as_ref().is_some_and(|it| it.is_silent) => {}
                 Action::Dial { link: id, to: relay, .. } => {
+                    if let Some(link) = poor_link {
+                        let passage = link.shake_hands(id, at);
+                        self.around.down_bytes[link.class]
+                            .fetch_add(passage.wire_bytes as u64, Relaxed);
+                        at = passage.end;
+                    }
                     let (region, relay) = (Region(relay.region as u8), Box::new(relay));
                     let link = Link::Down;
                     station.lines.push(Line { id, region, link, brimming: false, pump_at: None });
@@ -422,7 +466,11 @@ impl Switchboard {
                     self.timers.set(due, (place, Due::Dial(id, relay)));
                 }
                 Action::Send { link: id, frame } => {
-                    let Some(line) = station.line(id) else { continue };
+                    let Some(line) = lines.iter().find(|line| line.id == id) else { continue };
+                    if let Some(link) = poor_link {
+                        let passage = link.carry(id, Way::Up, frame.len(), at);
+                        at = report_activity(&passage, place, id, &mut self.timers);
+                    }
                     let due = at + round_trip(line.region) / 2;
                     self.timers.set(due, (place, Due::Upload(id, frame)));
                 }
@@ -453,7 +501,32 @@ impl Line {
     }
 }
 
+/// Has the phone told as each part of a frame moves. Returns when all of it has.
+fn report_activity(
+    passage: &Passage,
+    place: usize,
+    id: LinkId,
+    timers: &mut Timers<(usize, Due)>,
+) -> Instant {
+    for at in passage.activity() {
+        timers.set(at, (place, Due::Download(id, Input::Activity(id))));
+    }
+    passage.end
+}
+
 impl Station {
+    /// The class of its poor link, that link once set-up is over, and its lines.
+    fn split(
+        &mut self,
+        around: &Surroundings,
+    ) -> (Option<usize>, Option<&mut PoorLink>, &mut [Line]) {
+        let mut link = self.poor_link.as_deref_mut().filter(|_| around.distant.load(Relaxed));
+        if let Some(link) = &mut link {
+            link.retain(|id| self.lines.iter().any(|line| line.id == id));
+        }
+        (link.as_ref().map(|it| it.class), link, &mut self.lines)
+    }
+
     fn line(&mut self, id: LinkId) -> Option<&mut Line> {
         self.lines.iter_mut().find(|line| line.id == id)
     }

@@ -215,3 +215,30 @@ fn faults_repeat_and_draw_their_victims() {
     assert_ne!(victims(0), victims(1));
     assert!(plan.faults().iter().all(|f| f.mid_commit.unwrap().delay <= Duration::from_millis(95)));
 }
+
+#[test]
+fn poor_links_have_their_shares_their_outages_and_their_floors() {
+    let plan = plan("weak-signal", &[]);
+    let class = |device| plan.workload().link_of(device);
+    let on = |link| plan.devices_of(Part::WHOLE).map(DeviceId).filter(move |it| class(*it) == link);
+    near(on(Some(0)).count(), 3500.0, 0.05);
+    near(on(Some(1)).count(), 1120.0, 0.1);
+    let mut outages = [0; 2];
+    for action in plan.actions(Part::WHOLE).filter(|it| it.kind == ActionKind::Outage) {
+        let link = class(action.device).unwrap();
+        outages[link] += 1;
+        let back = plan.sessions(action.device).iter().find(|it| it.from > action.at).unwrap();
+        let lasted_s = back.from.since(action.at).as_secs_f64().round();
+        assert_eq!(back.arrival, Arrival::Resume);
+        assert!(lasted_s == [4.0, 8.0][link] || back.from > plan.end());
+    }
+    // Two fifths of the devices are online, for 205 s.
+    near(outages[0], 1400.0 * 205.0 / 94.0, 0.1);
+    near(outages[1], 448.0 * 205.0 / 53.0, 0.15);
+
+    let region = |device: DeviceId| plan.devices()[device.index()].region;
+    let [good, edge] = [None, Some(1)].map(|link| on(link).find(|it| region(*it).0 == 0).unwrap());
+    let floor = |recipient| plan.floor(good, GroupId(0), recipient);
+    assert_eq!(floor(edge) - floor(good), Duration::from_millis(180));
+    assert!(load("weak-signal", &["link.edge.share=0.8"]).is_err());
+}

@@ -36,6 +36,7 @@ fn scene() -> (Device, Surroundings) {
         shift: None,
         measured: Default::default(),
         lag: Lag::new(),
+        down_bytes: Vec::new(),
         news: News::new(),
         stand_in: false,
         brisk: Pool::start("brisk", 0, 0).unwrap(),
