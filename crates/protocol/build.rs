@@ -68,6 +68,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     // Every Request is as large as the largest kind.
     config.boxed(".hawser.v1.Hello.link").boxed(".hawser.v1.Enrolment.link");
     config.boxed(".hawser.v1.Ask.query").boxed(".hawser.v1.PushReport.subscription");
+    config.boxed(".hawser.v1.Chunk.rest.entry").boxed(".hawser.v1.Chunk.rest.range");
     for id in IDS {
         config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
     }

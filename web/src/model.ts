@@ -73,6 +73,8 @@ export interface Summary {
   mentioned: boolean;
   /** How many messages, edits, deletions and reactions are queued. */
   unsent: number;
+  /** How many bytes have come of its tree, or of a large change of keys. */
+  keys: [done: number, total: number] | null;
   backlog: [done: number, total: number] | null;
   last: Row | null;
 }

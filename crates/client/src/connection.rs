@@ -186,6 +186,16 @@ impl Connection {
         self.keepalive.hear_message(now_ms);
     }
 
+    /// Part of something large has come, so more should follow at once.
+    pub(crate) fn heard_progress(&mut self, now_ms: u64) {
+        self.keepalive.hear_progress(now_ms);
+    }
+
+    /// That of the current link, by its handshake.
+    pub(crate) fn round_trip_ms(&self) -> u64 {
+        self.keepalive.round_trip_ms()
+    }
+
     pub(crate) fn heard_pong(&mut self, now_ms: u64) {
         self.keepalive.hear_pong(now_ms);
     }

@@ -3,6 +3,7 @@
 mod account;
 mod backlogs;
 mod blocking;
+mod chunks;
 mod commands;
 mod files;
 mod frame_queue;
@@ -20,6 +21,7 @@ use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Credit, Federation, Invitation, Retention, request};
 use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
+use self::chunks::ChunkReceiver;
 use self::window::ReceiveWindow;
 use crate::account::OwnAccount;
 use crate::blocks::Blocks;
@@ -96,6 +98,7 @@ pub struct Device {
     /// Whether repeats wait for the next whole frame, whatever their timers say.
     repeats_held: bool,
     window: ReceiveWindow,
+    chunks: ChunkReceiver,
     /// The time in the last Ready, from which packed messages are dated.
     ready_ms: u64,
     /// Whether a suspended group, or one that is looking ahead, may be waiting for commits.
@@ -196,6 +199,7 @@ impl Device {
             mid_frame: false,
             repeats_held: false,
             window: ReceiveWindow::default(),
+            chunks: ChunkReceiver::default(),
             ready_ms: 0,
             awaits_commits: false,
             identity_saved: true,
@@ -414,6 +418,7 @@ impl Device {
             self.repeat_by(self.blocks.repeat.deadline());
             self.directory.advance(&mut self.cx);
             self.advance_files();
+            self.advance_chunks();
             self.advance_push();
             self.repeat_by(self.shelf.repeat.deadline());
             self.repeat_by(self.account.repeat.deadline());
@@ -481,7 +486,11 @@ impl Device {
         let is_asking = self.directory.is_waiting() || self.account.has_operations();
         if self.expectant || !self.operations.is_empty() || is_asking {
             Wait::Operation
-        } else if self.cx.connected && !(self.unsettled.is_empty() && self.downloads.is_empty()) {
+        } else if self.cx.connected
+            && !(self.unsettled.is_empty()
+                && self.downloads.is_empty()
+                && !self.chunks.is_downloading())
+        {
             Wait::Download
         } else {
             Wait::Nothing

@@ -118,6 +118,14 @@ impl RetryTimer {
         self.silences = 0;
     }
 
+    /// The answer may be behind, or in, something that is still arriving.
+    pub(crate) fn postpone(&mut self, now_ms: u64) {
+        if self.cause == Cause::Silence {
+            self.due_ms = self.due_ms.map(|due_ms| due_ms.max(now_ms + 2 * SILENCE_MS));
+            self.silences = 0;
+        }
+    }
+
     /// There is no more to wait for.
     pub(crate) fn reset(&mut self) {
         *self = Self::default();

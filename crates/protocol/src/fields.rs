@@ -8,7 +8,7 @@ use hawser_mls::ValidatedCommit;
 
 use crate::limits::FRAME_BYTES;
 use crate::refusal::Denial;
-use crate::wire::{GroupId, Message, Notice, Reason, Warrants};
+use crate::wire::{GroupId, Message, Notice, Reason, Record, Warrants};
 
 /// A message may have this many large items in its lists, and one more for so many bytes. Every
 /// real one has a name, a key or a signature, and is longer.
@@ -39,6 +39,7 @@ const NOTICE: Lists = Lists(&[
     (40, DEVICE_LIST),
     (41, BLOCK_LIST),
     (45, SEAT_LIST),
+    (63, Lists(&[(7, RANGE)])),
 ]);
 
 impl Lists {
@@ -89,6 +90,12 @@ fn decode(notice: Bytes) -> Result<Notice, Denial> {
     }
     NOTICE.check(&notice)?;
     Notice::decode(notice).map_err(|error| Reason::Malformed.because(error))
+}
+
+/// Decodes a Record that has come in chunks.
+pub(crate) fn decode_record(record: Bytes) -> Result<Record, Denial> {
+    RECORD.check(&record)?;
+    Record::decode(record).map_err(|error| Reason::Malformed.because(error))
 }
 
 /// The group of an encoded notice of a kind that holds what members sent: a Record, an Entry, a

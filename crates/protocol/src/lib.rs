@@ -15,6 +15,7 @@ mod attachment;
 mod authority;
 mod block_list;
 mod certificate;
+pub mod chunks;
 mod commit;
 mod directory_key;
 pub mod fields;

@@ -116,6 +116,7 @@ impl Request {
             | Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Offers(_) | Kind::PackedPost(_)) => {
                 (Subject::Connection, none, 0)
             }
+            Some(Kind::ChunkCredit(_) | Kind::Resume(_)) => (Subject::Connection, none, 0),
             Some(Kind::Hello(_)) => (Subject::Hello, none, 0),
             Some(Kind::Post(post) | Kind::DatedPost(DatedPost { post, .. })) => {
                 (Subject::Post, post.group, post.header().map_or(0, |header| header.sequence))

@@ -119,7 +119,12 @@ pub(crate) fn footprint(request: &Request) -> usize {
         Kind::DatedPost(it) => size_of_val(&it.post.mentions[..]),
         Kind::BlockList(it) => size_of_val(&it.entries[..]),
         Kind::PushReport(it) => size_of_val(&it.cursors[..]),
-        Kind::PackedPost(_) | Kind::Sleep(_) | Kind::Create(_) | Kind::Enter(_) => 0,
+        Kind::PackedPost(_)
+        | Kind::ChunkCredit(_)
+        | Kind::Resume(_)
+        | Kind::Sleep(_)
+        | Kind::Create(_)
+        | Kind::Enter(_) => 0,
         Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_) | Kind::Unfollow(_) => 0,
         Kind::Claim(_) | Kind::Lookup(_) | Kind::Amend(_) | Kind::Register(_) => 0,
         Kind::Upload(_) | Kind::Fetch(_) | Kind::ReadRange(_) => 0,

@@ -71,7 +71,7 @@ impl Layout {
             Some(Kind::Register(grant)) => self.account_shard(grant.account),
             Some(Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_) | Kind::ReadRange(_))
             | Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Unfollow(_) | Kind::Offers(_))
-            | Some(Kind::PackedPost(_))
+            | Some(Kind::PackedPost(_) | Kind::ChunkCredit(_) | Kind::Resume(_))
             | None => return Route::Local,
         })
     }

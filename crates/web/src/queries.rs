@@ -82,6 +82,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
         "unread": unread.count,
         "mentioned": unread.mentioned,
         "unsent": group.unsent().filter(|(id, _)| group.means_to_send(*id)).count(),
+        "keys": phone.progress(group.id(), Task::Keys),
         "backlog": phone.backlogs.get(&group.id()),
         "last": phone.history.latest(group.id()).map(|item| rows::row(item, None, &queued, me)),
     })

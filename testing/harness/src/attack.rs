@@ -14,7 +14,7 @@ use hawser_protocol::Trust;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::notice::Kind;
 use hawser_protocol::wire::record::Body;
-use hawser_protocol::wire::{DeviceFrame, Message, MessageBody, Notice, Record, Request};
+use hawser_protocol::wire::{DeviceFrame, Message, MessageBody, Notice, Record, Request, request};
 use hawser_workload::{Change, DeviceId, GroupId, Part, Plan};
 use rayon::prelude::*;
 
@@ -37,9 +37,15 @@ pub(crate) struct Espionage {
 }
 
 impl Espionage {
-    /// Takes the aliases out of a phone's frame, so that it is sent even its own ciphertexts.
-    pub(crate) fn ask_for_whole_records(frame: &mut Bytes) {
+    /// Alters the frame of a phone that keeps a log, so that it is sent no echoes and no chunks.
+    pub(crate) fn ask_for_whole_records(&self, frame: &mut Bytes) {
+        if self.logs.is_empty() {
+            return;
+        }
         let mut decoded = DeviceFrame::decode(frame.clone()).expect("a device made it");
+        if let [Request { kind: Some(request::Kind::Hello(hello)) }] = &mut decoded.requests[..] {
+            hello.chunk_credit = 0;
+        }
         decoded.requests.iter_mut().flat_map(Request::follows_mut).for_each(|it| it.alias = 0);
         *frame = decoded.encode_to_vec().into();
     }

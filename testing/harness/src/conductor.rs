@@ -97,10 +97,10 @@ impl Conductor {
                     match cue::read(&mut words) {
                         Ok(Word::Commit(group)) => commits.announce(group),
                         Ok(Word::Answer(last @ Answer::Finished(_))) => {
-                            return answer.send(Some(last));
+                            return answer.send(Some(last)).ok();
                         }
-                        Ok(Word::Answer(next)) => answer.send(Some(next))?,
-                        Err(_) => return answer.send(None),
+                        Ok(Word::Answer(next)) => answer.send(Some(next)).ok()?,
+                        Err(_) => return answer.send(None).ok(),
                     }
                 }
             });

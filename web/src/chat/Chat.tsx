@@ -92,6 +92,12 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           </button>
         </p>
       )}
+      {group.keys && (
+        <p className="banner calm">
+          Getting the group’s keys{" "}
+          <progress aria-label="Getting the group’s keys" value={group.keys[0]} max={group.keys[1]} />
+        </p>
+      )}
       {group.delayed > 0 && (
         <p className="banner" role="status">
           <TriangleAlert size={22} /> {count(group.delayed, "message")} will be shown once a member

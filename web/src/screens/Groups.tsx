@@ -124,7 +124,9 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
   const { id, name, last, unread, muted, request } = group;
   const warning = request?.paused && `Paused: accept, or lose messages after ${request.days} days`;
   const draft = useDraft(id);
-  const empty = ["creating", "joining"].includes(group.status) ? "Getting ready…" : "No messages";
+  const percent = group.keys ? ` ${Math.floor((100 * group.keys[0]) / group.keys[1])}%` : "";
+  const isNew = ["creating", "joining"].includes(group.status);
+  const empty = isNew ? `Getting ready…${percent}` : "No messages";
   return (
     <a className="item line" href={`#/group/${id}`} aria-current={current ? "page" : undefined}>
       <Avatar name={name} kind="group" />

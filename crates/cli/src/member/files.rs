@@ -95,7 +95,7 @@ pub(super) async fn cancel(group: GroupId, session: &Session) -> Result<()> {
         let here = device.transfers().filter(|transfer| transfer.group == group);
         let ticket = |task| match task {
             Task::Sending(id) => Some(Ticket { group, operation: Operation::Message(id) }),
-            Task::Fetching(_) => None,
+            Task::Fetching(_) | Task::Keys => None,
         };
         Vec::from_iter(here.filter_map(|transfer| ticket(transfer.task)))
     });

@@ -101,6 +101,10 @@ impl Keepalive {
         self.chatter_ms = Some(now_ms);
     }
 
+    pub(super) fn hear_progress(&mut self, now_ms: u64) {
+        self.awaited_ms = self.awaited_ms.map(|_| now_ms);
+    }
+
     pub(super) fn hear(&mut self, now_ms: u64) {
         if self.relies_on_push {
             self.idle_interval.note_survived(self.heard_ms, now_ms, self.idle_ping_ms);

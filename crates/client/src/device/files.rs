@@ -124,9 +124,9 @@ impl Device {
         self.settle();
     }
 
-    /// How far each file has come that is queued or being fetched.
+    /// How far each file has come that is queued or being fetched, and each tree or large commit.
     pub fn transfers(&self) -> impl Iterator<Item = Transfer> {
-        self.cx.uploads.transfers().chain(self.downloads.transfers())
+        self.cx.uploads.transfers().chain(self.downloads.transfers()).chain(self.chunks.transfers())
     }
 
     pub(super) fn advance_files(&mut self) {

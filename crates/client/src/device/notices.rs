@@ -8,7 +8,7 @@ use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{
     Challenge, Hello, Ready, Reason, Refusal, Relay, Subject, notice::Kind,
 };
-use hawser_protocol::{GroupId, relays_digest};
+use hawser_protocol::{Denial, GroupId, relays_digest};
 
 use super::Device;
 use super::requests::Cursors;
@@ -34,9 +34,7 @@ impl Device {
             match notice.and_then(|it| self.unpack(link, self.ready_ms, it)) {
                 Ok(notice) => notice.kind.into_iter().for_each(|it| self.handle_notice(link, it)),
                 Err(BadNotice { group: Some(id), denial }) if self.connection.is_current(link) => {
-                    if !self.is_paused(id) {
-                        self.tell(id, |it, cx| it.set_aside(Trouble::Unusable(denial.detail), cx));
-                    }
+                    self.set_aside_unusable(id, denial);
                 }
                 Err(_) => {
                     self.abandon_unreadable(link);
@@ -71,12 +69,16 @@ impl Device {
             }
             Kind::Ready(ready) if current && !self.cx.connected => self.handle_ready(ready),
             Kind::Referral(referral) => self.connection.referred(link, &referral, self.cx.now_ms),
-            kind if current && self.cx.connected => self.dispatch(kind),
+            Kind::Chunk(chunk) if current && self.cx.connected => self.handle_chunk(link, chunk),
+            kind if current && self.cx.connected => {
+                self.chunks.charge(&kind, self.cx.now_ms);
+                self.dispatch(kind);
+            }
             _ => {}
         }
     }
 
-    fn dispatch(&mut self, kind: Kind) {
+    pub(super) fn dispatch(&mut self, kind: Kind) {
         if let Some(group) = followed_group(&kind).and_then(|id| self.groups.get_mut(&id)) {
             if group.is_paused() {
                 return;
@@ -154,13 +156,19 @@ impl Device {
             Kind::Relays(listed) => self.learn_relays(&listed.relays),
             Kind::Pong(_) => self.connection.heard_pong(self.cx.now_ms),
             Kind::Challenge(_) | Kind::Ready(_) | Kind::Referral(_) => {}
-            Kind::PackedMessage(_) | Kind::Echo(_) => {}
+            Kind::PackedMessage(_) | Kind::Echo(_) | Kind::Chunk(_) => {}
         }
     }
 
     fn set_busy_ms(&mut self, busy_ms: u64) {
         self.cx.busy_ms = busy_ms.min(BUSY_MS);
         self.connection.set_busy_ms(self.cx.busy_ms);
+    }
+
+    pub(super) fn set_aside_unusable(&mut self, id: GroupId, denial: Denial) {
+        if !self.is_paused(id) {
+            self.tell(id, |it, cx| it.set_aside(Trouble::Unusable(denial.detail), cx));
+        }
     }
 
     fn is_paused(&self, id: GroupId) -> bool {
@@ -221,6 +229,9 @@ impl Device {
             relays: relays_digest(&self.federation.relays),
             home: Some(self.connection.home()),
             credit: self.window.size_bytes(),
+            chunk_credit: self
+                .chunks
+                .restart(self.cx.config.credit_bytes, self.connection.round_trip_ms()),
             block_version: self.blocks.list().version,
             list_length: self.account.list().head().length,
             ..self.cx.identity.hello(challenge)

@@ -24,6 +24,8 @@ pub enum Task {
     Sending(MessageId),
     /// This fetch.
     Fetching(FetchId),
+    /// Getting the group's tree, or a large commit. Its later messages wait for that.
+    Keys,
 }
 
 impl Transfer {

@@ -104,7 +104,16 @@ impl Feed {
         let subscription = session.subscriptions.remove(index);
         match subscription.progress {
             Progress::Locating => return,
-            Progress::Ahead | Progress::Live => {}
+            Progress::Ahead | Progress::Live | Progress::AwaitingSlot => {}
+            Progress::Chunking => {
+                session
+                    .outbox
+                    .chunker
+                    .abandon(group)
+                    .into_iter()
+                    .for_each(|it| session.push_notice(it));
+                session.note_free_slot();
+            }
             Progress::Behind => session.behind.retain(|other| *other != group),
             Progress::Reading => {
                 session.reading -= 1;
@@ -188,6 +197,17 @@ impl Feed {
         &mut channel.followers
     }
 
+    /// Queues some chunks for a session, and restarts the subscriptions that were waiting for them.
+    pub(super) fn queue_chunks(&mut self, session: &mut Session) {
+        while let Some(ended) = session.push_chunk() {
+            let Some(group) = ended else { continue };
+            session.subscription(group).expect("its download ends with it").progress =
+                Progress::Live;
+            session.note_free_slot();
+            self.settle(session, group, true);
+        }
+    }
+
     /// Queues cached history for a session, and asks for what is not cached.
     pub(super) fn refill(&mut self, session: &mut Session, stats: &mut Stats) {
         while session.wants_history()
@@ -237,6 +257,9 @@ impl Feed {
     /// Decides what comes next for a subscription that has just taken some history.
     fn settle(&mut self, session: &mut Session, group: GroupId, fits: bool) {
         let subscription = session.subscription(group).expect("it has just been served");
+        if matches!(subscription.progress, Progress::Chunking | Progress::AwaitingSlot) {
+            return;
+        }
         subscription.progress = Progress::Live;
         if !fits {
             let next = self.channels[&group].head.min(subscription.end);
@@ -264,6 +287,10 @@ pub(super) fn offer(
     let subscription = follower.subscription(session, publication.group);
     match subscription.progress {
         Progress::Live if takes_live && subscription.next == publication.number => {
+            if session.divert(publication.group, &publication.record) {
+                return Outcome::Continues;
+            }
+            let subscription = follower.subscription(session, publication.group);
             subscription.next += 1;
             let (ended, alias) = (subscription.next == subscription.end, subscription.alias);
             session.push_live(&publication.record, alias);
@@ -279,6 +306,7 @@ pub(super) fn offer(
             return Outcome::Reached { next: subscription.next, alias: subscription.alias };
         }
         Progress::Ahead | Progress::Locating | Progress::Behind | Progress::Reading => {}
+        Progress::Chunking | Progress::AwaitingSlot => {}
     }
     Outcome::Continues
 }
@@ -304,6 +332,9 @@ fn queue(
             return false;
         }
         session.backlog_bytes += backlog_limit.map_or(0, |_| record.len() as u64);
+        if session.divert(place.0, record) {
+            break;
+        }
         session.push_history(record, alias);
         session.subscriptions[index].next += 1;
         stats.history_deliveries += 1;

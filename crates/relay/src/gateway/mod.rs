@@ -1,5 +1,6 @@
 //! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
 
+mod chunks;
 mod feed;
 mod followed;
 mod frame;
@@ -286,6 +287,7 @@ impl Gateway {
             if self.service.is_stalled() && matches!(session.phase, Phase::Challenged(_)) {
                 continue;
             }
+            self.feed.queue_chunks(session);
             if lane == Lane::Backlog && !self.service.is_stalled() {
                 self.feed.refill(session, &mut self.stats);
             }

@@ -11,6 +11,8 @@ use hawser_protocol::packed::{Delivery, Recipient};
 use hawser_protocol::wire::{Entry, Message, Notice, notice, put_record_prefix};
 use prost::encoding::{WireType, encode_key, encode_varint};
 
+use super::chunks::Chunker;
+
 /// The most bytes in a [`Fragment`]. With its WebSocket header, one fits in a TLS record.
 pub const FRAGMENT_BYTES: usize = (16 << 10) - 4;
 
@@ -59,6 +61,8 @@ pub(super) struct Outbox {
     held: [usize; 4],
     mid_frame: bool,
     pub(super) recipient: Recipient,
+    /// What has yet to be queued, as it goes in chunks.
+    pub(super) chunker: Chunker,
 }
 
 impl Outbox {
@@ -83,7 +87,7 @@ impl Outbox {
 
     /// That of the trees and Welcomes, which others may.
     pub(super) fn entry_bytes(&self) -> usize {
-        self.held[Kind::Entry as usize]
+        self.held[Kind::Entry as usize] + self.chunker.held_bytes(true)
     }
 
     pub(super) fn small_record_bytes(&self) -> usize {
@@ -91,7 +95,7 @@ impl Outbox {
     }
 
     pub(super) fn large_record_bytes(&self) -> usize {
-        self.held[Kind::LargeRecord as usize]
+        self.held[Kind::LargeRecord as usize] + self.chunker.held_bytes(false)
     }
 
     /// The memory of the large records, the trees and the Welcomes.
@@ -103,7 +107,11 @@ impl Outbox {
     pub(super) fn large_pieces(&self) -> impl Iterator<Item = (usize, usize)> {
         let is_large = |it: &&Piece| matches!(it.kind, Kind::LargeRecord | Kind::Entry);
         let end = |it: &Piece| it.bytes.as_ptr_range().end.addr();
-        self.pieces.iter().filter(is_large).map(move |it| (end(it), it.held as usize))
+        self.pieces
+            .iter()
+            .filter(is_large)
+            .map(move |it| (end(it), it.held as usize))
+            .chain(self.chunker.pieces())
     }
 
     /// Queues an encoded Record, and returns its size in a frame.
@@ -158,6 +166,7 @@ impl Outbox {
 
     /// Drops all that has not begun to be sent.
     pub(super) fn discard(&mut self) {
+        self.chunker = Chunker::default();
         let end = self.pieces.iter().position(|piece| !piece.continued);
         self.pieces.truncate(end.filter(|_| self.mid_frame).map_or(0, |end| end + 1));
         self.bytes = self.pieces.iter().map(|piece| piece.bytes.len()).sum();

@@ -12,6 +12,7 @@ use hawser_protocol::{About, Denial, VERSION};
 use hawser_sequencer::Now;
 
 use super::Gateway;
+use super::chunks::Chunker;
 use super::frame::next_request;
 use super::limits::RequestLimiter;
 use super::seats::SeatLimit;
@@ -72,12 +73,19 @@ impl Gateway {
                 self.enforce_budgets(now, id);
             }
             (
-                Some(kind @ (Kind::Credit(_) | Kind::Ping(_) | Kind::Unfollow(_) | Kind::Hello(_))),
+                Some(
+                    kind @ (Kind::Credit(_)
+                    | Kind::ChunkCredit(_)
+                    | Kind::Ping(_)
+                    | Kind::Unfollow(_)
+                    | Kind::Hello(_)),
+                ),
                 ..,
             ) => {
                 session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
                 match kind {
                     Kind::Credit(credit) => session.grant(credit.bytes),
+                    Kind::ChunkCredit(credit) => session.outbox.chunker.grant(credit.bytes),
                     Kind::Unfollow(unfollow) => self.feed.unsubscribe(session, unfollow.group),
                     // Whatever a stranger has yet to read shows as well that the relay is running.
                     Kind::Ping(_) if !session.is_open() && !session.outbox.is_empty() => {}
@@ -87,6 +95,15 @@ impl Gateway {
                     }
                     _ => {}
                 }
+            }
+            (Some(Kind::Resume(resume)), Phase::Open, Some((caller, _))) => {
+                session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
+                // Hashing costs about what sending would, so it counts as fetching a file does.
+                session.outbox.chunker.resume(resume, |hashed_bytes| {
+                    let limiter = self.file_limiters.entry(caller.device);
+                    let limiter = limiter.or_insert(RequestLimiter::new(now.instant));
+                    limiter.charge_slice(now.instant, hashed_bytes, limits).is_ok()
+                });
             }
             (Some(Kind::Offers(asked)), Phase::Open, Some((caller, payer))) => {
                 let weight = bytes.max(OFFERS_WEIGHT_BYTES);
@@ -173,6 +190,7 @@ impl Gateway {
 
         let Some(session) = self.sessions.get(id) else { return Ok(()) };
         session.grant(hello.credit);
+        session.outbox.chunker = Chunker::new(hello.chunk_credit);
         session.device = Some(device);
         session.candidate.home = hello.home;
         session.seats = SeatLimit::new(certificate.account());

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_protocol::wire::{Busy, Follow, Hello, Notice, notice};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{DeviceId, GroupId, MessageView, chunks};
 
 use super::lanes::{Lane, Lanes};
 use super::limits::RequestLimiter;
@@ -54,6 +54,10 @@ pub(super) enum Progress {
     Behind,
     /// The cursor is before the head, and its record is being read.
     Reading,
+    /// The record before the cursor is going in chunks.
+    Chunking,
+    /// The record at the cursor must too, and no slot is free for it.
+    AwaitingSlot,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -240,6 +244,64 @@ impl Session {
         self.credit -= self.outbox.push_notice(notice) as i64;
     }
 
+    /// Queues an answer from the node, or begins to send it in chunks. Returns `false` if it needs a
+    /// slot for that, and none is free.
+    pub(super) fn push_answer(&mut self, group: GroupId, answer: notice::Kind) -> bool {
+        let (chunker, bytes) = (&mut self.outbox.chunker, chunks::divisible_bytes(&answer));
+        if !chunker.needs_credit(bytes) || chunker.try_spend(bytes) {
+            self.push_notice(Notice { kind: Some(answer) });
+        } else if let Ok((bytes, rest)) = chunks::split(answer)
+            && !chunker.is_answering(&rest)
+        {
+            if !chunker.has_slot(true) {
+                return false;
+            }
+            chunker.begin(group, bytes, Some(rest));
+        }
+        true
+    }
+
+    /// Takes the record at a subscription's cursor if it cannot go whole, and stops that subscription
+    /// meanwhile. Returns whether it did.
+    pub(super) fn divert(&mut self, group: GroupId, record: &Bytes) -> bool {
+        let chunker = &mut self.outbox.chunker;
+        if !chunker.needs_credit(record.len())
+            || MessageView::parse(record).is_some()
+            || chunker.try_spend(record.len())
+        {
+            return false;
+        }
+        let has_slot = chunker.has_slot(false);
+        if has_slot {
+            chunker.begin(group, record.clone(), None);
+        }
+        let subscription = self.subscription(group).expect("only what is followed is sent");
+        subscription.next += u64::from(has_slot);
+        subscription.progress = if has_slot { Progress::Chunking } else { Progress::AwaitingSlot };
+        true
+    }
+
+    /// Lets the subscriptions that wait for a slot try again.
+    pub(super) fn note_free_slot(&mut self) {
+        for waiting in
+            self.subscriptions.iter_mut().filter(|it| it.progress == Progress::AwaitingSlot)
+        {
+            waiting.progress = Progress::Behind;
+            self.behind.push_back(waiting.group);
+        }
+    }
+
+    /// Queues the next chunk, if there is room and credit. Returns the group of a followed record
+    /// that it ends.
+    pub(super) fn push_chunk(&mut self) -> Option<Option<GroupId>> {
+        let chunk =
+            (self.outbox.weight() < HISTORY_BYTES).then(|| self.outbox.chunker.poll_chunk())??;
+        let is_last = chunk.offset as usize + chunk.bytes.len() == chunk.size as usize;
+        let ended = (is_last && chunk.rest.is_none()).then_some(chunk.group);
+        self.push_notice(chunk);
+        Some(ended)
+    }
+
     pub(super) fn push_live(&mut self, record: &Bytes, alias: u16) {
         self.fresh = true;
         let before = self.outbox.weight();
@@ -271,6 +333,9 @@ impl Session {
     pub(super) fn lane(&self) -> Option<Lane> {
         match (self.held, self.outbox.is_empty(), self.fresh) {
             (true, ..) => None,
+            (_, true, _) if self.outbox.chunker.has_chunk() && !self.wants_history() => {
+                Some(Lane::Bulk)
+            }
             (_, true, _) => self.wants_history().then_some(Lane::Backlog),
             (_, _, false) => Some(Lane::Backlog),
             _ if self.outbox.weight() > LIVE_BYTES + self.gathered => Some(Lane::Bulk),

@@ -207,10 +207,10 @@ impl Gateway {
             (Some(Kind::Ready(_)), _) | (_, Phase::Greeting(_)) => return,
             // The device will notice the gap, and ask.
             (Some(Kind::DeviceList(_)), _) if backed_up => return,
-            (Some(Kind::Entry(entry)), _) if backed_up => {
+            (Some(Kind::Entry(entry)), Phase::Open) => {
                 About { subject: Subject::Enter, group: entry.group, number: entry.epoch }
             }
-            (Some(Kind::Range(range)), _) if backed_up => {
+            (Some(Kind::Range(range)), Phase::Open) => {
                 About { subject: Subject::ReadRange, group: range.group, number: range.first }
             }
             (Some(Kind::Found(found)), _) if backed_up => {
@@ -223,6 +223,9 @@ impl Gateway {
             },
             _ => return self.tell(now, id, notice),
         };
+        if !backed_up && notice.kind.is_some_and(|it| session.push_answer(about.group, it)) {
+            return self.schedule(now, id);
+        }
         let refusal =
             self.stats.refusals.refuse(about, Overload::UnreadAnswers, Duration::from_secs(1));
         self.tell(now, id, refusal.into());

@@ -15,10 +15,10 @@ use hawser_protocol::limits::{
 };
 use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::wire::{
-    Ask, Block, BlockList, Claim, Commit, Create, Credit, DatedPost, DeviceFrame, Enter,
-    Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers, Ping, Post, Propose,
-    PushCursor, PushReport, PushSubscription, ReadRange, Record, Request, Sleep, Stock, Unfollow,
-    Upload, record::Body, request::Kind,
+    Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost, DeviceFrame,
+    Enter, Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers, Ping, Post,
+    Propose, PushCursor, PushReport, PushSubscription, ReadRange, Record, Request, Resume, Sleep,
+    Stock, Unfollow, Upload, record::Body, request::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, tagged_data};
 use hawser_relay::Charge;
@@ -67,6 +67,8 @@ fn costliest(
         Kind::Hello(_) => ("Hello", 0, Ping {}.into()),
         Kind::Ping(_) => ("Ping", 19_000, Ping {}.into()),
         Kind::Credit(_) => ("Credit", MANY, Credit { bytes: u64::MAX }.into()),
+        Kind::ChunkCredit(_) => ("ChunkCredit", MANY, ChunkCredit { bytes: u32::MAX }.into()),
+        Kind::Resume(_) => ("Resume", MANY, Resume { group, digest, ..Resume::default() }.into()),
         Kind::Unfollow(_) => ("Unfollow", MANY, Unfollow { group }.into()),
         Kind::Follow(_) => ("Follow", MANY, Follow { group, ..Follow::default() }.into()),
         Kind::Offers(_) => {

@@ -1,6 +1,7 @@
 //! The gateway on a virtual clock, and the files that a relay starts from. Whole relays are tested
 //! as processes, in `crates/cli/tests`.
 
+mod chunks;
 mod costs;
 mod delivery;
 mod files;

@@ -253,6 +253,8 @@ impl Sequencer {
             }
             Some(
                 Kind::PackedPost(_)
+                | Kind::ChunkCredit(_)
+                | Kind::Resume(_)
                 | Kind::Ping(_)
                 | Kind::Credit(_)
                 | Kind::Unfollow(_)

@@ -223,8 +223,8 @@ impl Phone {
             {
                 self.notes.push((Instant::now(), self.around.names.group(poison.group), event));
             }
-            if let (Action::Send { frame, .. }, Some(_)) = (&mut action, &self.espionage) {
-                Espionage::ask_for_whole_records(frame);
+            if let (Action::Send { frame, .. }, Some(espionage)) = (&mut action, &self.espionage) {
+                espionage.ask_for_whole_records(frame);
             }
             if let (Action::Send { frame, .. }, true) = (&action, self.independent) {
                 let mut capture = self.around.capture.lock().expect("a panic ends the process");

@@ -7,7 +7,7 @@ use hawser_client::LinkId;
 use hawser_protocol::packed::alias_of;
 use hawser_protocol::wire::notice::Kind;
 use hawser_protocol::wire::record::Body;
-use hawser_protocol::wire::{Message, PushSubscription, RelayFrame};
+use hawser_protocol::wire::{Chunk, Message, PushSubscription, RelayFrame, chunk::Rest};
 use hawser_workload::{GroupId, RequestId, Stamp};
 
 use super::surroundings::Surroundings;
@@ -114,7 +114,10 @@ fn load_of(notice: &Kind, around: &Surroundings, throngs: &[u16]) -> Load {
         }
         // A Turn may take far longer, but a whole group is waiting for it.
         Kind::Turn(_) | Kind::Collect(_) | Kind::Claimed(_) => COMMIT,
-        Kind::Entry(_) => JOIN,
+        Kind::Entry(_) | Kind::Chunk(Chunk { rest: Some(Rest::Entry(_)), .. }) => JOIN,
+        Kind::Chunk(chunk) if chunk.offset as usize + chunk.bytes.len() == chunk.size as usize => {
+            return Load { work: COMMIT, pressing: !around.names.throngs.contains(&chunk.group) };
+        }
         _ => Duration::ZERO,
     };
     Load { work, pressing: true }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use hawser_adversary::is_hostile_group;
 use hawser_client::{Batch, Config, Device, Event};
 use hawser_mls::rand_core::SeedableRng;
-use hawser_protocol::wire::{Entry, Invitation, Message, Range, Record, RelayFrame, notice::Kind};
+use hawser_protocol::wire::{
+    Chunk, Entry, Invitation, Message, Range, Record, RelayFrame, chunk::Rest, notice::Kind,
+};
 use hawser_protocol::{AccountId, Terms};
 use rand_chacha::ChaCha20Rng;
 
@@ -223,12 +225,22 @@ impl World {
                     return Ok(());
                 }
                 if phone.stays_behind || phone.hangs_up_ms.is_some() {
-                    notices.retain(|notice| !matches!(notice.kind, Some(Kind::Record(_))));
+                    // They go to no group, so that the device still gives its credit back.
+                    for notice in notices.iter_mut().flat_map(|it| &mut it.kind) {
+                        match notice {
+                            Kind::Record(record) => record.group = NO_GROUP,
+                            Kind::Chunk(chunk) if ends_record(chunk) => {
+                                chunk.rest = Some(Rest::Range(Box::default()));
+                            }
+                            _ => {}
+                        }
+                    }
                     frame = RelayFrame { notices: notices.clone() }.encode_to_vec().into();
                 }
                 for notice in notices.into_iter().filter_map(|notice| notice.kind) {
                     if let Kind::Record(Record { group, .. })
                     | Kind::Range(Range { group, .. })
+                    | Kind::Chunk(Chunk { group, .. })
                     | Kind::Entry(Entry { group, .. }) = notice
                         && is_hostile_group(group)
                     {
@@ -243,6 +255,9 @@ impl World {
                         }
                         Kind::Range(range) if range.commits && !range.records.is_empty() => {
                             self.coverage.hit("device: commits are fetched ahead of messages");
+                        }
+                        Kind::Chunk(chunk) if chunk.rest.is_some() || ends_record(&chunk) => {
+                            self.coverage.hit("device: a tree or a commit comes in chunks");
                         }
                         Kind::Turn(turn) if !turn.newcomers.is_empty() => {
                             self.coverage.hit("recovery: an addition is handed to another member");
@@ -336,4 +351,13 @@ impl World {
 /// Whether a phone reads and sends ahead of backlogs as short as those of a simulated run.
 fn reads_ahead(index: usize) -> bool {
     index % 3 == 1 || crate::harsh::on("lead")
+}
+
+/// No group has this id. Like one that does, it has no zero half, and so is as long when encoded.
+const NO_GROUP: hawser_protocol::GroupId = hawser_protocol::GroupId::from_bytes([0xee; 16]);
+
+/// Whether a chunk is the last of a followed record.
+fn ends_record(chunk: &Chunk) -> bool {
+    let end = chunk.offset as usize + chunk.bytes.len();
+    chunk.rest.is_none() && end > 0 && end == chunk.size as usize
 }
