@@ -287,10 +287,10 @@ impl Gateway {
             if self.service.is_stalled() && matches!(session.phase, Phase::Challenged(_)) {
                 continue;
             }
-            self.feed.queue_chunks(session);
             if lane == Lane::Backlog && !self.service.is_stalled() {
                 self.feed.refill(session, &mut self.stats);
             }
+            self.feed.queue_chunks(session);
             if !session.outbox.is_empty() {
                 session.advertise(self.busy_ms.max(self.referrer.busy_ms()));
                 session.lend();

@@ -80,6 +80,17 @@ fn a_large_commit_waits_for_credit_and_holds_up_only_its_own_group() {
 }
 
 #[test]
+fn a_commit_from_a_cached_page_begins_with_no_further_request() {
+    let (mut rig, _, id) = member();
+    let records = [0; 3].map(|_| commit(&mut rig, group(1), 30_000));
+    take(&mut rig, id);
+    for _ in 0..2 {
+        rig.send(id, ChunkCredit { bytes: records[0].len() as u32 });
+        assert_eq!(bytes_of(&take(&mut rig, id).0, group(1)).len(), records[0].len());
+    }
+}
+
+#[test]
 fn a_download_skips_only_bytes_that_the_device_really_has() {
     for is_right in [true, false] {
         let (mut rig, _, id) = member();
@@ -106,10 +117,10 @@ fn more_commits_than_slots_all_arrive_and_nothing_follows_the_end_of_a_seat() {
     rig.send(id, ChunkCredit { bytes: 1 << 20 });
     let (rest, whole) = take(&mut rig, id);
     chunks.extend(rest);
-    for number in 2..=4 {
+    for number in 2..=5 {
         assert_eq!(bytes_of(&chunks, group(number)), records[usize::from(number) - 1]);
     }
-    assert_eq!(std::collections::BTreeSet::from_iter(whole), [(2, 2), (5, 1), (6, 1)].into());
+    assert_eq!(std::collections::BTreeSet::from_iter(whole), [(2, 2), (6, 1)].into());
 }
 
 #[test]
@@ -123,6 +134,7 @@ fn a_repeated_enter_brings_one_tree_and_a_fifth_tree_must_wait() {
         ..Entry::default()
     };
     commit(&mut rig, group(6), CREDIT as usize);
+    take(&mut rig, id);
     for number in [1, 1, 2, 3, 4, 5] {
         rig.updates.push_back(Update::Notify(caller, Box::new(entry(number).into())));
     }
