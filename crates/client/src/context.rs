@@ -42,6 +42,8 @@ pub(crate) struct Context {
     pub(crate) connected: bool,
     /// How much longer than usual the relay has said that its answers may take.
     pub(crate) busy_ms: u64,
+    /// Whether a Turn would probably lapse before a commit came back over the current link.
+    pub(crate) has_slow_link: bool,
     /// The most that a page of commits may take of the receive window.
     pub(crate) page_bytes: u64,
     /// The files of the groups' queued messages.

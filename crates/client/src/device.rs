@@ -176,6 +176,7 @@ impl Device {
                 reach: Default::default(),
                 connected: false,
                 busy_ms: 0,
+                has_slow_link: false,
                 page_bytes: 0,
                 uploads: Uploads::default(),
                 rations: BTreeMap::new(),

@@ -87,8 +87,9 @@ impl Forge<'_> {
         let claims = additions.iter().map(|it| wire::Claim { id: it.claim, device: it.device });
         let mut requests = Vec::from_iter(claims.map(Request::from));
         let (need, unreadable) = (ask.need.into(), if ask.unreadable { epoch } else { 0 });
-        requests
-            .push(wire::Ask { group, need, removals, unreadable, additions, query: None }.into());
+        requests.push(
+            wire::Ask { group, need, removals, unreadable, additions, ..<_>::default() }.into(),
+        );
         requests
     }
 

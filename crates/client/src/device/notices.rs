@@ -22,6 +22,8 @@ use crate::store::Key;
 
 /// The most extra time that a relay can ask for.
 const BUSY_MS: u64 = 8192;
+/// A link with a longer round trip than this is slow.
+const SLOW_MS: u64 = 120;
 /// The most that is kept of a relay's words for people, which are stored and shown.
 const DETAIL_BYTES: usize = 500;
 
@@ -222,7 +224,9 @@ impl Device {
         self.awaits_commits = false;
         let has_removal = self.groups.values().any(|it| it.has_unconfirmed_removal());
         self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
+        self.cx.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
         let hello = Hello {
+            slow: self.cx.has_slow_link,
             cursors: followed,
             accepted,
             unfollowed,

@@ -69,6 +69,7 @@ impl Turns {
                 agenda.unreadable.unwrap_or(0),
             );
             let ask = Ask {
+                slow: cx.device.has_slow_link,
                 group: cx.group,
                 need: need.into(),
                 removals,

@@ -190,6 +190,7 @@ impl Gateway {
 
         let Some(session) = self.sessions.get(id) else { return Ok(()) };
         session.grant(hello.credit);
+        session.is_slow = hello.slow;
         session.outbox.chunker = Chunker::new(hello.chunk_credit);
         session.device = Some(device);
         session.candidate.home = hello.home;

@@ -98,6 +98,8 @@ pub(super) struct Session {
     pub(super) is_put_off: bool,
     /// Its device uses push, so the leader must be told when it ends.
     pub(super) owes_sleep: bool,
+    /// Its device has said that its link is slow.
+    pub(super) is_slow: bool,
     /// Too many records wait in the gateway, so it takes live ones only as it does history.
     pub(super) is_rationed: bool,
     /// The transport is writing to it, or waiting until it can.
@@ -140,6 +142,7 @@ impl Session {
             is_queued: false,
             is_put_off: false,
             owes_sleep: false,
+            is_slow: false,
             is_rationed: false,
             held: false,
             subscriptions: Vec::new(),

@@ -305,12 +305,18 @@ impl Gateway {
     }
 
     fn presence_query(&mut self, asker: u32, group: GroupId, count: usize) {
+        let mut slow = Vec::new();
         let ready = self.feed.followers(group).iter().filter_map(|follower| {
             let session = self.sessions.at(follower.slot as usize)?;
             let live = session.subscription(group)?.progress == Progress::Live;
-            session.caller().filter(|_| live && !session.held && session.takes_live())
+            let caller = session.caller().filter(|_| live && !session.held && session.takes_live());
+            slow.extend(caller.filter(|_| session.is_slow));
+            caller.filter(|_| !session.is_slow)
         });
-        let callers = ready.sample(&mut self.rng, count);
+        let mut callers = ready.sample(&mut self.rng, count);
+        if callers.is_empty() {
+            callers = slow.into_iter().sample(&mut self.rng, count);
+        }
         if !callers.is_empty() {
             self.commands.push_back((Command::Present { asker, group, callers }, None));
         }

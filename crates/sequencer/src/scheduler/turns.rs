@@ -10,6 +10,7 @@
 //!
 //! A lease decides only when somebody else is invited too. The gate alone picks an epoch's commit.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -38,6 +39,8 @@ const VALIDATION: Duration = Duration::from_millis(500);
 const HELD_UP: Duration = Duration::from_millis(150);
 /// A device that has waited this long is no longer passed over for a quicker one.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for one on a slow link, whose turn would probably lapse and hold up all that rides on it.
+const SLOW_TIMEOUT: Duration = Duration::from_secs(20);
 /// What another region's round trip is worth in encryptions, and how many make no difference.
 const DISTANCE: usize = 1000;
 const NOTICEABLE: usize = 100;
@@ -91,6 +94,8 @@ pub(crate) struct Turns {
     queue: Queue,
     /// Devices that want nothing, but are online and could commit a removal.
     volunteers: Vec<Candidate>,
+    /// The waiters and volunteers that have said that their links are slow.
+    slow: BTreeSet<DeviceId>,
     backoff: TurnBackoff,
     attempts: Attempts,
     /// Each person's latest turn in this epoch, and perhaps one on another device before it. One that
@@ -123,6 +128,7 @@ impl Turns {
             grants,
             collected,
             just_folded,
+            slow: BTreeSet::new(),
             rejoins_yield: 0,
             has_leased: false,
             leased_at: now,
@@ -137,6 +143,10 @@ impl Turns {
         if need == Need::Rejoin {
             self.volunteers.retain(|volunteer| volunteer.device() != member.device());
         }
+    }
+
+    pub(crate) fn set_slow(&mut self, device: DeviceId, is_slow: bool) {
+        _ = if is_slow { self.slow.insert(device) } else { self.slow.remove(&device) };
     }
 
     /// Keeps a device's valid proposals for the current epoch, or says why not.
@@ -437,6 +447,8 @@ impl Turns {
         self.attempts = Attempts::default();
         self.volunteers.retain(|volunteer| still_volunteers(volunteer.device()));
         self.queue.retain(still_waits);
+        let known = self.queue.iter().map(|it| it.member).chain(self.volunteers.iter().copied());
+        self.slow = known.filter(|it| self.is_slow(*it)).map(|it| it.device()).collect();
         match (committer, self.queue.end_epoch()) {
             (Some(committer), true) => self.backoff.send(committer, now),
             (Some(committer), false) => self.backoff.pardon(committer),
@@ -492,7 +504,11 @@ impl Turns {
     fn next_holder(&self, now: Instant) -> Option<Move> {
         let yields = |waiter: &&Waiter| self.rejoins_yield > 0 && waiter.is_rejoining();
         let first = self.waiters(now).min_by_key(yields)?;
-        Some(invite(folder(self.waiters(now)).filter(|_| !is_overdue(first, now)).unwrap_or(first)))
+        Some(invite(
+            self.folder(self.waiters(now))
+                .filter(|_| !self.is_overdue(first, now))
+                .unwrap_or(first),
+        ))
     }
 
     /// Whoever will be the quickest, unless somebody has waited too long or a turn has failed.
@@ -500,12 +516,16 @@ impl Turns {
         let is_first = self.attempts.count() == 0;
         let waiters =
             self.queue.iter().filter(|it| !it.is_rejoining() && self.is_fresh(it.member, now));
-        let overdue = waiters.clone().next().filter(|first| is_overdue(first, now));
-        let owed = overdue.or_else(|| folder(waiters.clone())).filter(|_| is_first);
+        let overdue = (waiters.clone())
+            .find(|it| !self.is_slow(it.member) || self.is_overdue(it, now))
+            .filter(|first| self.is_overdue(first, now));
+        let folder = || self.folder(waiters.clone()).filter(|it| !self.is_slow(it.member));
+        let owed = overdue.or_else(folder).filter(|_| is_first);
         let able = waiters.map(|waiter| waiter.member).chain(self.willing(now));
         let rank = |Candidate { origin, .. }: &Candidate| {
             let path = tree.path_cost(origin.device) + if origin.near { 0 } else { DISTANCE };
-            (!is_first && !(demand.is_asker)(origin.device), path / NOTICEABLE)
+            let is_slow = self.slow.contains(&origin.device);
+            (!is_first && !(demand.is_asker)(origin.device), is_slow, path / NOTICEABLE)
         };
         let holder = owed.map(|waiter| waiter.member).or_else(|| able.min_by_key(rank))?;
         Some(Move::Invite(holder.origin, Task::Change))
@@ -538,21 +558,27 @@ impl Turns {
         self.volunteers.iter().rev().copied().filter(move |member| self.is_fresh(*member, now))
     }
 
+    /// One of those whose proposals have been collected, and a quick and near one if it can be.
+    fn folder<'a>(&self, waiters: impl Iterator<Item = &'a Waiter>) -> Option<&'a Waiter> {
+        let rank = |it: &&Waiter| (self.is_slow(it.member), !it.member.origin.near);
+        waiters.filter(|waiter| waiter.has_proposed()).min_by_key(rank)
+    }
+
+    fn is_overdue(&self, waiter: &Waiter, now: Instant) -> bool {
+        let timeout = if self.is_slow(waiter.member) { SLOW_TIMEOUT } else { TIMEOUT };
+        !waiter.has_proposed() && now >= waiter.since + timeout
+    }
+
+    fn is_slow(&self, member: Candidate) -> bool {
+        self.slow.contains(&member.device())
+    }
+
     /// Forgets a device's requests, and its owner's turns.
     fn forget(&mut self, member: Candidate) {
         self.queue.retain(|other| other.device() != member.device());
         self.volunteers.retain(|volunteer| volunteer.device() != member.device());
         self.grants.retain(|(holder, _)| holder.owner != member.owner);
     }
-}
-
-/// One of those whose proposals have been collected, and a near one if it can be.
-fn folder<'a>(waiters: impl Iterator<Item = &'a Waiter>) -> Option<&'a Waiter> {
-    waiters.filter(|waiter| waiter.has_proposed()).min_by_key(|waiter| !waiter.member.origin.near)
-}
-
-fn is_overdue(waiter: &Waiter, now: Instant) -> bool {
-    !waiter.has_proposed() && now >= waiter.since + TIMEOUT
 }
 
 fn invite(waiter: &Waiter) -> Move {

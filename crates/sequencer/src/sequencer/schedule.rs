@@ -88,6 +88,7 @@ impl Sequencer {
         let mut outcome =
             if wants_more { scheduler.check_may_commit(member.owner, state, time) } else { Ok(()) };
         let need = if outcome.is_ok() { need } else { Need::Nothing };
+        scheduler.turns.set_slow(origin.device, ask.slow);
         scheduler.turns.ask(member, need, now);
         match (ask.removals.is_empty(), need) {
             (true, _) if volunteers && scheduler.tip.is_halted() => {

@@ -22,6 +22,23 @@ fn a_few_askers_take_turns_in_order() {
 }
 
 #[test]
+fn a_removal_does_not_ride_on_the_turn_of_a_slow_phone_that_has_waited() {
+    for (slow, holder) in [(false, 2), (true, 0)] {
+        let mut dock = Dock::open(8);
+        [4, 5, 6, 7, 1].into_iter().for_each(|phone| dock.ask(phone, Need::Turn));
+        dock.send(2, Ask { group: GROUP, need: Need::Turn.into(), slow, ..Ask::default() });
+        for _ in 0..4 {
+            let (_, turn) = dock.only_turn();
+            lapse(&mut dock, &turn);
+        }
+        let (_, turn) = dock.only_turn();
+        dock.ask_to_remove(0, 3);
+        lapse(&mut dock, &turn);
+        assert_eq!(dock.only_turn().0, holder);
+    }
+}
+
+#[test]
 fn a_commit_out_of_turn_joins_the_queue() {
     let mut dock = Dock::open(3);
     dock.ask(1, Need::Turn);
