@@ -191,9 +191,9 @@ impl Connection {
         self.keepalive.hear_progress(now_ms);
     }
 
-    /// That of the current link, by its handshake.
+    /// That of the current link, by its latest ping or else its handshake.
     pub(crate) fn round_trip_ms(&self) -> u64 {
-        self.keepalive.round_trip_ms()
+        self.keepalive.latest_round_trip_ms()
     }
 
     pub(crate) fn heard_pong(&mut self, now_ms: u64) {

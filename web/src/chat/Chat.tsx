@@ -95,7 +95,11 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
       {group.keys && (
         <p className="banner calm">
           Getting the group’s keys{" "}
-          <progress aria-label="Getting the group’s keys" value={group.keys[0]} max={group.keys[1]} />
+          <progress
+            aria-label="Getting the group’s keys"
+            value={group.keys[0]}
+            max={group.keys[1]}
+          />
         </p>
       )}
       {group.delayed > 0 && (

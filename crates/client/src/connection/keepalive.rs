@@ -53,6 +53,8 @@ pub(super) struct Keepalive {
     /// Whether that probe has run out of time.
     overdue: bool,
     round_trip_ms: u64,
+    /// The same by the latest ping, if there has been one.
+    latest_round_trip_ms: u64,
     /// How much longer than usual the relay has said that it may be silent.
     busy_ms: u64,
     doublings: u32,
@@ -87,6 +89,7 @@ impl Keepalive {
     pub(super) fn restart(&mut self, handshake_ms: u64, now_ms: u64) {
         // TCP, TLS and the WebSocket upgrade take a round trip each.
         self.round_trip_ms = handshake_ms / 3;
+        self.latest_round_trip_ms = self.round_trip_ms;
         self.heard_ms = now_ms;
         self.awaited_ms = self.awaited_ms.map(|_| now_ms);
         self.probed_ms = Some(now_ms);
@@ -116,6 +119,8 @@ impl Keepalive {
 
     /// A ping has been answered. Must come before [`Self::hear`].
     pub(super) fn hear_pong(&mut self, now_ms: u64) {
+        self.latest_round_trip_ms =
+            self.probed_ms.map_or(self.latest_round_trip_ms, |it| now_ms - it);
         if self.wait != Wait::Download
             && self.probed_ms.is_some_and(|at_ms| now_ms <= at_ms + PONG_MS / 2)
         {
@@ -137,6 +142,10 @@ impl Keepalive {
 
     pub(super) fn round_trip_ms(&self) -> u64 {
         self.round_trip_ms
+    }
+
+    pub(super) fn latest_round_trip_ms(&self) -> u64 {
+        self.latest_round_trip_ms
     }
 
     /// Whether any present suspicion is the only one of late.

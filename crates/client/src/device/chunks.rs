@@ -34,6 +34,10 @@ impl ChunkReceiver {
         self.reassembly.is_downloading()
     }
 
+    pub(super) fn note_ping(&mut self, round_trip_ms: u64) {
+        self.window.note_ping(round_trip_ms);
+    }
+
     /// Counts a notice that has come whole, as the relay did.
     pub(super) fn charge(&mut self, notice: &Kind, now_ms: u64) {
         let bytes = divisible_bytes(notice);

@@ -156,7 +156,11 @@ impl Device {
             Kind::Busy(busy) => self.set_busy_ms(busy.delay_ms.into()),
             Kind::Refusal(refusal) => self.handle_refusal(&refusal),
             Kind::Relays(listed) => self.learn_relays(&listed.relays),
-            Kind::Pong(_) => self.connection.heard_pong(self.cx.now_ms),
+            Kind::Pong(_) => {
+                self.connection.heard_pong(self.cx.now_ms);
+                self.chunks.note_ping(self.connection.round_trip_ms());
+                self.cx.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
+            }
             Kind::Challenge(_) | Kind::Ready(_) | Kind::Referral(_) => {}
             Kind::PackedMessage(_) | Kind::Echo(_) | Kind::Chunk(_) => {}
         }

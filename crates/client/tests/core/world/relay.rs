@@ -85,6 +85,8 @@ impl Relay {
     pub(super) fn request(&mut self, id: u64, request: Request) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         match &request.kind {
+            // It sends everything whole.
+            Some(Kind::ChunkCredit(_)) => return,
             Some(Kind::Ping(_)) => return self.tell(id, Pong {}),
             Some(Kind::Credit(credit)) => session.credit += credit.bytes as i64,
             Some(Kind::Hello(hello)) => {
