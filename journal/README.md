@@ -40,7 +40,9 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A removal is a signed request, not an MLS proposal](decisions/removals-are-warrants.md)
 - [An addition outlasts its asker's connection](decisions/additions-outlast-their-askers.md)
 - [The authority stays offline: an invitation is a one-time key](decisions/offline-authority.md)
+- [A recovery code is a numbered invitation, whose device revokes the others](decisions/recovery-codes.md)
 - [A person is an account with a list of devices, and a leaf carries no chain](decisions/accounts-are-device-lists.md)
+- [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)
 - [A removal of a person covers devices that its signer never saw](decisions/removals-cover-siblings.md)
@@ -561,3 +563,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [X6: Nobody was told who had made a poisoned commit](bugs/x6-nobody-was-told-who-poisoned.md)
 - [N224: A group that 0.1.0 opened to removals lost its last admin when she left](bugs/n224-an-old-open-group-can-lose-its-last-admin.md)
 - [N410: A backlog that commands only previewed expired unread](bugs/n410-a-previewed-backlog-expires.md)
+- [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)

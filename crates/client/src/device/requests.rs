@@ -9,6 +9,7 @@ use super::Device;
 use crate::blocks::BlockEdit;
 use crate::consent::Consent;
 use crate::error::CommandError;
+use crate::inbox::Inbox;
 use crate::peer::Peer;
 
 /// The most cursors that a Hello follows, and that it only lists. Together they fit the frame
@@ -96,8 +97,11 @@ impl Device {
         if group.has_seats_enough() {
             return self.inbox.backlog.note_exists();
         }
-        let consent =
-            group.needs_consent_for(&seat).then(|| self.classify(id, Peer::adder(&seat), false));
+        // Any member may seat a replacement, even one who is blocked.
+        let consent = group.needs_consent_for(&seat).then(|| match seat.is_replacement {
+            true => Inbox::classify_offer(&seat, &self.groups, &self.cx),
+            false => self.classify(id, Peer::adder(&seat), false),
+        });
         self.tell(id, |group, _| {
             consent.into_iter().for_each(|consent| group.consent = consent);
             group.handle_seat(&seat);
@@ -111,6 +115,7 @@ impl Device {
         self.tell_with_shelf(id, |group, shelf, cx| adder = group.handle_entry(entry, shelf, cx));
         let Some(adder) = adder else { return };
         self.inbox.backlog.note_room();
+        let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
         let bytes = match &self.groups[&id].consent {
             Consent::Pending(pending) => pending.bytes,
             Consent::Implied(_) => Some(entry.tree.len()),

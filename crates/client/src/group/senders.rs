@@ -7,7 +7,7 @@ use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Scope;
-use crate::event::RelayMisbehaviour;
+use crate::event::{Peer, RelayMisbehaviour};
 use crate::roster::Verdict;
 use crate::store::Part;
 
@@ -19,7 +19,8 @@ pub(super) struct Sender {
     missed: bool,
     /// The epoch that began its seat, or 0 if that was not seen.
     seated: u64,
-    /// The epoch since which its account has been in the group without a break, or 0 likewise.
+    /// The epoch that began its account's place, or 0 likewise. Where release 0.1.0 swapped a person's
+    /// devices, that is earlier than the roll says.
     account_seated: u64,
     /// Whether a message of its has proved authentic.
     heard: bool,
@@ -107,11 +108,7 @@ impl Senders {
 
     /// Whether this device's account is known to have left the group since this epoch.
     pub(super) fn account_has_outlived(&self, device: DeviceId, epoch: u64) -> bool {
-        self.account_seated(device) > epoch
-    }
-
-    fn account_seated(&self, device: DeviceId) -> u64 {
-        self.0.get(&device).map_or(0, |known| known.account_seated)
+        self.0.get(&device).is_some_and(|known| known.account_seated > epoch)
     }
 
     /// A seat's numbers begin and end with it.
@@ -122,11 +119,8 @@ impl Senders {
                 cx.touch(Part::Sender(*device));
             }
         }
-        let siblings = &verdict.joins_sibling;
-        for device in &change.added {
-            let place = siblings.binary_search_by_key(device, |(added, _)| *added);
-            let since = place.map_or(epoch, |place| self.account_seated(siblings[place].1));
-            self.seat(*device, epoch, since, cx);
+        for Peer { device, account, .. } in &change.newcomers {
+            self.seat(*device, epoch, *verdict.places.get(account).unwrap_or(&epoch), cx);
         }
     }
 
