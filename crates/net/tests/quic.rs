@@ -43,6 +43,14 @@ struct Pair {
 
 impl Pair {
     fn new() -> Self {
+        let mut pair = Self::accepted();
+        pair.deliver(b"challenge", Ack::Prompt);
+        pair.settle();
+        pair
+    }
+
+    /// The relay has not sent its first flight yet.
+    fn accepted() -> Self {
         let ((server, dialer), any) = (tls(), "127.0.0.1:0".parse().unwrap());
         let mut listener = Listener::bind(any, server, b"secret").unwrap();
         let table = ResetTable::new(tempfile::tempfile().unwrap());
@@ -53,8 +61,6 @@ impl Pair {
         let ((key, down, up, failure), loses) = (Default::default(), Box::new(|_| false));
         let mut pair = Self { listener, key, table, path, loses, client, down, up, failure };
         pair.until(|it| it.key.is_some());
-        pair.deliver(b"challenge", Ack::Prompt);
-        pair.settle();
         pair
     }
 
@@ -193,6 +199,15 @@ fn a_burst_that_is_too_large_to_delay_is_acknowledged_even_after_a_gap() {
     assert!(!is_held || began.elapsed() > Duration::from_millis(100));
 }
 
+/// Bug N431. The device cannot acknowledge data before it has the keys.
+#[test]
+fn early_data_leaves_room_to_send_a_lost_server_hello_again() {
+    let mut pair = Pair::accepted();
+    pair.lose_the_relays_next();
+    pair.write(&[1; 16_000], Ack::Prompt);
+    pair.deliver(&[2; 16_000], Ack::Prompt);
+}
+
 #[test]
 fn a_lost_tail_arrives_and_is_probed_for_if_its_acknowledgement_was_to_be_prompt() {
     let mut pair = Pair::new();
@@ -231,6 +246,38 @@ fn the_table_is_enough_to_reset_a_device_that_says_nothing() {
     send_resets(&pair.table.file().unwrap()).unwrap();
     pair.until(|it| it.failure.is_some());
     assert_eq!(pair.failure.unwrap().kind(), io::ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn a_dial_sends_one_packet_until_it_is_answered_and_none_while_it_is_queued() {
+    let ((server, dialer), began) = (tls(), Instant::now());
+    let mut listener = Listener::bind("127.0.0.1:0".parse().unwrap(), server, b"secret").unwrap();
+    let mut client = dialer.dial(listener.address(), "relay").unwrap();
+    while listener.counts().received == 0 {
+        listener.receive();
+    }
+    assert_eq!(listener.counts().received, 1);
+    let (mut queue, mut frames) = (Vec::new(), 0);
+    while client.deadline().is_some() {
+        assert!(began.elapsed() < TIMEOUT);
+        listener.receive();
+        if let Some(Event::Incoming(incoming)) = listener.poll_event() {
+            listener.postpone(&incoming);
+            queue.push(incoming);
+        }
+        listener.flush();
+        client.receive(0, drop).unwrap();
+    }
+    let key = listener.accept(queue.pop().unwrap(), 0).unwrap();
+    listener.write(&key, &[0x80, 1, 0], Ack::Prompt);
+    while frames == 0 {
+        assert!(began.elapsed() < TIMEOUT);
+        listener.receive();
+        listener.flush();
+        client.receive(1, |_| frames += 1).unwrap();
+    }
+    client.send(b"hello");
+    assert!(client.deadline().is_some(), "its timers run again");
 }
 
 #[test]

@@ -68,7 +68,8 @@ impl Gateway {
             (Some(Kind::Hello(hello)), Phase::Challenged(nonce), _) => {
                 let challenge = challenge(&self.settings.node, nonce.clone());
                 if let Err(denial) = self.handle_hello(now, id, hello, &challenge) {
-                    self.dismiss(now, id, About::subject(Subject::Hello).refusal(denial));
+                    let to = self.referrer.alternative().filter(|_| denial == full());
+                    self.dismiss_to(now, id, About::subject(Subject::Hello).refusal(denial), to);
                 }
                 self.enforce_budgets(now, id);
             }
@@ -91,6 +92,7 @@ impl Gateway {
                     Kind::Ping(_) if !session.is_open() && !session.outbox.is_empty() => {}
                     Kind::Ping(_) => {
                         self.stats.pings += 1;
+                        session.reassure(self.busy_ms);
                         self.tell(now, id, Pong {}.into());
                     }
                     _ => {}
