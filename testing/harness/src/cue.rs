@@ -1,5 +1,6 @@
 //! What the conductor and its crowds say to each other, over pipes.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
@@ -110,7 +111,7 @@ pub(crate) enum Word {
 pub(crate) struct Findings {
     pub(crate) independent_devices: u64,
     pub(crate) lag_p99: Duration,
-    pub(crate) down_bytes: Vec<(String, u64)>,
+    pub(crate) down_bytes: BTreeMap<String, u64>,
     pub(crate) attacks: Vec<Attack>,
     pub(crate) besieged: Option<Besieged>,
     pub(crate) secrets: Vec<Vec<u8>>,
@@ -121,6 +122,9 @@ impl Findings {
     pub(crate) fn merge(&mut self, other: Self) {
         self.independent_devices += other.independent_devices;
         self.lag_p99 = self.lag_p99.max(other.lag_p99);
+        for (link, bytes) in other.down_bytes {
+            *self.down_bytes.entry(link).or_default() += bytes;
+        }
         self.attacks.extend(other.attacks);
         self.besieged = self.besieged.or(other.besieged);
         self.secrets.extend(other.secrets);
@@ -130,7 +134,7 @@ impl Findings {
         Observations {
             name,
             client_cpu_s: cpu.as_secs_f64(),
-            down_bytes: self.down_bytes.iter().cloned().collect(),
+            down_bytes: self.down_bytes.clone(),
             frame_lag_p99_ms: self.lag_p99.as_secs_f64() * 1e3,
             independent_devices: self.independent_devices,
             attacks: self.attacks.clone(),

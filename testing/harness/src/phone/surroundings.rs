@@ -1,5 +1,6 @@
 //! What all the phones of one process have around them.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -48,7 +49,7 @@ pub(crate) struct Surroundings {
 }
 
 impl Surroundings {
-    pub(crate) fn down_bytes_by_link(&self) -> Vec<(String, u64)> {
+    pub(crate) fn down_bytes_by_link(&self) -> BTreeMap<String, u64> {
         let links = self.plan.workload().links.iter().zip(&self.down_bytes);
         links.map(|(link, bytes)| (link.name.clone(), bytes.load(Relaxed))).collect()
     }
