@@ -132,6 +132,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A refused message keeps its number, and a blank fills it](decisions/numbers-never-move.md)
 - [Suspect a relay early, and leave it only when another answers](decisions/suspect-early-switch-late.md)
 - [Only a device that is watched pings often](decisions/only-the-watched-ping-often.md)
+- [Trees and large commits have a credit of their own](decisions/trees-and-commits-come-in-chunks.md)
 - [A sleeping device pings only to keep its path open](decisions/a-sleeping-device-pings-seldom.md)
 - [A used key is erased by overwriting its seed, in a row that never moves](decisions/seeds-that-never-move.md)
 - [Processes pass the device between them, and all read one timeline](decisions/processes-pass-the-device.md)
