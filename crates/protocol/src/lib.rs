@@ -17,7 +17,9 @@ mod authority;
 mod block_list;
 mod certificate;
 pub mod chunks;
+mod clerk;
 mod commit;
+mod delegation;
 mod directory_key;
 pub mod fields;
 pub mod handle;
@@ -49,6 +51,7 @@ pub use account::{Account, Ending, InvitationState, ListedDevice, ListedInvitati
 pub use attachment::{BadPart, digest_number};
 pub use authority::{Authority, Terms};
 pub use certificate::BadCredential;
+pub use clerk::{BadClerkKey, Clerk};
 pub use directory_key::DirectoryKey;
 pub use id::BadId;
 pub use identity::Identity;
