@@ -2,6 +2,7 @@
 
 mod additions;
 mod blocks;
+mod clerks;
 mod commits;
 mod devices;
 mod entries;
@@ -255,6 +256,8 @@ impl Sequencer {
             }
             Some(
                 Kind::PackedPost(_)
+                | Kind::ChunkCredit(_)
+                | Kind::Resume(_)
                 | Kind::Ping(_)
                 | Kind::Credit(_)
                 | Kind::Unfollow(_)
