@@ -108,6 +108,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 ### Speed
 
 - [Messages are packed, and history is not](decisions/messages-are-packed.md)
+- [Native devices use one QUIC stream, and busy ones acknowledge once a second](decisions/quic.md)
 - [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
 - [A gateway works in rounds: all live traffic, then a share for whatever can wait](decisions/gateway-rounds.md)
