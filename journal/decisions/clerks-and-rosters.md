@@ -35,6 +35,12 @@ A grant names its inviter, for 20 of those bytes. In the invitation alone it wou
 Two thousand new people in 100 groups, one of which had them all, took 16.6 s on three relays on loopback. Of that, 4.1 s was looking them up, and a repeat took 4.4 s. That is one run of a debug build, on a shared machine
 with a load average of 190. The command used 4 s of processor time, so it mostly waits: it has 48 people in flight, and each step ends with a lookup. It was not timed across regions.
 
+## Successors
+
+Off-boarding the officer would have left each of her groups to its member of longest standing, who is whoever enrolled first. The closure now lists successors, and each group takes the first that it has.
+One name would not do, as her groups have different members, and a name for each group would have shown all her groups to the members of any. Having the successor promoted first needs the leaver's help.
+This gives the authority nothing new, as it could already become the admin. It is a new action, since a field in `Close` would have changed released snapshots.
+
 ## Links
 
 An invitation listed every relay, which at 40 relays was too much for a QR code. A link now keeps six, spread over the regions and chosen by the invitation's key, and the fallback address.

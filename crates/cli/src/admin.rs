@@ -12,6 +12,7 @@ mod halts;
 mod holdings;
 mod inspect;
 mod nodes;
+mod offboard;
 mod reconcile;
 mod resume;
 mod retention;
@@ -183,6 +184,9 @@ enum Command {
     Offboard {
         /// Their handle, or their account's id
         person: String,
+        /// Who becomes admin of a group that has no other. Of several, it is the first who has a device there [default: asked on a terminal, or else the member of longest standing]
+        #[arg(long, value_name = "PERSON")]
+        successor: Vec<String>,
     },
     /// End a device for good: it is cut off, and removed from all its groups
     Revoke {
@@ -274,7 +278,9 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         Command::Person { person } => accounts(directory)?.person(&person),
         Command::Invitations => accounts(directory)?.invitations(),
         Command::Cancel { invitation } => accounts(directory)?.cancel(&invitation),
-        Command::Offboard { person } => accounts(directory)?.offboard(&person),
+        Command::Offboard { person, successor } => {
+            offboard::run(&accounts(directory)?, &person, &successor)
+        }
         Command::Revoke { device } => accounts(directory)?.revoke(device),
     }
 }

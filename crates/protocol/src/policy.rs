@@ -112,7 +112,19 @@ impl Policy {
         removed: &[DeviceId],
         struck: &[AccountId],
     ) -> Option<Self> {
-        self.without(group, removed, struck, Roll::of(group))
+        self.after_closing(group, removed, struck, &[])
+    }
+
+    /// The same, but the first of these [successors](crate::wire::Warrants::successors) who keeps a
+    /// device comes before the person of longest standing.
+    pub fn after_closing(
+        &self,
+        group: &PublicGroup,
+        removed: &[DeviceId],
+        struck: &[AccountId],
+        successors: &[AccountId],
+    ) -> Option<Self> {
+        self.without(group, removed, struck, successors, Roll::of(group))
     }
 
     /// The same, if the admins who remain are those on this roll.
@@ -121,6 +133,7 @@ impl Policy {
         group: &PublicGroup,
         removed: &[DeviceId],
         struck: &[AccountId],
+        successors: &[AccountId],
         remaining: Roll,
     ) -> Option<Self> {
         let stays = |admin: &AccountId| struck.binary_search(admin).is_err();
@@ -131,7 +144,11 @@ impl Policy {
         next.admins.retain(stays);
         let has_admin = next.admins.iter().any(|admin| remaining.contains(*admin));
         if !has_admin && self.remove() != Who::Anyone {
-            next.admins.extend(Roll::of(group).most_senior(removed));
+            let roll = Roll::of(group);
+            let mut places = successors.iter().filter_map(|it| roll.place(*it));
+            let named =
+                places.find(|it| it.devices.iter().any(|it| removed.binary_search(it).is_err()));
+            next.admins.extend(named.map(|it| it.account).or_else(|| roll.most_senior(removed)));
         } else if !has_admin {
             next.set_post(Who::Anyone);
         }

@@ -261,7 +261,7 @@ fn check_policy(
     let next_roll = Roll::of(commit.next());
     // Release 0.1.0 also counted an admin whom the same commit adds.
     let remaining = if roll.may_predate { next_roll } else { Roll::of(group) };
-    let due = policy.without(group, removed, &roll.struck, remaining);
+    let due = policy.without(group, removed, &roll.struck, &roll.successors, remaining);
     let Some(change) = commit.extension_change() else {
         return match due {
             Some(_) => forbidden("a commit that removes an admin must end that admin's rights"),

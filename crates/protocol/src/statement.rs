@@ -136,6 +136,7 @@ impl Statement {
             Some(Action::DisplayName(name)) => head.number(6).sized(name.as_bytes()),
             Some(Action::Cancel(key)) => head.number(7).sized(key),
             Some(Action::Close(_)) => head.number(8),
+            Some(Action::CloseWithSuccessors(ids)) => head.number(10).sized(ids),
         }
     }
 

@@ -77,7 +77,7 @@ impl Trust {
         };
         let is_ended = match amendment.action {
             Some(Action::Revoke(device)) => device == target.device(),
-            Some(Action::Close(_)) => amendment.signer().is_none(),
+            Some(Action::Close(_) | Action::CloseWithSuccessors(_)) => amendment.signer().is_none(),
             _ => false,
         };
         if !is_ended || amendment.account != target.account() {

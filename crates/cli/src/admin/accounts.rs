@@ -9,8 +9,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use hawser_protocol::LockedInvitation;
+use hawser_protocol::wire::Invitation;
 use hawser_protocol::wire::amendment::Action;
-use hawser_protocol::wire::{Close, Invitation};
 use hawser_protocol::{AccountId, Authority, DeviceId, Ending, InvitationState, Terms, handle};
 use hawser_relay::admin::{AccountQuery, AccountReport, DeviceReport, InvitationReport, Order};
 use hawser_relay::federation::{Member, load_authority};
@@ -195,8 +195,8 @@ impl Accounts {
         self.show(&self.named(name)?)
     }
 
-    pub(super) fn offboard(&self, name: &str) -> Result<()> {
-        let report = self.amend(self.named(name)?.account, Action::Close(Close {}), |report| {
+    pub(super) fn close(&self, account: AccountId, closure: Action) -> Result<()> {
+        let report = self.amend(account, closure, |report| {
             report.is_closed && report.devices.iter().all(|device| device.is_shut_out)
         })?;
         self.show(&report)
@@ -247,7 +247,7 @@ impl Accounts {
     }
 
     /// The account with exactly this id or handle. A handle that only looks alike is no match.
-    fn named(&self, name: &str) -> Result<AccountReport> {
+    pub(super) fn named(&self, name: &str) -> Result<AccountReport> {
         let by_id = name.parse().ok().map(|id| self.find(&AccountQuery::Id(id))).transpose()?;
         if let Some(report) = by_id.flatten() {
             return Ok(report);

@@ -67,3 +67,28 @@ fn a_name_or_a_mention_means_the_handle_that_fits_it_best() {
     left.sort_unstable();
     assert_eq!(left, ["ada", "İlker"]);
 }
+
+#[test]
+fn an_off_boarded_only_admin_is_succeeded_by_the_first_named_member() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram, ..] =
+        ["ada", "bram", "cleo", "dara", "emre"].map(|it| Member::enrol(&fleet, it, 0));
+    let groups = [
+        ("Quay", &["cleo", "dara"][..], "cleo"),
+        ("Yard", &["dara"], "dara"),
+        ("Gate", &[], "bram"),
+    ];
+    for (group, juniors, _) in groups {
+        ada.ok(&["create", group, "bram"]);
+        ada.ok(&[&["add", group, "bram"], juniors].concat());
+    }
+    fleet.admin_refuses(&["offboard", "ada", "--successor=emre"], "has no device in any group");
+    fleet.admin_refuses(&["offboard", "ada", "--successor=ada"], "somebody else");
+    for _ in 0..2 {
+        fleet.admin(&["offboard", "ada", "--successor=cleo", "--successor=dara"]);
+    }
+    for (group, _, heir) in groups {
+        bram.ok(&["send", group, "this waits for her removal"]);
+        assert_eq!(bram.ok(&["policy", group])[0]["admins"], serde_json::json!([heir]));
+    }
+}

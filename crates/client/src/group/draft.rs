@@ -154,7 +154,7 @@ impl Member {
         let removals = going.iter().filter_map(|device| self.roster.member(*device));
         let removed = Vec::from_iter(going.iter().copied());
         let (warrants, struck) = self.warrants(agenda, turn, &removed, cx);
-        let policy = self.next_policy(agenda, &removed, &struck);
+        let policy = self.next_policy(agenda, &removed, &struck, &warrants);
         let (cited, newcomers) = without_dismissed(&struck, cited, newcomers);
         // Those who go could read the new name, so it waits for the next commit.
         let (digests, rename) =
@@ -243,6 +243,7 @@ impl Member {
         agenda: &Agenda,
         removed: &[DeviceId],
         struck: &[AccountId],
+        warrants: &Warrants,
     ) -> Option<Policy> {
         let (public, present) = (self.roster.public(), self.roster.policy());
         let is_struck = |admin: &AccountId| struck.binary_search(admin).is_ok();
@@ -253,7 +254,9 @@ impl Member {
                 && present.admins_among(public, removed).iter().all(is_struck)
         };
         let requested = agenda.policy.filter(is_current);
-        requested.unwrap_or(present).after_removing(public, removed, struck).or(requested.cloned())
+        let successors = warrants.successors(present, struck);
+        let due = requested.unwrap_or(present).after_closing(public, removed, struck, &successors);
+        due.or(requested.cloned())
     }
 }
 

@@ -187,7 +187,8 @@ impl Intents {
             .any(|it| it.begun.is_none() && it.awaits_departure(roster, departing, succeeds))
     }
 
-    /// Whether there are intents, and the last admin's departure will give this device the rights.
+    /// Whether there are intents, and the last admin's departure may give this device the rights.
+    /// Her closure can name any member.
     fn await_succession(
         &self,
         roster: &Roster,
@@ -195,9 +196,11 @@ impl Intents {
         cx: &Scope,
     ) -> bool {
         let me = cx.device.identity.account();
+        let has_successor =
+            |next: Policy| next.admins.iter().any(|it| !roster.policy().is_admin(*it));
         !self.pending.is_empty()
             && !roster.policy().is_admin(me)
-            && roster.policy_after(departing, &self.striking).is_some_and(|it| it.is_admin(me))
+            && roster.policy_after(departing, &self.striking).is_some_and(has_successor)
     }
 
     /// Whether an intent would be found to be so already, by a roster that may be older than the

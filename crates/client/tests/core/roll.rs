@@ -252,6 +252,25 @@ fn off_boarding_an_only_admin_who_has_no_phone_gives_the_group_a_successor() {
     assert_eq!(world.view(new, group).admins(), [format!("p{heir}")]);
 }
 
+#[test]
+fn a_closure_names_the_successor_of_an_admin_who_has_no_phone() {
+    for (phone, heir, other) in [(2, "p2", "p3"), (3, "p3", "p2")] {
+        let (mut world, group) = closed_group();
+        lose(&mut world, 0);
+        lose(&mut world, 1);
+        let ids = ["outsider", "p1", heir].into_iter().flat_map(|it| account(it).to_bytes());
+        let closure =
+            world.authority.amend(account("p0"), Action::CloseWithSuccessors(ids.collect()));
+        (2..4).for_each(|it| world.go_offline(it));
+        inject(&mut world, None, closure);
+        let intent = world.request_change(phone, group, remove(other));
+        world.go_online(phone);
+        world.settle();
+        assert!(matches!(world.phones[phone].outcome(group, intent), Some(Outcome::Done { .. })));
+        assert_eq!(world.view(phone, group).admins(), [heir]);
+    }
+}
+
 /// The last resort of a device that a thief makes with an invitation, on relays of his own.
 fn stolen_package(invitation: &Invitation) -> bytes::Bytes {
     let mut world = World::new(1);

@@ -134,7 +134,7 @@ impl Account {
                 self.rename(name, &ListHead::default(), time_ms)
             }
             (Some(Action::Cancel(key)), None) => self.cancel(key),
-            (Some(Action::Close(_)), None) => Ok(self.close()),
+            (Some(Action::Close(_) | Action::CloseWithSuccessors(_)), None) => Ok(self.close()),
             _ => Err(Reason::Forbidden.because("this signer may not make that change")),
         }
     }

@@ -1,13 +1,16 @@
 //! The bounds of a clerk's key, with statements that [`Clerk`] itself would not sign.
 
-use hawser_mls::Epoch;
 use hawser_mls::dealer::{Deal, Order, Shape};
 use hawser_mls::rand_core::SeedableRng;
+use hawser_mls::{
+    CommitRequest, Epoch, KeyPackageSecrets, LeafIndex, Lifetime, NO_PROPOSALS, Proposal,
+};
 use rand_chacha::ChaCha20Rng;
 
 use super::*;
 use crate::limits::{DAY_MS, FREE_LIST_ENTRIES};
 use crate::roll::Roll;
+use crate::rules::{judge_commit, unix_time};
 use crate::wire::list_entry::Event;
 use crate::wire::{Close, ListEntry, Policy, Reason, Revocation};
 use crate::{Account, Identity};
@@ -66,11 +69,11 @@ fn members_believe_a_clerks_revocation_only_in_scope_and_countersigned() {
 
 #[test]
 fn a_clerk_cannot_take_an_outsiders_place_under_a_handle_of_its_own() {
-    let (authority, clerk, mut rng) = cast();
+    let (authority, _, mut rng) = cast();
     let invitation = authority.invite(Federation::default(), terms("bram"), &mut rng).unwrap();
     let bram = Identity::enrol_unchecked(&invitation, SigningKey::generate(&mut rng)).unwrap();
     let order = Order {
-        group_id: b"group",
+        group_id: &[1; 16],
         epoch: Epoch(1),
         extensions: Policy::open().to_extensions(),
         members: &[bram.mls()],
@@ -79,8 +82,19 @@ fn a_clerk_cannot_take_an_outsiders_place_under_a_handle_of_its_own() {
     let deal = Deal::new(&order, &authority.trust(), &mut rng).unwrap();
     for (handle, is_due) in [("bram", true), ("dock-bram", false)] {
         let terms = Terms { account: bram.account(), serial: 2, ..terms(handle) };
-        let grant = unchecked(&clerk, terms, &mut rng).certificate().grant.clone();
-        assert_eq!(Roll::of(deal.public()).is_due(&grant, 0), is_due);
+        let clerk = Clerk::new(&authority, handle, 10 * DAY_MS, &mut rng);
+        let (device, trust) = (unchecked(&clerk, terms, &mut rng), authority.trust());
+        assert_eq!(Roll::of(deal.public()).is_due(&device.certificate().grant, 0), is_due);
+        // Nor can a member add it by hand.
+        let lifetime = Lifetime::starting(unix_time(DAY_MS), 3600);
+        let package = KeyPackageSecrets::generate(&device.mls(), lifetime, &mut rng);
+        let proposals = vec![Proposal::Add(package.key_package().clone())];
+        let request = CommitRequest { proposals, ..<_>::default() };
+        let built =
+            deal.member(LeafIndex(0)).commit(request, unix_time(DAY_MS), &trust, &mut rng).unwrap();
+        let judged = judge_commit(&trust, deal.public(), &built.commit, NO_PROPOSALS, DAY_MS);
+        let why = judged.err().map(|it| it.detail);
+        assert_eq!(why.as_deref(), (!is_due).then_some("it gives one account two handles"));
     }
 }
 

@@ -37,7 +37,26 @@ impl Revocation {
     /// The account that this says has been off-boarded. No signature is checked.
     pub fn closed_account(&self) -> Option<AccountId> {
         let amendment = self.amendment.as_ref()?;
-        matches!(amendment.action, Some(Action::Close(_))).then_some(amendment.account)
+        matches!(amendment.action, Some(Action::Close(_) | Action::CloseWithSuccessors(_)))
+            .then_some(amendment.account)
+    }
+}
+
+impl Warrants {
+    /// Whom the closures of these admins name to succeed them, in order of preference. Only the first
+    /// closure of an account in `struck`, which is sorted, counts, as no other's signature is checked.
+    pub fn successors(&self, policy: &Policy, struck: &[AccountId]) -> Vec<AccountId> {
+        let going = policy.admins.iter().filter(|it| struck.binary_search(it).is_ok());
+        let (mut unread, mut successors) = (BTreeSet::from_iter(going), Vec::new());
+        for revocation in &self.revocations {
+            if revocation.closed_account().is_some_and(|it| unread.remove(&it))
+                && let Some(Action::CloseWithSuccessors(ids)) =
+                    revocation.amendment.as_ref().and_then(|it| it.action.as_ref())
+            {
+                successors.extend(ids.as_chunks().0.iter().map(|id| AccountId::from_bytes(*id)));
+            }
+        }
+        successors
     }
 }
 

@@ -29,6 +29,8 @@ pub struct RollChange {
     /// Whether it has no RollNote, and that changes what it does. Old logs hold such commits, but a
     /// relay takes no more.
     pub is_outdated: bool,
+    /// See [`Warrants::successors`]. These are in order of preference.
+    pub(super) successors: Vec<AccountId>,
     /// Whether it is judged as release 0.1.0 did.
     pub(super) may_predate: bool,
 }
@@ -63,6 +65,7 @@ pub(super) fn judge(
     } else {
         let Settlement { struck, vacating, decisive, .. } = settlement;
         check_closures(trust, &warrants, &struck)?;
+        change.successors = warrants.successors(policy, &struck);
         check_endings(trust, group, &warrants, &vacating, time_ms)?;
         change.reserved = check_reservations(trust, roll, policy, commit, note)?;
         change.decisive = decisive.iter().map(|it| (it.asker, it.signature.clone())).collect();

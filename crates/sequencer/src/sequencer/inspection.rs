@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
+use hawser_protocol::wire::Who;
 use hawser_protocol::{
     Account, AccountId, DeviceId, Ending, GroupId, InvitationState, ListedDevice, ListedInvitation,
     handle,
@@ -94,6 +95,8 @@ pub struct AccountReport {
     pub devices: Vec<DeviceReport>,
     /// The invitations that the authority has registered.
     pub invitations: Vec<InvitationReport>,
+    /// If it was asked for by id: the groups that would need a successor to it, as far as there is room.
+    pub only_admin_of: Vec<GroupId>,
     /// The serial for its next invitation.
     pub next_serial: u64,
     /// The serial for its next recovery code.
@@ -251,6 +254,9 @@ impl Sequencer {
             for it in &mut report.devices {
                 it.is_shut_out = self.shut_out.advance(state, it.device, &mut checks);
             }
+            if matches!(query, AccountQuery::Id(_)) && !report.is_closed {
+                report.only_admin_of = self.only_admin_of(&report);
+            }
             size += DEVICE_ROOM * (report.devices.len() + report.invitations.len());
             size += report.devices.iter().map(|device| device.groups.len()).sum::<usize>();
             page.push(report);
@@ -259,6 +265,22 @@ impl Sequencer {
             }
         }
         page
+    }
+
+    fn only_admin_of(&self, report: &AccountReport) -> Vec<GroupId> {
+        let (state, id) = (&self.state, report.account);
+        let shards = (0..state.layout.shards()).map(|shard| state.shard(shard));
+        let vacant = shards.flat_map(|it| it.roll_index.vacancies(id, GroupId::default()));
+        let seated = report.devices.iter().flat_map(|it| it.groups.iter().copied());
+        let needs_successor = |group: &GroupId| {
+            state
+                .group(*group)
+                .is_some_and(|it| it.policy.admins == [id] && it.policy.remove() != Who::Anyone)
+        };
+        BTreeSet::from_iter(seated.chain(vacant.take(GROUPS)))
+            .into_iter()
+            .filter(needs_successor)
+            .collect()
     }
 
     /// At most this many of a device's groups, and whether it may have more.
@@ -302,6 +324,7 @@ impl Sequencer {
             is_closed: account.is_closed(),
             devices: account.devices().iter().map(device).collect(),
             invitations: account.invitations(self.now.wall_ms).map(invitation).collect(),
+            only_admin_of: Vec::new(),
             next_serial: account.next_serial(self.now.wall_ms),
             next_recovery_serial: account.next_recovery_serial(),
         }
