@@ -133,6 +133,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A refused message keeps its number, and a blank fills it](decisions/numbers-never-move.md)
 - [Suspect a relay early, and leave it only when another answers](decisions/suspect-early-switch-late.md)
 - [Only a device that is watched pings often](decisions/only-the-watched-ping-often.md)
+- [Trees and large commits have a credit of their own](decisions/trees-and-commits-come-in-chunks.md)
 - [A sleeping device pings only to keep its path open](decisions/a-sleeping-device-pings-seldom.md)
 - [A used key is erased by overwriting its seed, in a row that never moves](decisions/seeds-that-never-move.md)
 - [Processes pass the device between them, and all read one timeline](decisions/processes-pass-the-device.md)
@@ -273,6 +274,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
 - [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
+- [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md)
 - [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md)
 - [N244: Messages outran the first page of commits](bugs/n244-messages-outran-the-first-page-of-commits.md)
 - [N250: A short visit left a group silent](bugs/n250-a-short-visit-left-a-group-silent.md)
