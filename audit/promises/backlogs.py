@@ -6,12 +6,13 @@ With RELEASED=FOLDER, the binaries of the last release write the devices, the gr
 
 import os
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import kit
-from kit import HAWSER, MIB, THREE, expect, main, note, within
+from kit import HAWSER, MIB, THREE, Answer, expect, main, note, within
 
 RELEASED = os.environ.get("RELEASED")
 
@@ -58,6 +59,19 @@ def connect_briefly(phone):
     connection.wait()
 
 
+def run_until_reported(phone, *words, timeout):
+    """Kills the command once it has answered, as it would otherwise stay for the backlog."""
+    command, began = [*phone.command, "--json", "--timeout", f"{timeout}s", *words], time.monotonic()
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=phone.clock.environment) as process:
+        line = process.stdout.readline()
+        process.kill()
+    return Answer(0 if '"changed":true' in line else 1, line, "", time.monotonic() - began)
+
+
+def stored_bytes(phone):
+    return (phone.home / "device.db").stat().st_size
+
+
 def copy(source, destination):
     shutil.rmtree(destination, ignore_errors=True)
     shutil.copytree(source, destination)
@@ -82,42 +96,44 @@ def back_up(world):
 def removals(make):
     world = begin(make)
     (ana,) = world.enrol("ana")
-    admins = world.enrol("twice", "mixed", "returned", "restored", "crowded", "failover", "renamed")
-    twice, mixed, returned, restored, crowded, failover, renamed = admins
-    promoted, invited, mistaken, leaver = world.enrol("promoted", "invited", "mistaken", "leaver")
-    targets, newcomers = world.enrol(*(f"t{n}" for n in range(12))), world.enrol("n0", "n1")
+    admins = world.enrol("twice", "mixed", "returned", "restored", "crowded", "renamed", "f0", "f1", "f2")
+    twice, mixed, returned, restored, crowded, renamed, *failovers = admins
+    promoted, invited, paused, mistaken, leaver = world.enrol("promoted", "invited", "paused", "mistaken", "leaver")
+    targets, newcomers = world.enrol(*(f"t{n}" for n in range(13))), world.enrol("n0", "n1")
     group = gather(ana, "quay", *admins, promoted, mistaken, leaver, *targets)
     others = [gather(ana, f"other {n}", crowded) for n in range(3)]
     ana.must("policy", group, *(word for it in admins for word in ("--promote", it.name)))
     for phone in admins:
         phone.must("status")
     copy(restored.home, world.folder / "backup")
-    ana.must("add", group, "invited")
+    ana.must("add", group, "invited", "paused")
     flood(ana, group, 100)
     for other in others:
         flood(ana, other, 10)
     ana.must("remove", group, "returned")
     ana.must("add", group, "returned", *(it.name for it in newcomers))
-    ana.must("policy", group, "--promote", "promoted", "--promote", "invited", "--promote", "returned")
+    ana.must("policy", group, "--promote", "promoted", "--promote", "invited", "--promote", "paused", "--promote", "returned")
     ana.must("rename", group, "north quay")
     upgrade(world)
     ana.must("policy", group, "--remove", "anyone")
     copy(world.folder / "backup", restored.home)
     ana.online()
 
-    def check(what, phone, *words, fault=lambda: None, allowed=2):
-        gone = words[2:] or [phone.name]
+    def check(what, phone, *words, fault=lambda: None, allowed=2, run=kit.Phone.run):
+        gone, stored = words[2:] or [phone.name], stored_bytes(phone)
         with ThreadPoolExecutor() as pool:
-            command = pool.submit(phone.run, *words, timeout=allowed + 3)
+            command = pool.submit(run, phone, *words, timeout=allowed + 3)
             fault()
             time.sleep(allowed)
             sent = ana.say(group, what)[0]["epoch"]
             shown = ana.must("show", group)[0]
         is_out = shown["epoch"] == sent and not any(it["person"] in gone for it in shown["members"])
         expect("P7", f"{what}: out after {allowed} s", is_out and command.result().code == 0, command.result())
+        if run is kit.Phone.run and command.result().code == 0:
+            assert stored_bytes(phone) > stored + MIB, "the device was not behind, so this case shows nothing"
 
-    check("a known member", twice, "remove", group, "t0")
-    check("a second, with the first still queued", twice, "remove", group, "t1")
+    check("a known member", twice, "remove", group, "t0", run=run_until_reported)
+    check("a second, with the first still queued", twice, "remove", group, "t1", run=run_until_reported)
     ana.must("add", group, "t0", "t1")
     check("the first again, after it was added again", twice, "remove", group, "t0")
     check("a member and a newcomer", mixed, "remove", group, "t2", "n0")
@@ -126,11 +142,13 @@ def removals(make):
     check("by a device that is behind in four groups", crowded, "remove", group, "t5")
     check("an admin, by one that was promoted in its backlog", promoted, "remove", group, "crowded")
     check("by a device that has not seen its Welcome", invited, "remove", "quay", "t6")
+    assert within(30, lambda: paused.must("requests")[0]["request"]["paused"])
+    check("in a request that has paused", paused, "remove", group, "t12")
     check("a leave", leaver, "leave", group)
     mistaken.run("remove", group, "ana", timeout=1)
     check("behind a removal that is forbidden", mistaken, "remove", group, "t7")
     check("by a name that the group was given in the backlog", renamed, "remove", "north quay", "t8")
-    for node, target in zip(world.nodes, ["n1", "t9", "t10"]):
+    for node, failover, target in zip(world.nodes, failovers, ["n1", "t9", "t10"]):
         check(f"as {node.name} dies", failover, "remove", group, target, fault=node.kill, allowed=5)
         world.start()
     for phone in twice, mixed, returned:

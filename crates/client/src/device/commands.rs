@@ -94,6 +94,7 @@ impl Device {
     }
 
     /// Asks for a change. It ends in [`Ended`](crate::GroupEvent::Ended).
+    /// A removal [accepts](Self::accept) a request, so that no pause holds it up.
     pub fn request_change(
         &mut self,
         group: GroupId,
@@ -106,6 +107,9 @@ impl Device {
                 return Err(Reason::Invalid
                     .because("a device cannot remove itself, but it can leave")
                     .into());
+            }
+            Intent::Remove(_) | Intent::RemovePeople(_) => {
+                return self.write_in(group, now_ms, |group, cx| group.request_change(intent, cx));
             }
             _ => {}
         }

@@ -145,6 +145,29 @@ fn a_stranger_gets_only_a_share_of_the_data_and_accepting_later_brings_everythin
     [group, unopened].into_iter().for_each(|group| world.verify(group));
 }
 
+/// Bug N510.
+#[test]
+fn a_removal_accepts_a_request_whether_it_comes_before_or_after_the_pause() {
+    for has_paused in [true, false] {
+        let (mut world, _) = scene(2);
+        let group = add_to_new(&mut world, 2, 1)[0];
+        world.grant(2, group, Intent::Add(vec![world.id(3)]));
+        world.go_offline(VICTIM);
+        for _ in 0..50 {
+            world.send(2, group, &"x".repeat(10_000));
+            world.run(100);
+        }
+        world.go_online(VICTIM);
+        if has_paused {
+            world.settle();
+        }
+        assert_eq!(is_paused(&world, group), has_paused);
+        world.grant(VICTIM, group, Intent::Remove(vec![world.id(3)]));
+        assert_eq!(world.view(2, group).member_count(), 2);
+        assert_eq!(world.view(VICTIM, group).request(), None);
+    }
+}
+
 #[test]
 fn strangers_together_get_no_more_than_the_total_of_data() {
     let (mut world, _) = scene(5);
