@@ -124,6 +124,33 @@ fn nobody_moves_when_all_are_equally_late_or_differ_by_chance() {
     assert!(moved / 60 / 40 < 15, "noise moved {moved}");
 }
 
+/// The first relay's devices after each second of five minutes. A relay's delay is 30 ms at its
+/// `capacity`, and grows with the square.
+fn course(devices: &[usize], capacity: &[f64]) -> Vec<usize> {
+    let mut model = Model::new(&[devices], 10_000);
+    let second = |_| {
+        model.play(1, |relay, devices| 30.0 * (devices / capacity[relay]).powi(2));
+        model.devices[0]
+    };
+    (0..300).map(second).collect()
+}
+
+#[test]
+fn a_relay_that_is_far_later_than_the_rest_loses_devices_and_after_twenty_seconds_none_moves() {
+    for capacity in [&[1e3, 2e4, 2e4, 2e4][..], &[400.0, 2e3, 2e3, 2e3, 2e3]] {
+        let course = course(&vec![4000; capacity.len()], capacity);
+        assert!((817..1300).contains(&course[20]), "{course:?}");
+        assert!(course[20..].iter().all(|it| *it == course[20]), "{course:?}");
+    }
+}
+
+#[test]
+fn among_relays_that_are_all_late_devices_move_one_way_and_then_no_more() {
+    let course = course(&[9000, 4000, 3000], &[1e3; 3]);
+    assert!(course.is_sorted_by(|before, after| after <= before), "{course:?}");
+    assert!(course[45] == course[299] && (5334..7000).contains(&course[45]), "{course:?}");
+}
+
 #[test]
 fn a_starved_relay_gives_up_its_devices_in_ten_seconds_and_has_them_back_once_it_recovers() {
     let mut model = Model::new(&[&[4000; 3], &[4000; 3], &[4000; 2]], 10_000);
