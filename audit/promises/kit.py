@@ -135,6 +135,13 @@ class Phone:
         return sorted(it["person"] for it in self.must("show", group)[0]["members"])
 
 
+def offline(phone, *words):
+    command, phone.command = phone.command, ["unshare", "--net", *phone.command]
+    answer = phone.run(*words, timeout=0.3)
+    phone.command = command
+    return answer
+
+
 class World:
     def __init__(self, folder, regions, settings=None, disk_mib=None, islands=0):
         """`settings` are changes to the audit's relay.toml. With `islands`, `cut` can cut off so many nodes."""

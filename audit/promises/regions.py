@@ -183,6 +183,43 @@ def old_disks(make):
     scene.judge()
 
 
+def fetching(make):
+    """A region falls behind, so that its relays' nearest sources have uncommitted tails, old disks or none."""
+    scene = Scene(make, cluster=dict(trim_delay_s=6))
+    draw, nodes, everyone = scene.draw, scene.nodes, range(len(REGIONS))
+    with scene.working():
+        for region in draw.sample(THREE, 3):
+            inside = draw.sample([i for i in everyone if REGIONS[i] == region], 5)
+            outside = [i for i in everyone if i not in inside]
+            behind, old, emptied, *tailed = (nodes[i] for i in inside)
+            old.strike("kill", draw)
+            scene.world.start()
+            behind.strike("pause", draw)
+            time.sleep(draw.uniform(0.5, 3))
+            drop([(i, j) for i in inside for j in outside])
+            time.sleep(draw.uniform(0.5, 2))
+            old.strike("roll back", draw), emptied.strike("wipe", draw), tailed[0].strike("kill", draw)
+            for i in inside:
+                nodes[i].mend()
+            time.sleep(draw.uniform(2, 10))
+            drop([])
+            # Sources and leaders fail in the middle of the fetches.
+            for _ in range(6):
+                node = draw.choice([*tailed, behind, nodes[outside[0]], nodes[outside[1]]])
+                time.sleep(draw.uniform(0, 0.7))
+                node.strike(draw.choice(["kill", "pause"]), draw)
+                time.sleep(draw.uniform(0, 1.5))
+                node.mend()
+            began = time.monotonic()
+            scene.mend(f"{region} catches up from stale neighbours")
+            note(f"all were ready {time.monotonic() - began - 2:.1f} s after the last fault")
+            for i in draw.sample(outside, 7):
+                nodes[i].strike("pause", draw)
+            time.sleep(FAULT_S)
+            scene.mend(f"each write needs all of {region}, which has just fetched")
+    scene.judge()
+
+
 def queued_posts(make):
     """The log has so little room that messages wait at its leaders."""
     scene = Scene(make, cluster=dict(uncommitted_kib=16), limits=dict(flight_messages=8, flight_ms=100))
@@ -223,4 +260,4 @@ def keepers(make):
     scene.judge()
 
 
-main(cut_links, stuck_threads, old_disks, queued_posts, keepers)
+main(cut_links, stuck_threads, old_disks, fetching, queued_posts, keepers)

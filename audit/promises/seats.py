@@ -3,20 +3,13 @@
 
 import time
 
-from kit import THREE, Phone, expect, main, within
+from kit import THREE, Phone, expect, main, offline, within
 
 
 def restart_all(world):
     for node in world.nodes:
         node.kill()
     world.start()
-
-
-def offline(phone, *words):
-    command, phone.command = phone.command, ["unshare", "--net", *phone.command]
-    answer = phone.run(*words, timeout=0.3)
-    phone.command = command
-    return answer
 
 
 def seniority(make):

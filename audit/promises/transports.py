@@ -1,0 +1,227 @@
+#!/usr/bin/env python3
+"""P1-P14, D200-D208: QUIC and WebSocket while the devices' own network fails, echoes, and where devices go.
+
+SEED=N repeats a plan. It needs `nft`.
+"""
+
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import time
+
+from kit import FIVE, HAWSER, THREE, expect, main, note, wait_until, within
+from port import Port, together
+from search import leaks
+
+# As in workloads/REPORT.md. Each fault that lasts is longer.
+STALL_S, FAULT_S = 20, 22
+TRANSPORTS = ["", "quic", "websocket"]
+EITHER = "meta l4proto { tcp, udp } th"
+
+
+def firewall(*rules):
+    table = "table ip wall\nflush table ip wall\ntable ip wall { chain in { type filter hook input priority 0;\n"
+    subprocess.run(["nft", "-f", "-"], input=table + "\n".join(rules) + "\n}\n}\n", text=True, check=True)
+
+
+def counted():
+    """The packets that each of the firewall's counters has seen."""
+    listing = subprocess.run(["nft", "list table ip wall"], capture_output=True, text=True).stdout
+    return [int(it) for it in re.findall(r"counter packets (\d+)", listing)]
+
+
+def unplug(*nodes):
+    return [f"ip {end}addr {node.host} {kind} {end}port 7400 counter drop" for node in nodes for end in "ds" for kind in ("udp", "tcp")]
+
+
+def restrict(phone, transport):
+    phone.clock.environment = phone.clock.environment | dict(HAWSER_TRANSPORT=transport)
+    return phone
+
+
+def seeded():
+    seed = int(os.environ.get("SEED") or random.randrange(10**9))
+    note("seed", seed)
+    return seed, random.Random(seed)
+
+
+def total(world, metric):
+    return sum(world.metric(node, metric) for node in world.nodes if node.process)
+
+
+def gather(founder, *members):
+    group = founder.create("quay", *members)
+    together(members, lambda it: it.must("accept", group))
+    return group
+
+
+def bad_networks(make):
+    """A third of the people are held to each transport. Those whose waits are judged choose for themselves."""
+    seed, draw = seeded()
+    world = make(FIVE).start()
+    port = Port(HAWSER, world.folder / "port", world.federation, seed)
+    admin, *crew, sleeper = port.enrol(10, FIVE)
+    for n, person in enumerate(port.people):
+        person.environment = person.environment | dict(HAWSER_TRANSPORT=TRANSPORTS[n % 3])
+    groups = [port.create(admin, [sleeper, *crew]) for _ in range(2)]
+    together(crew, lambda it: it.settle(groups))
+    brief, lasting, reader = world.enrol("brief", "lasting", "reader")
+    group, sent, waits = gather(reader, brief, lasting), {brief: [], lasting: []}, []
+    lasting.online()
+
+    def send(phone):
+        texts = [f"{phone.name} {len(sent[phone]) + n} {'x' * phone.draw.choice([9, 900, 17_000])}" for n in range(phone.draw.choice([1, 1, 5]))]
+        began = time.monotonic()
+        phone.say(group, *texts)
+        sent[phone] += texts
+        waits.append((round(time.monotonic() - began, 1), phone.name))
+
+    brief.draw, lasting.draw = random.Random(seed + 1), random.Random(seed + 2)
+    faults = {
+        "UDP is dropped": ["udp dport 7400 counter drop"],
+        "UDP is rejected": ["udp dport 7400 counter reject"],
+        "only the relays' UDP is dropped": ["udp sport 7400 counter drop"],
+        "TCP is dropped": ["tcp dport 7400 counter drop"],
+        "large UDP packets are dropped": [f"udp {end}port 7400 meta length > 1000 counter drop" for end in "ds"],
+        "a twentieth of packets is lost": [f"{EITHER} {end}port 7400 numgen random mod 20 0 counter drop" for end in "ds"],
+        "no device reaches the nearest two relays": unplug(*world.nodes[:2]),
+    }
+    with port.working([admin, *crew], port.routine(admin, crew, groups[:1] * 4 + groups)), port.working([brief, lasting], send):
+        for fault in draw.sample(list(faults), len(faults)):
+            firewall(*faults[fault])
+            ends = time.monotonic() + FAULT_S
+            for node in draw.sample(world.nodes, 2):
+                time.sleep(draw.uniform(0, 3))
+                node.strike(draw.choice(["kill", "pause", "wipe", "roll back" if node.old_disks else "kill"]), draw)
+            time.sleep(draw.uniform(1, 5))
+            world.start()
+            time.sleep(max(0, ends - time.monotonic()))
+            dropped = sum(counted())
+            firewall()
+            time.sleep(3)
+            longest, waits[:] = max(waits, default=(FAULT_S,)), []
+            expect("D200", f"sends go on while {fault}", dropped and longest[0] < STALL_S, f"{longest}, {dropped} packets dropped")
+    port.settle(port.people)
+    summary, problems, _ = port.judge()
+    expect("P1-P14", "the audit's checker passes the record", not problems, f"{summary}; {problems[:4]}")
+    texts = reader.texts(group, timeout=120)
+    expect("P9, P10", "each stream is whole", all([it for it in texts if it.startswith(phone.name)] == said for phone, said in sent.items()), len(texts))
+    expect("P8", "no disk holds plaintext", not leaks(world.federation))
+
+
+def choices(make):
+    """The relays listen on every address, so each must answer from the one that was dialled."""
+    world = make(["east"])
+    world.nodes[0].configure(lambda text: re.sub(r"(?m)^devices = .*", 'devices = "0.0.0.0:7400"', text))
+    (ana,) = world.start().enrol("ana")
+    group = ana.create("quay")
+    for transport, rule, wanted in [("", "accept", 1), ("quic", "accept", 1), ("websocket", "accept", 0), ("", "drop", 0), ("", "reject", 0)]:
+        firewall(f"udp dport 7400 {rule}")
+        wait_until(lambda: not total(world, "connections"), "nobody is connected")
+        connection = restrict(ana, transport).online()
+        ana.say(group, "hello")
+        is_right = within(5, lambda: (total(world, "connections"), total(world, "quic_connections")) == (1, wanted))
+        expect("D201", f"HAWSER_TRANSPORT={transport} and a firewall that would {rule} UDP give {wanted} QUIC connections", is_right)
+        connection.kill()
+        world.nodes[0].kill()
+        world.start()
+    firewall()
+
+
+def dead_devices(make):
+    """No kernel closes a killed process's QUIC connection, so its relay may take it for online."""
+    for transport in TRANSPORTS[1:]:
+        world = make(THREE).start()
+        ana, ben, *others = (restrict(it, transport) for it in world.enrol("ana", "ben", *(f"p{n}" for n in range(12))))
+        group = gather(ana, ben, *others)
+        ana.online()
+        connections = [it.online() for it in others]
+        for phone in others:
+            phone.say(group, "here")
+        time.sleep(2)
+        for connection in connections:
+            connection.kill()
+        answer = ben.run("leave", group, timeout=60)
+        sent = ana.run("send", group, "after", timeout=60)
+        is_prompt = answer.code == sent.code == 0 and answer.seconds + sent.seconds < 5
+        expect("D203", f"{transport}: twelve killed members do not hold up a leave", is_prompt, f"{answer}; {sent}")
+        for _ in range(40):
+            connection = others[0].online()
+            time.sleep(0.2)
+            connection.kill()
+        answer = others[0].run("send", group, "back")
+        expect("D203", f"{transport}: a device that was killed forty times connects", answer.code == 0, f"{answer}; {total(world, 'connections')} connections")
+
+
+def dead_relays(make):
+    for transport in TRANSPORTS[1:]:
+        world = make(THREE).start()
+        idle = [restrict(it, transport) for it in world.enrol(*(f"p{n}" for n in range(4)))]
+        for fault, allowed in (signal.SIGKILL, 2), (signal.SIGTERM, 5), (signal.SIGSTOP, 10):
+            connections, home = [it.online() for it in idle], world.nodes[0]
+            wait_until(lambda: home.connections() == 4, "all are at home")
+            time.sleep(2)
+            began = time.monotonic()
+            home.process.send_signal(fault)
+            has_moved = within(allowed, lambda: sum(it.connections() for it in world.nodes[1:]) >= 4)
+            expect("D202", f"{transport}: idle devices move within {allowed} s of {fault.name}", has_moved, f"{time.monotonic() - began:.1f} s")
+            for it in [*connections, *world.nodes]:
+                it.kill()
+            world.start()
+
+
+def lost_echoes(make):
+    """The sender's posts are logged, and it dies, loses its relay or is restored before it hears of that."""
+    _, draw = seeded()
+    world = make(THREE).start()
+    (ben,) = world.enrol("ben", region="west")
+    for transport in TRANSPORTS[1:]:
+        for fault in "restarts", "changes relay", "loses its relay's disk", "misses a commit", "is restored":
+            ana = restrict(*world.enrol(f"ana{len(world.phones)}"), transport)
+            group, (home, *others) = gather(ana, ben), world.nodes
+            texts = [f"{n} " + "é" * draw.choice([0, 60, 600, 8000 + draw.randrange(200)]) + "." for n in range(8)]
+            command = [*ana.command, "--json", "--timeout", "60s", "send", group, "--once", "burst"]
+            connection = ana.online()
+            ana.say(group, "first")
+            # Her relay takes the posts, and cannot commit them until its answers are being dropped.
+            for node in others:
+                node.strike("pause", draw)
+            sender = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, text=True, env=ana.clock.environment)
+            sender.stdin.write("\n".join(texts))
+            sender.stdin.close()
+            wait_until(lambda: ana.run("status", timeout=0.1).lines[0]["queued"] >= len(texts), "she has sent them")
+            time.sleep(0.1)
+            firewall(f"{EITHER} sport 7400 drop")
+            for node in others:
+                node.mend()
+            time.sleep(1)
+            if fault == "changes relay":
+                firewall(*unplug(home))
+                sender.wait()
+            for process in sender, connection:
+                process.kill()
+                process.wait()
+            firewall()
+            logged = len(ben.texts(group)) - 1
+            if fault == "loses its relay's disk":
+                world.wipe(home)
+            world.start()
+            if fault == "misses a commit":
+                ben.must("rotate", group)
+            if fault == "is restored":
+                backup = shutil.copytree(ana.home, world.folder / ana.name, ignore=shutil.ignore_patterns("*.sock"))
+                shutil.rmtree(ana.home)
+                shutil.copytree(backup, ana.home)
+            answers = ana.must("send", group, "--once", "burst", lines="\n".join(texts))
+            ana.say(group, "last")
+            hers, his = ([(it["record"], it["text"]) for it in phone.read(group) if it["kind"] == "message"] for phone in (ana, ben))
+            is_same = hers == his and his[1:-1] == [(it.get("record"), text) for it, text in zip(answers, texts, strict=True)]
+            troubles = ana.troubles(group) + ben.troubles(group)
+            expect("D204", f"{transport}: a sender that {fault} before its echoes has each message once", is_same and not troubles, f"{logged} were logged; {troubles}")
+
+
+main(choices, dead_devices, dead_relays, lost_echoes, bad_networks)
