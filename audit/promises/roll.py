@@ -99,9 +99,9 @@ def replacements(make):
             for job in jobs:
                 job.result()
         began = time.monotonic()
-        wrong = lambda: [name for name, it in phones.items() if seats(it) != {group for group in groups if (name, group) not in ousted}]
-        is_right = within(30, lambda: not wrong())
-        expect("D190, D191", f"each new phone has its owner's groups, but for the one that {target} was removed from", is_right, f"{time.monotonic() - began:.1f} s {wrong()}")
+        is_wrong = lambda name: seats(phones[name]) != {group for group in groups if (name, group) not in ousted}
+        is_right = within(10, lambda: not any(together(phones, is_wrong))) and time.monotonic() - began < 10
+        expect("D190, D191", f"each new phone has its owner's groups, but for the one that {target} was removed from", is_right, f"{time.monotonic() - began:.1f} s")
     for group in groups:
         talker.say(group, "the end")
         log = messages(ana, group)
@@ -111,9 +111,9 @@ def replacements(make):
         is_whole = lambda phone: messages(phone, group) == [it for it in log if it[0] >= joined_at[phone]] and not phone.troubles(group)
         joined_at = dict(zip(inside, together(inside, joined)))
         expect("P4, P9", "each new phone has just what followed its joining", all(together(inside, is_whole)) and not ana.troubles(group))
-        shown = [it.must("show", group)[0] for it in (ana, talker, *inside)]
-        agreements = {(it["epoch"], it["agreement"], it["devices"]) for it in shown}
-        expect("P5, D190", "all agree, and no lost phone is left", len(agreements) == len({it[0] for it in agreements}) and shown[-1]["devices"] == len(shown), agreements)
+        codes = {(it["epoch"], it["agreement"]) for phone in (ana, talker, *inside) for it in phone.read(group) if "agreement" in it}
+        expect("P5", "all agree on each epoch", len(codes) == len(dict(codes)) > 20, len(codes))
+        expect("D190", "no lost phone is left", ana.must("show", group)[0]["devices"] == 2 + len(inside))
     late = [(old.name, text) for old, first in lost for group in groups for *_, text in messages(old, group) if int(text.split()[1]) >= first]
     expect("P6, D190", "no lost phone has anything that was sent after it was cut off", lost and not late, late[:4])
     answer = phones["p0"].run("remove", groups[0], "p1")
