@@ -28,6 +28,7 @@ mod output;
 mod owner;
 mod packed_batch;
 mod paged_map;
+mod places;
 mod push;
 mod range_read;
 mod reseats;

@@ -2,7 +2,11 @@
 
 use hawser_mls::PublicGroup;
 use hawser_protocol::DeviceId;
-use hawser_protocol::limits::{CREDENTIAL_BYTES, GROUP_MEMBERS, LEAF_OVERHEAD_BYTES, TREE_BYTES};
+use hawser_protocol::limits::{
+    CREDENTIAL_BYTES, GROUP_MEMBERS, HANDLE_BYTES, LEAF_OVERHEAD_BYTES, ROLL_ENTRIES_PER_LEAF,
+    SPARE_ROLL_ENTRIES, TREE_BYTES,
+};
+use hawser_protocol::roll::Roll;
 
 use crate::state::State;
 use crate::turn_terms::ForeignAdd;
@@ -11,10 +15,15 @@ use crate::turn_terms::ForeignAdd;
 /// The epoch in which it joined is counted here too.
 const PARENT_BYTES: usize = 160 + 8;
 
+const LEAF_BYTES: usize = CREDENTIAL_BYTES + LEAF_OVERHEAD_BYTES + PARENT_BYTES;
+/// One of the roll's entries, with its key and its length.
+const ROLL_ENTRY_BYTES: usize = 66 + HANDLE_BYTES;
+
 // Any tree fits a frame and a log entry, whatever its members do to their leaves. So only the
-// number of members needs to be counted.
+// numbers of members and of the roll's entries need to be counted.
+const _: () = assert!(ROLL_ENTRIES_PER_LEAF * ROLL_ENTRY_BYTES <= LEAF_BYTES);
 const _: () =
-    assert!(GROUP_MEMBERS * (CREDENTIAL_BYTES + LEAF_OVERHEAD_BYTES + PARENT_BYTES) <= TREE_BYTES);
+    assert!(GROUP_MEMBERS * LEAF_BYTES + SPARE_ROLL_ENTRIES * ROLL_ENTRY_BYTES <= TREE_BYTES);
 
 /// What is left of a group's limit while additions are chosen for one commit.
 pub(crate) struct Room<'a> {
@@ -25,17 +34,17 @@ pub(crate) struct Room<'a> {
 
 impl<'a> Room<'a> {
     pub(crate) fn new(group: &PublicGroup, committer: DeviceId, state: &'a State) -> Self {
-        Self { left: GROUP_MEMBERS.saturating_sub(group.member_count()), committer, state }
+        Self { left: Roll::of(group).room().unwrap_or(0), committer, state }
     }
 
     /// Reserves room for all of these and returns true, or for none.
     ///
     /// A newcomer takes the committer for its adder. So an addition is left to its author if the
-    /// newcomer has blocked either of them.
+    /// newcomer has blocked either of them. A device that the roll makes due is its own author.
     pub(crate) fn reserve(&mut self, adds: &[ForeignAdd]) -> bool {
         let would_mislead = |add: &ForeignAdd| {
             let has_blocked = |device| self.state.has_blocked(add.certificate.account(), device);
-            has_blocked(add.author) || has_blocked(self.committer)
+            add.author != add.device && (has_blocked(add.author) || has_blocked(self.committer))
         };
         let left = self.left.checked_sub(adds.len()).filter(|_| !adds.iter().any(would_mislead));
         left.map(|left| self.left = left).is_some()
