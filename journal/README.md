@@ -226,6 +226,7 @@ Measurements, soaks and independent checks.
 - [Checking the promises again, after accounts, full disks and flow control](runs/checking-the-promises-again.md)
 - [Earlier checks of the promises](runs/earlier-checks-of-the-promises.md)
 - [Checking the promises of 0.2.0](runs/checking-the-promises-of-0-2-0.md)
+- [Checking QUIC, packing, fetching and the roll](runs/checking-quic-fetching-and-the-roll.md)
 - [Checking that a poisoned commit loses no message](runs/checking-that-poison-loses-nothing.md)
 - [The design for recovering poisoned epochs was attacked before it was built](runs/attacking-the-design-for-poisoned-epochs.md)
 - [What the fixes cost in speed](runs/what-the-fixes-cost.md)
@@ -564,3 +565,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N224: A group that 0.1.0 opened to removals lost its last admin when she left](bugs/n224-an-old-open-group-can-lose-its-last-admin.md)
 - [N410: A backlog that commands only previewed expired unread](bugs/n410-a-previewed-backlog-expires.md)
 - [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
+- [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)

@@ -79,6 +79,8 @@ class Scene:
         for device in [*self.world.phones, *self.port.people]:
             device.command[0] = HAWSER
         self.world.start()
+        note(f"the last release's longest burst took {max(it.take_longest() for it in self.streams):.1f} s")
+        expect("D119", "what was read before is the same afterwards, but for new keys", all([reread(it) for it in self.port.people]))
 
     @contextmanager
     def working(self):
@@ -105,6 +107,16 @@ class Scene:
         count = sum(len(it.sent) for it in self.streams)
         expect("P2, P9, P10", "a bare majority yields each stream whole and in order", is_whole, f"{count} messages")
         expect("P8", "no disk holds plaintext", not leaks(self.world.federation))
+
+
+def reread(person):
+    """Replaces what a person has read so far with this version's form of it."""
+    is_same = True
+    for group, old in person.read.items():
+        new = person.read_all([group])[group][: len(old)]
+        is_same &= len(new) == len(old) and all(was.items() <= now.items() for was, now in zip(old, new))
+        old[:] = new
+    return is_same
 
 
 def drop(pairs):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D63, D190-D192: replaced phones, people who have yet to enrol, blocking and admins' deletions, while relays fail.
+"""D190-D192, D214-D216: replaced phones, people who have yet to enrol, blocking and admins' deletions, while relays fail.
 
 SEED=N repeats a plan. With RELEASED=FOLDER, the last release's binaries enrol the people and make their groups.
 """
@@ -182,12 +182,12 @@ def blocked_committers(make):
     ben.must("block", "eve")
     eve.online()
     tablet = new_phone(world, invite(world, "ben", "--another-device"))
-    expect("D192", "another device of his joins it", within(20, lambda: seats(tablet) == {group}))
+    expect("D215", "another device of his joins it", within(20, lambda: seats(tablet) == {group}))
     for node in world.nodes:
         world.wipe(node)
         world.start()
     phone = new_phone(world, invite(world, "ben", "--recovery"))
-    expect("D190", "and so does a replacement", within(20, lambda: seats(phone) == {group}))
+    expect("D215", "and so does a replacement", within(20, lambda: seats(phone) == {group}))
     expect("D192", "which has his list, after every relay has lost its disk in turn", [it["person"] for it in phone.must("blocked")] == ["eve"])
     unwanted = eve.create("prizes", ben)
     is_out = within(30, lambda: unwanted not in [it["group"] for it in phone.must("groups")] and eve.members(unwanted) == ["eve"])
@@ -199,7 +199,7 @@ def blocked_committers(make):
     eve.must("rotate", group)
     world.skip_to(20), eve.say(group, "day 20"), world.skip_to(40, rest=8)
     is_back = within(30, lambda: eve.say(group, "day 40") and "day 40" in phone.texts(group))
-    expect("D192", "he rejoins the shared group after an absence", is_back, phone.must("groups"))
+    expect("D215", "he rejoins the shared group after an absence", is_back, phone.must("groups"))
 
 
 def declining(make):
@@ -213,7 +213,7 @@ def declining(make):
     for group in kept, declined:
         ben.must("decline", group)
         eve.say(group, "still there?")
-    expect("D192", "declining on one device leaves the group on another that has accepted it", tablet.texts(kept) == ["still there?"])
+    expect("D216", "declining on one device leaves the group on another that has accepted it", tablet.texts(kept) == ["still there?"])
 
 
 def deletions(make):
@@ -225,7 +225,7 @@ def deletions(make):
     reader.read(group), cy.read(group)
     restart_all(world)
     answer = reader.run("delete", group, fair)
-    expect("D63", "a member who is no admin cannot delete another's message", answer.code in (2, 3), answer)
+    expect("D214", "a member who is no admin cannot delete another's message", answer.code in (2, 3), answer)
     cy.must("delete", group, rude)
     assert offline(cy, "delete", group, fair).code == 4
     ana.must("policy", group, "--demote", "cy")
@@ -233,7 +233,7 @@ def deletions(make):
     for phone in ana, ben, cy, reader, sleeper:
         shown = phone.run("read", group, "--all").out + phone.run("search", group).out
         is_right = '"rude"' not in shown and '"fair"' in shown and '"next"' in shown and '"by_admin":true' in shown
-        expect("D63", f"for {phone.name}, an admin's deletion outlasts her role, and one that was still queued does nothing", is_right and not phone.troubles(group))
+        expect("D214", f"for {phone.name}, an admin's deletion outlasts her role, and one that was still queued does nothing", is_right and not phone.troubles(group))
 
 
 main(deletions, declining, blocked_committers, absent_members, unfinished_changes, replacements)

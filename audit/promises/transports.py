@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""P1-P14, D200-D208: QUIC and WebSocket while the devices' own network fails, echoes, and where devices go.
+"""P1-P14, D200-D204: QUIC and WebSocket while devices, relays and the network between them fail.
 
 SEED=N repeats a plan. It needs `nft`.
 """
 
-import json
 import os
 import random
 import re
@@ -182,30 +181,21 @@ def lost_echoes(make):
     for transport in TRANSPORTS[1:]:
         for fault in "restarts", "changes relay", "loses its relay's disk", "misses a commit", "is restored":
             ana = restrict(*world.enrol(f"ana{len(world.phones)}"), transport)
-            group, (home, *others) = gather(ana, ben), world.nodes
-            texts = [f"{n} " + "é" * draw.choice([0, 60, 600, 8000 + draw.randrange(200)]) + "." for n in range(8)]
-            command = [*ana.command, "--json", "--timeout", "60s", "send", group, "--once", "burst"]
+            group, home = gather(ana, ben), world.nodes[0]
+            texts = [f"{n} " + "é" * draw.choice([0, 60, 600, 8000 + draw.randrange(200)][: n + 1]) + "." for n in range(8)]
             connection = ana.online()
+            wait_until(lambda: ana.must("status") and home.connections(), "she is connected")
             ana.say(group, "first")
-            # Her relay takes the posts, and cannot commit them until its answers are being dropped.
-            for node in others:
-                node.strike("pause", draw)
-            sender = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, text=True, env=ana.clock.environment)
-            sender.stdin.write("\n".join(texts))
-            sender.stdin.close()
-            wait_until(lambda: ana.run("status", timeout=0.1).lines[0]["queued"] >= len(texts), "she has sent them")
-            time.sleep(0.1)
             firewall(f"{EITHER} sport 7400 drop")
-            for node in others:
-                node.mend()
+            ana.must("send", group, "--no-wait", "--once", "burst", lines="\n".join(texts))
             time.sleep(1)
             if fault == "changes relay":
                 firewall(*unplug(home))
-                sender.wait()
-            for process in sender, connection:
-                process.kill()
-                process.wait()
+                wait_until(lambda: not ana.must("status")[0]["queued"], "another relay has answered")
+            connection.kill()
+            connection.wait()
             firewall()
+            wait_until(lambda: len(ben.texts(group)) > 1, "a post is logged, without which this case shows nothing", 20)
             logged = len(ben.texts(group)) - 1
             if fault == "loses its relay's disk":
                 world.wipe(home)
