@@ -50,6 +50,9 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
 fn serve(config: &Config) -> Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
+    let _resets = resets::start().inspect_err(|error| {
+        tracing::warn!(%error, "if this process dies, its idle QUIC devices will be slow to notice");
+    });
     let Some(relay) = start_when_there_is_room(config, &mut signals)? else { return Ok(()) };
     // A node that limps on without one of its threads is worse than one that is down. This comes
     // after the start, which recovers from a damaged log that makes its engine panic.
@@ -60,9 +63,6 @@ fn serve(config: &Config) -> Result<()> {
         logging::finish(101);
         std::process::exit(101);
     }));
-    let _resets = resets::start(&relay).inspect_err(|error| {
-        tracing::warn!(%error, "if this process dies, its idle QUIC devices will be slow to notice");
-    });
     let remote = relay.remote();
     std::thread::spawn(move || {
         for signal in signals.forever() {

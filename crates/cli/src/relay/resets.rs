@@ -12,12 +12,15 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 /// The process acts when the result is dropped, or when this one dies.
-pub(super) fn start(relay: &Relay) -> io::Result<Child> {
+///
+/// Call this before the relay starts. The process would inherit the log's open files, and their
+/// space would never be freed.
+pub(super) fn start() -> io::Result<Child> {
     Command::new(std::env::current_exe()?)
         .arg("reset-connections")
         .env_clear()
         .stdin(Stdio::piped())
-        .stdout(relay.reset_table()?)
+        .stdout(Relay::reset_table()?)
         .stderr(Stdio::null())
         .spawn()
 }

@@ -269,6 +269,16 @@ impl Fleet {
         fs::read_dir(format!("/proc/{id}/fd")).unwrap().count()
     }
 
+    /// The files that are open in the one process which a relay starts.
+    pub(crate) fn childs_files(&self, node: usize) -> Vec<PathBuf> {
+        let parent = format!("PPid:\t{}\n", self.processes[node].as_ref().unwrap().id());
+        let mut all = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
+        let child = all
+            .find(|it| fs::read_to_string(it.join("status")).is_ok_and(|it| it.contains(&parent)));
+        let open = fs::read_dir(child.unwrap().join("fd")).unwrap().flatten();
+        open.flat_map(|it| it.path().read_link()).collect()
+    }
+
     /// The space that a folder of a node's data takes, in whole blocks.
     pub(crate) fn disk_bytes(&self, node: usize, folder: &str) -> u64 {
         disk_bytes(&self.path(node, "data").join(folder))

@@ -137,6 +137,14 @@ fn a_killed_relays_idle_device_is_told_without_asking() {
     while next(&mut client).is_ok() {}
 }
 
+/// Bug N512.
+#[test]
+fn the_process_that_resets_connections_keeps_no_data_file_from_being_freed() {
+    let fleet = Fleet::start(1, "");
+    let (data, open) = (fleet.path(0, "data").canonicalize().unwrap(), fleet.childs_files(0));
+    assert!(!open.is_empty() && !open.iter().any(|it| it.starts_with(&data)), "{open:?}");
+}
+
 #[test]
 fn strangers_have_the_same_limits_as_over_tcp() {
     let fleet = Fleet::start(1, "[limits]\nhandshakes = 16\nhandshake_s = 300");

@@ -32,7 +32,7 @@ mod web_certificate;
 mod workers;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use hawser_archive::FileDisk;
@@ -60,8 +60,10 @@ pub struct Relay {
     threads: Threads,
     certificate: Arc<Certificate>,
     restart_marker: Option<PathBuf>,
-    resets: Option<Arc<ResetTable>>,
 }
+
+/// It is the process's, so that it can be handed over before any relay starts.
+static RESETS: LazyLock<Option<Arc<ResetTable>>> = LazyLock::new(devices::reset_table);
 
 /// Controls a [`Relay`] from any thread.
 #[derive(Clone)]
@@ -123,7 +125,6 @@ impl Relay {
         check::note_ports(&config);
 
         let places = Arc::new(devices::Places::new(sockets, config.file.limits.handshakes));
-        let resets = devices::reset_table();
         let (mut servers, mut posts) = (Vec::new(), Vec::new());
         for index in 0..config.gateways() {
             let (poll, mailbox) = devices::poll()?;
@@ -134,7 +135,7 @@ impl Relay {
             let mut udp = certificate
                 .listen_for_quic(listen.devices)
                 .map_err(|error| RelayError::Listen("devices", listen.devices, error))?;
-            udp.set_reset_table(resets.clone());
+            udp.set_reset_table(RESETS.clone());
             servers.push(devices::Server::new(
                 index,
                 gateway,
@@ -184,7 +185,7 @@ impl Relay {
             port.serve(admin, shared);
             Ok(())
         })?;
-        Ok(Self { threads, certificate, restart_marker, resets })
+        Ok(Self { threads, certificate, restart_marker })
     }
 
     /// The file that a panic hook [must delete](Driver::restart_marker) if it ends the process.
@@ -194,8 +195,8 @@ impl Relay {
 
     /// The file from which another process can [reset](crate::send_resets) this one's QUIC
     /// connections, should it die. Only Linux has one.
-    pub fn reset_table(&self) -> std::io::Result<std::fs::File> {
-        self.resets.as_ref().ok_or(std::io::ErrorKind::Unsupported)?.file()
+    pub fn reset_table() -> std::io::Result<std::fs::File> {
+        RESETS.as_ref().ok_or(std::io::ErrorKind::Unsupported)?.file()
     }
 
     /// A handle by which to control it.
