@@ -4,12 +4,14 @@
 SEED=N repeats a plan. It needs `nft`.
 """
 
+import json
 import os
 import random
 import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 
 from kit import FIVE, HAWSER, THREE, expect, main, note, wait_until, within
@@ -59,7 +61,7 @@ def gather(founder, *members):
 
 
 def bad_networks(make):
-    """A third of the people are held to each transport. Those whose waits are judged choose for themselves."""
+    """A third of the people are held to each transport. The two whose waits are judged choose for themselves."""
     seed, draw = seeded()
     world = make(FIVE).start()
     port = Port(HAWSER, world.folder / "port", world.federation, seed)
@@ -68,18 +70,25 @@ def bad_networks(make):
         person.environment = person.environment | dict(HAWSER_TRANSPORT=TRANSPORTS[n % 3])
     groups = [port.create(admin, [sleeper, *crew]) for _ in range(2)]
     together(crew, lambda it: it.settle(groups))
-    brief, lasting, reader = world.enrol("brief", "lasting", "reader")
-    group, sent, waits = gather(reader, brief, lasting), {brief: [], lasting: []}, []
-    lasting.online()
+    writer, reader = world.enrol("writer", "reader")
+    group, sent, sent_at, waits = gather(reader, writer), [], [], []
+    command = [*reader.command, "--json", "read", group, "--follow"]
+    follower = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env=reader.clock.environment)
+    world.children.append(follower)
 
     def send(phone):
-        texts = [f"{phone.name} {len(sent[phone]) + n} {'x' * phone.draw.choice([9, 900, 17_000])}" for n in range(phone.draw.choice([1, 1, 5]))]
-        began = time.monotonic()
+        texts = [f"{len(sent) + n} {'x' * phone.draw.choice([9, 900, 17_000])}" for n in range(phone.draw.choice([1, 1, 5]))]
+        sent.extend(texts)
+        sent_at.extend(time.monotonic() for _ in texts)
         phone.say(group, *texts)
-        sent[phone] += texts
-        waits.append((round(time.monotonic() - began, 1), phone.name))
 
-    brief.draw, lasting.draw = random.Random(seed + 1), random.Random(seed + 2)
+    def follow():
+        for entry in map(json.loads, follower.stdout):
+            if entry["kind"] == "message":
+                waits.append(time.monotonic() - sent_at[len(waits)])
+
+    writer.draw = random.Random(seed + 1)
+    threading.Thread(target=follow, daemon=True).start()
     faults = {
         "UDP is dropped": ["udp dport 7400 counter drop"],
         "UDP is rejected": ["udp dport 7400 counter reject"],
@@ -89,10 +98,10 @@ def bad_networks(make):
         "a twentieth of packets is lost": [f"{EITHER} {end}port 7400 numgen random mod 20 0 counter drop" for end in "ds"],
         "no device reaches the nearest two relays": unplug(*world.nodes[:2]),
     }
-    with port.working([admin, *crew], port.routine(admin, crew, groups[:1] * 4 + groups)), port.working([brief, lasting], send):
+    with port.working([admin, *crew], port.routine(admin, crew, groups[:1] * 4 + groups)), port.working([writer], send):
         for fault in draw.sample(list(faults), len(faults)):
             firewall(*faults[fault])
-            ends = time.monotonic() + FAULT_S
+            ends, first = time.monotonic() + FAULT_S, len(waits)
             for node in draw.sample(world.nodes, 2):
                 time.sleep(draw.uniform(0, 3))
                 node.strike(draw.choice(["kill", "pause", "wipe", "roll back" if node.old_disks else "kill"]), draw)
@@ -101,14 +110,15 @@ def bad_networks(make):
             time.sleep(max(0, ends - time.monotonic()))
             dropped = sum(counted())
             firewall()
-            time.sleep(3)
-            longest, waits[:] = max(waits, default=(FAULT_S,)), []
-            expect("D200", f"sends go on while {fault}", dropped and longest[0] < STALL_S, f"{longest}, {dropped} packets dropped")
+            count = len(sent)
+            wait_until(lambda: len(waits) >= count, "the follower has caught up")
+            longest = max(waits[first:])
+            expect("D200", f"messages arrive while {fault}", dropped and longest < STALL_S, f"in {longest:.1f} s at most, with {dropped} packets dropped")
     port.settle(port.people)
     summary, problems, _ = port.judge()
     expect("P1-P14", "the audit's checker passes the record", not problems, f"{summary}; {problems[:4]}")
     texts = reader.texts(group, timeout=120)
-    expect("P9, P10", "each stream is whole", all([it for it in texts if it.startswith(phone.name)] == said for phone, said in sent.items()), len(texts))
+    expect("P9, P10", "the stream is whole", texts == sent, len(texts))
     expect("P8", "no disk holds plaintext", not leaks(world.federation))
 
 
@@ -147,7 +157,7 @@ def dead_devices(make):
         answer = ben.run("leave", group, timeout=60)
         sent = ana.run("send", group, "after", timeout=60)
         is_prompt = answer.code == sent.code == 0 and answer.seconds + sent.seconds < 5
-        expect("D203", f"{transport}: twelve killed members do not hold up a leave", is_prompt, f"{answer}; {sent}")
+        expect("D203", f"{transport}: twelve killed members hold up a leave for under 5 s", is_prompt, f"{answer}; {sent}")
         for _ in range(40):
             connection = others[0].online()
             time.sleep(0.2)
@@ -182,18 +192,19 @@ def lost_echoes(make):
         for fault in "restarts", "changes relay", "loses its relay's disk", "misses a commit", "is restored":
             ana = restrict(*world.enrol(f"ana{len(world.phones)}"), transport)
             group, home = gather(ana, ben), world.nodes[0]
-            texts = [f"{n} " + "é" * draw.choice([0, 60, 600, 8000 + draw.randrange(200)][: n + 1]) + "." for n in range(8)]
-            connection = ana.online()
-            wait_until(lambda: ana.must("status") and home.connections(), "she is connected")
-            ana.say(group, "first")
-            firewall(f"{EITHER} sport 7400 drop")
-            ana.must("send", group, "--no-wait", "--once", "burst", lines="\n".join(texts))
-            time.sleep(1)
-            if fault == "changes relay":
-                firewall(*unplug(home))
-                wait_until(lambda: not ana.must("status")[0]["queued"], "another relay has answered")
-            connection.kill()
-            connection.wait()
+            texts = [f"{n} " + "é" * draw.choice([0, 60, 600, 8000 + draw.randrange(200)][: max(1, n)]) + "." for n in range(8)]
+            command = [*ana.command, "--timeout", "60s", "send", group, "--once", "burst"]
+            with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True, env=ana.clock.environment) as sender:
+                print(texts[0], file=sender.stdin, flush=True)
+                wait_until(lambda: ben.texts(group), "she is connected")
+                firewall(f"{EITHER} sport 7400 drop")
+                sender.stdin.write("\n".join(texts[1:]))
+                sender.stdin.close()
+                time.sleep(1)
+                if fault == "changes relay":
+                    firewall(*unplug(home))
+                    sender.wait()
+                sender.kill()
             firewall()
             wait_until(lambda: len(ben.texts(group)) > 1, "a post is logged, without which this case shows nothing", 20)
             logged = len(ben.texts(group)) - 1
@@ -209,7 +220,7 @@ def lost_echoes(make):
             answers = ana.must("send", group, "--once", "burst", lines="\n".join(texts))
             ana.say(group, "last")
             hers, his = ([(it["record"], it["text"]) for it in phone.read(group) if it["kind"] == "message"] for phone in (ana, ben))
-            is_same = hers == his and his[1:-1] == [(it.get("record"), text) for it, text in zip(answers, texts, strict=True)]
+            is_same = hers == his and his[:-1] == [(it.get("record"), text) for it, text in zip(answers, texts, strict=True)]
             troubles = ana.troubles(group) + ben.troubles(group)
             expect("D204", f"{transport}: a sender that {fault} before its echoes has each message once", is_same and not troubles, f"{logged} were logged; {troubles}")
 

@@ -4,7 +4,7 @@ Bug: N241
 
 Found by: an independent check of [early removals](../decisions/wishes-have-positions.md), with `audit/promises/backlogs.py removals`.
 
-Open: A removal can take over 2 s if its target joined within your backlog and your link is slower than about 256 kbit/s, or is full of live messages. If you call the group by a name that it was given in the backlog, the removal waits for the backlog's key changes, and for its messages too if you were removed or reseated before that rename.
+Open: A removal can take over 2 s if its target joined within your backlog and your link is slower than about 256 kbit/s, or is full of live messages. If you call the group by a name that it was given in the backlog, the removal waits for the backlog's key changes, and for its messages too if you were removed or reseated before that rename, or release 0.1.0 made it.
 
 **Fixed.** Each has a test in `requests::backlogs::` that failed before.
 
@@ -35,6 +35,8 @@ The removal by a new name, 100,000 messages behind, was in force within 2 s.
 
 - Only the keys that the commits give tell a member that is behind from one that was removed. So no design that hides a name from the second can show it to the first sooner.
   The copy stops where its device was removed or reseated, as it takes no Welcome. The group's id or its old name works at once.
+- Release 0.1.0 sent a name as a message, so no commit has it. In three runs each, a removal by such a name followed all 30 MiB of the backlog, and by a newer one 4, 4 and 16 MiB.
+  So with `RELEASED`, that line of `backlogs.py removals` holds only if the backlog is read in 2 s.
 - Credit cannot be taken back. The first 32 KiB take a second at 256 kbit/s. A device with no backlog has given its full credit, so live messages that outrun its link can fill that.
 
 A leave also waits for what was queued before it, even a removal that the relay has confirmed. That is as documented: a device that has left can send nothing.
