@@ -1,5 +1,6 @@
 //! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
 
+mod chunks;
 mod feed;
 mod followed;
 mod frame;
@@ -292,6 +293,7 @@ impl Gateway {
             if lane == Lane::Backlog && !self.service.is_stalled() {
                 self.feed.refill(session, &mut self.stats);
             }
+            self.feed.queue_chunks(session);
             if !session.outbox.is_empty() {
                 session.advertise(self.busy_ms.max(self.referrer.busy_ms()));
                 session.lend();

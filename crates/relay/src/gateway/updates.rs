@@ -208,10 +208,10 @@ impl Gateway {
             (Some(Kind::Ready(_)), _) | (_, Phase::Greeting(_)) => return,
             // The device will notice the gap, and ask.
             (Some(Kind::DeviceList(_)), _) if backed_up => return,
-            (Some(Kind::Entry(entry)), _) if backed_up => {
+            (Some(Kind::Entry(entry)), Phase::Open) => {
                 About { subject: Subject::Enter, group: entry.group, number: entry.epoch }
             }
-            (Some(Kind::Range(range)), _) if backed_up => {
+            (Some(Kind::Range(range)), Phase::Open) => {
                 About { subject: Subject::ReadRange, group: range.group, number: range.first }
             }
             (Some(Kind::Found(found)), _) if backed_up => {
@@ -224,6 +224,9 @@ impl Gateway {
             },
             _ => return self.tell(now, id, notice),
         };
+        if !backed_up && notice.kind.is_some_and(|it| session.push_answer(about.group, it)) {
+            return self.schedule(now, id);
+        }
         let refusal =
             self.stats.refusals.refuse(about, Overload::UnreadAnswers, Duration::from_secs(1));
         self.tell(now, id, refusal.into());
@@ -303,12 +306,18 @@ impl Gateway {
     }
 
     fn presence_query(&mut self, asker: u32, group: GroupId, count: usize) {
+        let mut slow = Vec::new();
         let ready = self.feed.followers(group).iter().filter_map(|follower| {
             let session = self.sessions.at(follower.slot as usize)?;
             let live = session.subscription(group)?.progress == Progress::Live;
-            session.caller().filter(|_| live && !session.held && session.takes_live())
+            let caller = session.caller().filter(|_| live && !session.held && session.takes_live());
+            slow.extend(caller.filter(|_| session.is_slow));
+            caller.filter(|_| !session.is_slow)
         });
-        let callers = ready.sample(&mut self.rng, count);
+        let mut callers = ready.sample(&mut self.rng, count);
+        if callers.is_empty() {
+            callers = slow.into_iter().sample(&mut self.rng, count);
+        }
         if !callers.is_empty() {
             self.commands.push_back((Command::Present { asker, group, callers }, None));
         }
