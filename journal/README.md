@@ -229,6 +229,7 @@ Measurements, soaks and independent checks.
 - [Checking the promises again, after accounts, full disks and flow control](runs/checking-the-promises-again.md)
 - [Earlier checks of the promises](runs/earlier-checks-of-the-promises.md)
 - [Checking the promises of 0.2.0](runs/checking-the-promises-of-0-2-0.md)
+- [Checking QUIC, packing, fetching and the roll](runs/checking-quic-fetching-and-the-roll.md)
 - [Checking that a poisoned commit loses no message](runs/checking-that-poison-loses-nothing.md)
 - [The design for recovering poisoned epochs was attacked before it was built](runs/attacking-the-design-for-poisoned-epochs.md)
 - [What the fixes cost in speed](runs/what-the-fixes-cost.md)
@@ -571,3 +572,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N430: An acknowledgement that was due was delayed again](bugs/n430-a-due-acknowledgement-was-delayed.md)
 - [N431: Early data starved a QUIC handshake](bugs/n431-early-data-starved-a-handshake.md)
 - [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
+- [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)
+- [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
