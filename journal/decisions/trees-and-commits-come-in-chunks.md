@@ -39,6 +39,17 @@ The tree alone takes about 9 s on 3g and 16 s on edge. Cells are p99.
 
 The large group has only 40 messages, so its p99 is its one slowest. We did not trace why that was slower with chunks.
 
+**At full size, without edge,** for 40 s with the storm at 30 s, over QUIC, in one such run. Phones were 13 ms late to act and 101 ms late to read, which counts in the waits.
+
+| p99 | Goal | Measured |
+|---|---|---|
+| 3g: entry | 75 s | 46.2 s |
+| 3g: other groups' excess | 1 s | 637 ms |
+| Good links: excess in unnamed groups | 100 ms | 61 and 75 ms, by size |
+| Good links: removals | 2 s | 1.79 s |
+
+The file as it is ran only on a starved machine, whose phones were 4 s late. Every promise held. Entry took 96 s on 3g and 186 s on edge, so **edge's goal of 150 s is not shown.**
+
 **The web app,** through a proxy of 750 kbit/s and 200 ms (`web/tests/slow-link.repro.ts`), joined a group of 8,000 in 60 s on a starved machine, although its relay was killed halfway. It downloaded 4.05 MB.
 Another group's 51 messages were each shown within 332 ms of their sender's command ending. That was before the last column's change.
 
