@@ -28,6 +28,9 @@ The next runs are a tenth of that load, side by side, under `scripts/lossy-link 
 | Packets a delivery | 1.98, 1.94 | 1.29, 1.28, 1.28 | 1.59, 1.53, 1.57 |
 | CPU, µs | 14, 15 | 30, 25, 35 | 33, 27, 39 |
 
+One later pair, at `d03c4164`, had a p99 of 339 ms for the stream and 355 for WebSocket. On quiet connections, with 0.4 deliveries a second, it was 284 and 286 ms against 360.
+There pings are most of the traffic, so both took about 3.6 packets a delivery, and the stream took 103 and 115 µs against 32.
+
 **We kept the stream.** Datagrams saved neither packets nor CPU. Under loss, p99 is the lost records' own wait, which they cannot shorten: either way a loss shows at the next packet, and is mended a round trip later.
 
 The trial of datagrams was crude, and its figures under loss are no limit. A device dropped any record that followed a gap in its group, and on any loss the relay sent its last 3 s of datagrams again on the stream.
@@ -59,7 +62,7 @@ A file of 15 MB took as long either way on loopback, in one run: 1.7 s to send a
 
 ## What it costs
 
-- **CPU:** about a sixth more at a peak relay's load, and twice as much at a tenth of it, where each acknowledgement wakes a gateway. On a VM the kernel had 36% of the gateways' time, `quinn-proto` 25% and cryptography 11%.
+- **CPU:** about a sixth more at a peak relay's load, twice as much at a tenth of it, and over three times as much at a hundredth. There each acknowledgement wakes a gateway. On a VM the kernel had 36% of the gateways' time, `quinn-proto` 25% and cryptography 11%.
 - **Memory:** 14 KB a connection, in the process and not in the kernel.
 - **The far tail:** the last packet before a busy connection's pause is sent again only after 1.1 s.
 - A device that is killed leaves its session until the relay's idle limit, as one that loses its signal always has.
