@@ -13,6 +13,7 @@ pub(crate) mod hello;
 mod identity;
 mod mark;
 mod network;
+mod parallel;
 mod restart_marker;
 mod snapshots;
 mod space;
