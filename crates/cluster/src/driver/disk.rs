@@ -19,10 +19,10 @@ use std::{fs, io};
 
 use super::engine::{Engine, EngineWriter, failed};
 use super::generation::Generation;
-use super::identity;
 use super::restart_marker::RestartMarkerFile;
 use super::snapshots::{SnapshotFiles, sync_dir};
 use super::space::RetryingFiles;
+use super::{identity, parallel};
 use crate::cluster::{Cluster, StartError};
 use crate::config::Config;
 use crate::ids::ShardId;
@@ -122,16 +122,17 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
     identity::claim(dir, config)?;
     let (writer, snapshots) = (Engine::open(dir)?, SnapshotFiles::open(dir)?);
     let engine = writer.engine().clone();
-    let mut shards = BTreeMap::new();
-    for shard in (0..config.homes.len() as u16).map(ShardId) {
+    let shards = Vec::from_iter((0..config.homes.len() as u16).map(ShardId));
+    let shards = parallel::map(&shards, |&shard| {
         let snapshot = match engine.snapshot(shard)? {
             Some(meta) => Some((meta.clone(), snapshots.load(shard, meta.index)?)),
             None => None,
         };
         let (state, last_index) =
             (engine.state(shard)?.unwrap_or_default(), engine.last_index(shard));
-        shards.insert(shard, StoredShard { state, snapshot, last_index });
-    }
+        Ok((shard, StoredShard { state, snapshot, last_index }))
+    });
+    let shards = shards.into_iter().collect::<Result<BTreeMap<_, _>, DiskError>>()?;
     let recovered = Recovered { shards, reader: engine, ids: Vec::new() };
     Ok((Store { writer, snapshots, restart_marker: None }, recovered))
 }
