@@ -100,12 +100,10 @@ impl Job {
         match &self.0 {
             Work::Sequencer(job) if job.is_urgent() => Class::Sequencing,
             Work::Sequencer(job) if job.is_background() => Class::Storing,
-            Work::Sequencer(_) | Work::Digest(..) => Class::Checking,
+            Work::Sequencer(_) | Work::Digest(..) | Work::Decode { .. } => Class::Checking,
             Work::Archive(_, job) if job.is_decoding() => Class::Checking,
             Work::Archive(_, job) if job.is_urgent() => Class::Reading,
-            Work::Archive(..) | Work::Snapshot { .. } | Work::Decode { .. } | Work::Discard(_) => {
-                Class::Storing
-            }
+            Work::Archive(..) | Work::Snapshot { .. } | Work::Discard(_) => Class::Storing,
         }
     }
 
