@@ -25,6 +25,9 @@ const MAX_SAVING: usize = 2;
 const EXPANSION: usize = 4;
 /// This much of a snapshot costs too little to be worth a longer log.
 const CHEAP_BYTES: usize = 1 << 20;
+/// All shards' logs together expand no further, as a node that restarts applies them before it votes.
+/// This much takes it about 20 s.
+const REPLAY_BYTES: usize = 4 << 30;
 
 /// How far one shard is towards its next snapshot.
 #[derive(Default)]
@@ -51,7 +54,7 @@ impl Node {
             // Shards that began together would otherwise be sealed together ever after, which takes
             // every storing thread at once.
             0 => least / usize::from(shards) * usize::from(shards - shard),
-            last => least.max(last).max(EXPANSION * last.saturating_sub(CHEAP_BYTES)),
+            last => least.max(expanded(last, shards)),
         }
     }
 
@@ -146,6 +149,12 @@ impl Node {
     }
 }
 
+/// How much log is worth a snapshot of this size.
+fn expanded(snapshot_bytes: usize, shards: u16) -> usize {
+    let wanted = EXPANSION * snapshot_bytes.saturating_sub(CHEAP_BYTES);
+    wanted.min(REPLAY_BYTES / usize::from(shards)).max(snapshot_bytes)
+}
+
 /// How long the node at this place in the list waits for its turn. Each shard begins with another
 /// node, so that none is always last.
 fn turn_delay(place: usize, nodes: usize, shard: u16, snapshot_bytes: usize) -> Duration {
@@ -156,6 +165,13 @@ fn turn_delay(place: usize, nodes: usize, shard: u16, snapshot_bytes: usize) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn logs_expand_only_as_far_as_a_restart_can_replay() {
+        assert_eq!(expanded(11 << 20, 32), 40 << 20);
+        assert_eq!(expanded(60 << 20, 32), 128 << 20);
+        assert_eq!(expanded(200 << 20, 32), 200 << 20);
+    }
 
     #[test]
     fn no_two_nodes_take_their_turns_at_a_large_snapshot_together() {
