@@ -13,8 +13,10 @@ use raft::eraftpb::Entry;
 
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId, ShardId};
+use crate::log::Log;
 use crate::membership::Membership;
 use crate::payload::Leader;
+use crate::replica::FOLLOWER_CACHE_BYTES;
 
 /// Work for the disk.
 #[derive(Clone, Debug)]
@@ -185,17 +187,41 @@ impl Read {
 /// What a disk holds when a node starts.
 pub struct Recovered {
     pub(crate) shards: BTreeMap<ShardId, StoredShard>,
-    pub(crate) reader: Arc<dyn LogReader>,
     /// Each shard's replica id, if a [restart marker](crate::restart_marker) vouches for the log.
     pub(crate) ids: Vec<ReplicaId>,
 }
 
-#[derive(Clone, Debug, Default)]
 pub(crate) struct StoredShard {
     pub(crate) state: ShardState,
     pub(crate) snapshot: Option<(SnapshotMeta, Bytes)>,
-    /// Zero if there are no entries.
-    pub(crate) last_index: u64,
+    pub(crate) log: Log,
+}
+
+impl StoredShard {
+    pub(crate) fn empty() -> Self {
+        Self { state: ShardState::default(), snapshot: None, log: Log::empty() }
+    }
+
+    /// Reads and checks the entries after the snapshot. `last_index` is zero if there are none.
+    pub(crate) fn read(
+        shard: ShardId,
+        state: ShardState,
+        snapshot: Option<(SnapshotMeta, Bytes)>,
+        last_index: u64,
+        reader: &dyn LogReader,
+    ) -> Result<Self, DiskError> {
+        let mut log = Log::empty();
+        if let Some((meta, _)) = &snapshot {
+            log.install(meta);
+        }
+        while log.scan(shard, last_index, reader)? {
+            log.evict(state.commit, FOLLOWER_CACHE_BYTES);
+        }
+        if state.commit > last_index.max(log.base()) {
+            return Err(DiskError::Damaged(format!("shard {shard} lacks committed entries")));
+        }
+        Ok(Self { state, snapshot, log })
+    }
 }
 
 impl ShardState {

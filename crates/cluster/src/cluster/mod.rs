@@ -27,7 +27,7 @@ use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::replica::{ProposeError, Replica};
 use crate::status::{NodeStatus, Status};
-use crate::storage::{DiskError, Recovered};
+use crate::storage::{DiskError, Recovered, StoredShard};
 use crate::traffic::{PeerTraffic, TrafficMeter};
 
 /// With this many peers, packets are scarcer than milliseconds. A busy log lane's datagrams then wait
@@ -108,12 +108,12 @@ impl Cluster {
         let ids = (0..config.homes.len() as u16).map(ShardId);
         let mut context = Context::new(config, seed, now);
         let shards = ids.map(|id| {
-            let stored = recovered.shards.remove(&id).unwrap_or_default();
+            let stored = recovered.shards.remove(&id).unwrap_or_else(StoredShard::empty);
             let former = recovered.ids.get(usize::from(id.0)).copied();
-            Replica::recover(id, stored, former, recovered.reader.clone(), &mut context)
+            Replica::recover(id, stored, former, &mut context)
         });
         let mut cluster = Self {
-            shards: shards.collect::<Result<_, _>>()?,
+            shards: shards.collect(),
             adaptive_timeout: AdaptiveTimeout::new(context.config.timing.election_timeout),
             egress: Egress::default(),
             traffic: TrafficMeter::default(),

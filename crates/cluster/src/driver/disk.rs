@@ -130,10 +130,10 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
         };
         let (state, last_index) =
             (engine.state(shard)?.unwrap_or_default(), engine.last_index(shard));
-        Ok((shard, StoredShard { state, snapshot, last_index }))
+        Ok((shard, StoredShard::read(shard, state, snapshot, last_index, &*engine)?))
     });
     let shards = shards.into_iter().collect::<Result<BTreeMap<_, _>, DiskError>>()?;
-    let recovered = Recovered { shards, reader: engine, ids: Vec::new() };
+    let recovered = Recovered { shards, ids: Vec::new() };
     Ok((Store { writer, snapshots, restart_marker: None }, recovered))
 }
 

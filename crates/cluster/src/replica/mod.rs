@@ -51,7 +51,8 @@ use self::health::Freshness;
 use self::leader::Leadership;
 pub use self::leader::{MAX_ENTRY_BYTES, ProposeError};
 use self::read_ahead::ReadAhead;
-use self::ready::{FOLLOWER_CACHE_BYTES, Writes};
+pub(crate) use self::ready::FOLLOWER_CACHE_BYTES;
+use self::ready::Writes;
 use self::snapshot::Snapshots;
 use crate::context::Context;
 use crate::event::Event;
@@ -59,7 +60,7 @@ use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::payload::Leader;
-use crate::storage::{DiskError, LogReader, ShardState, StoredShard};
+use crate::storage::{DiskError, ShardState, StoredShard};
 use crate::wire::{Position, ShardItem};
 
 pub(crate) struct Replica {
@@ -105,23 +106,14 @@ impl Replica {
         shard: ShardId,
         stored: StoredShard,
         former: Option<ReplicaId>,
-        reader: Arc<dyn LogReader>,
         context: &mut Context,
-    ) -> Result<Self, DiskError> {
-        let StoredShard { mut state, snapshot, last_index } = stored;
-        let mut log = Log::empty();
+    ) -> Self {
+        let StoredShard { mut state, snapshot, log } = stored;
         let snapshot = snapshot.map(|(meta, snapshot)| {
-            log.install(&meta);
             context.events.push_back(Event::Restore { shard, index: meta.index, snapshot });
             meta
         });
-        while log.scan(shard, last_index, &*reader)? {
-            log.evict(state.commit, FOLLOWER_CACHE_BYTES);
-        }
         let applied = log.base();
-        if state.commit > last_index.max(applied) {
-            return Err(DiskError::Damaged(format!("shard {shard} lacks committed entries")));
-        }
         state.commit = state.commit.max(applied);
         context.learn(&log.membership_at(state.commit).node_list);
         let founded_at = log.memberships_from(state.commit).map(|it| it.founded_at);
@@ -160,7 +152,7 @@ impl Replica {
             recovered.node.abstain();
             recovered.follow_membership(context);
         }
-        Ok(recovered)
+        recovered
     }
 
     pub(crate) fn leader(&self) -> Option<NodeId> {

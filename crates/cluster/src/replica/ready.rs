@@ -23,7 +23,7 @@ use crate::wire::{Item, ShardItem};
 /// Enough for a leader to feed the followers that are not far behind.
 const LEADER_CACHE_BYTES: usize = 8 << 20;
 /// Enough for a busy shard's follower to give its neighbours the payloads that they have missed.
-pub(super) const FOLLOWER_CACHE_BYTES: usize = 2 << 20;
+pub(crate) const FOLLOWER_CACHE_BYTES: usize = 2 << 20;
 
 /// What has been decided and is not yet durable.
 pub(super) struct Writes {

@@ -57,13 +57,10 @@ fn restarted(last_index: u64) -> (Replica, Context, Arc<Reader>) {
     let (mut context, reader) = (Context::new(config, 0, Instant::now()), Arc::<Reader>::default());
     let voters = (0..3).map(voter).collect();
     let membership = Arc::new(Membership { voters, lineage: 1, ..Membership::default() });
-    let stored = StoredShard {
-        state: ShardState { term: 1, commit: last_index, whole: true },
-        snapshot: Some((SnapshotMeta { index: 1, term: 1, membership }, Bytes::new())),
-        last_index,
-    };
-    let shard = Replica::recover(ShardId(0), stored, Some(voter(0)), reader.clone(), &mut context);
-    (shard.unwrap(), context, reader)
+    let state = ShardState { term: 1, commit: last_index, whole: true };
+    let snapshot = Some((SnapshotMeta { index: 1, term: 1, membership }, Bytes::new()));
+    let stored = StoredShard::read(ShardId(0), state, snapshot, last_index, &*reader).unwrap();
+    (Replica::recover(ShardId(0), stored, Some(voter(0)), &mut context), context, reader)
 }
 
 #[test]

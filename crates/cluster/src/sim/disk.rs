@@ -157,7 +157,8 @@ impl Disk {
     pub(super) fn recover(&mut self) -> Result<Recovered, DiskError> {
         let mut found = std::mem::take(&mut self.memory.0);
         self.check()?;
-        let image = &self.platter.lock().0;
+        let platter = self.platter.lock();
+        let image = &platter.0;
         if self.skips_stamps {
             found.stamp = image.stamps.last;
         }
@@ -167,13 +168,14 @@ impl Disk {
                 |meta: SnapshotMeta| (meta.clone(), image.snapshots[&(*id, meta.index)].clone());
             let (snapshot, last_index) =
                 (shard.snapshot.clone().map(with_data), shard.last_index());
-            (*id, StoredShard { state: shard.state, snapshot, last_index })
+            (*id, shard.state, snapshot, last_index)
         };
-        Ok(Recovered {
-            shards: image.shards.iter().map(stored).collect(),
-            reader: self.platter.clone(),
-            ids: self.memory.0.ids.clone(),
-        })
+        let stored = Vec::from_iter(image.shards.iter().map(stored));
+        drop(platter);
+        let shards = stored.into_iter().map(|(id, state, snapshot, last_index)| {
+            StoredShard::read(id, state, snapshot, last_index, &*self.platter).map(|it| (id, it))
+        });
+        Ok(Recovered { shards: shards.collect::<Result<_, _>>()?, ids: self.memory.0.ids.clone() })
     }
 
     fn check(&self) -> Result<(), DiskError> {
