@@ -1,4 +1,4 @@
-//! The data directory, and the threads that work on it.
+//! The data directory, and the three threads that work on it.
 //!
 //! ```text
 //! log/identity     whose log this is
@@ -34,12 +34,6 @@ const MARK_INTERVAL: Duration = Duration::from_millis(200);
 const PURGE_INTERVAL: Duration = Duration::from_secs(15);
 /// How often a snapshot for which there was no room is tried again.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// To read one entry, the engine reads and checks the whole write that it was in, with every other
-/// shard's. One thread then replays a busy log hardly faster than it grows.
-const READERS: usize = 4;
-
-/// Each has some of the shards.
-type Readers = Vec<Sender<Read>>;
 
 pub(super) struct Store {
     writer: EngineWriter,
@@ -145,7 +139,7 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
 
 pub(super) struct Disk {
     /// Dropping these ends the threads.
-    queues: Option<(Sender<Write>, Readers, Sender<Job>)>,
+    queues: Option<(Sender<Write>, Sender<Read>, Sender<Job>)>,
     done: Receiver<Done>,
     files: RetryingFiles,
     restart_marker: Option<Arc<RestartMarkerFile>>,
@@ -169,14 +163,9 @@ impl Disk {
             wake();
         };
         let (also_answer, also_restart_marker) = (answer.clone(), restart_marker.clone());
-        let (mut reads, mut threads) = (Readers::new(), Vec::new());
-        for _ in 0..READERS {
-            let ((sender, queue), engine, answer) =
-                (mpsc::channel::<Read>(), engine.clone(), answer.clone());
-            let read = move || queue.iter().for_each(|read| answer(read.perform(&*engine)));
-            threads.push(thread::Builder::new().name("cluster-reads".into()).spawn(read)?);
-            reads.push(sender);
-        }
+        let (reads, read_queue) = mpsc::channel::<Read>();
+        let (reader, answer_read) = (engine.clone(), answer.clone());
+        let read = move || read_queue.iter().for_each(|read| answer_read(read.perform(&*reader)));
         let log = move || {
             if let Err(error) =
                 write_log(writer, also_restart_marker.as_deref(), &write_queue, &answer)
@@ -190,8 +179,11 @@ impl Disk {
                 also_answer(Done::Failed(error));
             }
         };
-        threads.push(thread::Builder::new().name("cluster-log".into()).spawn(log)?);
-        threads.push(thread::Builder::new().name("cluster-files".into()).spawn(tend)?);
+        let threads = vec![
+            thread::Builder::new().name("cluster-log".into()).spawn(log)?,
+            thread::Builder::new().name("cluster-reads".into()).spawn(read)?,
+            thread::Builder::new().name("cluster-files".into()).spawn(tend)?,
+        ];
         Ok(Self { queues: Some((writes, reads, jobs)), done, files, restart_marker, threads })
     }
 
@@ -200,7 +192,7 @@ impl Disk {
         let Some((writes, reads, jobs)) = &self.queues else { return };
         match job {
             Job::Write(write) => drop(writes.send(write)),
-            Job::Read(read) => drop(reads[usize::from(read.shard.0) % READERS].send(read)),
+            Job::Read(read) => drop(reads.send(read)),
             job => drop(jobs.send(job)),
         }
     }

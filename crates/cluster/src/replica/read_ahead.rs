@@ -8,8 +8,7 @@ use raft::eraftpb::Entry;
 use crate::ids::ShardId;
 use crate::storage::{Job, Read};
 
-/// About the most that one write has of a shard. Each read of any of that costs the whole write.
-const READ_BYTES: usize = 2 << 20;
+const READ_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub(super) struct ReadAhead {
