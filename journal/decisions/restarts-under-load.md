@@ -52,7 +52,7 @@ The node's thread is now the limit: its CPU time equals the replay's length.
 - We suspected sealing, the archive's backlog and the fetch. The threads' CPU time pointed to the reads at once.
 - **Four reading threads** (`ccabbce6`) spent more cores on the same waste. It was reverted without being timed, as one thread now outruns the node's.
 - **A record for each shard** was not built. A write would no longer be atomic, and a power cut could tear a record before the last, which counts as damage.
-- The first index could hide damage to a purge's copy of an entry, by serving the original. Now it is not built if any copy is damaged.
+- We feared that the index would hide damage to a purge's copy of an entry by serving the original, and added a guard and a test. The test failed even with the guard: on opening, the engine too goes back to an original that is still there. We removed both.
 - **Voting before applying** was not built. Raft would allow it, but a vote also says that the node holds its share of history, and only the applied log says what that share is.
 
 ## What is left

@@ -94,19 +94,12 @@ impl EntryIndex {
         self.state.lock().expect("nothing panics while it has the index")
     }
 
-    /// Reads the files of both of the engine's queues, each once.
-    pub(super) fn build(&self, span: impl Fn(LogQueue) -> (u64, u64)) {
-        let index_queue = |queue| {
-            let (first, last) = span(queue);
-            parallel::map(&Vec::from_iter(first..=last), |&seq| {
-                catch_unwind(|| index_file(&self.dir, FileId { queue, seq })).ok()?
-            })
-        };
-        // Opening must find damage to a purge's copy of an entry, which a sound original would hide.
-        if index_queue(LogQueue::Rewrite).iter().any(Option::is_none) {
-            return;
-        }
-        let (files, mut state) = (index_queue(LogQueue::Append), self.state());
+    /// Reads the append queue's files, each once.
+    pub(super) fn build(&self, (first, last): (u64, u64)) {
+        let files = parallel::map(&Vec::from_iter(first..=last), |&seq| {
+            catch_unwind(|| index_file(&self.dir, FileId { queue: LogQueue::Append, seq })).ok()?
+        });
+        let mut state = self.state();
         for file in files {
             // A file that cannot be read may have replaced any earlier entry.
             if file.is_none() {
