@@ -32,8 +32,8 @@ Deriving them from the clerk's key would have needed no file, but its thief woul
 Additions are ordinary intents, which already yield to a later removal. A name matches only a group that the officer administers, or a stranger could make "Payroll", add her, and be handed its staff.
 A grant names its inviter, for 20 of those bytes. In the invitation alone it would have needed a new stored record, and passing on to each linked device.
 
-Two thousand new people in 100 groups, one of which had them all, took 16.6 s on three relays on loopback. Of that, 4.1 s was looking them up, and a repeat took 4.4 s. That is one run of a debug build, on a shared machine
-with a load average of 190. The command used 4 s of processor time, so it mostly waits: it has 48 people in flight, and each step ends with a lookup. It was not timed across regions.
+Two thousand new people in 100 groups, one of which had them all, took 16.6, 17.2 and 19.1 s on three relays on loopback. Of the first, 4.1 s was looking them up, and a repeat took 4.4 s. That is a debug build, on a shared machine
+with a load average of 190 to 350. The command used 4 s of processor time, so it mostly waits: it has 48 people in flight, and each step ends with a lookup. It was not timed across regions.
 
 ## Successors
 
@@ -44,4 +44,4 @@ This gives the authority nothing new, as it could already become the admin. It i
 ## Links
 
 An invitation listed every relay, which at 40 relays was too much for a QR code. A link now keeps six, spread over the regions and chosen by the invitation's key, and the fallback address.
-The first greeting brings the rest, as it already did for a device whose list was old.
+The first greeting brings the rest, as it already did for a device whose list was old. With nine relays on loopback a link had 1,079 bytes, and a QR code holds 2,953. No camera has read one.
