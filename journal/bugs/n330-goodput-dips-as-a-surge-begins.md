@@ -11,5 +11,5 @@ On real relays that are short of processor time the dip is far deeper. That entr
 
 **Cause.** Every message that a phone sends before it pauses is read and carried to its leader, which uses the same links and processors as the log. In the simulator that is inferred, and was not traced.
 
-**Test.** `at_ten_times_what_the_links_carry_goodput_never_dips` is expected to fail, with 82%. Since [entries were packed](../decisions/messages-are-packed.md), and the trial's capacity
-raised to match, none of 19 seeds dips below 85% at three times the capacity. We do not know why, and the cause is untouched.
+**Test.** The simulator no longer shows it, so there is no expected failure. `at_ten_times_what_the_links_carry_goodput_never_dips` had 82%, and now passes with each of 19 seeds, of which it keeps one.
+That came with the commit that has [a leader whose peers all fall silent go on forwarding](../decisions/followers-fetch.md), where it had sent a copy to each. We did not trace it. The dip on real relays that lack processor time is untouched.

@@ -76,6 +76,7 @@ To read an entry, the log's engine reads and checks the whole write that it was 
 - **That shards could recover one by one.** Those that were being sent again filled the link, and starved the one that was still being fetched.
 - **That only committed entries count as lag.** A follower that the majority needs never lacks one, so its link filled until its leaders stepped down.
 - **That an answer could end where the disk's entries did.** The asker then stayed exactly one cache behind, for good.
+- **That a silent node should never forward.** When all are silent it is the leader's own link that has stalled, and it then sent a copy to each.
 - **That shards without a vote should fetch first.** With eight times the turns, 11 nodes voted after 23 s and not 7, and the last no sooner. We left it out.
 
 ## Where a commit's time goes
