@@ -14,6 +14,9 @@ use crate::ids::ShardId;
 use crate::membership::Membership;
 use crate::storage::{DiskError, LogReader, Read, SnapshotMeta};
 
+/// Enough for a busy shard's follower to give its neighbours the payloads that they have missed.
+pub(crate) const FOLLOWER_CACHE_BYTES: usize = 2 << 20;
+
 pub(crate) struct Log {
     /// The last index that has been trimmed away.
     base: u64,

@@ -4,7 +4,6 @@
 //! flight, and it is atomic. Reads may be done at any time. The other jobs are done in order, except
 //! that a snapshot for which there is no room waits, and only later snapshots wait behind it.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,10 +12,8 @@ use raft::eraftpb::Entry;
 
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId, ShardId};
-use crate::log::Log;
 use crate::membership::Membership;
 use crate::payload::Leader;
-use crate::replica::FOLLOWER_CACHE_BYTES;
 
 /// Work for the disk.
 #[derive(Clone, Debug)]
@@ -181,46 +178,6 @@ impl Read {
             return Err(DiskError::Damaged(format!("shard {shard} has a gap at {start}")));
         }
         Ok(entries)
-    }
-}
-
-/// What a disk holds when a node starts.
-pub struct Recovered {
-    pub(crate) shards: BTreeMap<ShardId, StoredShard>,
-    /// Each shard's replica id, if a [restart marker](crate::restart_marker) vouches for the log.
-    pub(crate) ids: Vec<ReplicaId>,
-}
-
-pub(crate) struct StoredShard {
-    pub(crate) state: ShardState,
-    pub(crate) snapshot: Option<(SnapshotMeta, Bytes)>,
-    pub(crate) log: Log,
-}
-
-impl StoredShard {
-    pub(crate) fn empty() -> Self {
-        Self { state: ShardState::default(), snapshot: None, log: Log::empty() }
-    }
-
-    /// Reads and checks the entries after the snapshot. `last_index` is zero if there are none.
-    pub(crate) fn read(
-        shard: ShardId,
-        state: ShardState,
-        snapshot: Option<(SnapshotMeta, Bytes)>,
-        last_index: u64,
-        reader: &dyn LogReader,
-    ) -> Result<Self, DiskError> {
-        let mut log = Log::empty();
-        if let Some((meta, _)) = &snapshot {
-            log.install(meta);
-        }
-        while log.scan(shard, last_index, reader)? {
-            log.evict(state.commit, FOLLOWER_CACHE_BYTES);
-        }
-        if state.commit > last_index.max(log.base()) {
-            return Err(DiskError::Damaged(format!("shard {shard} lacks committed entries")));
-        }
-        Ok(Self { state, snapshot, log })
     }
 }
 

@@ -25,9 +25,10 @@ use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
+use crate::recovered::{Recovered, StoredShard};
 use crate::replica::{ProposeError, Replica};
 use crate::status::{NodeStatus, Status};
-use crate::storage::{DiskError, Recovered, StoredShard};
+use crate::storage::DiskError;
 use crate::traffic::{PeerTraffic, TrafficMeter};
 
 /// With this many peers, packets are scarcer than milliseconds. A busy log lane's datagrams then wait

@@ -26,8 +26,9 @@ use super::{identity, parallel};
 use crate::cluster::{Cluster, StartError};
 use crate::config::Config;
 use crate::ids::ShardId;
+use crate::recovered::{Recovered, StoredShard};
 use crate::restart_marker::RestartMarker;
-use crate::storage::{DiskError, Done, Job, Read, Recovered, StoredShard, Write};
+use crate::storage::{DiskError, Done, Job, Read, Write};
 
 const MARK_INTERVAL: Duration = Duration::from_millis(200);
 /// The engine rewrites live entries that survive ten purges, so these must not come too often.

@@ -51,7 +51,6 @@ use self::health::Freshness;
 use self::leader::Leadership;
 pub use self::leader::{MAX_ENTRY_BYTES, ProposeError};
 use self::read_ahead::ReadAhead;
-pub(crate) use self::ready::FOLLOWER_CACHE_BYTES;
 use self::ready::Writes;
 use self::snapshot::Snapshots;
 use crate::context::Context;
@@ -60,7 +59,8 @@ use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::payload::Leader;
-use crate::storage::{DiskError, ShardState, StoredShard};
+use crate::recovered::StoredShard;
+use crate::storage::{DiskError, ShardState};
 use crate::wire::{Position, ShardItem};
 
 pub(crate) struct Replica {

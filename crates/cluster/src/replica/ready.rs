@@ -16,14 +16,12 @@ use crate::context::Context;
 use crate::event::Event;
 use crate::ids::ReplicaId;
 use crate::lane::Lane;
-use crate::log::is_proposal;
+use crate::log::{FOLLOWER_CACHE_BYTES, is_proposal};
 use crate::storage::{ShardState, ShardWrite, SnapshotMeta};
 use crate::wire::{Item, ShardItem};
 
 /// Enough for a leader to feed the followers that are not far behind.
 const LEADER_CACHE_BYTES: usize = 8 << 20;
-/// Enough for a busy shard's follower to give its neighbours the payloads that they have missed.
-pub(crate) const FOLLOWER_CACHE_BYTES: usize = 2 << 20;
 
 /// What has been decided and is not yet durable.
 pub(super) struct Writes {

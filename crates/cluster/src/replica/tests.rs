@@ -15,7 +15,8 @@ use crate::config::{Config, Timing};
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
-use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta, StoredShard};
+use crate::recovered::StoredShard;
+use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta};
 
 static DATA: [u8; 1024] = [1; 1024];
 

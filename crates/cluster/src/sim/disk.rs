@@ -11,9 +11,10 @@ use raft::eraftpb::Entry;
 
 use crate::ids::ShardId;
 use crate::membership::Membership;
+use crate::recovered::{Recovered, StoredShard};
 use crate::restart_marker::{RestartMarker, Stamps};
-use crate::storage::{DiskError, Done, Job, LogReader, Recovered, ShardState, ShardWrite};
-use crate::storage::{SnapshotMeta, StoredShard};
+use crate::storage::SnapshotMeta;
+use crate::storage::{DiskError, Done, Job, LogReader, ShardState, ShardWrite};
 
 /// What a write or an entry takes besides its data.
 const RECORD_BYTES: u64 = 32;
