@@ -13,6 +13,8 @@ Open: After every relay has been down for minutes, a device with nothing to send
 **Why it is not fixed.** Two of our own limits conflict. `dials_back_off_while_every_node_is_down` allows a device with nine addresses 30 dials in five minutes, which is what spares a cluster that comes back. The first six are brisk, so that one dead relay costs little.
 That leaves over 12 s for each of the others, and so over 108 s for a round. A device cannot know which address will be the one, so some outage that ends within those five minutes takes it more than 90 s to notice. Neither limit was eased.
 
+We later considered trying several addresses at each wake-up, as a closed port costs no relay anything. It would still break that limit. And a full relay on a full link now closes connections too, so it would multiply the load on a full cluster.
+
 **Tests.** `an_idle_device_finds_the_one_relay_that_is_back_within_ninety_seconds_after_any_outage` is expected to fail. `an_idle_device_finds_the_one_relay_that_is_back_within_a_round_of_dials_after_any_outage` checks the bound that does hold.
 
 **Attacked independently.** The arithmetic holds: with six brisk dials, nine addresses that are each tried every 90 s need 33 dials in five minutes. The 90 s are the simulator's limit, and no document promises them to a user.
