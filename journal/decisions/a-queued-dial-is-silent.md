@@ -13,10 +13,11 @@ Other changes, such as smaller records, also came between the second row and the
 | QUIC | The same | 8.6 s | 41 s | 972,000 |
 | QUIC | The changes below | 3.8 s | 33 s | 1,135,000 |
 | QUIC | Those, and its losses cut the write limit (`c4991c39`) | 3.1 s | 30 s | 504,000 |
+| WebSocket | The changes below | 1.2 s | 15 s | 307,000 |
 
 ## What the packets showed
 
-- A relay was dialled two or three times for each device that needed it. We take some of those to be connected devices that had not yet been told that writes were held.
+- A relay was dialled two or three times for each device that needed it. We guessed that some of those were connected devices that had not yet been told that writes were held.
 - A queued QUIC dial kept repeating its ClientHello, which takes two packets. Those came at up to 3,600 a second, which is half of the link.
 - A returning device's history is a few writes of up to 32 KB. TCP sends each as one packet on this loopback, where QUIC is charged for every 1,200 bytes. So the comparison flatters TCP.
 
@@ -27,7 +28,7 @@ They were measured only together.
 - A device sends one packet until the Retry, as the relay keeps none of them.
 - A relay tells a queued QUIC dial so in one byte, and the device stops that connection's clock. That also keeps the wait out of its estimate of the round trip. If a refusal is then lost, the device waits until it races another dial.
 - A dial that was abandoned in the queue is not charged to the budget.
-- A Ping from a device that does not know of the present hold is answered at once.
+- A Ping from a device that does not know of the present hold is answered at once. It is the only one that affects WebSocket, and **showed no gain** there: one relay had 4,800 dials against 4,300.
 
 ## What we did not keep, or did not build
 
