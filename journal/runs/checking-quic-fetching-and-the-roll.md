@@ -5,7 +5,7 @@ Someone who wrote none of these checked them on 2027-01-08, along with placement
 TLS resumption has not been built, so it has no row.
 
 The builds were optimised, without LTO. *Early* has QUIC, packing and placement, *middle* is `d1cd3d41`, which adds fetching, and *late* adds the roll (`cd87c933`) and failover (`2102fdea`).
-The machine's 32 cores had a load of 100 to 440. Runs marked *ahead* had priority over its other work.
+The machine's 32 cores had a load of 100 to 440. Runs marked *ahead* had priority over its other work. No later change was checked, such as resumable downloads, clerks or quicker restarts.
 
 ## Runs
 
@@ -23,7 +23,7 @@ The machine's 32 cores had a load of 100 to 440. Runs marked *ahead* had priorit
 | `load.sh far-behind` | Early 507768399 | Held |
 | `load.sh deposed`, ahead | Middle and late 930156587; late 309544598 | Held |
 | `load.sh stale-neighbours`, new, ahead | Middle 769094619; late 392572115 | Held |
-| `regions.py stuck_threads cut_links` | Late 703105082, 285573549 | Held. The longest burst took 17.6 s. |
+| `regions.py stuck_threads cut_links` | Late 703105082, 285573549 | Held. The longest burst took 17.6 s. Ahead and side by side, it took 16.3 s at `a34cc86`, 17.1 s on the middle build and 16.2 s on the late one, which is the wait of [N380](../bugs/n380-leaders-with-cut-links-left-out-every-node.md). |
 | `seats.py`; the bindings' eight tests | Late; a debug build | Held |
 
 `load.sh` now gives half of its phones each transport. Placement met real faults in all these runs, but only the simulator judged where devices went. Nor were the bounds on a failover's time checked on real processes.
@@ -36,9 +36,9 @@ Without priority, three workloads **broke** the limit of 20 s on a stall with a 
 |---|---|---|
 | `deposed` 930156587 | 25, 42 and 43 s. Side by side: `a34cc86` 31 s, QUIC 34 s, WebSocket 23 s | Held, as did `a34cc86` |
 | `stale-neighbours` 769094619 | 52 s | Held, as did `a34cc86` |
-| `wide-regions` 382918471 | 51 s | Stopped at a time limit, before it was judged |
+| `wide-regions` 382918471 | 51 s | Twice stopped at a time limit before it was judged, so its cause is **not shown** |
 
-In the first two the phones ran 0.6 and 2 s late at p99, against under 3 ms when ahead. So starvation was the cause, and it is no regression. Starved relays cleared their backlog at only about 150 messages a second.
+In the first two the phones ran 0.6 and 2 s late at p99, against under 3 ms when ahead. So starvation was their cause, and they show no regression. Starved relays cleared their backlog at only about 150 messages a second.
 One removal in `deposed` took 26 s although the run was ahead. Its record was not kept, and the same seed on the late build gave 2.5 s, so that is unexplained.
 
 ## Faults in the checks
