@@ -122,6 +122,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
 - [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
 - [A leader sends only the head of its log, and a follower fetches the rest](decisions/followers-fetch.md)
+- [A restart reads each entry alone, on all cores, and replays a bounded log](decisions/restarts-under-load.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 - [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
 
@@ -182,6 +183,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Greetings are kept out of the write limit](decisions/greetings-are-not-governed.md)
 - [A slow or full relay refers its devices to a better one](decisions/slow-relays-refer-devices.md)
 - [Relays compare delays, and hand devices to those that are clearly better](decisions/relays-compare-delays.md)
+- [A queued dial is silent, and TLS is not resumed](decisions/a-queued-dial-is-silent.md)
 - [A node judges overload by how long its rounds take](decisions/overload-is-judged-by-time.md), replaced by the next
 - [Each scarce resource has one limiter, and a message waits rather than being refused](decisions/one-limiter-for-each-resource.md)
 - [The backlog waits on the phones, behind a window that follows the cluster's pace](decisions/the-backlog-waits-on-the-phones.md)

@@ -1,4 +1,4 @@
-//! The data directory, and the threads that work on it.
+//! The data directory, and the three threads that work on it.
 //!
 //! ```text
 //! log/identity     whose log this is
@@ -19,27 +19,22 @@ use std::{fs, io};
 
 use super::engine::{Engine, EngineWriter, failed};
 use super::generation::Generation;
-use super::identity;
 use super::restart_marker::RestartMarkerFile;
 use super::snapshots::{SnapshotFiles, sync_dir};
 use super::space::RetryingFiles;
+use super::{identity, parallel};
 use crate::cluster::{Cluster, StartError};
 use crate::config::Config;
 use crate::ids::ShardId;
+use crate::recovered::{Recovered, StoredShard};
 use crate::restart_marker::RestartMarker;
-use crate::storage::{DiskError, Done, Job, Read, Recovered, StoredShard, Write};
+use crate::storage::{DiskError, Done, Job, Read, Write};
 
 const MARK_INTERVAL: Duration = Duration::from_millis(200);
 /// The engine rewrites live entries that survive ten purges, so these must not come too often.
 const PURGE_INTERVAL: Duration = Duration::from_secs(15);
 /// How often a snapshot for which there was no room is tried again.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// To read one entry, the engine reads and checks the whole write that it was in, with every other
-/// shard's. One thread then replays a busy log hardly faster than it grows.
-const READERS: usize = 4;
-
-/// Each has some of the shards.
-type Readers = Vec<Sender<Read>>;
 
 pub(super) struct Store {
     writer: EngineWriter,
@@ -128,23 +123,24 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
     identity::claim(dir, config)?;
     let (writer, snapshots) = (Engine::open(dir)?, SnapshotFiles::open(dir)?);
     let engine = writer.engine().clone();
-    let mut shards = BTreeMap::new();
-    for shard in (0..config.homes.len() as u16).map(ShardId) {
+    let shards = Vec::from_iter((0..config.homes.len() as u16).map(ShardId));
+    let shards = parallel::map(&shards, |&shard| {
         let snapshot = match engine.snapshot(shard)? {
             Some(meta) => Some((meta.clone(), snapshots.load(shard, meta.index)?)),
             None => None,
         };
         let (state, last_index) =
             (engine.state(shard)?.unwrap_or_default(), engine.last_index(shard));
-        shards.insert(shard, StoredShard { state, snapshot, last_index });
-    }
-    let recovered = Recovered { shards, reader: engine, ids: Vec::new() };
+        Ok((shard, StoredShard::read(shard, state, snapshot, last_index, &*engine)?))
+    });
+    let shards = shards.into_iter().collect::<Result<BTreeMap<_, _>, DiskError>>()?;
+    let recovered = Recovered { shards, ids: Vec::new() };
     Ok((Store { writer, snapshots, restart_marker: None }, recovered))
 }
 
 pub(super) struct Disk {
     /// Dropping these ends the threads.
-    queues: Option<(Sender<Write>, Readers, Sender<Job>)>,
+    queues: Option<(Sender<Write>, Sender<Read>, Sender<Job>)>,
     done: Receiver<Done>,
     files: RetryingFiles,
     restart_marker: Option<Arc<RestartMarkerFile>>,
@@ -168,14 +164,9 @@ impl Disk {
             wake();
         };
         let (also_answer, also_restart_marker) = (answer.clone(), restart_marker.clone());
-        let (mut reads, mut threads) = (Readers::new(), Vec::new());
-        for _ in 0..READERS {
-            let ((sender, queue), engine, answer) =
-                (mpsc::channel::<Read>(), engine.clone(), answer.clone());
-            let read = move || queue.iter().for_each(|read| answer(read.perform(&*engine)));
-            threads.push(thread::Builder::new().name("cluster-reads".into()).spawn(read)?);
-            reads.push(sender);
-        }
+        let (reads, read_queue) = mpsc::channel::<Read>();
+        let (reader, answer_read) = (engine.clone(), answer.clone());
+        let read = move || read_queue.iter().for_each(|read| answer_read(read.perform(&*reader)));
         let log = move || {
             if let Err(error) =
                 write_log(writer, also_restart_marker.as_deref(), &write_queue, &answer)
@@ -189,8 +180,11 @@ impl Disk {
                 also_answer(Done::Failed(error));
             }
         };
-        threads.push(thread::Builder::new().name("cluster-log".into()).spawn(log)?);
-        threads.push(thread::Builder::new().name("cluster-files".into()).spawn(tend)?);
+        let threads = vec![
+            thread::Builder::new().name("cluster-log".into()).spawn(log)?,
+            thread::Builder::new().name("cluster-reads".into()).spawn(read)?,
+            thread::Builder::new().name("cluster-files".into()).spawn(tend)?,
+        ];
         Ok(Self { queues: Some((writes, reads, jobs)), done, files, restart_marker, threads })
     }
 
@@ -199,7 +193,7 @@ impl Disk {
         let Some((writes, reads, jobs)) = &self.queues else { return };
         match job {
             Job::Write(write) => drop(writes.send(write)),
-            Job::Read(read) => drop(reads[usize::from(read.shard.0) % READERS].send(read)),
+            Job::Read(read) => drop(reads.send(read)),
             job => drop(jobs.send(job)),
         }
     }
