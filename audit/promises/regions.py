@@ -79,6 +79,8 @@ class Scene:
         for device in [*self.world.phones, *self.port.people]:
             device.command[0] = HAWSER
         self.world.start()
+        note(f"the last release's longest burst took {max(it.take_longest() for it in self.streams):.1f} s")
+        expect("D119", "what was read before is the same afterwards, but for new keys", all([reread(it) for it in self.port.people]))
 
     @contextmanager
     def working(self):
@@ -105,6 +107,16 @@ class Scene:
         count = sum(len(it.sent) for it in self.streams)
         expect("P2, P9, P10", "a bare majority yields each stream whole and in order", is_whole, f"{count} messages")
         expect("P8", "no disk holds plaintext", not leaks(self.world.federation))
+
+
+def reread(person):
+    """Replaces what a person has read so far with this version's form of it."""
+    is_same = True
+    for group, old in person.read.items():
+        new = person.read_all([group])[group][: len(old)]
+        is_same &= len(new) == len(old) and all(was.items() <= now.items() for was, now in zip(old, new))
+        old[:] = new
+    return is_same
 
 
 def drop(pairs):
@@ -183,6 +195,43 @@ def old_disks(make):
     scene.judge()
 
 
+def fetching(make):
+    """A region falls behind, so that its relays' nearest sources have uncommitted tails, old disks or none."""
+    scene = Scene(make, cluster=dict(trim_delay_s=6))
+    draw, nodes, everyone = scene.draw, scene.nodes, range(len(REGIONS))
+    with scene.working():
+        for region in draw.sample(THREE, 3):
+            inside = draw.sample([i for i in everyone if REGIONS[i] == region], 5)
+            outside = [i for i in everyone if i not in inside]
+            behind, old, emptied, *tailed = (nodes[i] for i in inside)
+            old.strike("kill", draw)
+            scene.world.start()
+            behind.strike("pause", draw)
+            time.sleep(draw.uniform(0.5, 3))
+            drop([(i, j) for i in inside for j in outside])
+            time.sleep(draw.uniform(0.5, 2))
+            old.strike("roll back", draw), emptied.strike("wipe", draw), tailed[0].strike("kill", draw)
+            for i in inside:
+                nodes[i].mend()
+            time.sleep(draw.uniform(2, 10))
+            drop([])
+            # Sources and leaders fail in the middle of the fetches.
+            for _ in range(6):
+                node = draw.choice([*tailed, behind, nodes[outside[0]], nodes[outside[1]]])
+                time.sleep(draw.uniform(0, 0.7))
+                node.strike(draw.choice(["kill", "pause"]), draw)
+                time.sleep(draw.uniform(0, 1.5))
+                node.mend()
+            began = time.monotonic()
+            scene.mend(f"{region} catches up from stale neighbours")
+            note(f"all were ready {time.monotonic() - began - 2:.1f} s after the last fault")
+            for i in draw.sample(outside, 7):
+                nodes[i].strike("pause", draw)
+            time.sleep(FAULT_S)
+            scene.mend(f"each write needs all of {region}, which has just fetched")
+    scene.judge()
+
+
 def queued_posts(make):
     """The log has so little room that messages wait at its leaders."""
     scene = Scene(make, cluster=dict(uncommitted_kib=16), limits=dict(flight_messages=8, flight_ms=100))
@@ -223,4 +272,4 @@ def keepers(make):
     scene.judge()
 
 
-main(cut_links, stuck_threads, old_disks, queued_posts, keepers)
+main(cut_links, stuck_threads, old_disks, fetching, queued_posts, keepers)

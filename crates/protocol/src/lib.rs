@@ -16,6 +16,7 @@ mod attachment;
 mod authority;
 mod block_list;
 mod certificate;
+pub mod chunks;
 mod clerk;
 mod commit;
 mod delegation;
