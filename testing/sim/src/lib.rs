@@ -19,6 +19,7 @@ mod agenda;
 mod check;
 mod coverage;
 mod dice;
+pub mod failover;
 mod faults;
 mod files;
 mod harsh;

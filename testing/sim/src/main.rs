@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
+use hawser_sim::failover::Choices;
 use hawser_sim::{Totals, Trial, Variant, run, sweep};
 
 const PROGRESS: Duration = Duration::from_secs(10);
@@ -40,6 +41,20 @@ enum Command {
     },
     /// Offer a cluster more than it can carry, and print what it still gets done.
     Overload(Trial),
+    /// Have relays fail under steady traffic, and hold every send to a time limit.
+    Failover {
+        /// How many seeds.
+        #[arg(long, default_value_t = 1)]
+        seeds: u64,
+        /// The first.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// Tell the story, as `replay` does.
+        #[arg(long)]
+        log: Option<tracing::Level>,
+        #[command(flatten)]
+        choices: Choices,
+    },
 }
 
 fn main() -> ExitCode {
@@ -55,6 +70,11 @@ fn main() -> ExitCode {
             let report = trial.run();
             println!("{report}");
             report.lost == 0
+        }
+        Command::Failover { seeds, from, log, choices } => {
+            log.into_iter().for_each(start_logging);
+            let outcomes = (from..from + seeds).map(|seed| choices.draw(seed).run());
+            outcomes.inspect(|it| println!("{it}")).filter(|it| !it.passed()).count() == 0
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -84,13 +104,17 @@ fn soak(from: u64, seeds: u64, variant: Variant, threads: usize) -> bool {
     failed == 0
 }
 
-fn replay(seed: u64, variant: Variant, log: tracing::Level) -> bool {
+fn start_logging(log: tracing::Level) {
     tracing_subscriber::fmt()
         .without_time()
         .with_ansi(false)
         .log_internal_errors(false)
         .with_max_level(log)
         .init();
+}
+
+fn replay(seed: u64, variant: Variant, log: tracing::Level) -> bool {
+    start_logging(log);
     let outcome = run(seed, variant);
     let verdict = outcome.violation.as_ref().map_or("passed".into(), |it| format!("FAILED {it}"));
     println!("seed {seed}, trace {:016x}: {verdict}", outcome.trace);

@@ -13,7 +13,6 @@ use bytes::Bytes;
 use hawser_client::{Event, GroupEvent, Intent};
 use hawser_cluster::NodeId;
 use hawser_protocol::GroupId;
-use hawser_relay::Layout;
 
 use crate::dice::{Dice, ms};
 use crate::shape::Shape;
@@ -257,15 +256,7 @@ impl Trial {
 
     /// A world that is at rest, and each phone's group.
     fn prepare(self) -> (World, Vec<GroupId>) {
-        let shape = Shape {
-            layout: Layout { regions: 3, shards_per_region: 1 },
-            page_cache_mib: 1,
-            pulse_ms: 10,
-            snapshot_bytes: 16 << 20,
-            archive: Default::default(),
-            timing: Default::default(),
-            ..Shape::plain(NODES.into(), SENDERS.end)
-        };
+        let shape = Shape::production(NODES.into(), SENDERS.end);
         let mut world = World::new(shape, Dice::new(self.seed));
         pass(&mut world, 10_000);
         let groups = Vec::from_iter((0..SENDERS.end).map(|phone| {
@@ -297,7 +288,7 @@ fn remove(world: &mut World, group: GroupId, phone: usize) -> u64 {
     id.expect("it is the group's admin")
 }
 
-fn pass(world: &mut World, time_ms: u64) {
+pub(crate) fn pass(world: &mut World, time_ms: u64) {
     if let Err(violation) = world.run_until(world.now() + ms(time_ms)) {
         panic!("{violation}");
     }

@@ -134,6 +134,19 @@ impl Shape {
         }
     }
 
+    /// Three regions of one shard each, with production's timers and sizes.
+    pub(crate) fn production(nodes: usize, phones: usize) -> Self {
+        Self {
+            layout: Layout { regions: 3, shards_per_region: 1 },
+            page_cache_mib: 1,
+            pulse_ms: 10,
+            snapshot_bytes: 16 << 20,
+            archive: Default::default(),
+            timing: Default::default(),
+            ..Self::plain(nodes, phones)
+        }
+    }
+
     /// Progress is timed in such a run, so nothing that limits a rate is smaller than in production.
     fn with_attackers(self, dice: &mut Dice) -> Self {
         let seal_bytes = dice.of([32 << 10, 1 << 20, 16 << 20]);

@@ -9,6 +9,7 @@ mod history;
 mod links;
 mod phones;
 mod servers;
+mod starvation;
 mod tripwire;
 mod volumes;
 
@@ -52,6 +53,7 @@ enum ServerStep {
     ConsensusWakes,
     NodeWakes,
     GatewayWakes(usize),
+    Preempted(starvation::Starvation),
     JobRuns(Box<Job>),
     JobReturns(Box<Done>),
     History(history::HistoryStep),

@@ -396,6 +396,7 @@ impl World {
             }
             ServerStep::JobReturns(done) => self.mail_node(server, NodeMail::Done(done)),
             ServerStep::GatewayWakes(index) => self.wake_porter(server, index),
+            ServerStep::Preempted(starvation) => self.preempt(server, starvation),
             ServerStep::History(step) => self.step_history(server, step),
             ServerStep::Connects(link) => self.accept(server, link),
             ServerStep::Frame(link, frame) => self.receive(server, link, &frame),
