@@ -23,6 +23,8 @@ use crate::wire::NodeHeartbeat;
 
 pub(crate) struct Context {
     pub(crate) config: Config,
+    /// The election timeout before any stretching. That in `config` is the one in force.
+    pub(crate) configured_timeout: Duration,
     pub(crate) rng: fastrand::Rng,
     /// Random, so that an echo of an earlier run's stamp is not taken for one of ours.
     first_stamp: u64,
@@ -62,6 +64,8 @@ pub(crate) struct Context {
     pub(crate) storage_is_slow: bool,
     /// How far behind the application is with the events that it has polled.
     pub(crate) application_lag: Duration,
+    /// For how much of that it has finished with none of them.
+    pub(crate) application_pause: Duration,
     /// The write in flight is waiting for room.
     pub(crate) disk_is_full: bool,
     pub(crate) failure: Option<DiskError>,
@@ -76,6 +80,7 @@ impl Context {
         let mut rng = fastrand::Rng::with_seed(seed);
         let node_list = NodeList::configured(&config.nodes);
         Self {
+            configured_timeout: config.timing.election_timeout,
             first_stamp: rng.u64(1..1 << 55),
             rng,
             started: now,
@@ -101,6 +106,7 @@ impl Context {
             sync_times: SyncTimes::default(),
             storage_is_slow: false,
             application_lag: Duration::ZERO,
+            application_pause: Duration::ZERO,
             disk_is_full: false,
             failure: None,
             events: VecDeque::new(),
@@ -214,6 +220,7 @@ impl Context {
 
     pub(crate) fn is_application_slow(&self) -> bool {
         self.application_lag > self.config.timing.touch_timeout()
+            || self.application_pause > self.config.timing.election_timeout
     }
 
     fn cannot_lead(&self) -> bool {

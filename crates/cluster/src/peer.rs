@@ -35,6 +35,8 @@ pub(crate) struct Peer {
     path: Path,
     /// When it came, on the context's waking clock.
     echo_came: Duration,
+    /// Whether it has been [given up](Self::give_up) since.
+    is_given_up: bool,
     /// As of the last `review`.
     pub(crate) live: bool,
     /// When it was last found live.
@@ -108,6 +110,7 @@ impl Peer {
                 node_heartbeat.stamp.saturating_sub(node_heartbeat.held_ms),
             );
             (self.echoed, self.echo_time, self.echo_came) = (echoed, now - sent, awake);
+            self.is_given_up = false;
         }
     }
 
@@ -158,7 +161,17 @@ impl Peer {
     }
 
     pub(crate) fn in_touch(&self, now: Instant, timing: &Timing) -> bool {
-        self.echoed.is_some_and(|at| now < at + timing.touch_timeout())
+        !self.is_given_up && self.echoed.is_some_and(|at| now < at + timing.touch_timeout())
+    }
+
+    /// Whether it is still live, though it has sent no new echo for an election timeout.
+    pub(crate) fn has_fallen_silent(&self, awake: Duration, timing: &Timing) -> bool {
+        self.live && awake >= self.echo_came + timing.election_timeout
+    }
+
+    /// Takes it to be out of touch until its next echo.
+    pub(crate) fn give_up(&mut self) {
+        self.is_given_up = true;
     }
 
     /// Whether it has had a node heartbeat that left after `time`, and so all that left before.

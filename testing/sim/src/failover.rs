@@ -139,6 +139,7 @@ impl Scene {
     fn degrade(self, world: &mut World, survivors: &[usize]) {
         let until = world.now() + ms(SETTLING_MS + CALM_MS + FAULT_MS + RECOVERY_MS);
         let few = &survivors[..self.nodes.div_ceil(8)];
+        world.narrate(format_args!("{:?}, in which the slow nodes are {few:?}", self.condition));
         match self.condition {
             Condition::Healthy => {}
             Condition::Busy => (0..self.nodes).for_each(|it| world.starve(it, scene::BUSY, until)),

@@ -28,6 +28,7 @@ impl Cluster {
     pub(super) fn beat(&mut self) {
         self.review_introductions();
         self.choose_links();
+        self.give_up_silent_quorum();
         let context = &mut self.context;
         let timing = context.config.timing;
         for (&node, peer) in &mut context.peers {
@@ -63,6 +64,16 @@ impl Cluster {
         self.judge_self();
         self.review_clocks(self.context.now);
         self.send_node_heartbeats();
+    }
+
+    /// A quorum that has been silent for an election timeout is going on without this node. Its
+    /// devices should hear of that as soon as the others' hear of a new leader.
+    fn give_up_silent_quorum(&mut self) {
+        let Context { peers, awake, config, .. } = &mut self.context;
+        let is_silent = |peer: &Peer| peer.has_fallen_silent(*awake, &config.timing);
+        if self.shards[0].has_quorum_on(|node| peers.get(&node).is_some_and(is_silent)) {
+            peers.values_mut().filter(|peer| is_silent(peer)).for_each(Peer::give_up);
+        }
     }
 
     fn review_quorum_sync_time(&mut self) {

@@ -299,6 +299,12 @@ impl Cluster {
         self.context.application_lag = lag;
     }
 
+    /// Says for how much of that lag it has acted on no event at all. The node hands over after one
+    /// election timeout of that, as it would be replaced if all of it had paused.
+    pub fn set_application_pause(&mut self, pause: Duration) {
+        self.context.application_pause = pause;
+    }
+
     /// Whether this node is complete and caught up, votes in every shard, and is in touch with a
     /// majority. It must also be active, unless it hears of no active node that is caught up.
     ///

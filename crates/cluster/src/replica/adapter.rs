@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType};
-use raft::{Progress, RaftState, RawNode, Ready};
+use raft::{Progress, ProgressState, RaftState, RawNode, Ready};
 
 use crate::ids::ReplicaId;
 use crate::lane::PIECE_BYTES;
@@ -125,6 +125,16 @@ impl RaftNode {
 
     pub(super) fn step(&mut self, message: Message) {
         let (kind, from) = (message.msg_type, message.from);
+        // A match was presumed wrongly. Raft would go back to the last that it knows of, which is none.
+        if kind == MessageType::MsgAppendResponse
+            && (message.reject, message.term) == (true, self.term())
+            && message.index <= self.last_index()
+            && let Some(progress) = self.0.raft.mut_prs().get_mut(from)
+            && (progress.state, progress.matched) == (ProgressState::Replicate, 0)
+        {
+            progress.become_probe();
+            progress.next_idx = message.index + 1;
+        }
         // The only error is an answer from a replica that is no longer a member.
         let _ = self.0.step(message);
         // Pull request 557: a late rejection can make a leader probe below what is matched.
@@ -132,6 +142,16 @@ impl RaftNode {
             && let Some(progress) = self.0.raft.mut_prs().get_mut(from)
         {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
+    }
+
+    /// Has a new leader stream the entries after `index` to a follower that has yet to answer it.
+    /// Nothing counts as matched until it does.
+    pub(super) fn presume_match(&mut self, id: ReplicaId, index: u64) {
+        if let Some(progress) = self.0.raft.mut_prs().get_mut(id.0) {
+            progress.become_replicate();
+            progress.next_idx = index + 1;
+            self.0.raft.msgs.retain(|it| (it.to, it.msg_type) != (id.0, MessageType::MsgAppend));
         }
     }
 

@@ -124,9 +124,26 @@ impl Election {
 
 impl Replica {
     pub(super) fn watch_leader(&mut self, context: &mut Context) {
-        if context.awake >= self.election.heard_leader + context.config.timing.election_timeout {
+        let silence = context.awake - self.election.heard_leader;
+        // A bare majority would otherwise wait for the most stretched of its nodes' timeouts.
+        let is_confirmed = || {
+            let (leaderless, led) = self.count_leaderless(context);
+            leaderless > led
+        };
+        if silence >= context.config.timing.election_timeout
+            || silence >= context.configured_timeout && is_confirmed()
+        {
             self.give_up_leader(context);
         }
+    }
+
+    /// Of the other voters that have been heard lately, how many have no leader, and how many have
+    /// one. A replica without one says so with every node heartbeat.
+    pub(super) fn count_leaderless(&self, context: &Context) -> (usize, usize) {
+        let voters = self.membership.voters.iter().map(|id| id.node());
+        let heard = voters.filter(|node| context.was_heard_lately(*node));
+        let leaderless = heard.clone().filter_map(|it| self.election.report(it, context)).count();
+        (leaderless, heard.count() - leaderless)
     }
 
     /// The connection to a node has closed, which is how a killed process shows at once.
@@ -165,6 +182,9 @@ impl Replica {
         context.leavers.extend(&report.leavers);
         let is_news = self.election.report(node, context).is_none();
         self.election.reports.insert(node, (context.awake, report));
+        if is_news && self.leadership.is_none() {
+            self.watch_leader(context);
+        }
         if is_news && self.leader.is_none() {
             self.stand_in_turn(context);
         }
@@ -206,8 +226,9 @@ impl Replica {
     fn waits_for_disks(&self, context: &Context) -> bool {
         let report =
             |id: ReplicaId| self.election.report(id.node(), context).filter(|it| it.id == id);
-        let is_fast = |id| match report(id) {
-            Some(report) => !report.syncing && !report.just_synced,
+        let is_fast = |id: ReplicaId| match report(id) {
+            // One that has gone deaf still reports, and will never vote.
+            Some(report) => !report.syncing && !report.just_synced && context.is_live(id.node()),
             None => id == self.id() && context.awake >= self.election.just_synced_until,
         };
         self.is_syncing()
@@ -250,6 +271,7 @@ impl Replica {
         } else if hopeful || now < self.election.stood + HOPELESS_TIMEOUTS * timeout {
             return;
         }
+        tracing::debug!(shard = self.shard.0, hopeful, turn = self.turn(context), "standing");
         self.election.stood = now;
         self.node.campaign();
         self.dirty = true;
@@ -282,9 +304,18 @@ impl Replica {
             .count()
     }
 
-    /// Whether a quorum is known to be leaderless, with logs no better than `end`.
+    /// Whether a quorum is known to be leaderless, with logs no better than `end`. Slow disks'
+    /// votes are counted on only if no quorum can do without them.
     fn would_win(&self, end: Position, context: &Context) -> bool {
-        self.membership.has_quorum(|id| self.end_of(id, context).is_some_and(|other| other <= end))
+        let is_prompt =
+            |id| self.end_of(id, context).is_some() && !context.has_slow_disk(id.node());
+        // The last prompt replicas' reports may still be on their way.
+        let needs_slow_disks = !self.membership.has_quorum(is_prompt)
+            && self.election.leaderless_for(context) >= context.config.timing.election_timeout / 2;
+        self.membership.has_quorum(|id| {
+            self.end_of(id, context).is_some_and(|other| other <= end)
+                && (needs_slow_disks || !context.has_slow_disk(id.node()))
+        })
     }
 
     /// Where a replica's log ends, if it is known to be running without a leader.

@@ -52,6 +52,7 @@ impl Replica {
         self.leader.is_none()
             && self.election.leaderless_for(context) > context.config.timing.election_timeout
             && !self.membership.has_quorum(|id| self.end_of(id, context).is_some())
+            && self.count_leaderless(context).1 > 0
     }
 
     pub(crate) fn is_voter(&self) -> bool {

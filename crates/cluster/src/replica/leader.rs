@@ -148,6 +148,19 @@ impl Replica {
         let (followers, dissemination) = Default::default();
         self.leadership = Some(Leadership { term, phase, lease, followers, dissemination });
         self.enlist_voters(context);
+        self.skip_probes(context);
+    }
+
+    /// Raft sends a follower nothing more until it has synced the term's first entry, which with a
+    /// slow disk would keep new records from its devices. Most logs' ends are known from the election.
+    fn skip_probes(&mut self, context: &Context) {
+        let (inherited, me) = (self.end().index - 1, self.id());
+        for id in self.membership.replicas().filter(|id| *id != me && context.is_live(id.node())) {
+            let end = self.end_of(id, context).map_or(inherited, |end| end.index.min(inherited));
+            if end >= self.log().base() {
+                self.node.presume_match(id, end);
+            }
+        }
     }
 
     pub(super) fn end_leadership(&mut self, context: &mut Context) {

@@ -1,7 +1,8 @@
 //! Turning what Raft has decided into writes, messages and events.
 //!
 //! The rule: a vote or an acknowledgement leaves only once every earlier write is durable. A
-//! leader's appends need only its term to be, so they overlap with its own write.
+//! leader's appends need only its term to be, so they overlap with its own write. A pre-vote and the
+//! rejection of an append count towards no election and no commit, and wait for nothing.
 
 use std::time::Instant;
 
@@ -260,7 +261,12 @@ impl Replica {
             MsgAppend | MsgHeartbeat | MsgHeartbeatResponse | MsgTimeoutNow
         );
         self.election.note_sent(&message, context);
-        let free = promises_nothing && message.term <= self.writes.durable.term;
+        let is_advice = matches!(
+            (message.msg_type, message.reject),
+            (MessageType::MsgRequestPreVoteResponse, false)
+                | (MessageType::MsgAppendResponse, true)
+        );
+        let free = is_advice || promises_nothing && message.term <= self.writes.durable.term;
         if !free && message.msg_type != MessageType::MsgAppendResponse {
             self.writes.due = None;
         }

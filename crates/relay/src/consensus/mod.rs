@@ -139,7 +139,7 @@ impl Consensus {
         self.clock.check()?;
         let commands = commands.map(|Commands { commands, progress, urgent_since }| {
             self.lag.note(now.instant, now.instant - urgent_since.unwrap_or(now.instant));
-            self.window.hear(progress);
+            self.window.hear(progress, self.clock.awake());
             commands
         });
         let vote = self.clock.vote(self.window.progress.logged_ms);
@@ -181,6 +181,7 @@ impl Consensus {
 
     fn pass_on_progress(&mut self) {
         self.cluster.set_application_lag(self.window.lag(self.clock.awake()));
+        self.cluster.set_application_pause(self.window.pause(self.clock.awake()));
         self.cluster.set_storage_slow(self.window.progress.is_storage_slow);
         self.cluster.set_completeness(self.window.progress.completeness);
         for shard in self.cluster.shards() {

@@ -27,16 +27,21 @@ pub(super) struct Window {
     delivered_bytes: Vec<u64>,
     /// The urgent reports that it has not finished, each with its time on the waking clock.
     unfinished: VecDeque<(u64, Duration)>,
+    /// When it last finished one, on that clock.
+    finished_at: Duration,
 }
 
 impl Window {
     pub(super) fn new(shards: usize) -> Self {
         let (progress, delivered_bytes) = (Progress::new(shards), vec![0; shards]);
-        Self { progress, log_bytes: 0, datagram_bytes: 0, delivered_bytes, unfinished: [].into() }
+        let (log_bytes, datagram_bytes, unfinished, finished_at) = Default::default();
+        Self { progress, log_bytes, datagram_bytes, delivered_bytes, unfinished, finished_at }
     }
 
-    pub(super) fn hear(&mut self, progress: Progress) {
-        while self.unfinished.pop_front_if(|(serial, _)| *serial <= progress.serial).is_some() {}
+    pub(super) fn hear(&mut self, progress: Progress, awake: Duration) {
+        while self.unfinished.pop_front_if(|(serial, _)| *serial <= progress.serial).is_some() {
+            self.finished_at = awake;
+        }
         self.progress = progress;
     }
 
@@ -50,6 +55,11 @@ impl Window {
     /// The age of the oldest report that the node has not finished.
     pub(super) fn lag(&self, awake: Duration) -> Duration {
         self.unfinished.front().map_or(Duration::ZERO, |(_, since)| awake - *since)
+    }
+
+    /// For how much of that it has finished no report.
+    pub(super) fn pause(&self, awake: Duration) -> Duration {
+        self.lag(awake).min(awake - self.finished_at)
     }
 
     /// How many more bytes of a shard's entries fit.
