@@ -224,7 +224,7 @@ impl Fetches {
                 continue;
             }
             while band.rows.len() + search.transfers.len() < search.target
-                && let Some((position, node)) = search.untried.pop_front()
+                && let Some((position, node)) = search.next_holder(context)
             {
                 let request = Request {
                     node,
@@ -287,6 +287,12 @@ impl Fetches {
 }
 
 impl Search {
+    /// Those that have been lost since the search began come last too, as each costs a timeout.
+    fn next_holder(&mut self, context: &Context) -> Option<(u16, NodeId)> {
+        let live = self.untried.iter().position(|(_, node)| context.node_list.is_live(*node));
+        self.untried.remove(live.unwrap_or(0))
+    }
+
     fn among_keepers(keepers: Vec<NodeId>) -> Self {
         let untried = keepers.into_iter().map(|node| (0, node)).collect();
         Self { untried, transfers: Vec::new(), target: 1, silent: 0 }

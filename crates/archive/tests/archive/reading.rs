@@ -230,3 +230,16 @@ fn a_reader_gives_no_record_that_was_applied_after_the_read_was_prepared() {
     world.cluster.run_for(seconds(5));
     assert_eq!(world.collect(&from_start(0), ticket).unwrap().unwrap().records.len(), count);
 }
+
+#[test]
+fn a_read_does_not_wait_in_turn_for_each_holder_that_is_lost_while_it_runs() {
+    let mut world = World::new(15, 1, uncached(), 9);
+    world.fill(10);
+    let Read::Pending(ticket) = world.ask(&from_start(0)) else { panic!("nothing is cached") };
+    let lost = (1..8).map(NodeId);
+    world.cluster.deaf.extend(lost.clone());
+    world.cluster.run_for(seconds(1));
+    lost.for_each(|node| world.crash(node));
+    world.cluster.run_for(seconds(2));
+    assert!(world.collect(&from_start(0), ticket).is_some_and(|page| page.is_ok()));
+}
