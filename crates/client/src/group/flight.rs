@@ -93,6 +93,11 @@ impl Flight {
         self.size = 1;
     }
 
+    /// What is in flight was lost, so its wait shows no overload.
+    pub(super) fn forget_timing(&mut self) {
+        self.timed = None;
+    }
+
     /// What the leader held may be lost, or stale.
     pub(super) fn forget_queue(&mut self) {
         self.queued = None;

@@ -250,6 +250,12 @@ impl Outbox {
         self.flight.forget_queue();
     }
 
+    /// The same by way of another relay or leader, which owes no record yet.
+    pub(super) fn reroute(&mut self) {
+        self.rewind();
+        self.flight.forget_timing();
+    }
+
     /// The leader has some of the pending messages, and no room for them yet.
     pub(super) fn queued(&mut self, queued: &Queued, cx: &mut Scope) {
         let count = queued.sequence.saturating_sub(self.counters.taken);

@@ -3,27 +3,22 @@
 //! Nothing here is reliable, as a device repeats whatever goes unanswered. To spare it the wait, a
 //! request is held while its shard has no leader, and a Retry is sent when one may have been lost.
 
-use std::collections::VecDeque;
+mod in_transit;
+
 use std::time::{Duration, Instant};
 
 use hawser_cluster::{NodeId, SendError, ShardId};
 use hawser_protocol::About;
-use hawser_protocol::push::REFRESH_MS;
-use hawser_protocol::wire::{Notice, Reason, Request, Retry, Subject, request::Kind};
+use hawser_protocol::wire::{Notice, Reason, Request, Retry, Subject, notice, request::Kind};
 use hawser_sequencer::{Origin, Route};
 
+use self::in_transit::InTransit;
 use super::admission::{PostQueue, QueueLimits, Verdict, Window};
 use super::datagram::Datagram;
 use super::{Node, Shard};
 use crate::link::{Caller, SessionId, Update};
 use crate::overload::{Overload, is_removal};
-use crate::queue_quota::footprint;
 
-/// How long a request may wait for a leader, and how many bytes of them may wait in a shard.
-const HOLD: Duration = Duration::from_secs(1);
-const HELD_BYTES: usize = 4 << 20;
-/// A session that used a shard this recently is told when its leader changes.
-const RECENT: Duration = Duration::from_secs(3);
 /// As multiples of the uncommitted bytes at which messages wait: those at which other requests are
 /// refused, and the weight of the messages that may wait.
 const UNCOMMITTED_LIMITS: usize = 4;
@@ -32,29 +27,21 @@ const QUEUED_LIMITS: usize = 4;
 const PACE: Duration = Duration::from_millis(20);
 /// A removal is refused only at this multiple of a limit, so the rest is kept for it.
 const RESERVE: usize = 4;
-/// So is one whose push report the old leader may have been holding in its memory.
-const REPORTED: Duration = RECENT.saturating_add(Duration::from_millis(REFRESH_MS));
 /// With this many of the sequencer's jobs unfinished, requests that would add more are refused.
 const JOBS: usize = 2048;
 
 /// One shard's requests in transit.
 #[derive(Default)]
 pub(super) struct Traffic {
-    held: VecDeque<(Instant, Origin, Request)>,
-    held_bytes: usize,
-    recent: VecDeque<(Instant, Caller)>,
+    in_transit: InTransit,
     pub(super) window: Window,
     posts: PostQueue,
-    reporters: VecDeque<(Instant, Caller)>,
 }
 
-impl Traffic {
-    fn forget_old(&mut self, now: Instant) {
-        while self.recent.pop_front_if(|(at, _)| *at + RECENT < now).is_some() {}
-        while self.reporters.pop_front_if(|(at, _)| *at + REPORTED < now).is_some() {}
-        while let Some((.., request)) = self.held.pop_front_if(|(at, ..)| *at + HOLD < now) {
-            self.held_bytes -= held_bytes(&request);
-        }
+impl Shard {
+    /// Whether node `me` has anywhere to take a request.
+    fn is_led(&self, me: NodeId) -> bool {
+        self.leading || self.leader.is_some_and(|leader| leader != me)
     }
 }
 
@@ -85,12 +72,8 @@ impl Node {
         let me = self.cluster.id();
         let (state, now) = (&mut self.shards[usize::from(shard)], self.now.instant);
         let ours = origin.node == u32::from(me.0);
-        let callers = match &request.kind {
-            Some(Kind::PushReport(report)) if report.awake => &mut state.traffic.reporters,
-            _ => &mut state.traffic.recent,
-        };
-        if ours && callers.back() != Some(&(now, caller(origin))) {
-            callers.push_back((now, caller(origin)));
+        if ours && state.is_led(me) {
+            state.traffic.in_transit.note_sent(now, origin, &request);
         }
         match state.leader {
             _ if state.leading && is_post(&request) => self.offer_post(shard, origin, request),
@@ -98,13 +81,7 @@ impl Node {
             Some(leader) if leader != me && ours => self.forward(leader, origin, request),
             // Its own node will hear of the new leader too, and tell the device.
             Some(leader) if leader != me => {}
-            // A Retry will bring it again, and it must not take the room of a Post.
-            _ if matches!(request.kind, Some(Kind::Upload(_))) => {}
-            _ if state.traffic.held_bytes < HELD_BYTES => {
-                state.traffic.held_bytes += held_bytes(&request);
-                state.traffic.held.push_back((now, origin, request));
-            }
-            _ => {}
+            _ => state.traffic.in_transit.hold(now, origin, request),
         }
     }
 
@@ -166,9 +143,10 @@ impl Node {
         let timeout = self.settings.flight_time.max(self.base_delay.get());
         let (now, is_serving, mut queued) = (self.now.instant, self.is_serving(), 0);
         for shard in 0..self.settings.layout.shards() {
+            let is_led = self.shards[usize::from(shard)].is_led(self.cluster.id());
             let Shard { traffic, leader, .. } = &mut self.shards[usize::from(shard)];
             traffic.window.watch(now, is_serving && leader.is_some());
-            traffic.forget_old(now);
+            traffic.in_transit.forget_old(now, !is_led);
             traffic.posts.review(now, timeout);
             queued += traffic.posts.count();
             self.tell_queued(shard);
@@ -285,6 +263,11 @@ impl Node {
 
     /// Tells a device on this node.
     pub(super) fn tell(&mut self, caller: Caller, notice: Notice) {
+        if let Some(notice::Kind::Queued(queued)) = &notice.kind {
+            let shard = self.settings.layout.group_shard(queued.group);
+            let (now, origin) = (self.now.instant, self.origin(self.cluster.id(), caller));
+            self.traffic(shard).in_transit.note_kept(now, origin);
+        }
         self.updates.push_back(Update::Notify(caller, Box::new(notice)));
     }
 
@@ -295,24 +278,14 @@ impl Node {
 
     /// There is a new way to a shard's leader, and what was sent the old way may be lost.
     pub(super) fn reroute(&mut self, shard: u16) {
-        let traffic = &mut self.shards[usize::from(shard)].traffic;
-        let callers = traffic.recent.iter().chain(&traffic.reporters);
-        let mut callers = Vec::from_iter(callers.map(|(_, caller)| *caller));
-        let held = std::mem::take(&mut traffic.held);
-        traffic.held_bytes = 0;
-        callers.sort_unstable();
-        callers.dedup();
-        callers.into_iter().for_each(|caller| self.tell(caller, Retry {}.into()));
-        held.into_iter().for_each(|(_, origin, request)| self.route(origin, request));
+        let (senders, held) = self.traffic(shard).in_transit.take();
+        senders.into_iter().for_each(|sender| self.notify(sender, Retry {}.into()));
+        held.into_iter().for_each(|(origin, request)| self.route(origin, request));
     }
 }
 
 fn is_post(request: &Request) -> bool {
     matches!(request.kind, Some(Kind::Post(_) | Kind::DatedPost(_)))
-}
-
-fn held_bytes(request: &Request) -> usize {
-    size_of::<Request>() + footprint(request)
 }
 
 fn caller(origin: Origin) -> Caller {

@@ -138,8 +138,8 @@ impl Scene {
             Condition::Healthy => Duration::ZERO,
             Condition::Busy => 10 * BUSY,
             Condition::SlowNodes => 5 * SLOW,
-            // The candidate's term, a vote and the first entry take a sync each, and a commit up to two.
-            Condition::SlowDisks if needs_the_slow => 5 * SYNC,
+            // A vote, the first entry and a message each wait for the sync in flight, and their own.
+            Condition::SlowDisks if needs_the_slow => 6 * SYNC,
             // The nearest majority of the rest may be farther away.
             Condition::SlowDisks => ms(300),
         };
