@@ -1,0 +1,39 @@
+//! How soon a node knows that its leader is lost, or that it is itself.
+
+use super::*;
+
+#[test]
+fn a_node_that_is_cut_off_knows_after_one_election_timeout() {
+    for (outward, inward) in [(true, true), (false, true)] {
+        let mut world = World::serving(3, 9, 9);
+        world.partition(&[NodeId(0)], outward, inward);
+        world.run(ms(800));
+        assert_eq!(world.cluster(NodeId(0)).stall(), Some(Stall::CutOff));
+    }
+}
+
+#[test]
+fn a_bare_majority_does_not_wait_for_the_timeout_of_a_node_that_was_lately_starved() {
+    let mut world = World::serving(4, 9, 1);
+    for _ in 0..6 {
+        world.hardware.freeze(NodeId(8), ms(1300));
+        world.run(ms(1310));
+    }
+    world.run(ms(500));
+    world.longest_stall();
+    ids(0..4).into_iter().for_each(|id| world.cut_power(id));
+    world.run(secs(4));
+    let stall = world.longest_stall();
+    assert!(stall < ms(1500), "{stall:?}");
+}
+
+#[test]
+fn a_pause_during_a_bare_majoritys_election_sends_no_device_elsewhere() {
+    let mut world = World::serving(5, 9, 1);
+    ids(0..4).into_iter().for_each(|id| world.kill(id));
+    world.hardware.freeze(NodeId(8), ms(850));
+    for _ in 0..300 {
+        world.run(ms(10));
+        assert!(ids(4..8).into_iter().all(|id| world.cluster(id).stall().is_none()));
+    }
+}

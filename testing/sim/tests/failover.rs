@@ -1,0 +1,36 @@
+//! No fault of a minority of the relays stalls a send for long.
+
+use hawser_sim::failover::{Choices, Condition, Failure, Outcome, Target};
+
+fn play(choices: Choices, seed: u64) -> Outcome {
+    let outcome = choices.draw(seed).run();
+    assert!(outcome.passed(), "`hawser-sim failover --log debug` tells the story: {outcome}");
+    outcome
+}
+
+fn choose(nodes: u16, failure: Failure, target: Target, condition: Condition) -> Choices {
+    let (nodes, failure, target, condition) =
+        (Some(nodes), Some(failure), Some(target), Some(condition));
+    Choices { nodes, failure, target, condition, ..Choices::default() }
+}
+
+#[test]
+fn any_fault_in_any_condition_keeps_within_its_bound() {
+    (0..6).for_each(|seed| _ = play(Choices::default(), seed));
+}
+
+#[test]
+fn a_new_leader_does_not_wait_for_a_slow_disk_before_feeding_its_devices() {
+    play(choose(9, Failure::Kill, Target::Leader, Condition::SlowDisks), 0);
+}
+
+#[test]
+fn deaf_nodes_do_not_hurry_an_election_that_needs_a_slow_disk() {
+    play(choose(5, Failure::Deaf, Target::Minority, Condition::SlowDisks), 0);
+}
+
+#[test]
+fn a_leader_whose_node_thread_has_hung_is_replaced_as_soon_as_one_that_has_paused() {
+    let outcome = play(choose(9, Failure::HungNode, Target::Leader, Condition::Healthy), 0);
+    assert!(outcome.elected.as_millis() < 1100, "{outcome}");
+}
