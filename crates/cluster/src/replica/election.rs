@@ -141,7 +141,9 @@ impl Replica {
     /// one. A replica without one says so with every node heartbeat.
     pub(super) fn count_leaderless(&self, context: &Context) -> (usize, usize) {
         let voters = self.membership.voters.iter().map(|id| id.node());
-        let heard = voters.filter(|node| context.was_heard_lately(*node));
+        let since = context.now.checked_sub(context.configured_timeout * 2 / 3);
+        let heard = voters
+            .filter(|node| context.peers.get(node).is_some_and(|it| it.was_heard_after(since)));
         let leaderless = heard.clone().filter_map(|it| self.election.report(it, context)).count();
         (leaderless, heard.count() - leaderless)
     }
