@@ -20,6 +20,8 @@ pub(crate) struct Peer {
     inboxes: [Inbox; 2],
     /// Its latest node heartbeat, and when that came.
     node_heartbeat: Option<(Instant, NodeHeartbeat)>,
+    /// The same time, on the context's waking clock.
+    heard: Duration,
     /// Its wall clock, by the latest node heartbeat that echoed a stamp of ours.
     pub(crate) clock: Option<Reading>,
     /// When we sent the latest stamp that it has echoed.
@@ -93,7 +95,7 @@ impl Peer {
         now: Instant,
         awake: Duration,
     ) {
-        self.node_heartbeat = Some((now, node_heartbeat));
+        (self.node_heartbeat, self.heard) = (Some((now, node_heartbeat)), awake);
         self.clock =
             echoed.and_then(|sent| node_heartbeat.clock.reading(sent, now)).or(self.clock.take());
         if let Some(sent) = echoed.filter(|_| echoed > self.echoed) {
@@ -164,9 +166,10 @@ impl Peer {
         !self.is_given_up && self.echoed.is_some_and(|at| now < at + timing.touch_timeout())
     }
 
-    /// Whether it is still live, though it has sent no new echo for an election timeout.
+    /// Whether it is still live, though nothing has come from it for an election timeout. Late
+    /// echoes would not do, as a queue on this node's own way out delays them all.
     pub(crate) fn has_fallen_silent(&self, awake: Duration, timing: &Timing) -> bool {
-        self.live && awake >= self.echo_came + timing.election_timeout
+        self.live && awake >= self.heard + timing.election_timeout
     }
 
     /// Takes it to be out of touch until its next echo.
