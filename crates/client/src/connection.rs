@@ -500,7 +500,8 @@ impl Connection {
     fn dial(&mut self, relay: Option<usize>, now_ms: u64) {
         let Some(relay) = relay else { return };
         // The oldest is spared, so that a slow network or a busy relay has time to finish one.
-        while self.dials.len() >= self.conditions().most_dials() {
+        let most = self.search.as_ref().unwrap_or(&Search::default()).most_dials(self.conditions());
+        while self.dials.len() >= most {
             let outrun = self.dials.remove(1);
             self.routes.shun(outrun.relay, now_ms);
             self.actions.push_back(Action::Close { link: outrun.id });

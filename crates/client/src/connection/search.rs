@@ -19,6 +19,9 @@ const FARTHER_MS: u64 = 200;
 /// The most dials at once, while the user waits and while nobody does.
 const URGENT_DIALS: usize = 5;
 const IDLE_DIALS: usize = 2;
+/// The same once seven relays in a row have been silent. With a minority lost, under one device in a
+/// hundred meets that, and those set the length of the stall.
+const UNLUCKY_DIALS: usize = 10;
 /// However many dials were refused, the gap is no more than this fraction of the time spent
 /// searching, so that a short outage is not followed by a long wait.
 const URGENT_FRACTION: u64 = 8;
@@ -48,18 +51,6 @@ pub(super) struct Conditions {
     pub(super) has_retired: bool,
 }
 
-impl Conditions {
-    pub(super) fn most_dials(self) -> usize {
-        if self.urgent { URGENT_DIALS } else { IDLE_DIALS }
-    }
-
-    /// The least gap at which a dial to a distant relay can finish before others crowd it out.
-    fn least_gap_ms(self) -> u64 {
-        let handshake_ms = 3 * (self.round_trip_ms + FARTHER_MS);
-        (handshake_ms / (URGENT_DIALS as u64 - 1)).min(URGENT_GAP_MS)
-    }
-}
-
 /// A run of dials, each racing those before it, that ends when a relay accepts the device.
 #[derive(Debug, Default)]
 pub(super) struct Search {
@@ -87,8 +78,30 @@ impl Search {
         Self { idle_until_ms, ..Self::default() }
     }
 
+    pub(super) fn most_dials(&self, conditions: Conditions) -> usize {
+        match conditions.urgent {
+            true if self.tried.len() > BRISK_DIALS && self.are_many_lost(conditions) => {
+                UNLUCKY_DIALS
+            }
+            true => URGENT_DIALS,
+            false => IDLE_DIALS,
+        }
+    }
+
+    /// Refusals or earlier alarms would have shown a cluster that is only busy.
+    fn are_many_lost(&self, Conditions { calm, relays, .. }: Conditions) -> bool {
+        let is_minority = (3..=BRISK_DIALS.max(relays / 2)).contains(&self.tried.len());
+        calm && self.unanswered.is_none() && is_minority
+    }
+
+    /// The least gap at which a dial to a distant relay can finish before others crowd it out.
+    fn least_gap_ms(&self, conditions: Conditions) -> u64 {
+        let handshake_ms = 3 * (conditions.round_trip_ms + FARTHER_MS);
+        (handshake_ms / (self.most_dials(conditions) as u64 - 1)).min(URGENT_GAP_MS)
+    }
+
     pub(super) fn next_dial_ms(&self, conditions: Conditions) -> u64 {
-        let Conditions { urgent, relays, pending, calm, .. } = conditions;
+        let Conditions { urgent, relays, pending, .. } = conditions;
         let (gap_ms, fraction, start_ms) = match urgent {
             true => (URGENT_GAP_MS, URGENT_FRACTION, 0),
             false => (IDLE_GAP_MS, IDLE_FRACTION, self.idle_until_ms),
@@ -99,10 +112,10 @@ impl Search {
         // Backing off spares the living. While some are, the dead between them are passed briskly.
         let passing = self.unanswered.is_some_and(|dials| (1..2 * relays).contains(&dials));
         let doublings = if passing || conditions.long_shot { 0 } else { doublings };
-        // Refusals or earlier alarms would have shown a cluster that is only busy.
-        let many_lost = calm && self.unanswered.is_none() && self.tried.len() > 2 && extra == 0;
         let gap_ms = match (self.searched_ms / fraction).clamp(gap_ms, gap_ms << doublings) {
-            _ if urgent && pending && many_lost => conditions.least_gap_ms(),
+            _ if urgent && pending && self.are_many_lost(conditions) => {
+                self.least_gap_ms(conditions)
+            }
             gap_ms if pending => gap_ms.min(SILENT_GAP_MS),
             gap_ms if self.unanswered != Some(0) => {
                 let fraction = match conditions.has_retired {
@@ -162,7 +175,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_silent_node_of_a_minority_of_forty_is_passed_within_four_seconds() {
+    fn every_silent_node_of_a_minority_of_forty_is_passed_within_two_and_a_half_seconds() {
         let conditions = Conditions {
             urgent: true,
             relays: 40,
@@ -176,7 +189,7 @@ mod tests {
         for relay in 1..19 {
             search.dialled(Some(relay), 100, search.next_dial_ms(conditions));
         }
-        assert!(search.next_dial_ms(conditions) < 3500);
+        assert!(search.next_dial_ms(conditions) < 2500);
     }
 
     #[test]
