@@ -13,8 +13,9 @@ use hawser_protocol::{AccountId, DeviceId};
 
 use crate::queue_quota::{Payer, Pool};
 
-/// The time in each round for each lane.
+/// The least and the most time in each round for each lane.
 const SHARE: Duration = Duration::from_millis(20);
+const LONGEST_SHARE: Duration = Duration::from_millis(200);
 /// The time in each round for one person, so that a flood does not make rounds long.
 const SLICE: Duration = Duration::from_millis(2);
 /// How far ahead of its lane's clock a newcomer starts. Without this, newcomers could starve the rest.
@@ -94,11 +95,15 @@ impl<T> FairQueue<T> {
     }
 
     /// One round. `run` does a piece of work, and returns how long that took.
-    pub(super) fn serve(&mut self, mut run: impl FnMut(T) -> Duration) {
+    ///
+    /// Work gets twice the time that the round has spent `elsewhere`. With a fixed share, a starved
+    /// thread would spend nearly all its time in receiving work that it then had to refuse.
+    pub(super) fn serve(&mut self, elsewhere: Duration, mut run: impl FnMut(T) -> Duration) {
+        let share = (2 * elsewhere).clamp(SHARE, LONGEST_SHARE);
         for lane in [1, 0] {
             let Some((&(first, _), _)) = self.lanes[lane].turns.first_key_value() else { continue };
             let mut spent = Duration::ZERO;
-            while spent < SHARE
+            while spent < share
                 && let Some(turn) = self.lanes[lane].turns.first_entry()
                 && turn.key().0 < first + SLICE
             {
@@ -108,7 +113,7 @@ impl<T> FairQueue<T> {
                 spent += self.take_turn(key, &mut run);
             }
             // There was time for everybody's slice, so those who have overrun theirs have paid one off.
-            if spent < SHARE {
+            if spent < share {
                 self.lanes[lane].clock = first + SLICE;
             }
         }
@@ -152,7 +157,7 @@ mod tests {
     /// The names of the pieces that one round does, and its length.
     fn round<N>(queue: &mut FairQueue<(N, Duration)>) -> (Vec<N>, Duration) {
         let (mut done, mut length) = (Vec::new(), Duration::ZERO);
-        queue.serve(|(name, cost)| {
+        queue.serve(Duration::ZERO, |(name, cost)| {
             done.push(name);
             length += cost;
             cost
