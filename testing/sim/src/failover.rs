@@ -65,6 +65,7 @@ impl Scene {
     pub fn run(self) -> Outcome {
         let mut shape = Shape::production(self.nodes, (6 * self.nodes).max(36));
         shape.layout.shards_per_region = self.nodes.div_ceil(6) as _;
+        shape.rate_multiple += (self.hot_rate / 500) as u32;
         let world = &mut World::new(shape, Dice::new(self.seed));
         // Phones would shun the relays that they had found still starting.
         for (is_online, time_ms) in [(false, 4000), (true, 2000)] {

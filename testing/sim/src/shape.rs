@@ -91,6 +91,8 @@ pub(crate) struct Shape {
     pub(crate) volume_bytes: Option<u64>,
     pub(crate) page_cache_mib: usize,
     pub(crate) credit_bytes: u64,
+    /// How many times the default rates of requests a device is allowed.
+    pub(crate) rate_multiple: u32,
     pub(crate) key_packages: u32,
 }
 
@@ -243,6 +245,7 @@ impl Shape {
             volume_bytes: small_disks.then_some(256 << 20),
             page_cache_mib: dice.of([0, 1]),
             credit_bytes: dice.of([1 << 10, 8 << 10, 1 << 20]),
+            rate_multiple: 1,
             key_packages: dice.of([0, 1, 3]),
         }
     }

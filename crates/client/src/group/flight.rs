@@ -6,8 +6,10 @@
 
 use std::ops::Range;
 
-/// Enough for the 1,000 requests a second that a relay allows, from another region than the group's.
-pub(super) const FLIGHT_PENDING_MESSAGES: usize = 256;
+/// Enough for 2,000 a second from the farthest region, with room to catch up after a failover.
+pub(super) const FLIGHT_PENDING_MESSAGES: usize = 896;
+/// The most in flight before any record has come.
+const FIRST_PENDING_MESSAGES: usize = 256;
 /// The most in flight just after a relay has said that it is overloaded.
 const CAUTIOUS_PENDING_MESSAGES: usize = 16;
 /// The same after a wait in its queue. Fewer would cost the relay a read and a write for each.
@@ -33,7 +35,7 @@ struct InQueue {
 
 impl Default for Flight {
     fn default() -> Self {
-        Self { size: FLIGHT_PENDING_MESSAGES, queued: None, timed: None }
+        Self { size: FIRST_PENDING_MESSAGES, queued: None, timed: None }
     }
 }
 
@@ -123,7 +125,7 @@ mod tests {
         let mut flight = Flight::default();
         flight.note_posted(1, 0);
         assert_eq!(flight.size(1..100, 2000, 0), QUEUED_PENDING_MESSAGES);
-        assert_eq!(flight.size(1..100, 2000, 2048), FLIGHT_PENDING_MESSAGES);
+        assert_eq!(flight.size(1..100, 2000, 2048), FIRST_PENDING_MESSAGES);
         assert_eq!(flight.size(1..100, 3000, 2048), QUEUED_PENDING_MESSAGES);
     }
 }

@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use hawser_protocol::limits::GENERATION_GAP;
 use hawser_protocol::packed::Summary;
 use hawser_protocol::wire::{DatedPost, MessageBody, Post, Queued, Reason, Record, Refusal};
 use hawser_protocol::{Denial, Purpose, Window, tagged_data};
@@ -37,10 +38,9 @@ const HALTED_TRIES: u8 = 4;
 /// comes after later ones that already were: at most a flight on either side of it, and a blank for
 /// each.
 pub(super) const REORDERING: u32 = 4 * FLIGHT_PENDING_MESSAGES as u32;
-// A flight that is lost, and a blank for each pending message, must not skip more keys than readers
-// allow.
-const _: () =
-    assert!(2 * FLIGHT_PENDING_MESSAGES as u32 <= hawser_protocol::limits::GENERATION_GAP);
+/// A blank takes the place of a ciphertext only among the first so many in flight. A lost flight and
+/// its blanks then skip no more keys than readers allow.
+const FLIGHT_BLANKS: usize = GENERATION_GAP as usize - FLIGHT_PENDING_MESSAGES;
 /// A pending message remembers this many of its ciphertexts, which is more than a window has
 /// epochs.
 const FINGERPRINTS: usize = 2 * (Window::EPOCHS + 1);
@@ -193,6 +193,10 @@ impl Outbox {
                 break;
             }
             if self.is_draining && self.posted > 0 && pending.fingerprints.is_empty() {
+                break;
+            }
+            if pending.needs_key_for_blank(roster.epoch()) && self.posted >= logged + FLIGHT_BLANKS
+            {
                 break;
             }
             let until_ms = match cx.device.uploads.clearance(cx.group, pending.id) {
@@ -524,6 +528,11 @@ impl PendingMessage {
 
     fn epoch(&self) -> Option<u64> {
         self.sealed.as_ref().map(|(epoch, _)| *epoch)
+    }
+
+    /// Whether it has used a key already, and its blank is still to be made.
+    fn needs_key_for_blank(&self, epoch: u64) -> bool {
+        self.refused.is_some() && !self.fingerprints.is_empty() && self.epoch() != Some(epoch)
     }
 
     /// The ciphertext for this epoch, made only if there is none yet.

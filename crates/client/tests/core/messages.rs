@@ -361,6 +361,32 @@ fn a_fast_sender_posts_256_messages_before_it_waits() {
     world.verify(group);
 }
 
+/// The first of the flight is refused last, so its blank comes after every other key that was used.
+#[test]
+fn a_flight_grows_to_896_and_with_its_blanks_skips_no_more_keys_than_readers_allow() {
+    let (mut world, group) = World::with_group(2);
+    (0..640).for_each(|n| _ = world.send(1, group, &format!("early {n}")));
+    world.settle();
+    let refuse = |world: &mut World, numbers: std::ops::Range<u64>| {
+        world.intercept = Box::new(move |request| {
+            let Some(Kind::Post(post)) = &request.kind else { return None };
+            let refusal = request.about().refusal(Reason::TooLarge.because("too long"));
+            let is_refused = numbers.contains(&refusal.number) && post.ciphertext.len() > 350;
+            Some(Vec::from_iter(is_refused.then(|| refusal.into())))
+        });
+    };
+    refuse(&mut world, 0..0);
+    (0..900).for_each(|n| _ = world.send(1, group, &format!("{n:220}")));
+    world.run(100);
+    assert_eq!(posts(&world, 1).iter().map(|(sequence, _)| *sequence).max(), Some(640 + 896));
+    for numbers in [642..752, 641..642] {
+        refuse(&mut world, numbers);
+        world.run(8000);
+    }
+    world.intercept = Box::new(|_| None);
+    world.verify(group);
+}
+
 #[test]
 fn a_backlog_comes_back_to_an_overloaded_relay_a_little_at_a_time() {
     let (mut world, group) = World::with_group(2);

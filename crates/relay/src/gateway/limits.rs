@@ -50,7 +50,7 @@ impl Default for Limits {
             file_kib_per_s: 4096,
             burst_s: 20,
             flight_ms: 500,
-            flight_messages: 256,
+            flight_messages: 1024,
             handshake_s: 20,
             idle_s: 180,
             page_cache_mib: 64,

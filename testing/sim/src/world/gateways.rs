@@ -15,6 +15,7 @@ impl World {
         if let Some(subscriptions) = self.shape.subscriptions {
             limits = Limits { subscriptions, ..Limits::default() };
         }
+        limits.requests_per_s *= self.shape.rate_multiple;
         let settings = Settings {
             index: index as u8,
             node: peer(&self.shape, server).name,

@@ -230,7 +230,7 @@ impl World {
             backlog_bytes: shape.backlog_bytes,
             stamp_key: hawser_relay::StampKey([server as u8; 32]),
             daily_bytes: hawser_relay::DAILY_BYTES,
-            group_bytes_per_s: hawser_relay::GROUP_BYTES_PER_S,
+            group_bytes_per_s: hawser_relay::GROUP_BYTES_PER_S * u64::from(shape.rate_multiple),
             gateways: shape.gateways,
             snapshot_bytes: shape.snapshot_bytes,
             uncommitted_bytes: shape.uncommitted_bytes,
