@@ -143,6 +143,9 @@ fn much_data_crosses_a_lossy_path_both_ways_and_a_full_connection_blocks() {
 #[test]
 fn a_device_delays_its_acknowledgements_only_when_it_is_allowed_to() {
     let mut pair = Pair::new();
+    // Each end updates its keys within its first 1,000 packets, and delays nothing just after that.
+    (0..2100u16).for_each(|it| pair.deliver(&it.to_be_bytes(), Ack::Prompt));
+    pair.settle();
     let [delayed, prompt] = [Ack::Delayed, Ack::Prompt].map(|ack| {
         let (began, before) = (Instant::now(), pair.listener.counts().received);
         (0..200).for_each(|it| pair.deliver(&[it; 300], ack));
@@ -171,6 +174,23 @@ fn a_gap_is_acknowledged_at_once_and_losses_leave_room_for_delayed_packets() {
     let before = pair.listener.counts().sent;
     (0..15).for_each(|it| pair.write(&[it; 300], Ack::Delayed));
     assert!(pair.listener.counts().sent >= before + 15);
+}
+
+/// Bug N430. The lost probe leaves a gap in the packets' numbers, but none in the stream.
+#[test]
+fn a_burst_that_is_too_large_to_delay_is_acknowledged_even_after_a_gap() {
+    let mut pair = Pair::new();
+    let probes = pair.listener.counts().probes;
+    pair.deliver(b"first", Ack::Prompt);
+    pair.loses = Box::new(|_| true);
+    pair.until(|it| it.listener.counts().probes > probes && it.client.deadline().is_none());
+    pair.turn();
+    pair.loses = Box::new(|_| false);
+    let began = Instant::now();
+    (0..7).for_each(|it| pair.write(&[it; 1100], Ack::Delayed));
+    pair.until(|it| it.down.len() == 8);
+    let is_held = pair.client.deadline() >= Some(began + Duration::from_secs(1));
+    assert!(!is_held || began.elapsed() > Duration::from_millis(100));
 }
 
 #[test]
@@ -230,4 +250,47 @@ fn a_listener_on_every_address_answers_from_the_one_that_was_dialled() {
             clients.retain_mut(|it| !it.receive(0, drop).is_err_and(|error| is_refusal(&error)));
         }
     }
+}
+
+/// Of every four devices, one hangs up in its handshake and one in its download. All lose packets.
+#[test]
+fn a_crowd_that_dials_at_once_is_served_and_leaves_nothing_behind() {
+    const FRAMES: usize = 8;
+    let ((server, dialer), began) = (tls(), Instant::now());
+    let mut listener = Listener::bind("127.0.0.1:0".parse().unwrap(), server, b"secret").unwrap();
+    let dial = |number| (number % 4, dialer.dial(listener.address(), "relay").unwrap(), 0);
+    let (mut clients, mut keys, mut turns) = (Vec::from_iter((0..400).map(dial)), Vec::new(), 0u32);
+    let mut download = Vec::new();
+    for _ in 0..FRAMES {
+        put_chunk(&mut download, Ack::Prompt, |out| {
+            out.extend([7; 8000]);
+            Some(true)
+        });
+    }
+    while !clients.is_empty() {
+        assert!(began.elapsed() < TIMEOUT, "{} are still waiting", clients.len());
+        clients.retain_mut(|(kind, client, frames)| {
+            listener.receive();
+            while let Some(event) = listener.poll_event() {
+                if let Event::Incoming(incoming) = event {
+                    let key = listener.accept(incoming, 0).unwrap();
+                    listener.write(&key, &download, Ack::Prompt);
+                    keys.push(key);
+                }
+            }
+            listener.flush();
+            turns = turns.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+            if turns < u32::MAX / 20 {
+                drop(client.socket().recv(&mut [0]));
+            }
+            client.receive(1 << 20, |_| *frames += 1).unwrap();
+            match kind {
+                0 => client.heard().is_none(),
+                1 => *frames == 0,
+                _ => *frames < FRAMES,
+            }
+        });
+    }
+    keys.into_iter().for_each(|key| listener.close(key));
+    assert!(listener.counts().losses > 0 && listener.counts().connections == 0);
 }

@@ -1,15 +1,18 @@
 //! A group as it can be known without secrets. Relays and members validate with this same code.
 
 mod changes;
+mod check;
 mod commit;
 mod context;
 mod draft;
 mod group;
 mod handshake;
+mod import;
 mod leaf_rules;
 mod proposal;
 
 pub use changes::{Added, ExtensionChange, Proposer, Removed, Updated};
+pub use check::{AnyCredential, CommitSummary, CredentialCheck};
 pub use commit::{NO_PROPOSALS, ValidatedCommit};
 pub use group::PublicGroup;
 pub use proposal::{Change, ValidatedProposal};
