@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 /// Nodes notice a death or a return at different times, and overload drops links for a while.
-/// So a difference counts after this many election timeouts, which an overload stretches.
-const LASTING_TIMEOUTS: u32 = 8;
+const LASTING: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(crate) struct Connectivity {
@@ -19,15 +18,13 @@ pub(crate) struct Connectivity {
 
 impl Connectivity {
     /// Takes the degree of each voter that is live.
-    pub(crate) fn review(&mut self, degrees: &[u32], awake: Duration, election_timeout: Duration) {
+    pub(crate) fn review(&mut self, degrees: &[u32], awake: Duration) {
         self.degree = degrees.len() as u32;
         // One lost link may as well be the fault of the node at its other end.
         let better = degrees.iter().filter(|degree| **degree > self.degree + 1).count();
         let is_worse = better > 0 && 2 * better >= degrees.len();
         self.poor_since = is_worse.then(|| self.poor_since.unwrap_or(awake));
-        self.is_poor = self
-            .poor_since
-            .is_some_and(|since| awake >= since + LASTING_TIMEOUTS * election_timeout);
+        self.is_poor = self.poor_since.is_some_and(|since| awake >= since + LASTING);
     }
 
     /// How many other voters this node is in touch with.

@@ -42,7 +42,7 @@ impl Cluster {
             context.peers.iter().filter(|(id, it)| it.live && context.node_list.votes(**id));
         let degrees =
             Vec::from_iter(voters.filter_map(|(_, it)| Some(it.node_heartbeat()?.degree)));
-        context.connectivity.review(&degrees, context.awake, timing.election_timeout);
+        context.connectivity.review(&degrees, context.awake);
         let writing_for = self.writing_since.map_or(Duration::ZERO, |since| context.awake - since);
         if writing_for > DISK_TIMEOUT {
             return self.halt(DiskError::Failed(format!("a write has taken {writing_for:.0?}")));

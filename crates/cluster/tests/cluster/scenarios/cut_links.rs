@@ -17,8 +17,8 @@ fn the_rest_serve_without(leaders: std::ops::Range<u16>) {
             cut(&mut world, one, other);
         }
     }
-    world.run(secs(9));
-    for second in 9..90 {
+    world.run(secs(20));
+    for second in 20..90 {
         let all_serve = ids(leaders.end..9).into_iter().all(|id| world.cluster(id).serving());
         assert!(all_serve, "after {second} s");
         world.run(secs(1));
