@@ -55,8 +55,8 @@ impl Bottleneck {
     pub fn capacity(self) -> f64 {
         match self {
             // Three leaders each send an entry of about 390 bytes to two neighbours and two
-            // forwarders. Each passes a third of the other two's on to its two neighbours.
-            Self::Links => 3.0 * 1e6 / (4.0 + 4.0 / 3.0) / 390.0,
+            // forwarders. The nodes that do not lead have room to do all the forwarding.
+            Self::Links => 3.0 * 1e6 / 4.0 / 390.0,
             // A leader gates a third of the messages, and forwards a ninth of the others.
             Self::Thread => 1000.0 / (1.0 + 0.5 * (1.0 / 3.0 + 2.0 / 27.0)),
             Self::Disks | Self::Pauses | Self::Lag => 2000.0,
