@@ -34,3 +34,9 @@ fn a_leader_whose_node_thread_has_hung_is_replaced_as_soon_as_one_that_has_pause
     let outcome = play(choose(9, Failure::HungNode, Target::Leader, Condition::Healthy), 0);
     assert!(outcome.elected.as_millis() < 1100, "{outcome}");
 }
+
+#[test]
+fn one_sender_keeps_up_two_thousand_a_second_from_the_farthest_region() {
+    let choices = choose(9, Failure::Pause, Target::Leader, Condition::Healthy);
+    play(Choices { rate: Some(0), hot_rate: 2000, ..choices }, 0);
+}

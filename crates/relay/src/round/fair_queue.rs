@@ -210,6 +210,17 @@ mod tests {
         assert!(done.len() == 600 && done.is_sorted(), "{} were done", done.len());
     }
 
+    #[test]
+    fn a_thread_that_is_slow_to_receive_work_spends_twice_as_long_in_doing_it() {
+        let (mut queue, now, mut spent) = (FairQueue::default(), Instant::now(), Duration::ZERO);
+        (0..50_000).for_each(|person| queue.push(now, payer(person, 0), false, ()));
+        queue.serve(3 * SHARE, |()| {
+            spent += POST;
+            POST
+        });
+        assert_eq!(spent, 6 * SHARE);
+    }
+
     /// A piece's time includes any for which the thread was not running.
     #[test]
     fn a_slow_piece_is_paid_off_by_a_slice_a_round_however_little_the_others_ask() {
