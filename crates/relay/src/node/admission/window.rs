@@ -129,7 +129,7 @@ impl Window {
             && self.lag.is_probing(lag * 3 / 4 + PROBE.max(queueing * 6 / 5));
         let span = if is_probing { base + lag / 2 } else { self.target(base, queueing) };
         if was_late {
-            self.rate = self.rate.min(CAUTIOUS_GAIN * self.throughput);
+            self.rate = self.rate.min(CAUTIOUS_GAIN * self.recent_throughput(now));
         }
         let rate = self.rate.max(LEAST_BYTES_PER_S);
         let limit = rate * span.as_secs_f64();
@@ -153,6 +153,15 @@ impl Window {
     /// A leadership begins, with nothing uncommitted. It needs no slow start up to the throughput.
     pub(in crate::node) fn restart(&mut self) {
         *self = Self { rate: self.throughput, throughput: self.throughput, ..Self::default() };
+    }
+
+    /// It counts the measurement that is under way, as the last may be from before a surge began.
+    fn recent_throughput(&self, now: Instant) -> f64 {
+        let so_far = self.watched.map_or(0.0, |(at, applied)| {
+            let time = now.saturating_duration_since(at).max(LASTING / 2);
+            (self.applied - applied) as f64 / time.as_secs_f64()
+        });
+        so_far.max(self.throughput)
     }
 
     /// Lag varies, so a quarter more is allowed than its least.
