@@ -30,8 +30,6 @@ pub(super) struct Backlog {
     queue_quota: QueueQuota,
     deferred_bytes: usize,
     next_tidying: Option<Instant>,
-    /// When the last round stopped serving, if work was still waiting.
-    left_waiting_at: Option<Instant>,
     is_late: bool,
 }
 
@@ -78,8 +76,7 @@ impl Backlog {
             node.record_latency(Stage::Request, began - since);
         }
         let mut last = clock();
-        let elsewhere = last - self.left_waiting_at.unwrap_or(began);
-        self.waiting.serve(elsewhere, |(work, charge)| {
+        self.waiting.serve(|(work, charge)| {
             match work {
                 Work::Command(command) => {
                     backpressure.obey(Some(&charge));
@@ -93,7 +90,6 @@ impl Backlog {
             let before = std::mem::replace(&mut last, clock());
             last - before
         });
-        self.left_waiting_at = (!self.is_empty()).then_some(last);
         if self.next_tidying.is_none_or(|due| due <= began) {
             self.next_tidying = Some(began + TIMEOUT);
             self.queue_quota.forget_idle();

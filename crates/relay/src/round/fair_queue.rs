@@ -13,9 +13,8 @@ use hawser_protocol::{AccountId, DeviceId};
 
 use crate::queue_quota::{Payer, Pool};
 
-/// The least and the most time in each round for each lane.
+/// The time in each round for each lane.
 const SHARE: Duration = Duration::from_millis(20);
-const LONGEST_SHARE: Duration = Duration::from_millis(200);
 /// The time in each round for one person, so that a flood does not make rounds long.
 const SLICE: Duration = Duration::from_millis(2);
 /// How far ahead of its lane's clock a newcomer starts. Without this, newcomers could starve the rest.
@@ -95,15 +94,11 @@ impl<T> FairQueue<T> {
     }
 
     /// One round. `run` does a piece of work, and returns how long that took.
-    ///
-    /// Work gets twice the time that the round has spent `elsewhere`. With a fixed share, a starved
-    /// thread would spend nearly all its time in receiving work that it then had to refuse.
-    pub(super) fn serve(&mut self, elsewhere: Duration, mut run: impl FnMut(T) -> Duration) {
-        let share = (2 * elsewhere).clamp(SHARE, LONGEST_SHARE);
+    pub(super) fn serve(&mut self, mut run: impl FnMut(T) -> Duration) {
         for lane in [1, 0] {
             let Some((&(first, _), _)) = self.lanes[lane].turns.first_key_value() else { continue };
             let mut spent = Duration::ZERO;
-            while spent < share
+            while spent < SHARE
                 && let Some(turn) = self.lanes[lane].turns.first_entry()
                 && turn.key().0 < first + SLICE
             {
@@ -113,7 +108,7 @@ impl<T> FairQueue<T> {
                 spent += self.take_turn(key, &mut run);
             }
             // There was time for everybody's slice, so those who have overrun theirs have paid one off.
-            if spent < share {
+            if spent < SHARE {
                 self.lanes[lane].clock = first + SLICE;
             }
         }
@@ -157,7 +152,7 @@ mod tests {
     /// The names of the pieces that one round does, and its length.
     fn round<N>(queue: &mut FairQueue<(N, Duration)>) -> (Vec<N>, Duration) {
         let (mut done, mut length) = (Vec::new(), Duration::ZERO);
-        queue.serve(Duration::ZERO, |(name, cost)| {
+        queue.serve(|(name, cost)| {
             done.push(name);
             length += cost;
             cost
@@ -208,17 +203,6 @@ mod tests {
         }
         done.sort_by_key(|(device, _)| *device);
         assert!(done.len() == 600 && done.is_sorted(), "{} were done", done.len());
-    }
-
-    #[test]
-    fn a_thread_that_is_slow_to_receive_work_spends_twice_as_long_in_doing_it() {
-        let (mut queue, now, mut spent) = (FairQueue::default(), Instant::now(), Duration::ZERO);
-        (0..50_000).for_each(|person| queue.push(now, payer(person, 0), false, ()));
-        queue.serve(3 * SHARE, |()| {
-            spent += POST;
-            POST
-        });
-        assert_eq!(spent, 6 * SHARE);
     }
 
     /// A piece's time includes any for which the thread was not running.
