@@ -40,6 +40,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A removal is a signed request, not an MLS proposal](decisions/removals-are-warrants.md)
 - [An addition outlasts its asker's connection](decisions/additions-outlast-their-askers.md)
 - [The authority stays offline: an invitation is a one-time key](decisions/offline-authority.md)
+- [A clerk is a delegated key, and a roster is applied by comparing](decisions/clerks-and-rosters.md)
 - [A recovery code is a numbered invitation, whose device revokes the others](decisions/recovery-codes.md)
 - [A person is an account with a list of devices, and a leaf carries no chain](decisions/accounts-are-device-lists.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
@@ -133,6 +134,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A refused message keeps its number, and a blank fills it](decisions/numbers-never-move.md)
 - [Suspect a relay early, and leave it only when another answers](decisions/suspect-early-switch-late.md)
 - [Only a device that is watched pings often](decisions/only-the-watched-ping-often.md)
+- [Trees and large commits have a credit of their own](decisions/trees-and-commits-come-in-chunks.md)
 - [A sleeping device pings only to keep its path open](decisions/a-sleeping-device-pings-seldom.md)
 - [A used key is erased by overwriting its seed, in a row that never moves](decisions/seeds-that-never-move.md)
 - [Processes pass the device between them, and all read one timeline](decisions/processes-pass-the-device.md)
@@ -227,6 +229,7 @@ Measurements, soaks and independent checks.
 - [Checking the promises again, after accounts, full disks and flow control](runs/checking-the-promises-again.md)
 - [Earlier checks of the promises](runs/earlier-checks-of-the-promises.md)
 - [Checking the promises of 0.2.0](runs/checking-the-promises-of-0-2-0.md)
+- [Checking QUIC, packing, fetching and the roll](runs/checking-quic-fetching-and-the-roll.md)
 - [Checking that a poisoned commit loses no message](runs/checking-that-poison-loses-nothing.md)
 - [The design for recovering poisoned epochs was attacked before it was built](runs/attacking-the-design-for-poisoned-epochs.md)
 - [What the fixes cost in speed](runs/what-the-fixes-cost.md)
@@ -273,6 +276,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
 - [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
+- [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md)
 - [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md)
 - [N244: Messages outran the first page of commits](bugs/n244-messages-outran-the-first-page-of-commits.md)
 - [N250: A short visit left a group silent](bugs/n250-a-short-visit-left-a-group-silent.md)
@@ -566,3 +570,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N224: A group that 0.1.0 opened to removals lost its last admin when she left](bugs/n224-an-old-open-group-can-lose-its-last-admin.md)
 - [N410: A backlog that commands only previewed expired unread](bugs/n410-a-previewed-backlog-expires.md)
 - [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
+- [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)
+- [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
