@@ -36,7 +36,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The relay validates commits, and so sees the roster](decisions/public-handshakes.md)
 - [The gate runs before the append, on the leader's own tip](decisions/gate-before-append.md)
 - [The gate takes messages from the last few epochs](decisions/a-short-window.md)
-- [A device may have 256 messages in flight](decisions/a-flight-covers-a-round-trip.md)
+- [A device's flight covers a round trip](decisions/a-flight-covers-a-round-trip.md)
 - [A removal is a signed request, not an MLS proposal](decisions/removals-are-warrants.md)
 - [An addition outlasts its asker's connection](decisions/additions-outlast-their-askers.md)
 - [The authority stays offline: an invitation is a one-time key](decisions/offline-authority.md)

@@ -6,10 +6,29 @@ Found by: the author of [the queue at each leader](../decisions/one-limiter-for-
 
 Open: In the first seconds of a surge far beyond what the relays can carry, they log less than they could, and half as much or less if it is processor time that they lack; nothing is lost.
 
-**How it shows.** The goal is 85% of the capacity throughout. Since entries have been forwarded, `hawser-sim overload links 3 --seconds 5` has a mean of 90%, but 81% in its worst two seconds.
-On real relays that are short of processor time the dip is far deeper. That entry has the figures.
+**In the simulator** the goal of 85% now holds after the first two seconds. Three times the capacity for a minute gives a mean of 99% and a least of 88% on `links`, and 103% and 97% on `thread`.
+In twelve seeds of `links 3 --seconds 5` the least was 88%, and so it was in three of `links 10`. That came with packed entries and with leaders that forward less. The trial's capacity had gone stale meanwhile, so that goodput read 130%. These figures use the corrected one.
 
-**Cause.** Every message that a phone sends before it pauses is read and carried to its leader, which uses the same links and processors as the log. In the simulator that is inferred, and was not traced.
+**On real relays that share one core** it does not hold. Nine were offered 270,000 messages in 6 s. The runs of a row were side by side on a shared machine, and one build's runs differ by a quarter.
+Each cell is thousands logged a second in the first 6 s, and the time until nine tenths were logged.
 
-**Test.** `at_ten_times_what_the_links_carry_goodput_never_dips` is expected to fail, with 82%. Since [entries were packed](../decisions/messages-are-packed.md), and the trial's capacity
-raised to match, none of 19 seeds dips below 85% at three times the capacity. We do not know why, and the cause is untouched.
+| 0.1.0 | Now | With a longer share for requests (`0375c780`) | With no window | With both |
+|---|---|---|---|---|
+| | 6.8, 22 s | 10.4, 18 s | 6.1, 22 s | 15.0, 19 s |
+| 8.1, 21 s | 2.9, 24 s | 2.9, 26 s | | |
+| 8.1, 20 s | 3.0, 29 s | 1.9, 28 s | | |
+
+**Cause,** so far as it is traced. It is the start that is slow. Once phones have stopped adding to the backlog, both versions log about as much.
+
+- Every message that a phone sends before it pauses is read and carried to its leader. 0.1.0 refused most of them at the gateway, and forwarded about 60% as many.
+- A leader's node thread takes in all that has come, and then serves requests for 20 ms of the wall clock. Among dozens of busy threads that is little. In one run, leaders refused 58,000 of 111,000 forwarded messages and logged 14,000.
+- The window opens slowly. After one late commit it is held to one and a half times the throughput, which was that of the idle second before.
+
+**Tried.**
+
+- Serving requests for twice as long as the rest of the round took. There were fewer refusals in all three pairs, but more was logged in only one, so it was removed.
+- No window. Only together with that did the start improve, and removals then took up to 13 s and not 2.
+- One message in flight, and not eight, while a record is overdue. One run showed no gain.
+- Counting the present second in the throughput. **Kept.** On `links 0.6 --seconds 5 --flooder` the median of eight seeds' p99 fell from 1.5 to 0.95 s, but one seed stayed at 2.4 s. It was not measured on real relays.
+
+**Test.** `a_surge_is_carried_at_nearly_the_full_rate_from_its_start` is expected to fail.

@@ -25,6 +25,7 @@ With their links to the other regions cut they have no majority, and no send wai
 **Not chosen.**
 
 - A shorter wait. Overload also drops links for seconds, and a handover would add to it. That has not been measured.
+  With eight election timeouts (`5e61f51f`), the scenes of nine nodes served again within 9 s. But `two_regions_cut_from_each_other_leave_the_serving_to_the_third` then failed, so it was removed.
 - A margin of one. No cut then stalled twice, but one half-cut follower unseated a sound leader, which `a_flapping_or_half_cut_follower_unseats_nobody` forbids.
 - Yielding to any one node of higher degree. A node that only one other can reach would then draw every shard to that one.
 

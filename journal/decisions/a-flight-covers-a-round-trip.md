@@ -1,4 +1,4 @@
-# A device may have 256 messages in flight
+# A device's flight covers a round trip
 
 ## The problem
 
@@ -26,3 +26,21 @@ The generator was starved in the run of 10.2 s, which so says nothing either way
 **Cost.** Readers keep a sender's skipped keys for 1,024 generations, up from 512. A sender whose acknowledgements take longer than 256 of its messages do still falls behind.
 
 **Test.** `a_fast_sender_posts_256_messages_before_it_waits`. The tests of a whole flight, in the client and the gateway, now use 256.
+
+## Up to 896, for 2,000 a second
+
+A send to the farthest region takes 270 ms, so 2,000 a second need 540 in flight, and more to catch up after a failover.
+
+- **Letting senders skip more keys.** Not built. A hostile member could then make every reader derive several times as many.
+- **Limiting the blanks instead.** Chosen. A blank replaces a ciphertext only among the first 104 in flight, so 896 and their blanks skip at most 1,000 keys. A flight starts at 256, and grows by one for each record.
+
+`workloads/fast-sender.toml` kills, pauses and cuts off the leader. Old and new ran side by side with three seeds, on a shared machine.
+
+| | Longest wait | Excess at p50 and p99 |
+|---|---|---|
+| 256 (`a34cc866`) | Over 30 s, and the backlog never cleared | 25 s, never |
+| 896 | 1.27, 1.32, 1.27 s | 7 ms, 0.9 s |
+
+**Cost.** Readers keep skipped keys for 3,584 generations. The default allowances are unchanged, as they protect slow readers: such a sender needs its operator to raise `requests_per_s` and `request_kib_per_s`.
+
+**Tests.** `a_flight_grows_to_896_and_with_its_blanks_skips_no_more_keys_than_readers_allow` and `one_sender_keeps_up_two_thousand_a_second_from_the_farthest_region`.

@@ -38,6 +38,7 @@ The conditions are a busy machine, slow nodes and slow disks. It also fails a ru
 | A leader whose node thread had stopped kept its shards for 1.2 s. | 0.6 s, if it finishes nothing at all. One that is only behind still has 1.2 s. |
 | Nobody told a sender to retry if the election took over 3 s, if a leader had queued its messages, or if a new one had held them for a second before it opened. It waited for its own timer, of up to 10 s. | [All are told](../../crates/relay/src/node/routing/in_transit.rs). One whose requests were only held is not, so they travel once. |
 | A sender that was told to retry sent only eight messages, as its record was overdue. The rest waited for another commit. | It sends its whole flight. |
+| With 19 of 40 lost, the unluckiest device dialled a dozen dead relays, 180 ms apart. | After seven it dials every 80 ms, so it passes all 19 in under 2.5 s and not 3.5. The figures below are from before this. |
 | A read of history that had begun before a loss asked each lost holder in turn, for 1.5 s each. | It asks live ones first. |
 
 ## Measured

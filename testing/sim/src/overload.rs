@@ -104,6 +104,8 @@ pub struct Report {
     /// Messages logged, as a share of the capacity, in each two seconds after the first two, for as
     /// long as the load or a quarter of its backlog lasted.
     pub goodput: Vec<f64>,
+    /// The same in the first two.
+    pub first_goodput: f64,
     /// From the start until the last message was logged, the flooder's apart.
     pub cleared: Duration,
     /// How many never were.
@@ -242,6 +244,7 @@ impl Trial {
         }
         let requests = world.requests_taken() - requests_before;
         Report {
+            first_goodput: goodput[0],
             goodput: goodput.split_off(1),
             cleared: ms(time_ms),
             lost: waits.open_honest(),

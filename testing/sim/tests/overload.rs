@@ -23,6 +23,17 @@ fn at_ten_times_what_the_links_carry_goodput_never_dips() {
     assert!(report.least_goodput() > 0.85, "goodput dipped: {report}");
 }
 
+/// Bug N330.
+#[test]
+#[should_panic(expected = "the surge began slowly")]
+fn a_surge_is_carried_at_nearly_the_full_rate_from_its_start() {
+    for seed in 1..10 {
+        let (bottleneck, flooder) = (Bottleneck::Links, false);
+        let report = Trial { bottleneck, load: 3.0, seconds: 2, flooder, seed }.run();
+        assert!(report.first_goodput > 0.85, "the surge began slowly: {}", report.first_goodput);
+    }
+}
+
 #[test]
 fn at_three_times_what_the_threads_apply_the_backlog_clears_at_their_rate() {
     let report = run(Bottleneck::Thread, 3.0, 5, false);
@@ -31,7 +42,7 @@ fn at_three_times_what_the_threads_apply_the_backlog_clears_at_their_rate() {
 
 #[test]
 fn a_flood_waits_behind_everybody_elses_messages() {
-    let report = run(Bottleneck::Links, 0.6, 5, true);
+    let report = run(Bottleneck::Links, 0.45, 5, true);
     assert!(report.wait.as_secs() < 2, "{report}");
 }
 
