@@ -4,7 +4,6 @@
 //! flight, and it is atomic. Reads may be done at any time. The other jobs are done in order, except
 //! that a snapshot for which there is no room waits, and only later snapshots wait behind it.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -180,22 +179,6 @@ impl Read {
         }
         Ok(entries)
     }
-}
-
-/// What a disk holds when a node starts.
-pub struct Recovered {
-    pub(crate) shards: BTreeMap<ShardId, StoredShard>,
-    pub(crate) reader: Arc<dyn LogReader>,
-    /// Each shard's replica id, if a [restart marker](crate::restart_marker) vouches for the log.
-    pub(crate) ids: Vec<ReplicaId>,
-}
-
-#[derive(Clone, Debug, Default)]
-pub(crate) struct StoredShard {
-    pub(crate) state: ShardState,
-    pub(crate) snapshot: Option<(SnapshotMeta, Bytes)>,
-    /// Zero if there are no entries.
-    pub(crate) last_index: u64,
 }
 
 impl ShardState {

@@ -18,8 +18,7 @@ fn at_three_times_what_the_links_carry_they_carry_little_but_new_messages() {
 
 #[test]
 fn at_ten_times_what_the_links_carry_goodput_never_dips() {
-    let (bottleneck, flooder) = (Bottleneck::Links, false);
-    let report = Trial { bottleneck, load: 10.0, seconds: 5, flooder, seed: 1 }.run();
+    let report = run(Bottleneck::Links, 10.0, 5, false);
     assert!(report.least_goodput() > 0.85, "goodput dipped: {report}");
 }
 
