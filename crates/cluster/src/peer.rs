@@ -20,6 +20,8 @@ pub(crate) struct Peer {
     inboxes: [Inbox; 2],
     /// Its latest node heartbeat, and when that came.
     node_heartbeat: Option<(Instant, NodeHeartbeat)>,
+    /// The same time, on the context's waking clock.
+    heard: Duration,
     /// Its wall clock, by the latest node heartbeat that echoed a stamp of ours.
     pub(crate) clock: Option<Reading>,
     /// When we sent the latest stamp that it has echoed.
@@ -36,6 +38,8 @@ pub(crate) struct Peer {
     path: Path,
     /// When it came, on the context's waking clock.
     echo_came: Duration,
+    /// Whether it has been [given up](Self::give_up) since.
+    is_given_up: bool,
     /// As of the last `review`.
     pub(crate) live: bool,
     /// When it was last found live.
@@ -99,7 +103,7 @@ impl Peer {
         now: Instant,
         awake: Duration,
     ) {
-        self.node_heartbeat = Some((now, node_heartbeat));
+        (self.node_heartbeat, self.heard) = (Some((now, node_heartbeat)), awake);
         self.clock =
             echoed.and_then(|sent| node_heartbeat.clock.reading(sent, now)).or(self.clock.take());
         if let Some(sent) = echoed.filter(|_| echoed > self.echoed) {
@@ -117,6 +121,7 @@ impl Peer {
                 node_heartbeat.stamp.saturating_sub(node_heartbeat.held_ms),
             );
             (self.echoed, self.echo_time, self.echo_came) = (echoed, now - sent, awake);
+            self.is_given_up = false;
         }
     }
 
@@ -173,7 +178,18 @@ impl Peer {
     }
 
     pub(crate) fn in_touch(&self, now: Instant, timing: &Timing) -> bool {
-        self.echoed.is_some_and(|at| now < at + timing.touch_timeout())
+        !self.is_given_up && self.echoed.is_some_and(|at| now < at + timing.touch_timeout())
+    }
+
+    /// Whether it is still live, though nothing has come from it for an election timeout. Late
+    /// echoes would not do, as a queue on this node's own way out delays them all.
+    pub(crate) fn has_fallen_silent(&self, awake: Duration, timing: &Timing) -> bool {
+        self.live && awake >= self.heard + timing.election_timeout
+    }
+
+    /// Takes it to be out of touch until its next echo.
+    pub(crate) fn give_up(&mut self) {
+        self.is_given_up = true;
     }
 
     /// Whether it has had a node heartbeat that left after `time`, and so all that left before.

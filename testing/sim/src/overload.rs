@@ -13,7 +13,6 @@ use bytes::Bytes;
 use hawser_client::{Event, GroupEvent, Intent};
 use hawser_cluster::NodeId;
 use hawser_protocol::GroupId;
-use hawser_relay::Layout;
 
 use crate::dice::{Dice, ms};
 use crate::shape::Shape;
@@ -56,8 +55,8 @@ impl Bottleneck {
     pub fn capacity(self) -> f64 {
         match self {
             // Three leaders each send an entry of about 390 bytes to two neighbours and two
-            // forwarders. Each passes a third of the other two's on to its two neighbours.
-            Self::Links => 3.0 * 1e6 / (4.0 + 4.0 / 3.0) / 390.0,
+            // forwarders. The nodes that do not lead have room to do all the forwarding.
+            Self::Links => 3.0 * 1e6 / 4.0 / 390.0,
             // A leader gates a third of the messages, and forwards a ninth of the others.
             Self::Thread => 1000.0 / (1.0 + 0.5 * (1.0 / 3.0 + 2.0 / 27.0)),
             Self::Disks | Self::Pauses | Self::Lag => 2000.0,
@@ -105,6 +104,8 @@ pub struct Report {
     /// Messages logged, as a share of the capacity, in each two seconds after the first two, for as
     /// long as the load or a quarter of its backlog lasted.
     pub goodput: Vec<f64>,
+    /// The same in the first two.
+    pub first_goodput: f64,
     /// From the start until the last message was logged, the flooder's apart.
     pub cleared: Duration,
     /// How many never were.
@@ -243,6 +244,7 @@ impl Trial {
         }
         let requests = world.requests_taken() - requests_before;
         Report {
+            first_goodput: goodput[0],
             goodput: goodput.split_off(1),
             cleared: ms(time_ms),
             lost: waits.open_honest(),
@@ -257,15 +259,7 @@ impl Trial {
 
     /// A world that is at rest, and each phone's group.
     fn prepare(self) -> (World, Vec<GroupId>) {
-        let shape = Shape {
-            layout: Layout { regions: 3, shards_per_region: 1 },
-            page_cache_mib: 1,
-            pulse_ms: 10,
-            snapshot_bytes: 16 << 20,
-            archive: Default::default(),
-            timing: Default::default(),
-            ..Shape::plain(NODES.into(), SENDERS.end)
-        };
+        let shape = Shape::production(NODES.into(), SENDERS.end);
         let mut world = World::new(shape, Dice::new(self.seed));
         pass(&mut world, 10_000);
         let groups = Vec::from_iter((0..SENDERS.end).map(|phone| {
@@ -297,7 +291,7 @@ fn remove(world: &mut World, group: GroupId, phone: usize) -> u64 {
     id.expect("it is the group's admin")
 }
 
-fn pass(world: &mut World, time_ms: u64) {
+pub(crate) fn pass(world: &mut World, time_ms: u64) {
     if let Err(violation) = world.run_until(world.now() + ms(time_ms)) {
         panic!("{violation}");
     }

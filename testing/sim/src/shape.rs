@@ -91,6 +91,8 @@ pub(crate) struct Shape {
     pub(crate) volume_bytes: Option<u64>,
     pub(crate) page_cache_mib: usize,
     pub(crate) credit_bytes: u64,
+    /// How many times the default rates of requests a device is allowed.
+    pub(crate) rate_multiple: u32,
     pub(crate) key_packages: u32,
 }
 
@@ -133,6 +135,19 @@ impl Shape {
             key_packages: 3,
             archive: hawser_archive::Config { seal_age: ms(3000), ..Default::default() },
             ..drawn
+        }
+    }
+
+    /// Three regions of one shard each, with production's timers and sizes.
+    pub(crate) fn production(nodes: usize, phones: usize) -> Self {
+        Self {
+            layout: Layout { regions: 3, shards_per_region: 1 },
+            page_cache_mib: 1,
+            pulse_ms: 10,
+            snapshot_bytes: 16 << 20,
+            archive: Default::default(),
+            timing: Default::default(),
+            ..Self::plain(nodes, phones)
         }
     }
 
@@ -230,6 +245,7 @@ impl Shape {
             volume_bytes: small_disks.then_some(256 << 20),
             page_cache_mib: dice.of([0, 1]),
             credit_bytes: dice.of([1 << 10, 8 << 10, 1 << 20]),
+            rate_multiple: 1,
             key_packages: dice.of([0, 1, 3]),
         }
     }

@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use hawser_protocol::limits::GENERATION_GAP;
 use hawser_protocol::packed::Summary;
 use hawser_protocol::wire::{DatedPost, MessageBody, Post, Queued, Reason, Record, Refusal};
 use hawser_protocol::{Denial, Purpose, Window, tagged_data};
@@ -37,10 +38,9 @@ const HALTED_TRIES: u8 = 4;
 /// comes after later ones that already were: at most a flight on either side of it, and a blank for
 /// each.
 pub(super) const REORDERING: u32 = 4 * FLIGHT_PENDING_MESSAGES as u32;
-// A flight that is lost, and a blank for each pending message, must not skip more keys than readers
-// allow.
-const _: () =
-    assert!(2 * FLIGHT_PENDING_MESSAGES as u32 <= hawser_protocol::limits::GENERATION_GAP);
+/// A blank takes the place of a ciphertext only among the first so many in flight. A lost flight and
+/// its blanks then skip no more keys than readers allow.
+const FLIGHT_BLANKS: usize = GENERATION_GAP as usize - FLIGHT_PENDING_MESSAGES;
 /// A pending message remembers this many of its ciphertexts, which is more than a window has
 /// epochs.
 const FINGERPRINTS: usize = 2 * (Window::EPOCHS + 1);
@@ -195,6 +195,10 @@ impl Outbox {
             if self.is_draining && self.posted > 0 && pending.fingerprints.is_empty() {
                 break;
             }
+            if pending.needs_key_for_blank(roster.epoch()) && self.posted >= logged + FLIGHT_BLANKS
+            {
+                break;
+            }
             let until_ms = match cx.device.uploads.clearance(cx.group, pending.id) {
                 _ if pending.refused.is_some() => None,
                 Clearance::NoFile => None,
@@ -249,6 +253,12 @@ impl Outbox {
     pub(super) fn rewind(&mut self) {
         self.posted = 0;
         self.flight.forget_queue();
+    }
+
+    /// The same by way of another relay or leader, which owes no record yet.
+    pub(super) fn reroute(&mut self) {
+        self.rewind();
+        self.flight.forget_timing();
     }
 
     /// The leader has some of the pending messages, and no room for them yet.
@@ -518,6 +528,11 @@ impl PendingMessage {
 
     fn epoch(&self) -> Option<u64> {
         self.sealed.as_ref().map(|(epoch, _)| *epoch)
+    }
+
+    /// Whether it has used a key already, and its blank is still to be made.
+    fn needs_key_for_blank(&self, epoch: u64) -> bool {
+        self.refused.is_some() && !self.fingerprints.is_empty() && self.epoch() != Some(epoch)
     }
 
     /// The ciphertext for this epoch, made only if there is none yet.

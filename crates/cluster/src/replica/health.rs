@@ -68,6 +68,7 @@ impl Replica {
         self.leader.is_none()
             && self.election.leaderless_for(context) > context.config.timing.election_timeout
             && !self.membership.has_quorum(|id| self.end_of(id, context).is_some())
+            && self.count_leaderless(context).1 > 0
     }
 
     /// Whether the shard has a leader, here or without this replica, or has only just lost one.
