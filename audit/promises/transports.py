@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P1-P14, D200-D204: QUIC and WebSocket while devices, relays and the network between them fail.
+"""P1-P14, D200-D204, D223: QUIC and WebSocket while devices, relays and the network between them fail.
 
 SEED=N repeats a plan. It needs `nft`.
 """
@@ -55,7 +55,7 @@ def total(world, metric):
 
 
 def gather(founder, *members):
-    group = founder.create("quay", *members)
+    group = founder.create(f"quay of {members[0].name}", *members)
     together(members, lambda it: it.must("accept", group))
     return group
 
@@ -225,4 +225,39 @@ def lost_echoes(make):
             expect("D204", f"{transport}: a sender that {fault} before its echoes has each message once", is_same and not troubles, f"{logged} were logged; {troubles}")
 
 
-main(choices, dead_devices, dead_relays, lost_echoes, bad_networks)
+def chunked_commits(make):
+    """A reader's link stops in the middle of a large commit. Meanwhile somebody is removed, and the reader's relay fails."""
+    _, draw = seeded()
+    world = make(THREE).start()
+    (ana,) = world.enrol("ana")
+    crowd = [it for part in together(range(8), lambda n: world.enrol(*(f"p{n}-{m}" for m in range(30)))) for it in part]
+    home = world.nodes[2]
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
+    for transport in TRANSPORTS[1:]:
+        for fault, is_removed in (None, True), ("kill", True), ("wipe", False), ("pause", False):
+            reader = restrict(*world.enrol(f"reader{len(world.phones)}", region="south"), transport)
+            group, connection = gather(ana, reader), reader.online()
+            ana.say(group, "before")
+            wait_until(lambda: reader.texts(group) and home.connections(), "the reader is connected")
+            firewall(f"ip saddr {home.host} {EITHER} sport 7400 quota over 30 kbytes counter drop", f"{EITHER} dport 7400 quota over 100 kbytes counter")
+            ana.must("add", group, *(it.name for it in crowd))
+            wait_until(lambda: all(counted()), "a large commit is cut short, without which this case shows nothing", 10)
+            ana.say(group, "between")
+            target = reader if is_removed else draw.choice(crowd)
+            removal = ana.run("remove", group, target.name)
+            ana.say(group, "after")
+            if fault:
+                home.strike(fault, draw)
+            firewall()
+            began, wanted = time.monotonic(), ["before", "between", "after"][: 2 if is_removed else 3]
+            is_right = within(STALL_S, lambda: reader.texts(group) == wanted) and not reader.troubles(group)
+            seconds = time.monotonic() - began
+            is_out = removal.code == 0 and "after" not in target.texts(group) and target.run("send", group, "me").code in (2, 3)
+            statement = f"{transport}, fault {fault}: a reader who {'is removed' if is_removed else 'stays'} has just her share"
+            expect("D223", statement, is_right and is_out and seconds < STALL_S, f"in {seconds:.1f} s; the removal took {removal.seconds:.1f} s")
+            connection.kill()
+            world.start()
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "65536", "gso_max_segs", "65535"], check=True)
+
+
+main(choices, dead_devices, dead_relays, lost_echoes, chunked_commits, bad_networks)
