@@ -279,6 +279,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
 - [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
+- [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md)
 - [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md)
 - [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md)
 - [N244: Messages outran the first page of commits](bugs/n244-messages-outran-the-first-page-of-commits.md)

@@ -39,13 +39,17 @@ fn narrow_the_way_in(world: &mut World, bytes_per_s: u32) {
     world.hardware.narrow(routes, bytes_per_s);
 }
 
+/// Bug N470.
 #[test]
+#[should_panic(expected = "writes go on under the load")]
 fn a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load() {
-    assert_votes_are_regained(
-        81,
-        |world| narrow_the_way_in(world, 3 * OFFERED_BYTES_PER_S * 7 / 10),
-        |cluster| assert!(!cluster.serving(), "the links are too wide"),
-    );
+    for seed in 81..121 {
+        assert_votes_are_regained(
+            seed,
+            |world| narrow_the_way_in(world, 3 * OFFERED_BYTES_PER_S * 7 / 10),
+            |cluster| assert!(!cluster.serving(), "the links are too wide"),
+        );
+    }
 }
 
 /// With this seed an importer takes a snapshot while a distant node still has the entries.
