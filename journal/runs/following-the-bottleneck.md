@@ -12,3 +12,5 @@ Does a ceiling on the write limit end that, and what decides the p99 then? Forwa
 **The question for 104 machines.** What is the peak's p99 now over WebSocket, as browsers connect?
 
 **The question for 49 machines.** Does counting needless retransmissions keep the way in from filling? Nine relays have forty small machines for phones, as the queue seems to need many of those.
+
+**The question for 96 machines.** Does a region that restarts more quickly have its votes before nineteen relays are lost?
