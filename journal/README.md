@@ -578,3 +578,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
 - [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)
 - [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
+- [N514: A command aborted as it exited](bugs/n514-a-command-aborted-as-it-exited.md)

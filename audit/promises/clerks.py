@@ -87,7 +87,7 @@ def revoked_clerk(make):
         answers = [try_code(world, f"late{len(world.phones)}", code)[1] for code in unused]
         answers += [clerk("invite", f"dock-q{n}") for n in range(20)] + [clerk("revoke", "dock-first", first.device)]
         taken = [str(it) for it in answers if it.code != 3 or not re.search("has been (revoked|cancelled)", it.error)]
-        expect("D219", f"nothing of its is taken {when}, and its devices go on", not taken and first.create("quay"), taken[:3])
+        expect("D219", f"nothing of its is taken {when}, and its devices go on", not taken and first.create(when), taken[:3])
 
     restart_all(world)
     check("after all relays restart at once")

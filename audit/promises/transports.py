@@ -13,6 +13,7 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from kit import FIVE, HAWSER, THREE, expect, main, note, wait_until, within
 from port import Port, together
@@ -260,4 +261,31 @@ def chunked_commits(make):
     subprocess.run(["ip", "link", "set", "lo", "mtu", "65536", "gso_max_segs", "65535"], check=True)
 
 
-main(choices, dead_devices, dead_relays, lost_echoes, chunked_commits, bad_networks)
+def fast_senders(make):
+    """A sender on each transport keeps its flight full, while relays fail and keys change."""
+    _, draw = seeded()
+    world = make(FIVE).start()
+    (reader,) = world.enrol("reader", region="south")
+    senders = [restrict(*world.enrol(it), it) for it in TRANSPORTS[1:]]
+    groups, sent = {it: gather(reader, it) for it in senders}, {it: [] for it in senders}
+    reader.online()
+    with ThreadPoolExecutor() as pool:
+        faults = pool.submit(world.relays.torment, draw, [["kill", "pause"], ["wipe", "kill"], ["pause", "pause"]] * 2)
+
+        def send(phone):
+            while not faults.done():
+                texts = [str(len(sent[phone]) + n) for n in range(5000)]
+                sent[phone] += [(it["record"], text) for it, text in zip(phone.say(groups[phone], *texts), texts, strict=True)]
+
+        jobs = [faults, *(pool.submit(send, it) for it in senders)]
+        while not faults.done():
+            together(groups.values(), lambda group: reader.must("rotate", group))
+            time.sleep(2)
+        for job in jobs:
+            job.result()
+    for phone, group in groups.items():
+        got = [(it["record"], it["text"]) for it in reader.read(group) if it["kind"] == "message"]
+        expect("P9, P10", f"{phone.name}: the stream is whole", got == sent[phone] and not reader.troubles(group), len(got))
+
+
+main(choices, dead_devices, dead_relays, lost_echoes, chunked_commits, fast_senders, bad_networks)

@@ -54,9 +54,11 @@ impl Arrivals {
     fn start(&self, VerifyJob { id, input }: VerifyJob) {
         let (threads, sender, bell) =
             (Arc::clone(&self.threads), self.sender.clone(), Arc::clone(&self.bell));
+        // The job's thread may start while the process exits, when AWS-LC aborts any draw (bug N514).
+        let seed = random();
         self.runtime.spawn(async move {
             let _thread = threads.acquire().await;
-            let output = tokio::task::spawn_blocking(|| VerifyJob::run(input, random())).await;
+            let output = tokio::task::spawn_blocking(move || VerifyJob::run(input, seed)).await;
             drop(sender.send((id, output.unwrap_or_default())));
             bell();
         });

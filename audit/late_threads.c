@@ -1,0 +1,22 @@
+// Preloaded, this holds tokio's new threads until the program's destructors have run, as a busy machine may.
+
+#define _GNU_SOURCE
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+static atomic_int is_exiting;
+
+int pthread_setname_np(pthread_t thread, const char *name) {
+  if (strncmp(name, "tokio", 5)) return 0;
+  while (!is_exiting) usleep(1000);
+  fputs("a thread started late\n", stderr);
+  return 0;
+}
+
+__attribute__((destructor)) static void linger(void) {
+  is_exiting = 1;
+  sleep(1);
+}
