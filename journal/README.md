@@ -579,3 +579,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)
 - [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
 - [N514: A command aborted as it exited](bugs/n514-a-command-aborted-as-it-exited.md)
+- [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)

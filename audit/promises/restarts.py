@@ -111,7 +111,9 @@ def deposed(make):
         ben.must("policy", group, "--promote", "ana")
         ana.read(group), eve.read(group)
         time.sleep(10)
-        pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=ben.clock.environment)
+        # Only with TCP does the kernel take in a whole large message for a frozen process.
+        environment = ben.clock.environment | dict(HAWSER_TRANSPORT="websocket")
+        pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment)
         sender = subprocess.Popen([*ben.command, "--json", "--timeout", "60s", "send", group], **pipes)
         world.children.append(sender)
         print("first", file=sender.stdin, flush=True)

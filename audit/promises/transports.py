@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P1-P14, D200-D204, D223: QUIC and WebSocket while devices, relays and the network between them fail.
+"""P1-P14, D200-D204, D223, D224: QUIC and WebSocket while devices, relays and the network between them fail.
 
 SEED=N repeats a plan. It needs `nft`.
 """
@@ -285,7 +285,7 @@ def fast_senders(make):
             job.result()
     for phone, group in groups.items():
         got = [(it["record"], it["text"]) for it in reader.read(group) if it["kind"] == "message"]
-        expect("P9, P10", f"{phone.name}: the stream is whole", got == sent[phone] and not reader.troubles(group), len(got))
+        expect("D224", f"{phone.name}: the stream is whole", got == sent[phone] and not reader.troubles(group), len(got))
 
 
 main(choices, dead_devices, dead_relays, lost_echoes, chunked_commits, fast_senders, bad_networks)

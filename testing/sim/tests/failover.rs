@@ -40,3 +40,10 @@ fn one_sender_keeps_up_two_thousand_a_second_from_the_farthest_region() {
     let choices = choose(9, Failure::Pause, Target::Leader, Condition::Healthy);
     play(Choices { rate: Some(0), hot_rate: 2000, ..choices }, 0);
 }
+
+/// Bug N515.
+#[test]
+#[should_panic(expected = "ms of 3000")]
+fn a_mute_region_stalls_sends_for_at_most_three_seconds() {
+    play(Choices::default(), 295_129_088);
+}
