@@ -76,3 +76,6 @@ In the unit test of such a pause, it is back above 33,000 in one second and not 
 
 **And the ceiling was too slow to rise.** The reconnections after a region's power cut left it near 26,000 on VMs that had carried twice that, and records waited about a second for the next 90 s.
 So it now grows in proportion to that wait, up to 8% a second.
+
+Over WebSocket that let relays [fill their way in](../runs/following-the-bottleneck.md#f-a-full-way-in-which-no-signal-saw), which drops nothing. So retransmissions beyond twice their usual share now count as drops.
+Phones' steady loss is part of the usual share. A carrier's outage is not, and will lower the ceiling for a few seconds. No VM has run this over WebSocket.
