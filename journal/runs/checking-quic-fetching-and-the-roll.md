@@ -5,7 +5,7 @@ Someone who wrote none of these checked them on 2027-01-08, along with placement
 TLS resumption has not been built, so it has no row.
 
 The builds were optimised, without LTO. *Early* has QUIC, packing and placement, *middle* is `d1cd3d41`, which adds fetching, and *late* adds the roll (`cd87c933`) and failover (`2102fdea`).
-The machine's 32 cores had a load of 100 to 440. Runs marked *ahead* had priority over its other work. No later change was checked, such as resumable downloads, clerks or quicker restarts.
+The machine's 32 cores had a load of 100 to 440. Runs marked *ahead* had priority over its other work. Later changes had [a second check](#the-second-check).
 
 ## Runs
 
@@ -69,3 +69,40 @@ Most changes only follow a new signature or the packed forms, and two expected f
 | All tests of the command line | They now use QUIC. `transports.py`, the proxies' tests and the browser's keep WebSocket in use. |
 
 D63 now lets an admin delete, and L27 to L29 are new limits. N131 and N144 left the list when their expected failures passed.
+
+## The second check
+
+Another tester checked `23d02773`, which adds quicker restarts, chunks, clerks, rosters, successors and a wider flight. D213 and D219 to D224 are new. The load was 20 to 360.
+**No run lost, repeated or reordered a message.** [N514](../bugs/n514-a-command-aborted-as-it-exited.md) was fixed, and [N515](../bugs/n515-a-regions-failover-exceeds-its-bound.md) is open.
+
+| Check and seed | Result |
+|---|---|
+| `clerks.py`, new, from 0.1.0's data: 877567695, 224936025, 822787946, 323509306 | Held. The roster was killed 18 times. |
+| `transports.py chunked_commits` 437691423 and `fast_senders` 163327315, both new; `bad_networks` 811841629 | Held. `read --all` of 120,000 messages took minutes beside `notify`, on a busy disk. |
+| `regions.py old_disks` 881585333, from 0.1.0's data | **Broke** by N514, and held with its fix |
+| `regions.py fetching` 457984209, `roll.py` 235997518 and `backlogs.py sealed_commits`, from 0.1.0's data | Held |
+| `restarts.py` 369915469 | Held, but for the control of `deposed` |
+| `melee.py` 561788037, `weather.py` 637962681 | Held |
+| Audits `revocation` and `islands` 927823359; `power-cut` and `readiness` 503381263 | Held |
+| `load.sh deposed` 271486144, `far-behind` 390334239, `stale-neighbours` 17765465 | Held |
+| `load.sh wide-regions` 382918471, over QUIC | Held twice, without priority. The first build was from about the same commit. |
+| Audit `restless` 927823359 | **Stalled** for 70 s, with phones 8 s late. Side by side, it stalled for 48 s and `a34cc86` for 41. Held when ahead. |
+| `load.sh pile-up` 169308020 | **Stalled** for 41 s, with phones 0.8 s late. Held three times when ahead. |
+| `hawser-sim failover`, 40 seeds from 295129070 | Four **broke** their bound, which is N515 |
+
+**`pile-up`'s longest changes are slower than at `a34cc86`,** which no checker judges. Ahead, with that seed and either transport, a join took 88 s against 7, and a removal 68 s against 42.
+That repeated in three runs against two, so it is not the machine. Its cause was not traced, and no other seed was tried.
+
+Nothing showed that a download resumed and did not begin again. A relay that serves while it lags met only the workloads' ordinary faults. No log was large enough to reach the new bound on snapshots.
+The new checks had faults of their own: two reused a group's name, and one took "cancelled" for a wrong refusal. They were run again with the same seeds.
+
+| Test, since `de039c77` | As strict? |
+|---|---|
+| `regions.py` | Yes. Only 0.1.0's own bursts go unjudged, and every old key and value is still compared. |
+| `bad_networks` | Reading the groups first eases nothing. Timing delivery to a follower is stricter than timing the acknowledgement, but no sender with a lasting connection is timed now. |
+| `restarts.py deposed` | It had **weakened** unchanged: over QUIC its control saw no message. Its sender now uses WebSocket, and the control holds. Nobody else has checked that edit. |
+| `a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load` | **No.** It is now N470's expected failure, so no passing test keeps that premise. |
+| `at_ten_times_what_the_links_carry_goodput_never_dips` | It now passes, against a higher capacity, but with one seed of the 19. |
+| `a_flood_waits_behind_everybody_elses_messages` | Yes. 0.45 of the corrected capacity is the same rate as 0.6 of the old. |
+| The tests of dialling past silent nodes, and of a clerk's handles; `backlogs.py removals` | Stricter |
+| The tests of replicas and flights; `seats.py` | The same |
