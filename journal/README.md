@@ -276,6 +276,8 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md)
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md)
+- [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md)
+- [N437: The load generator runs out of UDP ports](bugs/n437-the-load-generator-runs-out-of-udp-ports.md)
 - [N240: A removal that was asked for just before a sleep undid a later addition](bugs/n240-a-removal-outlived-a-sleep.md)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
 - [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)

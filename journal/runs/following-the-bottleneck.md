@@ -76,3 +76,15 @@ The second was at `23d02773`, with 57 load VMs and a drain of 300 s, not 400.
 
 **P2 and P12 were broken** ([N436](../bugs/n436-full-relays-shut-out-senders.md)). No other promise was, in 842 million decryptions. But 842 million deliveries were still owed to devices that were behind, so the run cannot exclude a loss.
 The survivors served 2 million records of history a second, and would have needed another 400 s. With no vote to spare, commits also took 0.6 to 0.9 s.
+
+## On one quiet machine
+
+`a4df72f` and `06970823` ran alternately, over WebSocket. Relays took more CPU than at `7e3d0772` in the last comparison, and we have not traced why.
+
+| | `a4df72f` | `06970823` |
+|---|---|---|
+| harbor-day, 30 s: excess p99, ms | 22.5, 15.7, 16.1 | 16.3, 15.5, 15.4 |
+| Its relay CPU-seconds | 140, 128, 133 | 158, 153, 150 |
+| Its phones' CPU-seconds | 227, 210, 215 | 257, 250, 246 |
+| peak-slice: excess p99, ms | Not run | 102, 36, 70 |
+| Its relay CPU-seconds | Not run | 175, 177, 178 |
