@@ -21,10 +21,18 @@ const finish: Plugin = {
   },
 };
 
+/** jsQR 1.4.0 misplaces an alignment pattern of version 23, and so reads no code of 1,004 to 1,091 bytes. */
+const mendJsQr: Plugin = {
+  name: "mend-jsqr",
+  transform(code, id) {
+    return id.endsWith("jsQR.js") ? code.replace("30, 54, 74, 102", "30, 54, 78, 102") : null;
+  },
+};
+
 export default defineConfig({
   base: "./",
   logLevel: "warn",
-  plugins: [finish],
+  plugins: [mendJsQr, finish],
   worker: { format: "es" },
   build: {
     assetsInlineLimit: 0,
