@@ -1,6 +1,8 @@
-//! What release 0.1.0 stored opens whole, even if the first opening is killed.
+//! What each release stored opens whole, even if the first opening is killed.
 //!
 //! `fixtures/write-federation` wrote it, and shows what each person did.
+
+mod people;
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
@@ -14,7 +16,7 @@ use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, said, text};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
-/// When the fixture was written.
+/// When the fixtures were written.
 const WRITTEN_S: i64 = 1_780_315_200;
 const NODES: usize = 5;
 const SIGKILL: i32 = 9;
@@ -24,10 +26,10 @@ const SAVED: [&str; 5] =
     ["ada: first", "bram: secnod", "ada: archived file", "bram: unread", "bram: logged file"];
 const QUEUED: [&str; 3] = ["ada: queued one", "ada: queued file", "ada: queued two"];
 
-/// A copy of the fixture, with nothing running, and with clocks that show so many minutes later.
-fn fixture(minutes: i64) -> Fleet {
+/// A copy of a fixture, with nothing running, and with clocks that show so many minutes later.
+fn fixture(name: &str, minutes: i64) -> Fleet {
     let dir = TempDir::new().unwrap();
-    extract(&dir, &[]);
+    extract(name, &dir, &[]);
     let (source, shim) = (format!("{FIXTURES}/shim.c"), dir.path().join("shim.so"));
     let flags = ["-shared", "-fPIC", "-U_FORTIFY_SOURCE", &source, "-ldl", "-o"];
     assert!(Command::new("cc").args(flags).arg(&shim).status().unwrap().success());
@@ -43,10 +45,10 @@ fn fixture(minutes: i64) -> Fleet {
 }
 
 /// Puts back these folders as the release left them, or all if none is named.
-fn extract(dir: &TempDir, folders: &[&str]) {
+fn extract(name: &str, dir: &TempDir, folders: &[&str]) {
     folders.iter().for_each(|folder| fs::remove_dir_all(dir.path().join(folder)).unwrap());
     let mut tar = Command::new("tar");
-    tar.args(["xf", &format!("{FIXTURES}/0.1.0/federation.tar.xz")]).args(folders);
+    tar.args(["xf", &format!("{FIXTURES}/{name}.tar.xz")]).args(folders);
     assert!(tar.current_dir(dir).status().unwrap().success());
 }
 
@@ -146,14 +148,13 @@ fn assert_queued_work_is_done(fleet: &Fleet) {
     cleo.sees(&quay, "status", "removed");
 }
 
-#[test]
-fn a_released_federation_opens_whole_and_goes_on_talking() {
-    let fleet = fixture(10);
+fn a_released_federation_opens_whole_and_goes_on_talking(name: &str) {
+    let fleet = fixture(name, 10);
     ["ada", "bram"].into_iter().for_each(|person| assert_device_is_as_before(&fleet, person));
     let office = Member::at(&fleet, "bram").ok(&["read", OFFICE, "--all", "--timeout=1ms"]);
     assert_eq!(said(&office), ["ada: gone in half an hour", "ada: gone in a week"]);
 
-    let fleet = fixture(60);
+    let fleet = fixture(name, 60);
     let [ada, bram, dara, erin, finn, lost, operator] =
         ["ada", "bram", "dara", "erin", "finn", "lost", "operator"]
             .map(|it| Member::at(&fleet, it));
@@ -193,10 +194,9 @@ fn a_released_federation_opens_whole_and_goes_on_talking() {
 }
 
 /// Ada sleeps through the upgrade with Cleo's removal queued, while Cleo's phone is replaced.
-#[test]
-fn a_released_group_keeps_a_lost_phones_place_until_a_removal_that_was_queued_before() {
+fn a_released_group_keeps_a_lost_phones_place_until_a_removal_that_was_queued_before(name: &str) {
     for is_replaced in [false, true] {
-        let fleet = fixture(10).launched();
+        let fleet = fixture(name, 10).launched();
         let [ada, bram, new, operator] =
             ["ada", "bram", "new", "operator"].map(|it| Member::at(&fleet, it));
         let (quay, online) = (quay(&fleet), bram.spawn(&["notify"]));
@@ -229,12 +229,11 @@ fn a_released_group_keeps_a_lost_phones_place_until_a_removal_that_was_queued_be
     }
 }
 
-#[test]
-fn released_relays_open_whole_after_a_kill_at_each_early_write() {
-    let mut fleet = fixture(10);
+fn released_relays_open_whole_after_a_kill_at_each_early_write(name: &str) {
+    let mut fleet = fixture(name, 10);
     // A relay makes about 25 writes before it is ready.
     for first_write in (1..=30).step_by(NODES) {
-        extract(&fleet.dir, &["nodes", "homes"]);
+        extract(name, &fleet.dir, &["nodes", "homes"]);
         for node in 0..NODES {
             fleet.launch_after(node, &format!("export FIXTURE_KILL_AT={}", first_write + node));
         }
@@ -258,9 +257,8 @@ fn released_relays_open_whole_after_a_kill_at_each_early_write() {
     }
 }
 
-#[test]
-fn a_released_device_opens_whole_after_a_kill_at_any_write() {
-    let fleet = fixture(10);
+fn a_released_device_opens_whole_after_a_kill_at_any_write(name: &str) {
+    let fleet = fixture(name, 10);
     let ada = Member::at(&fleet, "ada");
     let is_killed_at = |write: usize, args: &[&str]| {
         let output = ada.command(args).env("FIXTURE_KILL_AT", write.to_string()).output().unwrap();
@@ -268,7 +266,7 @@ fn a_released_device_opens_whole_after_a_kill_at_any_write() {
         !output.status.success()
     };
     let kills = (1..).take_while(|write| {
-        extract(&fleet.dir, &["homes/ada"]);
+        extract(name, &fleet.dir, &["homes/ada"]);
         let is_killed = is_killed_at(*write, &["groups", "--timeout=1ms"]);
         assert_device_is_as_before(&fleet, "ada");
         is_killed
@@ -276,11 +274,35 @@ fn a_released_device_opens_whole_after_a_kill_at_any_write() {
     assert!(kills.count() > 3);
 
     // Now each run goes on from what the last left, with the relays up.
-    extract(&fleet.dir, &["homes/ada"]);
+    extract(name, &fleet.dir, &["homes/ada"]);
     let fleet = fleet.launched();
     assert!((1..).step_by(7).take_while(|write| is_killed_at(*write, &["status"])).count() > 3);
     assert_queued_work_is_done(&fleet);
 }
+
+/// Makes each of these a test of every release's federation.
+macro_rules! of_each_release {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[test]
+            fn from_0_1_0() {
+                super::$test("0.1.0/federation");
+            }
+
+            #[test]
+            fn from_414cbc76() {
+                super::$test("414cbc76/federation");
+            }
+        }
+    )*};
+}
+
+of_each_release!(
+    a_released_federation_opens_whole_and_goes_on_talking,
+    a_released_group_keeps_a_lost_phones_place_until_a_removal_that_was_queued_before,
+    released_relays_open_whole_after_a_kill_at_each_early_write,
+    a_released_device_opens_whole_after_a_kill_at_any_write,
+);
 
 #[test]
 fn a_later_releases_data_is_refused_by_a_check_and_by_a_start() {
