@@ -1,5 +1,6 @@
 //! QUIC between real relays and devices, and networks that will not carry it.
 
+use std::io::Write;
 use std::net::{Shutdown, TcpListener, TcpStream, UdpSocket};
 use std::{fs, io, thread};
 
@@ -86,11 +87,20 @@ fn behind_a_firewall(short_packets: usize) -> Fleet {
 fn the_command_line_uses_quic_and_leaves_no_connection_behind() {
     let fleet = Fleet::start(1, "");
     let ada = Member::enrol(&fleet, "ada", 0);
+    ada.ok(&["create", "quay"]);
+    // Gateways publish their counts only now and then, so each is awaited while it cannot change.
+    let await_connections = |count: u64| {
+        eventually("the count", || (fleet.metric(0, "connections") == count).then_some(()));
+    };
     // On a busy machine the relay may be too slow for QUIC's head start.
     eventually("a command to use QUIC", || {
-        let before = fleet.metric(0, "quic_sent_packets_total");
-        ada.ok(&["create", "quay"]);
-        (fleet.metric(0, "quic_sent_packets_total") > before + 4).then_some(())
+        await_connections(0);
+        let mut sender = ada.spawn(&["send", "quay"]);
+        writeln!(sender.child.stdin.as_mut().unwrap(), "hello").unwrap();
+        await_connections(1);
+        let is_quic = fleet.metric(0, "quic_connections") == 1;
+        sender.succeeds();
+        is_quic.then_some(())
     });
     eventually("no connection", || (fleet.metric(0, "quic_connections") == 0).then_some(()));
 }
