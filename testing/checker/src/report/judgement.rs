@@ -70,6 +70,11 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
             violations.flag(Promise::RemovedCannotRead, what);
         }
     }
+    let exits = observations.relay.unplanned_exits;
+    if exits > 0 {
+        let what = format_args!("relays exited {exits} times when no fault told them to");
+        violations.flag(Promise::AnyMinority, what);
+    }
     let stall_ms = findings.measures.majority_stall.ms();
     if stall_ms > LONGEST_STALL_MS {
         let what = format_args!("sends stalled for {} while a majority was up", wait(stall_ms));

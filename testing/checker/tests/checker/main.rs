@@ -134,3 +134,11 @@ fn a_record_that_is_cut_short_or_unfinished_is_an_error() {
     std::fs::remove_file(dir.path().join("record/0-of-1.clock")).unwrap();
     assert!(fails());
 }
+
+/// Bug I5.
+#[test]
+fn a_relay_that_exits_by_itself_fails_the_run() {
+    let mut run = Run::sound(&[]);
+    run.observations.relay.unplanned_exits = 1;
+    assert_eq!(broken(&run.whole()), [Promise::AnyMinority]);
+}
