@@ -126,6 +126,10 @@ function Enrolled() {
   if (me.erasing) return <Erasing me={me} />;
   if (me.enrolled) return <Shell me={me} />;
   const startOver = () => start("erase");
+  if (me.rejection && !me.invitationRefused) {
+    const text = `${sentence(me.rejection)} Open the app again once that has been put right.`;
+    return <Splash title="The relays cannot serve this app" text={text} />;
+  }
   if (me.rejection) {
     const text = `${sentence(me.rejection)} An invitation works once, so ask for a new one.`;
     return (

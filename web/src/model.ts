@@ -11,6 +11,8 @@ export interface Overview {
   enrolled: boolean;
   /** Why the relays will not have this device. */
   rejection: string | null;
+  /** Whether that is a verdict on its invitation, so that erasing the device loses nothing. */
+  invitationRefused: boolean;
   /** Whether that is because it has been revoked or has expired. */
   revoked: boolean;
   /** Whether it is to be erased once the relays have revoked it. */
@@ -34,6 +36,8 @@ export interface Overview {
   notifying: boolean | null;
   /** What messages and copies of files take, and may take. */
   storedBytes: number;
+  /** How much of that is copies of files, which a limit deletes first. */
+  copiesBytes: number;
   limitBytes: number | null;
   push: Push;
   groups: Summary[];

@@ -224,11 +224,9 @@ impl History {
         changes.mentioned.retain(|group| self.unread(*group).mentioned);
         self.clean.retain(|(id, _)| !self.dirty.contains(id));
         for id in std::mem::take(&mut self.dirty) {
-            let bytes = self.resident.get(&id).map(stored::write_segment);
+            let (bytes, counted) = self.resident.get(&id).map(limit::write_and_weigh).unzip();
             self.clean.extend(bytes.as_ref().map(|bytes| (id, bytes.len())));
-            self.summaries
-                .entry(id)
-                .and_modify(|it| it.bytes = bytes.as_ref().map_or(0, Vec::len) as u64);
+            self.summaries.entry(id).and_modify(|it| it.bytes = counted.unwrap_or(0));
             changes.segments.push((id, bytes));
         }
         for id in std::mem::take(&mut self.revised) {

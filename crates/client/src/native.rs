@@ -65,7 +65,7 @@ pub use enrolment::{Enrolment, InvitationError};
 pub use error::Error;
 pub use files::describe_file;
 pub use history::Search;
-pub use preferences::Preference;
+pub use preferences::{Mark, Preference};
 pub use reader::Reader;
 pub use seal::Secret;
 pub use state::State;

@@ -1,13 +1,17 @@
 //! The user's limit on the history that a device stores. Keys and unsent messages do not count.
+//!
+//! Every driver keeps it by one rule. What is never deleted does not count. Copies of files go first,
+//! so no copy ever costs a message. Then each group loses entries from its start, the [oldest](Age) of
+//! all groups first, one at a time until the rest fits.
 
-use crate::timeline::Kind;
+use crate::timeline::{Kind, Position};
 
 /// How much a device's messages and its copies of files take, and may take.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Storage {
     /// About how much they take.
     pub used_bytes: u64,
-    /// Beyond this the oldest are deleted, in any group and whether or not they have been read.
+    /// Beyond this, copies are deleted, and then the oldest messages of any group, read or not.
     pub limit_bytes: Option<u64>,
 }
 
@@ -23,6 +27,27 @@ impl Storage {
     /// How far it is over the limit.
     pub fn excess_bytes(self) -> u64 {
         self.used_bytes.saturating_sub(self.limit_bytes.unwrap_or(u64::MAX))
+    }
+}
+
+/// The order in which groups lose their next entries: by time, and then by arrival.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Age(u64, Position);
+
+impl Age {
+    /// It takes the position and time of each entry that a group can lose, in order, and whether that
+    /// is a logged message. A notice may be dated when it was fetched, and must not shield the backlog
+    /// behind it, so it counts as no newer than the next such message.
+    pub(crate) fn of(entries: impl IntoIterator<Item = (Position, u64, bool)>) -> Option<Self> {
+        let mut age = None;
+        for (position, time_ms, is_logged) in entries {
+            let Self(earliest_ms, _) = age.get_or_insert(Self(time_ms, position));
+            *earliest_ms = time_ms.min(*earliest_ms);
+            if is_logged {
+                break;
+            }
+        }
+        age
     }
 }
 

@@ -198,9 +198,10 @@ impl Core {
     }
 
     /// Must come before each [`Self::poll_batch`]. Returns the segments with which it could go on.
-    /// `copies_bytes` is what the saved copies of files take.
-    pub fn prepare(&mut self, wall_ms: f64, copies_bytes: f64) -> Vec<SegmentId> {
-        self.0.files.stored_bytes = copies_bytes as u64;
+    /// `copies` has the position and then the size of each saved copy of a file, oldest first.
+    pub fn prepare(&mut self, wall_ms: f64, copies: &[f64]) -> Vec<SegmentId> {
+        let copies = copies.as_chunks().0.iter().map(|&[at, bytes]| (at as u64, bytes as u64));
+        self.0.files.stored = copies.collect();
         self.0.prepare(wall_ms as u64).err().map_or(Vec::new(), |Missing(ids)| ids)
     }
 
@@ -223,6 +224,11 @@ impl Core {
             &notes.into(),
             &Array::from_iter(files),
         ))
+    }
+
+    /// The page has been given the copy at this position, so the storage limit may now drop it.
+    pub fn handle_copy_taken(&mut self, position: f64) {
+        self.0.files.untaken.remove(&(position as u64));
     }
 
     /// The last batch is durable.

@@ -154,7 +154,9 @@ impl Phone {
         }
         self.history.advance(self.clock(wall_ms))?;
         let limit_bytes = self.notes.limit_bytes.unwrap_or(u64::MAX);
-        self.history.trim(limit_bytes.saturating_sub(self.files.stored_bytes))
+        let excess = self.history.excess_copies(limit_bytes, &self.counted_copies());
+        self.files.copies.extend(excess.into_iter().map(|position| (position, None)));
+        self.history.trim(limit_bytes)
     }
 
     pub(crate) fn clock(&self, wall_ms: u64) -> Clock {

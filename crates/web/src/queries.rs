@@ -40,6 +40,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
     let name = |id: DeviceId| phone.notes.device_names.get(&id.to_string());
     let mut groups: Vec<_> = device.groups().filter(|it| !is_gone(it)).collect();
     groups.sort_by_cached_key(latest);
+    let copies_bytes: u64 = phone.counted_copies().iter().map(|(_, bytes)| bytes).sum();
     json!({
         "person": device.person(),
         "device": device.id().to_string(),
@@ -47,6 +48,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "relay": device.serving_relay().map(|relay| &relay.name),
         "enrolled": phone.notes.enrolled || !groups.is_empty(),
         "rejection": device.rejection().map(|it| &it.detail),
+        "invitationRefused": device.is_invitation_refused(),
         "erasing": phone.notes.erasing,
         "revoked": device.check_valid().is_err(),
         "applied": phone.history.applied(),
@@ -57,7 +59,8 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "devices": device.device_list().valid_devices().map(|it| rows::device(it, name(it.id), device.is_revoking(it.id))).collect::<Value>(),
         "blocks": device.blocks().iter().map(rows::block).collect::<Value>(),
         "notifying": phone.notes.notifying,
-        "storedBytes": phone.history.size_bytes() + phone.files.stored_bytes,
+        "storedBytes": phone.history.size_bytes() + copies_bytes,
+        "copiesBytes": copies_bytes,
         "limitBytes": phone.notes.limit_bytes,
         "push": rows::push(device),
         "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),

@@ -5,6 +5,7 @@ import { drafts } from "../app/drafts";
 import { hasKeyboard } from "../app/focus";
 import { useNames } from "../app/names";
 import { useSignal } from "../app/signal";
+import { DOUBLE_TAP_MS } from "../app/taps";
 import { gist, LIFETIMES } from "../app/words";
 import { Attach, Tray, useDrops } from "../files/Tray";
 import { type Attached, trays } from "../files/trays";
@@ -30,12 +31,21 @@ export function Composer({ group, onSent }: { group: Group; onSent: () => void }
   // An edit has the box for a while, and leaves the draft as it is.
   const editing = intent?.to === "edit";
   const text = editing ? (intent.text ?? intent.message.text!) : typed;
-  const setText = (text: string) => (editing ? open : draft).type(text);
+  /** When an edit was sent, and so gave the box back to the draft, unless that has been typed in since. */
+  const returnedMs = useRef(-Infinity);
+  const setText = (text: string) => {
+    returnedMs.current = -Infinity;
+    (editing ? open : draft).type(text);
+  };
   const box = useRef<HTMLTextAreaElement>(null);
   useDrops(tray);
   useLayoutEffect(() => {
+    // If its row shrank while the box is measured, the timeline would grow and be scrolled back.
+    const row = box.current!.parentElement!;
+    row.style.minHeight = `${row.offsetHeight}px`;
     box.current!.style.height = "auto";
     box.current!.style.height = `${box.current!.scrollHeight}px`;
+    row.style.minHeight = "";
   }, [text]);
   useEffect(() => {
     if (intent || hasKeyboard) box.current!.focus();
@@ -66,6 +76,8 @@ export function Composer({ group, onSent }: { group: Group; onSent: () => void }
     if (event.key === "Escape") open.cancel();
     if (event.key === "Enter" && hasKeyboard && !event.shiftKey) {
       event.preventDefault();
+      if (event.repeat || performance.now() - returnedMs.current < DOUBLE_TAP_MS) return;
+      if (editing) returnedMs.current = performance.now();
       void send();
     }
   };

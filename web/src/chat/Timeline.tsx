@@ -2,13 +2,15 @@
 // end fetches the stretch around what is in view, and that row is then kept where it was.
 //
 // A group is read while the view follows its end. So the view stops following rather than scroll
-// past a message that the reader has had no time to see.
+// past a message that the reader has had no time to see. After a jump past unread messages, it is read
+// only once the reader has gone back to them, or has chosen to pass them.
 
 import { ArrowDown, ArrowUp, AtSign } from "lucide-react";
 import { Fragment, useEffect, useLayoutEffect, useRef, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { step } from "../app/focus";
 import { useNames } from "../app/names";
+import { isInSight, watchSight } from "../app/sight";
 import { day, sameDay } from "../app/words";
 import type { Group, Message, Row } from "../model";
 import { Announcer } from "./Announcer";
@@ -35,12 +37,14 @@ interface Props {
 /** A row, and how far below the top of the view it is to stay. With none, the view follows the end. */
 type Anchor = { position: number; offset: number } | null;
 
+const isIncoming = (row: Row) => row.kind === "message" && !row.mine;
+
 export function Timeline({ group, at, sent, posting, followsPreview, onChoose }: Props) {
-  /** The view is at the end although the reader has not chosen to pass what is unread. */
-  const [isAhead, setIsAhead] = useState(followsPreview);
+  /** The view has jumped past unread messages, and the reader has not chosen to pass those. */
+  const [isAhead, setIsAhead] = useState(followsPreview || (at !== null && group.unread > 0));
   const sentBefore = useRef(sent).current;
   const [firstUnread, setFirstUnread] = useState(group.unread > 0 ? group.read + 1 : null);
-  const [around, setAround] = useState(isAhead ? null : (at ?? firstUnread));
+  const [around, setAround] = useState(followsPreview ? null : (at ?? firstUnread));
   const [marked, setMarked] = useState(at);
   const [following, setFollowing] = useState(around === null);
   const stretch = useQuery("timeline", { group: group.id, around });
@@ -70,7 +74,13 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
     const all = rows();
     const index = all.findIndex((row) => row.offsetTop + row.offsetHeight > scrollTop);
     const first = all[index] as HTMLElement | undefined;
-    const ended = !first || (below < AT_PX && !stretch.later);
+    // Only scrolling back stops the following. The view may just have shrunk.
+    const isAtEnd = below < AT_PX || (!anchor.current && scrollTop >= top.current);
+    const ended = !first || (isAtEnd && !stretch.later);
+    const hasUnreadAbove =
+      (stretch.earlier && stretch.rows[0].position > group.read) ||
+      stretch.rows.slice(0, index).some((it) => it.position > group.read && isIncoming(it));
+    if (!hasUnreadAbove) setIsAhead(false);
     if (ended && anchor.current) see(last);
     if (!ended && (index > 0 || !stretch.earlier))
       backlog.scrolled(stretch.rows[index - 1]?.position ?? 0);
@@ -110,9 +120,7 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
 
   const stopAtUnseen = () => {
     if (isAhead || anchor.current || !stretch || stretch === stale.current) return;
-    const index = stretch.rows.findIndex(
-      (it) => it.position > seen.current && it.kind === "message" && !it.mine,
-    );
+    const index = stretch.rows.findIndex((it) => it.position > seen.current && isIncoming(it));
     const isCutOff = stretch.earlier && stretch.rows[0].position > seen.current;
     const { scrollHeight, clientHeight } = view.current!;
     if (!isCutOff && (index < 0 || rows()[index].offsetTop >= scrollHeight - clientHeight)) return;
@@ -125,7 +133,13 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
 
   useLayoutEffect(() => (stopAtUnseen(), place(), observe()), [stretch]);
   const leave = (position: number | null) => (setIsAhead(false), jump(position));
-  useEffect(() => void (sent > sentBefore && leave(null)), [sent]);
+  const skipTo = (position: number | null) => {
+    setIsAhead(group.unread > 0);
+    jump(position);
+    observe();
+  };
+  // A view that follows the end passes nothing by staying there.
+  useEffect(() => void (sent > sentBefore && (anchor.current ? skipTo : jump)(null)), [sent]);
   useEffect(() => {
     const resizing = new ResizeObserver(() => view.current && place());
     resizing.observe(view.current!);
@@ -134,13 +148,12 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
   useEffect(() => {
     const mark = () => {
       // The anchor is set a render before `following` is.
-      if (isAhead || !following || anchor.current || document.hidden) return;
+      if (isAhead || !following || anchor.current || !isInSight()) return;
       if (last > group.read) call("read", { group: group.id, position: last }).catch(console.warn);
       setTimeout(() => see(last), SEEN_MS);
     };
     mark();
-    document.addEventListener("visibilitychange", mark);
-    return () => document.removeEventListener("visibilitychange", mark);
+    return watchSight(mark);
   }, [isAhead, following, last, group.read]);
 
   const unread = group.unread > 999 ? "999+" : group.unread;
@@ -156,7 +169,8 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
         aria-description="The arrow keys move between messages"
         onKeyDown={(event) => step(event, ".more")}
       >
-        <div className="rows">
+        {/* A queued message's buttons appear late, and must come into view. */}
+        <div className="rows" onAnimationEnd={place}>
           {stretch?.rows.map((row, index) => {
             const before = stretch.rows[index - 1] as Row | undefined;
             const dawn = before ? !sameDay(before.timeMs, row.timeMs) : !stretch.earlier;
@@ -180,7 +194,7 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
                       name={names.get(row.from)}
                       group={group.id}
                       {...{ posting, onChoose }}
-                      onJump={jump}
+                      onJump={skipTo}
                     />
                   ) : (
                     <Remark notice={row} group={group.id} posting={posting} />
@@ -204,7 +218,7 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
         <button
           className="icon latest mention"
           aria-label="Go to the next mention"
-          onClick={() => jump(mention)}
+          onClick={() => skipTo(mention)}
         >
           <AtSign />
         </button>
@@ -213,7 +227,7 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
         <button
           className="icon latest"
           aria-label={`Go to the latest${group.unread > 0 ? `, ${unread} unread` : ""}`}
-          onClick={() => jump(null)}
+          onClick={() => leave(null)}
         >
           <ArrowDown />
           {group.unread > 0 && (

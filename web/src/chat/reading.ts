@@ -2,6 +2,7 @@
 
 import { type RefObject, useEffect, useRef, useState } from "react";
 import { call, useQuery } from "../app/device";
+import { isInSight } from "../app/sight";
 import type { Group } from "../model";
 import { whenSeen } from "../parts/Shown";
 
@@ -23,7 +24,7 @@ export function usePlace(group: Group) {
     /** Takes the position of the last row above the view. */
     scrolled(above: number) {
       if (above <= Math.max(group.read, place.passed)) place.isContinuous = true;
-      else if (place.isContinuous && !document.hidden) {
+      else if (place.isContinuous && isInSight()) {
         place.passed = above;
         place.timer ||= window.setTimeout(save, SAVE_MS);
       }

@@ -4,12 +4,13 @@ import { useEffect, useState } from "react";
 import { call } from "../app/device";
 import type { Bytes } from "../model";
 
-/** This device's copy, which is fetched first if need be. */
+/** This device's copy, which is fetched first if need be. A storage limit may drop it at any time. */
 export async function obtain(group: string, position: number): Promise<Bytes> {
-  const copy = () => call("copy", { position });
-  const bytes = (await copy()) ?? (await call("fetch", { group, position }).then(copy));
-  if (!bytes) throw new Error("the message has gone");
-  return bytes;
+  for (;;) {
+    const bytes = await call("copy", { position });
+    if (bytes) return bytes;
+    await call("fetch", { group, position });
+  }
 }
 
 /** Hands a file to the browser's downloads, under a type that it will never open as a page. */

@@ -1,9 +1,9 @@
 import { X } from "lucide-react";
 import { type ComponentProps, type ReactNode, useEffect, useRef, useState } from "react";
 import { createPortal } from "react-dom";
+import { coverPage } from "../app/sight";
+import { DOUBLE_TAP_MS } from "../app/taps";
 
-/** The longest gap in a double tap, as systems reckon it. */
-const DOUBLE_TAP_MS = 500;
 const PAUSE_MS = DOUBLE_TAP_MS + 100;
 /** The usual gap. A longer wait would be felt, as the page cannot be scrolled meanwhile. */
 const CLOSING_MS = 300;
@@ -40,6 +40,7 @@ export function Sheet(props: {
   const dialog = useRef<HTMLDialogElement>(null);
   const ready = useReady(DOUBLE_TAP_MS);
   const close = () => dialog.current!.close();
+  useEffect(coverPage, []);
   useEffect(() => {
     const opener = document.activeElement as HTMLElement | null;
     dialog.current!.showModal();

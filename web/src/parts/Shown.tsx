@@ -1,19 +1,20 @@
 import { useEffect, useRef } from "react";
 import { call } from "../app/device";
+import { isInSight, watchSight } from "../app/sight";
 
 /** Calls back whenever any of an element comes to be seen. Returns the way to stop. */
 export function whenSeen(element: Element, onSeen: () => unknown) {
   let inView = false;
-  const tell = () => void (inView && !document.hidden && onSeen());
+  const tell = () => void (inView && isInSight() && onSeen());
   const observer = new IntersectionObserver((entries) => {
     inView = entries.at(-1)!.isIntersecting;
     tell();
   });
   observer.observe(element);
-  document.addEventListener("visibilitychange", tell);
+  const unwatch = watchSight(tell);
   return () => {
     observer.disconnect();
-    document.removeEventListener("visibilitychange", tell);
+    unwatch();
   };
 }
 

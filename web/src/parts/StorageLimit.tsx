@@ -4,7 +4,7 @@ import type { Overview } from "../model";
 import { Deliberate, Sheet } from "./Sheet";
 import { attempt } from "./Toasts";
 
-/** The least is about four times the largest file, so that no one file pushes out the history. */
+/** The least is about four times the largest file, so that a few copies fit. */
 const LIMITS = [100e6, 500e6, 2e9];
 
 const size = (bytes: number) =>
@@ -16,14 +16,16 @@ export function StorageLimit({ me }: { me: Overview }) {
   const set = (bytes: number) => (setAsked(0), attempt(call("limit", { bytes: bytes || null })));
   const choose = (bytes: number) =>
     bytes && bytes < me.storedBytes ? setAsked(bytes) : set(bytes);
+  const excess = Math.max(me.storedBytes - asked, 0);
+  const takesMessages = excess > me.copiesBytes;
   return (
     <>
       <label className="item">
         <span className="lines">
           Storage limit
           <small>
-            Messages and files take {size(me.storedBytes)}. Beyond the limit, the oldest are
-            deleted.
+            Messages and files take {size(me.storedBytes)}. Beyond the limit, copies of files are
+            deleted, and then the oldest messages.
           </small>
         </span>
         <select value={me.limitBytes ?? 0} onChange={({ target }) => choose(Number(target.value))}>
@@ -36,10 +38,14 @@ export function StorageLimit({ me }: { me: Overview }) {
         </select>
       </label>
       {asked > 0 && (
-        <Sheet title="Delete the oldest messages?" onClose={() => setAsked(0)}>
+        <Sheet
+          title={takesMessages ? "Delete the oldest messages?" : "Delete copies of files?"}
+          onClose={() => setAsked(0)}
+        >
           <p>
-            About {size(me.storedBytes - asked)} of messages and files are deleted from this device
-            for good, read or not.
+            {takesMessages
+              ? `About ${size(excess - me.copiesBytes)} of messages are deleted from this device for good, read or not, and so are all its copies of files.`
+              : `At least ${size(excess)} of this device’s copies of files are deleted. Their messages stay, and a file can be downloaded again for as long as the relays keep it.`}
           </p>
           <Deliberate className="primary danger" onClick={() => set(asked)}>
             Delete

@@ -4,7 +4,6 @@ import { count, preview, title, when } from "../app/words";
 import type { Group, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Page, SearchBox } from "../parts/Page";
-import { Shown } from "../parts/Shown";
 import { Empty } from "../parts/Splash";
 
 interface Props {
@@ -27,7 +26,7 @@ function GroupHits({ me, group, words }: { me: Overview; group: string; words: s
   return <Hits me={me} {...useSearch(me, words, true, group)} />;
 }
 
-/** The messages that a search has found. */
+/** What a search has found. Hits come and go at each key, so none may start a lifetime. */
 export function Hits({
   me,
   hits,
@@ -52,14 +51,17 @@ export function Hits({
           href={`#/group/${group}/at/${row.position}`}
         >
           <Avatar name={row.from} />
-          {row.unshown && <Shown group={group} position={row.position} />}
           <span className="lines">
             <span>
               <strong>{me.groups.find(({ id }) => id === group)?.name}</strong>
               <time>{when(row.timeMs)}</time>
             </span>
             <span>
-              <small>{preview(row)}</small>
+              <small>
+                {row.unshown
+                  ? `${row.mine ? "You" : row.from}: A disappearing message`
+                  : preview(row)}
+              </small>
             </span>
           </span>
         </a>

@@ -137,7 +137,7 @@ export class Driver {
     if (!core) return;
     core.reseed(seed());
     for (let allowed = ROUND_SEGMENTS; ;) {
-      const missing = core.prepare(Date.now(), this.store.copiesBytes());
+      const missing = core.prepare(Date.now(), this.store.copies());
       if (missing.length > 0 && allowed > 0) {
         allowed -= missing.length;
         await this.supply(core, [...missing]);
@@ -180,6 +180,7 @@ export class Driver {
     const done: Answer = { news: "answer", ticket };
     if (name === "copy") {
       const { position } = args as Args<"copy">;
+      this.core?.handle_copy_taken(position);
       if (this.store.takeFailure(position))
         return [{ ...done, error: "this device has no room for it" }];
       return [{ ...done, value: await this.store.file(position) }];

@@ -76,7 +76,11 @@ export class Store {
     return saved;
   }
 
-  copiesBytes = () => [...this.sizes.values()].reduce((sum, it) => sum + it, 0);
+  /** The position and then the size of each copy, in the order in which they were made. */
+  copies = () =>
+    Float64Array.from(
+      [...this.sizes].flatMap(([name, size]) => [Number(name.slice(FILE.length)), size]),
+    );
 
   /** Release 0.1.0 noted no sizes, so its copies are measured once. */
   private async loadSizes() {
@@ -88,7 +92,8 @@ export class Store {
         () => 0,
       );
     const names = this.vault.names(FILE);
-    for (const name of names) this.sizes.set(name, noted.get(name) ?? (await measure(name)));
+    this.sizes = new Map([...noted].filter(([name]) => this.vault.has(name)));
+    for (const name of names) if (!noted.has(name)) this.sizes.set(name, await measure(name));
     if (names.every((name) => noted.has(name))) return;
     await this.vault.save(new Map([[SIZES, encodeSizes(this.sizes)]])).catch(console.warn);
   }

@@ -92,7 +92,8 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                 if has_failed && matches!(entry.ends, Some(Operation::Intent(_))) {
                     client.dismiss_failed_removal(group).await?;
                 }
-                if !reader.has_more() {
+                if !reader.has_more() || entry.has_lifetime() {
+                    editor.flush()?;
                     client.set_preference(group, Preference::Read(position)).await?;
                 }
             }

@@ -78,14 +78,9 @@ pub(super) async fn search(args: Search, session: &Session) -> Result<()> {
 }
 
 /// Prints messages, and starts the lifetimes of those that were printed.
-async fn print(
-    group: GroupId,
-    mut items: impl Iterator<Item = Item>,
-    session: &Session,
-) -> Result<()> {
-    let mut shown = Vec::new();
-    let printed = items.try_for_each(|item| {
-        let Some(said) = item.said() else { return Ok(()) };
+async fn print(group: GroupId, items: impl Iterator<Item = Item>, session: &Session) -> Result<()> {
+    for item in items {
+        let Some(said) = item.said() else { continue };
         let object = json!({
             "record": said.record,
             "time_ms": item.time_ms,
@@ -97,11 +92,11 @@ async fn print(
             "reactions": said.reactions,
         });
         session.say(object, text::said(item.time_ms, said))?;
-        shown.extend(said.is_unshown().then_some(item.position..=item.position));
-        Ok(())
-    });
-    session.client.mark_shown(group, shown).await?;
-    printed
+        if said.is_unshown() {
+            session.client.mark_shown(group, [item.position..=item.position]).await?;
+        }
+    }
+    Ok(())
 }
 
 #[derive(clap::Args)]

@@ -4,7 +4,7 @@ use std::io::{IsTerminal, stderr};
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_client::native::{CatchUp, Preference};
+use hawser_client::native::{CatchUp, Mark, Preference};
 use hawser_client::preferences::Alert;
 use hawser_protocol::GroupId;
 use serde_json::json;
@@ -13,9 +13,6 @@ use super::groups::Which;
 use super::session::Session;
 use super::text::{self, BOLD};
 use super::{devices, follow};
-
-/// The bookmark of the last message that `hawser notify` told of.
-const TOLD: &str = "notify";
 
 pub(super) async fn mute(group: GroupId, muted: bool, session: &Session) -> Result<()> {
     session.client.set_preference(group, Preference::Muted(muted)).await?;
@@ -55,7 +52,7 @@ pub(super) async fn disappear(args: Disappear, session: &Session) -> Result<()> 
 pub(super) async fn notify(session: &Session) -> Result<()> {
     let client = &session.client;
     follow::connect(session, CatchUp::All).await;
-    let mut alerts = client.alerts(client.bookmark(TOLD).await?).await?;
+    let mut alerts = client.alerts(client.mark(Mark::Notified).await?).await?;
     let mut state = client.state();
     loop {
         let (group, alert) = tokio::select! {
@@ -77,7 +74,7 @@ pub(super) async fn notify(session: &Session) -> Result<()> {
         });
         session.say(object, line(&name, &alert))?;
         ring();
-        client.set_bookmark(TOLD, alert.position).await?;
+        client.set_mark(Mark::Notified, alert.position).await?;
     }
 }
 

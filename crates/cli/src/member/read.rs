@@ -61,20 +61,16 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         Args { after: Some(position), .. } => position,
         Args { last, .. } => back(client, group, end, last).await?,
     };
-    let skipped = client.unread_in(group, read + 1..=position).await?.count;
-    if skipped > 0 && args.after.is_none() {
-        let skipped = text::count(skipped, "earlier unread message");
+    let skips = has_lines(client, group, read, position).await?;
+    if skips && args.after.is_none() {
+        let skipped = match client.unread_in(group, read + 1..=position).await?.count {
+            0 => "earlier unread lines".into(),
+            count => text::count(count, "earlier unread message"),
+        };
         eprintln!("hawser: this leaves out {skipped}, which --new shows");
     }
-    let moves_mark = skipped == 0 && position <= end;
-    let mut printer = Printer {
-        session,
-        group,
-        marked: position,
-        printed: position,
-        moves_mark,
-        start: position,
-    };
+    let moves_mark = !skips && position <= end;
+    let mut printer = Printer { session, group, printed: position, moves_mark, start: position };
     if args.follow {
         let mut reader = Follower::new(session, group, position);
         loop {
@@ -103,10 +99,9 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
 struct Printer<'a> {
     session: &'a Session,
     group: GroupId,
-    /// The last entry that the device has been told of, and the last that has been printed.
-    marked: Position,
+    /// The last entry that has been printed.
     printed: Position,
-    /// The read mark must not pass an unread message that was left out.
+    /// The read mark must not pass an unread line that was left out.
     moves_mark: bool,
     /// The entries up to here were left out.
     start: Position,
@@ -115,13 +110,12 @@ struct Printer<'a> {
 impl Printer<'_> {
     async fn print(&mut self, position: Position, entry: &Entry) -> Result<()> {
         let text = text::entry(entry).unwrap_or_default();
-        if let Err(error) = self.session.say(json::entry(position, entry), text) {
-            // The pipe's reader has gone, as `head` does. It may have seen any earlier line, or none.
-            self.moves_mark = false;
-            self.mark().await?;
-            return Err(error);
-        }
+        self.session.say(json::entry(position, entry), text)?;
         self.printed = position;
+        // The next line may never be printed, if the command is interrupted.
+        if entry.has_lifetime() {
+            self.session.client.mark_shown(self.group, [position..=position]).await?;
+        }
         // An edit shows the words of a disappearing message that was left out.
         if self.start > 0
             && let Some(record) = edited_record(entry)
@@ -134,13 +128,11 @@ impl Printer<'_> {
         Ok(())
     }
 
-    async fn mark(&mut self) -> Result<(), Error> {
-        let (client, last) = (&self.session.client, self.printed);
-        let first = std::mem::replace(&mut self.marked, last) + 1;
-        match self.moves_mark {
-            true => client.set_preference(self.group, Preference::Read(last)).await,
-            false => client.mark_shown(self.group, [first..=last]).await,
+    async fn mark(&self) -> Result<(), Error> {
+        if !self.moves_mark {
+            return Ok(());
         }
+        self.session.client.set_preference(self.group, Preference::Read(self.printed)).await
     }
 }
 
@@ -148,6 +140,28 @@ fn edited_record(entry: &Entry) -> Option<u64> {
     let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else { return None };
     let payload::Kind::Edit(edit) = Payload::parse(&message.payload)?.kind? else { return None };
     Some(edit.record)
+}
+
+/// Whether anything after one position and up to another has a line that is news to the user.
+async fn has_lines(
+    client: &Client,
+    group: GroupId,
+    mut after: Position,
+    end: Position,
+) -> Result<bool> {
+    let is_news = |entry: &Entry| {
+        let has_failed =
+            matches!(entry.kind, Kind::Failed { .. } | Kind::Partial { .. } | Kind::Unknown { .. });
+        (entry.ends.is_none() || has_failed) && text::entry(entry).is_some()
+    };
+    while after < end {
+        let page = client.entries_after(Some(group), after, PAGE).await?;
+        if page.iter().any(|(position, entry)| *position <= end && is_news(entry)) {
+            return Ok(true);
+        }
+        after = page.last().map_or(end, |(position, _)| *position);
+    }
+    Ok(false)
 }
 
 /// The position that has this many lines after it, up to `end`.

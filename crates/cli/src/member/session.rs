@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_client::native::{CatchUp, Client, Error, Secret, State, Ticket};
+use hawser_client::native::{CatchUp, Client, Error, Mark, Secret, State, Ticket};
 use hawser_client::timeline::{Entry, Kind, Operation};
 use hawser_client::{Device, GroupView, HandleSet, Status};
 use hawser_protocol::GroupId;
@@ -26,8 +26,6 @@ const QUIET: Duration = Duration::from_millis(400);
 const SPIN: Duration = Duration::from_millis(100);
 /// How often the device is inspected for an answer that a removal is waiting for.
 pub(super) const POLL: Duration = Duration::from_millis(10);
-/// The bookmark of the last entry that was searched for failures.
-const FAILURES: &str = "failures";
 
 pub(super) struct Session {
     pub(super) client: Client,
@@ -281,7 +279,7 @@ impl Session {
         if self.client.take_refused_name().await? {
             eprintln!("hawser: the display name that was queued has been refused");
         }
-        let told = self.client.bookmark(FAILURES).await?;
+        let told = self.client.mark(Mark::Failures).await?;
         let (failures, after) = self.client.failures_after(told).await?;
         for Entry { group, ends, kind, .. } in failures {
             let (fate, reason) = match kind {
@@ -305,7 +303,7 @@ impl Session {
             }
         }
         if after > told {
-            self.client.set_bookmark(FAILURES, after).await?;
+            self.client.set_mark(Mark::Failures, after).await?;
         }
         Ok(())
     }

@@ -148,14 +148,12 @@ fn a_proof_is_given_only_to_the_relay_that_it_is_good_at() {
     assert!(!is_given_a_proof(&fleet, operator, "operator.invalid"));
 }
 
-/// Bug N213. The fallback address answers as a relay of another release does.
-#[test]
-fn a_message_that_meets_a_relay_of_another_version_is_reported_as_queued() {
+/// After `prepare`, only the fallback address answers, as a relay of another release does.
+fn before_another_version<T>(prepare: impl FnOnce(&Fleet) -> T) -> (Fleet, T) {
     let mut fleet = Fleet::start(1, "");
     let mut directory = Directory::open(fleet.dir.path()).unwrap();
     directory.set_fallback_address(fleet.address(1)).unwrap();
-    let ada = Member::enrol(&fleet, "ada", 0);
-    ada.ok(&["create", "Quay"]);
+    let prepared = prepare(&fleet);
     fleet.end(0, "KILL");
 
     let listener = TcpListener::bind(fleet.address(1)).unwrap();
@@ -177,6 +175,29 @@ fn a_message_that_meets_a_relay_of_another_version_is_reported_as_queued() {
                 _ = socket.read();
             }
         }
+    });
+    (fleet, prepared)
+}
+
+/// Bug B13.
+#[test]
+fn repeating_enrol_at_a_relay_of_another_version_keeps_the_device() {
+    let (_fleet, (ada, code)) = before_another_version(|fleet| {
+        let (ada, code) = (Member::at(fleet, "ada"), fleet.invite(&["ada"]).to_code());
+        ada.ok(&["enrol", &code]);
+        (ada, code)
+    });
+    ada.fails(&["enrol", &code], 3, "version");
+    assert!(ada.home.join("device.db").exists());
+}
+
+/// Bug N213.
+#[test]
+fn a_message_that_meets_a_relay_of_another_version_is_reported_as_queued() {
+    let (_fleet, ada) = before_another_version(|fleet| {
+        let ada = Member::enrol(fleet, "ada", 0);
+        ada.ok(&["create", "Quay"]);
+        ada
     });
     ada.fails(&["send", "Quay", "meanwhile"], 4, "have the same version. Do not repeat it");
 }

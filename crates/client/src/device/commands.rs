@@ -290,10 +290,31 @@ impl Device {
             && self.groups().all(|group| group.trouble().is_none())
     }
 
-    /// How far the relays' clock is ahead of the device's. That is `None` while a first greeting may
-    /// be about to tell, and then 0 until one does.
-    pub fn clock_skew_ms(&self, now_ms: u64) -> Option<i64> {
-        (self.cx.clock_trusted_ms <= now_ms).then_some(self.cx.skew_ms)
+    /// How far the relays' clock is ahead of the device's. That is `None` until a relay has greeted it.
+    pub fn clock_skew_ms(&self, _now_ms: u64) -> Option<i64> {
+        (self.cx.clock_trusted_ms == 0).then_some(self.cx.skew_ms)
+    }
+
+    /// Whether the relays have turned down its invitation, so that nothing is lost by discarding it. Any
+    /// other rejection, such as that of its version, may meet a device that they have let in.
+    pub fn is_invitation_refused(&self) -> bool {
+        use hawser_protocol::wire::Reason::{
+            BadCredential, Expired, Forbidden, HandleTaken, Invalid, InvitationUsed, Revoked,
+            TooLarge,
+        };
+        let verdicts = [
+            BadCredential,
+            Expired,
+            Forbidden,
+            HandleTaken,
+            Invalid,
+            InvitationUsed,
+            Revoked,
+            TooLarge,
+        ];
+        self.rejection().is_some_and(|it| verdicts.contains(&it.reason))
+            && self.groups().next().is_none()
+            && self.device_list().valid_devices().all(|it| it.id != self.id())
     }
 
     /// Whether it waits for nothing in this group.

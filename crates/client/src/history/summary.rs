@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Reminders;
 use crate::conversation::{Clock, Conversation, Item};
 use crate::preferences::{GroupPreferences, Unread};
+use crate::storage::Age;
 use crate::timeline::Position;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -29,8 +30,11 @@ pub(super) struct Summary {
     /// When something unshown next disappears. Release 0.1.0 [stored](super::stored) nothing from here on.
     pub(super) unshown_expiry_ms: Option<u64>,
     pub(super) reminders: Reminders,
-    /// Its size when it was last saved.
+    /// How much of it counted towards the limit when it was last saved.
     pub(super) bytes: u64,
+    /// The age of what it can lose to the limit, if anything, once that has been looked up.
+    #[serde(skip)]
+    pub(super) age: Option<Option<Age>>,
 }
 
 impl Summary {
@@ -57,6 +61,7 @@ impl Summary {
             unshown_expiry_ms,
             reminders: Reminders::default(),
             bytes: 0,
+            age: None,
             read,
             unread: GroupPreferences { read, ..GroupPreferences::default() }.unread(segment, me),
             latest: is_last.then(|| Box::new(last.preview())),

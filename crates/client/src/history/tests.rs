@@ -484,3 +484,22 @@ fn a_limit_deletes_the_oldest_messages_and_leaves_each_group_one_gap() {
         assert_eq!(driver.history.unread(group).count, messages.len());
     }
 }
+
+/// Bugs WK1, WK2 and WK3.
+#[test]
+fn a_limit_deletes_by_time_and_no_more_than_it_must() {
+    let (mut driver, [busy, quiet]) = (Driver::default(), GROUPS);
+    let say = |group, at| entry(group, at, message("eve", at, text(format!("box {at}."), 0)));
+    driver.restart();
+    (900..905).for_each(|at| _ = driver.history.push(say(quiet, at)));
+    (1..10).for_each(|at| _ = driver.history.push(say(busy, at)));
+    driver.finish();
+    driver.limit_bytes = Some(driver.history.size_bytes() - 1);
+    let payload = Some(text("x".repeat(5000), 0).to_bytes());
+    driver.history.push(entry(quiet, 905, Kind::Failed { reason: "refused".into(), payload }));
+    driver.finish();
+    driver.restart();
+    driver.finish();
+    assert!(!driver.holds("box 1.") && driver.holds("box 4.") && driver.holds("box 900."));
+    assert!(Some(driver.history.size_bytes()) <= driver.limit_bytes);
+}

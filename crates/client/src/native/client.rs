@@ -13,7 +13,7 @@ use super::handle::Handle;
 use super::session::{DeviceSession, Question, REFUSED_NAME};
 use super::store::{End, RESTORED, Store};
 use super::{
-    Alerts, CatchUp, Enrolment, Error, Preference, Reader, Secret, State, preferences, reader,
+    Alerts, CatchUp, Enrolment, Error, Mark, Preference, Reader, Secret, State, preferences, reader,
 };
 use crate::preferences::GroupPreferences;
 use crate::timeline::{Entry, Kind, Operation, Position};
@@ -21,6 +21,8 @@ use crate::{Announcement, CommandError, Device, GroupView, Intent, Listing};
 
 /// How many entries are read at once, so that a long timeline does not hold up the device.
 pub(super) const PAGE: usize = 1000;
+/// What the notes that hold callers' bookmarks begin with.
+const BOOKMARK: &str = "caller bookmark";
 
 /// An open device. Clones share it, and it stays connected until the last is dropped.
 #[derive(Clone)]
@@ -77,14 +79,13 @@ impl Client {
         let opening = Opening { dir: dir.into(), secret, enrol, awaits_intents };
         let client = Self { handle: Handle::start(opening).await? };
         watch(client.state());
-        let look =
-            move |it: &Device| (it.identity().is_from(&invitation), it.groups().next().is_none());
-        let (is_ours, unused) = client.inspect(look).await?;
-        if !is_ours {
+        if !client.inspect(move |it| it.identity().is_from(&invitation)).await? {
             return Err(Error::Occupied(dir.into()));
         }
         match client.catch_up().await {
-            Err(error @ Error::Rejected(_)) if unused => {
+            Err(error @ Error::Rejected(_))
+                if client.inspect(Device::is_invitation_refused).await? =>
+            {
                 client.close().await;
                 Store::discard(dir).and(Err(error))
             }
@@ -474,14 +475,24 @@ impl Client {
 
     /// Where the bookmark of this name was last set, or 0.
     pub async fn bookmark(&self, name: &str) -> Result<Position, Error> {
-        let note = format!("bookmark/{name}");
+        let note = format!("{BOOKMARK}/{name}");
         self.handle.read(move |store| Ok(store.note(&note)?.unwrap_or_default())).await
     }
 
     /// Saves how far a reader has come.
     pub async fn set_bookmark(&self, name: &str, position: Position) -> Result<(), Error> {
-        let note = format!("bookmark/{name}");
+        let note = format!("{BOOKMARK}/{name}");
         self.handle.read(move |store| store.set_note(&note, position)).await
+    }
+
+    /// Where a mark stands, or 0. No bookmark is a mark, whatever its name.
+    pub async fn mark(&self, mark: Mark) -> Result<Position, Error> {
+        self.handle.read(move |store| Ok(store.note(mark.note())?.unwrap_or_default())).await
+    }
+
+    /// Moves a mark.
+    pub async fn set_mark(&self, mark: Mark, position: Position) -> Result<(), Error> {
+        self.handle.read(move |store| store.set_note(mark.note(), position)).await
     }
 
     async fn person(&self) -> Result<String, Error> {

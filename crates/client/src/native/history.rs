@@ -137,7 +137,9 @@ impl Client {
         range: RangeInclusive<Position>,
     ) -> Result<Unread, Error> {
         let clock = self.clock(wall_ms());
-        self.handle.read(move |store| store.messages(|it| it.unread(group, range, clock))).await
+        self.handle
+            .read(move |store| store.messages(|it| it.unread(group, range.clone(), clock)))
+            .await
     }
 
     /// How much the history takes, and its limit.

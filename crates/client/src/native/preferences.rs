@@ -23,6 +23,24 @@ pub enum Preference {
     LifetimeS(u32),
 }
 
+/// How far the device's user has been told of something, in all groups.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Mark {
+    /// The last message that a notification told of.
+    Notified,
+    /// The last entry that was searched for [failures](super::Client::failures_after).
+    Failures,
+}
+
+impl Mark {
+    pub(super) fn note(self) -> &'static str {
+        match self {
+            Self::Notified => "bookmark/notify",
+            Self::Failures => "bookmark/failures",
+        }
+    }
+}
+
 pub(super) fn load(store: &Store, group: GroupId) -> Result<GroupPreferences, Error> {
     let note = |name| store.note(&format!("{name}/{group}")).map(Option::unwrap_or_default);
     Ok(GroupPreferences {

@@ -5,13 +5,16 @@
 //! a truncated one: a write-ahead log keeps old pages.
 
 mod copies;
+mod damage;
 mod index;
 mod limit;
 mod messages;
+mod migration;
 #[cfg(test)]
 mod tests;
 mod timeline;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
@@ -31,7 +34,7 @@ use crate::timeline::{Entry, Operation, Position};
 use crate::{Config, Device, LoadError, page_key_prefix};
 
 const FILE: &str = "device.db";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 /// That of release 0.1.0, which had no index.
 const RELEASED_VERSION: u32 = 2;
 /// The note that holds the digest of the last save's marks.
@@ -43,7 +46,7 @@ pub(super) const RESTORED: &str = "restored";
 /// The note that holds the first position after the migration, and 0 from the next save on. Until then
 /// a process of release 0.1.0 may still run the device, and append entries that it does not index.
 const UNINDEXED: &str = "unindexed";
-/// The note that holds about how much the timeline and the copies of files take.
+/// The note that holds about how much counts towards the [limit](crate::storage).
 const HISTORY_BYTES: &str = "history bytes";
 /// About what one of their rows takes besides its sealed value: its seed, keys and indexes.
 const ROW_BYTES: i64 = 110;
@@ -69,6 +72,8 @@ pub(super) struct Store {
     db: Connection,
     seal: Seal,
     freshness: Freshness,
+    /// The group whose index has just been found [damaged](damage).
+    unmended: Cell<Option<GroupId>>,
 }
 
 impl Store {
@@ -76,6 +81,10 @@ impl Store {
     pub(super) fn create(dir: &Path, secret: &Secret) -> Result<Self, Error> {
         create_private_dir(dir).map_err(Error::file(dir))?;
         let mut db = connect(dir)?;
+        if version(&db)? == 0 {
+            // So that the file can be shrunk on a disk with no room for a second one.
+            db.pragma_update(None, "auto_vacuum", "INCREMENTAL")?;
+        }
         let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if version(&tx)? == 0 {
             secret.prepare()?;
@@ -97,7 +106,7 @@ impl Store {
         let db = connect(dir)?;
         match version(&db)? {
             0 => return Err(Error::NotEnrolled(dir.into())),
-            RELEASED_VERSION | VERSION => {}
+            RELEASED_VERSION..=VERSION => {}
             other => return Err(LoadError::Format(other).into()),
         }
         let (passphrase, salt, seed, proof): (bool, Seed, Seed, Vec<u8>) =
@@ -106,27 +115,18 @@ impl Store {
             return Err(Error::NeedsPassphrase);
         }
         let seal = secret.unlock(&salt, |it| it.open(b"", &seed, proof.clone()).is_ok())?;
-        let store = Self { db, seal, freshness: Freshness::new(&dir.join(FILE)) };
+        let freshness = Freshness::new(&dir.join(FILE));
+        let store = Self { db, seal, freshness, unmended: Cell::default() };
         if version(&store.db)? != VERSION {
             store.migrate()?;
         }
         Ok(store)
     }
 
-    /// It is one transaction, which another process may have made first.
-    fn migrate(&self) -> Result<(), Error> {
-        let tx = self.transaction()?;
-        if version(&tx)? == RELEASED_VERSION {
-            tx.execute_batch(include_str!("store/schema.sql"))?;
-            if self.newest()? > 0 {
-                let pairs = self.pairs()?.into_iter().filter(|(key, _)| key != OPERATIONS);
-                let device = Device::resume(pairs, Config::default(), random())?;
-                self.index_released(0, device.person())?;
-            }
-            self.set_note(UNINDEXED, self.newest()? + 1)?;
-            tx.pragma_update(None, "user_version", VERSION)?;
-        }
-        Ok(tx.commit()?)
+    /// The device's person, for a process that may not be running it.
+    fn person(&self) -> Result<String, Error> {
+        let pairs = self.pairs()?.into_iter().filter(|(key, _)| key != OPERATIONS);
+        Ok(Device::resume(pairs, Config::default(), random())?.person().into())
     }
 
     fn transaction(&self) -> Result<Transaction<'_>, Error> {
@@ -203,14 +203,16 @@ impl Store {
         let mut editor = TimelineEditor::new(self);
         editor.append(entries, me, clock)?;
         editor.finish()?;
-        self.trim(u64::MAX)?;
         notes.iter().try_for_each(|(name, number)| set_note(&tx, name, *number))?;
         if is_copy {
             set_note(&tx, RESTORED, 1)?;
         }
         set_note(&tx, FRESHNESS, self.freshness.renew()?)?;
         set_note(&tx, LASTING_MARK, self.freshness.read_lasting())?;
-        Ok(tx.commit()?)
+        tx.commit()?;
+        // The device is saved whether or not room can be made, and the next save tries again.
+        drop(self.trim());
+        Ok(())
     }
 
     pub(super) fn newest(&self) -> Result<Position, Error> {
@@ -228,7 +230,7 @@ impl Store {
         let filter = if group.is_some() { "group_id = ?1" } else { "?1 IS NULL" };
         let order = if let End::Newest = end { "DESC" } else { "ASC" };
         let mut select = self.db.prepare_cached(&format!(
-            "SELECT position, seed, sealed FROM timeline WHERE {filter}
+            "SELECT * FROM timeline WHERE {filter}
              AND position >= ?2 AND position < ?3 ORDER BY position {order} LIMIT ?4"
         ))?;
         let [start, end, limit] = [range.start, range.end, limit as u64].map(clamp);
@@ -239,15 +241,19 @@ impl Store {
         Ok(entries)
     }
 
+    fn entry_at(&self, position: Position) -> Result<Option<Entry>, Error> {
+        let mut found = self.entries(None, position..position.saturating_add(1), End::Oldest, 1)?;
+        Ok(found.pop().map(|(_, entry)| entry))
+    }
+
     /// The entry that ended an operation, if one has.
     pub(super) fn ending(
         &self,
         group: GroupId,
         operation: Operation,
     ) -> Result<Option<Entry>, Error> {
-        let mut select = self.db.prepare_cached(
-            "SELECT position, seed, sealed FROM timeline WHERE group_id = ? AND errand = ?",
-        )?;
+        let mut select =
+            self.db.prepare_cached("SELECT * FROM timeline WHERE group_id = ? AND errand = ?")?;
         let terms = params![group.to_bytes(), code(operation)];
         let found = select.query_and_then(terms, |row| Ok(Some(self.entry(row)?.1)))?.next();
         found.unwrap_or_else(|| self.trimmed_ending(group, operation))
@@ -260,7 +266,7 @@ impl Store {
         limit: usize,
     ) -> Result<Vec<(Position, Entry)>, Error> {
         let mut select = self.db.prepare_cached(
-            "SELECT position, seed, sealed FROM timeline INDEXED BY timeline_endings
+            "SELECT * FROM timeline INDEXED BY timeline_endings
              WHERE position BETWEEN ? AND ? AND errand IS NOT NULL ORDER BY position LIMIT ?",
         )?;
         let terms = params![range.start(), range.end(), limit];
@@ -290,12 +296,6 @@ impl Store {
     /// Any process may do this.
     pub(super) fn set_note(&self, name: &str, number: u64) -> Result<(), Error> {
         set_note(&self.db, name, number)
-    }
-
-    fn entry(&self, row: &Row) -> Result<(Position, Entry), Error> {
-        let (position, seed, sealed): (Position, Seed, Vec<u8>) = row.try_into()?;
-        let bytes = self.seal.open(&position.to_be_bytes(), &seed, sealed)?;
-        Ok((position, Entry::from_bytes(&bytes)?))
     }
 }
 
@@ -386,5 +386,13 @@ fn code(operation: Operation) -> u64 {
         Operation::Creation => 0,
         Operation::Message(id) => 2 * id,
         Operation::Intent(id) => 2 * id + 1,
+    }
+}
+
+fn operation(code: u64) -> Operation {
+    match code {
+        0 => Operation::Creation,
+        _ if code.is_multiple_of(2) => Operation::Message(code / 2),
+        _ => Operation::Intent(code / 2),
     }
 }

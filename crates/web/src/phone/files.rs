@@ -2,7 +2,7 @@
 //!
 //! The worker keeps each copy under its message's position, and changes them only as a batch says.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hawser_client::conversation::Item;
@@ -35,8 +35,10 @@ pub(crate) struct Files {
     /// Queued files, so that their sender need not fetch them, and can send them again.
     unsent: BTreeMap<(GroupId, MessageId), Bytes>,
     fetches: BTreeMap<Position, (GroupId, FetchId)>,
-    /// What the saved copies take.
-    pub(crate) stored_bytes: u64,
+    /// The saved copies with their sizes, oldest first.
+    pub(crate) stored: Vec<(Position, u64)>,
+    /// The fetched copies that the page has yet to take.
+    pub(crate) untaken: BTreeSet<Position>,
     /// Copies to keep or drop, in the next batch.
     pub(crate) copies: Vec<(Position, Option<Bytes>)>,
     /// Fetches that have ended, to be told of once their copies are saved.
@@ -69,6 +71,13 @@ impl Phone {
         if has_failed || entry.file().is_some() {
             self.files.copies.push((position, Some(file)));
         }
+    }
+
+    /// The saved copies that the storage limit counts, and may drop. A failed file has no other copy.
+    pub(crate) fn counted_copies(&self) -> Vec<(Position, u64)> {
+        let is_spared =
+            |at| self.notes.failed_files.contains_key(at) || self.files.untaken.contains(at);
+        self.files.stored.iter().filter(|&(position, _)| !is_spared(position)).copied().collect()
     }
 
     /// Drops the copies for these positions, and any that are on their way.
@@ -150,6 +159,7 @@ impl Phone {
         let fetched = self.files.fetches.extract_if(.., |_, (_, other)| *other == id).next();
         let result = result.and_then(|file| {
             let (position, _) = fetched.ok_or(FetchError::Cancelled)?;
+            self.files.untaken.insert(position);
             self.files.copies.push((position, Some(file)));
             Ok(())
         });

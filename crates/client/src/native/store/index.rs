@@ -11,7 +11,6 @@ use rusqlite::{OptionalExtension, Row, params};
 use serde::{Deserialize, Serialize};
 
 use super::{Store, clamp};
-use crate::LoadError;
 use crate::conversation::{Clock, Timer};
 use crate::native::Error;
 use crate::native::seal::Seed;
@@ -206,6 +205,21 @@ impl<'a> Index<'a> {
         Ok(())
     }
 
+    /// Deletes all of a group's blocks. Returns the timers in those that open, which the timeline lacks.
+    pub(super) fn clear(&mut self, group: GroupId) -> Result<Vec<(Position, Timer)>, Error> {
+        self.save()?;
+        let (db, mut timers) = (&self.store.db, Vec::new());
+        let mut delete = db.prepare("DELETE FROM summaries WHERE group_id = ? RETURNING first")?;
+        let firsts = delete.query_map([group.to_bytes()], |row| row.get(0))?;
+        for first in firsts.collect::<Result<Vec<Position>, _>>()? {
+            let block = self.store.block(first)?;
+            let messages = block.iter().flat_map(Block::messages);
+            timers.extend(messages.filter_map(|(position, it)| Some((position, it.timer?))));
+            db.execute("DELETE FROM blocks WHERE first = ?", [first])?;
+        }
+        Ok(timers)
+    }
+
     fn place(
         &mut self,
         group: GroupId,
@@ -222,15 +236,21 @@ impl<'a> Index<'a> {
             Entry::Occupied(open) => return Ok(open.into_mut()),
             Entry::Vacant(vacancy) => vacancy,
         };
-        let Store { db, seal, .. } = self.store;
-        let mut select = db.prepare_cached("SELECT seed, sealed FROM blocks WHERE first = ?")?;
-        let row = select.query_one([id.1], |row| row.try_into()).optional()?;
-        let (seed, sealed): (Seed, Vec<u8>) = row.ok_or(LoadError::Damaged)?;
-        Ok(vacancy.insert(Block::new(decode(&seal.open(&place(BLOCK, id.1), &seed, sealed)?)?)))
+        let block = self.store.block(id.1)?.ok_or_else(|| self.store.damaged_index(id.0))?;
+        Ok(vacancy.insert(block))
     }
 }
 
 impl Store {
+    /// `None` if it is missing or damaged.
+    fn block(&self, first: Position) -> Result<Option<Block>, Error> {
+        let mut select =
+            self.db.prepare_cached("SELECT seed, sealed FROM blocks WHERE first = ?")?;
+        let row: Option<(Seed, _)> = select.query_one([first], |row| row.try_into()).optional()?;
+        let open = |(seed, sealed)| self.seal.open(&place(BLOCK, first), &seed, sealed).ok();
+        Ok(row.and_then(open).map(|bytes| decode(&bytes)).transpose()?.map(Block::new))
+    }
+
     /// The summaries of a group's blocks, from the one that holds a position on.
     pub(super) fn summaries(
         &self,
@@ -252,7 +272,8 @@ impl Store {
         )?;
         let open = |row: &Row| {
             let (first, seed, sealed): (Position, Seed, Vec<u8>) = row.try_into()?;
-            Ok(((group, first), decode(&self.seal.open(&place(SUMMARY, first), &seed, sealed)?)?))
+            let bytes = self.seal.open(&place(SUMMARY, first), &seed, sealed);
+            Ok(((group, first), decode(&bytes.map_err(|_| self.damaged_index(group))?)?))
         };
         select.query_and_then(params![group.to_bytes(), from, clamp(to)], open)?.collect()
     }

@@ -1,24 +1,34 @@
-//! Keeping the history within the user's limit, by deleting its oldest entries and their files.
+//! Keeping the history within the user's limit, by the rule of [`crate::storage`].
 //!
 //! The last entry that a group loses is replaced by a gap. So exactly those readers who have yet to
 //! pass it are told, and no position is ever used twice.
+//!
+//! A transaction's journal needs as much room as the transaction frees, and the disk may be nearly
+//! full. So room is made in small transactions of its own, never in one that saves the device.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use hawser_protocol::GroupId;
+use rusqlite::{ErrorCode, OptionalExtension, params};
 
 use super::timeline::TimelineEditor;
-use super::{End, HISTORY_BYTES, PAGE, ROW_BYTES, Store};
+use super::{HISTORY_BYTES, PAGE, ROW_BYTES, Store};
 use crate::native::Error;
-use crate::storage::{Storage, is_kept, trimmed_gap};
-use crate::timeline::{Entry, Kind, Operation, Position};
+use crate::storage::{Age, Storage, is_kept, trimmed_gap};
+use crate::timeline::{Entry, Kind, Message, Operation, Position};
 
-/// The notes that hold the limit, or 0, and the last position that has been trimmed.
+/// The note that holds the limit, or 0.
 const LIMIT_BYTES: &str = "history limit";
-const TRIMMED: &str = "trimmed";
-/// With a group's id: the position of its gap, and the last of this device's messages that it has lost.
+/// With a group's id: the last position that trimming has passed, the position of the group's gap, and
+/// the last of this device's messages that it has lost.
+const PASSED: &str = "trimmed";
 const GAP: &str = "trimmed gap";
 const LAST_SENT: &str = "trimmed message";
+/// How much one transaction frees, if the disk has room for its journal.
+const STEP_BYTES: u64 = 1 << 20;
+
+/// A group's next entries to go, up to its next logged message.
+type Front = VecDeque<(Position, Entry)>;
 
 impl Store {
     pub(in crate::native) fn storage(&self) -> Result<Storage, Error> {
@@ -26,36 +36,22 @@ impl Store {
         Ok(Storage { used_bytes, limit_bytes: self.note(LIMIT_BYTES)?.filter(|it| *it != 0) })
     }
 
-    /// Trims to a new limit, and shrinks the file if that is a quarter empty.
+    /// Trims to a new limit, and shrinks the file. If it cannot trim, the former limit stays.
     pub(in crate::native) fn set_limit(&self, limit_bytes: Option<u64>) -> Result<(), Error> {
+        let former = self.note(LIMIT_BYTES)?.unwrap_or(0);
         self.set_note(LIMIT_BYTES, limit_bytes.unwrap_or(0).min(i64::MAX as u64))?;
-        let mut has_more = true;
-        // A transaction's journal needs as much room as it frees, and the disk may be nearly full.
-        while has_more {
-            let tx = self.transaction()?;
-            has_more = self.trim(8 << 20)?;
-            tx.commit()?;
+        if let Err(error) = self.trim() {
+            return self.set_note(LIMIT_BYTES, former).and(Err(error));
         }
-        let pages = |name| self.db.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
-        if 4 * pages("freelist_count")? > pages("page_count")? {
-            self.db.execute_batch("VACUUM")?;
-        }
-        Ok(())
+        // A file that cannot be shrunk still has the room inside it.
+        self.shrink().or_else(|error| if is_disk_full(&error) { Ok(()) } else { Err(error) })
     }
 
-    /// Frees what is over the limit, up to about so much. Returns whether there is more to free.
-    pub(super) fn trim(&self, most_bytes: u64) -> Result<bool, Error> {
-        let floor_bytes = self.storage()?.excess_bytes().saturating_sub(most_bytes);
-        while self.storage()?.excess_bytes() > floor_bytes {
-            let start = self.note(TRIMMED)?.unwrap_or(0) + 1;
-            let count = (self.storage()?.excess_bytes() / ROW_BYTES as u64 + 1).min(PAGE as u64);
-            let page = self.entries(None, start..self.newest()?, End::Oldest, count as usize)?;
-            if page.is_empty() {
-                return Ok(false);
-            }
-            self.trim_page(page)?;
-        }
-        Ok(floor_bytes > 0)
+    /// Frees what is over the limit.
+    pub(super) fn trim(&self) -> Result<(), Error> {
+        in_steps(|step_bytes| {
+            Ok(self.storage()?.excess_bytes() > 0 && self.mending(|| self.free(step_bytes))?)
+        })
     }
 
     /// How a message of this device ended, if its entry has been trimmed. Those that failed never are.
@@ -70,49 +66,152 @@ impl Store {
         Ok(is_trimmed.then_some(Entry { group, time_ms: 0, ends: Some(operation), kind }))
     }
 
-    fn trim_page(&self, page: Vec<(Position, Entry)>) -> Result<(), Error> {
-        let (mut editor, excess_bytes) =
-            (TimelineEditor::new(self), self.storage()?.excess_bytes());
-        let mut delete = self.db.prepare_cached("DELETE FROM timeline WHERE position = ?")?;
-        let mut size =
-            self.db.prepare_cached("SELECT length(sealed) FROM timeline WHERE position = ?")?;
-        let mut delete = |position: Position| -> Result<i64, Error> {
-            let bytes: i64 = size.query_one([position], |row| row.get(0))?;
-            delete.execute([position])?;
-            Ok(bytes + ROW_BYTES)
-        };
-        let (mut lasts, mut sent, mut end) = (BTreeMap::new(), BTreeMap::new(), 0);
-        for (position, entry) in page {
-            if editor.growth_bytes.unsigned_abs() >= excess_bytes {
-                break;
+    /// Whether a record lies in what a group has lost to the limit.
+    pub(super) fn is_trimmed(&self, group: GroupId, record: u64) -> Result<bool, Error> {
+        let select = "SELECT 1 FROM summaries WHERE group_id = ? AND lowest <= ?";
+        let terms = params![group.to_bytes(), super::clamp(record)];
+        Ok(self.note(&format!("{GAP}/{group}"))?.is_some()
+            && !self.db.prepare_cached(select)?.exists(terms)?)
+    }
+
+    /// Frees up to about so much of the excess, in one transaction. Returns whether anything could go.
+    fn free(&self, most_bytes: u64) -> Result<bool, Error> {
+        let tx = self.transaction()?;
+        let bytes = self.storage()?.excess_bytes().min(most_bytes);
+        let has_freed = self.drop_oldest_copies(bytes)? || self.drop_oldest_entries(bytes)?;
+        tx.commit()?;
+        Ok(has_freed)
+    }
+
+    /// Returns whether there were any.
+    fn drop_oldest_entries(&self, bytes: u64) -> Result<bool, Error> {
+        let mut fronts = BTreeMap::new();
+        for group in self.groups_with_entries()? {
+            let passed = self.note(&format!("{PASSED}/{group}"))?.unwrap_or(0);
+            fronts.extend(by_age(self.front(group, passed)?));
+        }
+        let (mut editor, mut lasts) = (TimelineEditor::new(self), BTreeMap::new());
+        while -editor.growth_bytes < bytes as i64
+            && let Some((_, mut front)) = fronts.pop_first()
+            && let Some((position, entry)) = front.pop_front()
+        {
+            let group = entry.group;
+            if let Some(Operation::Message(id)) = entry.ends {
+                self.set_note(&format!("{LAST_SENT}/{group}"), id)?;
             }
-            end = position;
-            if is_kept(&entry.kind)
-                || matches!(entry.ends, Some(Operation::Creation | Operation::Intent(_)))
-            {
+            editor.unindex(group, position)?;
+            // The gap that this entry is to become takes over from the group's former one.
+            let former = match lasts.insert(group, position) {
+                None => self.note(&format!("{GAP}/{group}"))?,
+                former => former,
+            };
+            editor.growth_bytes -= former.map_or(Ok(0), |it| self.delete_entry(it))?;
+            editor.erase(vec![(position, Entry { ends: None, kind: trimmed_gap(), ..entry })])?;
+            if front.is_empty() {
+                front = self.front(group, position)?;
+            }
+            fronts.extend(by_age(front));
+        }
+        for (group, position) in &lasts {
+            self.set_note(&format!("{GAP}/{group}"), *position)?;
+            self.pass(*group, *position)?;
+        }
+        editor.finish()?;
+        Ok(!lasts.is_empty())
+    }
+
+    /// What follows a position. Entries at its start that are never to go are passed for good.
+    fn front(&self, group: GroupId, after: Position) -> Result<Front, Error> {
+        let mut select = self.db.prepare_cached(
+            "SELECT * FROM timeline WHERE group_id = ? AND position > ? ORDER BY position",
+        )?;
+        let (mut front, mut passed) = (Front::new(), None);
+        for row in select.query_and_then(params![group.to_bytes(), after], |row| self.entry(row))? {
+            let (position, entry) = row?;
+            if is_spared(&entry) || entry.kind == trimmed_gap() {
+                passed = front.is_empty().then_some(position).or(passed);
                 continue;
             }
-            if let Some(Operation::Message(id)) = entry.ends {
-                sent.insert(entry.group, id);
+            let is_last = is_logged(&entry) || front.len() == PAGE;
+            front.push_back((position, entry));
+            if is_last {
+                break;
             }
-            if entry.file().is_some() {
-                editor.growth_bytes -= self.drop_copies(position)?;
-            }
-            let group = entry.group;
-            editor.unindex(group, position)?;
-            let earlier = match lasts.insert(entry.group, (position, entry)) {
-                Some((earlier, _)) => Some(earlier),
-                None => self.note(&format!("{GAP}/{group}"))?,
-            };
-            editor.growth_bytes -= earlier.map_or(Ok(0), &mut delete)?;
         }
-        for (group, (position, entry)) in lasts {
-            editor.erase(vec![(position, Entry { ends: None, kind: trimmed_gap(), ..entry })])?;
-            self.set_note(&format!("{GAP}/{group}"), position)?;
-        }
-        sent.into_iter()
-            .try_for_each(|(group, id)| self.set_note(&format!("{LAST_SENT}/{group}"), id))?;
-        self.set_note(TRIMMED, end)?;
-        editor.finish()
+        passed.map_or(Ok(()), |position| self.pass(group, position))?;
+        Ok(front)
     }
+
+    fn pass(&self, group: GroupId, position: Position) -> Result<(), Error> {
+        let name = format!("{PASSED}/{group}");
+        self.set_note(&name, position.max(self.note(&name)?.unwrap_or(0)))
+    }
+
+    /// Returns how much it took.
+    fn delete_entry(&self, position: Position) -> Result<i64, Error> {
+        let delete = "DELETE FROM timeline WHERE position = ? RETURNING length(sealed) + ?";
+        let mut delete = self.db.prepare_cached(delete)?;
+        Ok(delete
+            .query_one(params![position, ROW_BYTES], |row| row.get(0))
+            .optional()?
+            .unwrap_or(0))
+    }
+
+    /// It seeks from each group to the next, where `DISTINCT` would visit every entry.
+    fn groups_with_entries(&self) -> Result<Vec<GroupId>, Error> {
+        let mut select = self.db.prepare_cached(
+            "WITH RECURSIVE ids(id) AS (
+                SELECT min(group_id) FROM timeline UNION ALL
+                SELECT (SELECT min(group_id) FROM timeline WHERE group_id > id) FROM ids
+                WHERE id IS NOT NULL
+             ) SELECT id FROM ids WHERE id IS NOT NULL",
+        )?;
+        select.query_and_then([], |row| Ok(GroupId::from_bytes(row.get(0)?)))?.collect()
+    }
+
+    /// Gives the file's free pages back to the disk.
+    fn shrink(&self) -> Result<(), Error> {
+        let number = |name| self.db.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
+        if number("auto_vacuum")? != 0 {
+            return in_steps(|step_bytes| {
+                let pages = step_bytes.div_ceil(number("page_size")?);
+                self.db.pragma(None, "incremental_vacuum", pages, |_| Ok(()))?;
+                Ok(number("freelist_count")? > 0)
+            });
+        }
+        // A file that was made before format 4 must be rewritten once, which takes room and time.
+        if 4 * number("freelist_count")? > number("page_count")? {
+            self.db.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; VACUUM")?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether an entry is never trimmed, and so does not count. A change's outcome may yet be asked for.
+pub(super) fn is_spared(entry: &Entry) -> bool {
+    is_kept(&entry.kind) || matches!(entry.ends, Some(Operation::Creation | Operation::Intent(_)))
+}
+
+fn is_logged(entry: &Entry) -> bool {
+    matches!(entry.kind, Kind::Message(Message { record: Some(_), .. }))
+}
+
+fn by_age(front: Front) -> Option<(Age, Front)> {
+    Some((Age::of(front.iter().map(|(at, it)| (*at, it.time_ms, is_logged(it))))?, front))
+}
+
+/// Repeats a step until it returns false, and halves its size whenever the disk has no room for it.
+fn in_steps(mut step: impl FnMut(u64) -> Result<bool, Error>) -> Result<(), Error> {
+    let mut bytes = STEP_BYTES;
+    loop {
+        match step(bytes) {
+            Ok(true) => {}
+            Err(error) if is_disk_full(&error) && bytes > 1 => bytes /= 2,
+            result => return result.map(drop),
+        }
+    }
+}
+
+pub(super) fn is_disk_full(error: &Error) -> bool {
+    matches!(error, Error::Database(it) if it.sqlite_error_code() == Some(ErrorCode::DiskFull))
 }

@@ -10,7 +10,6 @@ use rusqlite::params;
 
 use super::Store;
 use super::index::{Index, MessageSlot, Slot};
-use crate::LoadError;
 use crate::conversation::{Clock, Conversation, Item, Timer};
 use crate::native::Error;
 use crate::preferences::Unread;
@@ -34,9 +33,11 @@ pub(in crate::native) struct Messages<'a> {
 impl Store {
     pub(in crate::native) fn messages<T>(
         &self,
-        read: impl FnOnce(&mut Messages) -> Result<T, Error>,
+        mut read: impl FnMut(&mut Messages) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.snapshot(|| read(&mut Messages { store: self, index: Index::new(self) }))
+        self.mending(|| {
+            self.snapshot(|| read(&mut Messages { store: self, index: Index::new(self) }))
+        })
     }
 }
 
@@ -84,7 +85,7 @@ impl Messages<'_> {
         let (last, mut conversation) =
             (slots.back().map_or(0, |it| it.0), Conversation::new(group));
         let mut select = self.store.db.prepare_cached(
-            "SELECT position, seed, sealed FROM timeline
+            "SELECT * FROM timeline
              WHERE group_id = ? AND position BETWEEN ? AND ? ORDER BY position",
         )?;
         let mut rows = select.query(params![group.to_bytes(), id.1, last])?;
@@ -165,7 +166,7 @@ impl Messages<'_> {
         with: Amendments,
     ) -> Result<BTreeMap<Position, Entry>, Error> {
         let mut entries = self.amendments(group, position, slot, with)?;
-        entries.insert(position, self.entry(position)?);
+        entries.insert(position, self.entry(group, position)?);
         Ok(entries)
     }
 
@@ -183,7 +184,7 @@ impl Messages<'_> {
             [(slot.last_edit, with == Amendments::AllEdits), (reactions, true)]
         {
             while let Some(position) = next.filter(|it| *it > after) {
-                let entry = self.entry(position)?;
+                let entry = self.entry(group, position)?;
                 // A later edit is judged against the last one that has a record.
                 let has_record = !matches!(entry.kind, Kind::Message(Message { record: None, .. }));
                 entries.insert(position, entry);
@@ -191,17 +192,17 @@ impl Messages<'_> {
                     Some(Slot::Amendment(previous)) => {
                         previous.filter(|_| takes_all || !has_record)
                     }
-                    _ => return Err(LoadError::Damaged.into()),
+                    _ => return Err(self.store.damaged_index(group)),
                 };
             }
         }
         Ok(entries)
     }
 
-    fn entry(&self, position: Position) -> Result<Entry, Error> {
-        let select = "SELECT position, seed, sealed FROM timeline WHERE position = ?";
+    fn entry(&self, group: GroupId, position: Position) -> Result<Entry, Error> {
+        let select = "SELECT * FROM timeline WHERE position = ?";
         let mut select = self.store.db.prepare_cached(select)?;
-        let found = select.query_and_then([position], |row| self.store.entry(row))?.next();
-        Ok(found.ok_or(LoadError::Damaged)??.1)
+        let found = select.query_and_then([position], |row| self.store.sound_entry(row))?.next();
+        found.transpose()?.flatten().ok_or_else(|| self.store.damaged_index(group))
     }
 }

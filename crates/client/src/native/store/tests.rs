@@ -1,5 +1,8 @@
 //! What the index answers, and what someone who copies the files can find in them.
 
+mod damage;
+mod limit;
+
 use std::collections::HashSet;
 use std::fs;
 
@@ -266,7 +269,7 @@ fn a_limit_deletes_the_oldest_and_tells_just_the_readers_who_lose_any() {
     append(&mut store, fill(3..3000), 0);
     append(&mut store, vec![say(busy, 3000, Payload::edit(3, "secret"))], 0);
     store.set_limit(Some(1_000_000)).unwrap();
-    assert_eq!(timeline(&store, busy, 2999)[0].1.kind, Kind::Done { epoch: None });
+    assert!(matches!(timeline(&store, busy, 2999)[0].1.kind, Kind::Gap { from: 3000, .. }));
     for start in (3001..5000).step_by(100) {
         append(&mut store, fill(start..start + 100), 0);
     }

@@ -8,13 +8,14 @@ use std::ops::RangeInclusive;
 
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, payload};
-use rusqlite::params;
+use rusqlite::{Row, params};
 
 use super::index::{BlockId, Index, MessageSlot, Slot};
+use super::limit::is_spared;
 use super::messages::{Amendments, Messages};
 use super::{End, PAGE, ROW_BYTES, Store, code};
 use crate::conversation::{BLANK, Clock, Conversation, Timer, amended_record};
-use crate::native::Error;
+use crate::native::{Error, preferences};
 use crate::preferences::GroupPreferences;
 use crate::timeline::{Entry, Kind, Position};
 
@@ -51,9 +52,13 @@ impl<'a> TimelineEditor<'a> {
                 seed,
                 sealed
             ])?;
-            self.growth_bytes += sealed.len() as i64 + ROW_BYTES;
+            self.growth_bytes += counted_bytes(&entry, sealed.len());
             let timer = Timer::on_arrival(&entry, clock);
-            self.index(position, entry, timer, me)?;
+            if let Err(error) = self.index(position, entry, timer, me) {
+                self.reindex(store.unmended.take().ok_or(error)?, position, me)?;
+                let entry = store.entry_at(position)?.expect("it has just been inserted");
+                self.index(position, entry, timer, me)?;
+            }
         }
         Ok(())
     }
@@ -92,10 +97,7 @@ impl<'a> TimelineEditor<'a> {
     pub(super) fn erase(&mut self, erasures: Vec<(Position, Entry)>) -> Result<(), Error> {
         let store = self.messages.store;
         for (position, entry) in erasures {
-            let mut select = store
-                .db
-                .prepare_cached("SELECT length(sealed) FROM timeline WHERE position = ?")?;
-            let old_bytes: i64 = select.query_one([position], |row| row.get(0))?;
+            let old_bytes = store.counted_bytes_at(position)?;
             let (seed, sealed) = store.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
             store
                 .db
@@ -103,7 +105,8 @@ impl<'a> TimelineEditor<'a> {
                     "UPDATE timeline SET errand = ?, seed = ?, sealed = ? WHERE position = ?",
                 )?
                 .execute(params![entry.ends.map(code), seed, sealed, position])?;
-            self.growth_bytes += sealed.len() as i64 - old_bytes - store.drop_copies(position)?;
+            self.growth_bytes +=
+                counted_bytes(&entry, sealed.len()) - old_bytes - store.drop_copies(position)?;
             // A deleted message keeps its place.
             let slot = match entry.kind {
                 Kind::Message(it) => Some(MessageSlot { record: it.record, ..<_>::default() }),
@@ -115,13 +118,14 @@ impl<'a> TimelineEditor<'a> {
     }
 
     /// Forgets an entry that is about to be deleted. A message's edits are erased, as nothing could
-    /// find them afterwards.
+    /// find them afterwards, and the last leaves a gap.
     pub(super) fn unindex(&mut self, group: GroupId, position: Position) -> Result<(), Error> {
         if let Some(Slot::Message(slot)) = self.messages.index.remove(group, position)? {
-            let edits = self.messages.amendments(group, position, slot, Amendments::AllEdits)?;
-            self.erase(
-                edits.into_iter().map(|(at, edit)| (at, Entry { kind: BLANK, ..edit })).collect(),
-            )?;
+            let mut edits =
+                self.messages.amendments(group, position, slot, Amendments::AllEdits)?;
+            let last = edits.pop_last().map(|(at, edit)| (at, trimmed_edit(edit)));
+            let earlier = edits.into_iter().map(|(at, edit)| (at, Entry { kind: BLANK, ..edit }));
+            self.erase(earlier.chain(last).collect())?;
         }
         Ok(())
     }
@@ -139,7 +143,12 @@ impl<'a> TimelineEditor<'a> {
             (conversation.take_erasures(), conversation)
         };
         let Some((target, mut slot)) = self.messages.index.find(group, record)? else {
-            return self.erase(erasures(Conversation::new(group)).0);
+            // Only an edit is erased for want of its message.
+            let (erased, _) = erasures(Conversation::new(group));
+            if !erased.is_empty() && self.messages.store.is_trimmed(group, record)? {
+                return self.erase(vec![(position, trimmed_edit(entry))]);
+            }
+            return self.erase(erased);
         };
         let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else {
             return Ok(());
@@ -197,6 +206,10 @@ impl Store {
         group: GroupId,
         clock: Clock,
     ) -> Result<(), Error> {
+        self.mending(|| self.erase_due(group, clock))
+    }
+
+    fn erase_due(&self, group: GroupId, clock: Clock) -> Result<(), Error> {
         let due = self.summaries(group, 0)?.into_iter().filter(|(_, it)| it.is_due(clock));
         self.revise(due.map(|(id, _)| id).collect(), |editor, position, slot| {
             if slot.is_due(clock) {
@@ -214,6 +227,16 @@ impl Store {
         &self,
         group: GroupId,
         ranges: impl IntoIterator<Item = RangeInclusive<Position>>,
+        now_ms: u64,
+    ) -> Result<(), Error> {
+        let ranges = Vec::from_iter(ranges);
+        self.mending(|| self.start_timers(group, &ranges, now_ms))
+    }
+
+    fn start_timers(
+        &self,
+        group: GroupId,
+        ranges: &[RangeInclusive<Position>],
         now_ms: u64,
     ) -> Result<(), Error> {
         let mut parts = BTreeMap::<BlockId, Vec<_>>::new();
@@ -273,15 +296,52 @@ impl Store {
             next = last + 1;
             let mut editor = TimelineEditor::new(self);
             for (position, entry) in page {
-                let mut timer = Timer::on_arrival(&entry, entry.time_ms.into());
-                if timer.is_some()
-                    && Some(position) <= self.note(&format!("bookmark/{}", entry.group))?
-                {
-                    timer = timer.map(|it| it.shown(entry.time_ms));
-                }
+                let timer = self.timer_by_read_mark(position, &entry, entry.time_ms)?;
                 editor.index(position, entry, timer, me)?;
             }
             editor.finish()?;
         }
     }
+
+    /// The timer of a message for which none is stored. One that was sent or read here counts from its
+    /// entry's time, and any other has yet to be shown.
+    pub(super) fn timer_by_read_mark(
+        &self,
+        position: Position,
+        entry: &Entry,
+        arrived_ms: u64,
+    ) -> Result<Option<Timer>, Error> {
+        let Some(timer) = Timer::on_arrival(entry, entry.time_ms.into()) else { return Ok(None) };
+        if !timer.is_unshown() || position <= preferences::load(self, entry.group)?.read {
+            return Ok(Some(timer.shown(entry.time_ms)));
+        }
+        Ok(Timer::on_arrival(entry, arrived_ms.max(entry.time_ms).into()))
+    }
+
+    fn counted_bytes_at(&self, position: Position) -> Result<i64, Error> {
+        let select = "SELECT *, length(sealed) AS bytes FROM timeline WHERE position = ?";
+        let weigh = |row: &Row| Ok(counted_bytes(&self.entry(row)?.1, row.get("bytes")?));
+        self.db.prepare_cached(select)?.query_and_then([position], weigh)?.sum()
+    }
+}
+
+/// How much an entry counts towards the limit.
+fn counted_bytes(entry: &Entry, sealed_bytes: usize) -> i64 {
+    if is_spared(entry) { 0 } else { sealed_bytes as i64 + ROW_BYTES }
+}
+
+/// What is left of an edit whose message the limit has taken. A reader may have seen that message, and
+/// be past the gap that it left, so another device's edit leaves a gap of its own.
+fn trimmed_edit(edit: Entry) -> Entry {
+    let kind = match &edit.kind {
+        Kind::Message(it) | Kind::Reapplied(it) if edit.ends.is_none() => Kind::Gap {
+            from: it.record.unwrap_or_default(),
+            reason: format!(
+                "an edit from {} was deleted with its message, to keep within this device's storage limit",
+                it.sender.person
+            ),
+        },
+        _ => BLANK,
+    };
+    Entry { kind, ..edit }
 }

@@ -1,0 +1,85 @@
+//! Only what is printed counts as read or shown, and nobody's bookmark changes that.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use hawser_client::native::{Client, Mark, Secret};
+
+use crate::fleet::Fleet;
+use crate::member::{Member, said};
+
+/// Bram has read all of his group with Ada.
+fn scene() -> (Fleet, Member, Member) {
+    let fleet = Fleet::init(1, "").with_movable_clock().launched();
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    bram.ok(&["create", "Quay", "ada"]);
+    bram.ok(&["read", "Quay", "--new"]);
+    (fleet, ada, bram)
+}
+
+/// Bug V18.
+#[test]
+fn an_edit_that_read_leaves_out_stays_unread() {
+    let (_fleet, ada, bram) = scene();
+    let record = ada.ok(&["send", "Quay", "berth 4"])[0]["record"].to_string();
+    bram.ok(&["read", "Quay", "--new"]);
+    ada.ok(&["edit", "Quay", &record, "berth 7"]);
+    ada.ok(&["send", "Quay", "thanks"]);
+    assert_eq!(said(&bram.ok(&["read", "Quay", "-n1"])), ["ada: thanks"]);
+    assert!(bram.ok(&["read", "Quay", "--new"]).iter().any(|it| it["text"] == "berth 7"));
+}
+
+/// Bug K18.
+#[test]
+fn a_message_that_is_printed_before_a_kill_begins_to_disappear() {
+    let (fleet, ada, bram) = scene();
+    ada.ok(&["send", "Quay", "--disappear=1h", "a secret"]);
+    // This is more than a pipe holds, and less than a page of the timeline.
+    crate::backlogs::fill(&ada, "Quay", 100, 4000);
+    let mut read = bram.plain(&["read", "Quay", "--new"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(read.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("a secret")) && lines.next().is_some());
+    read.kill().and_then(|()| read.wait()).unwrap();
+    fleet.skip_to(0.1);
+    assert_eq!(bram.ok(&["search", "Quay", "secret"]).len(), 0);
+}
+
+/// Bug K18.
+#[test]
+fn a_fast_clock_erases_nothing_unshown_while_no_relay_answers() {
+    let (mut fleet, ada, bram) = scene();
+    ada.ok(&["send", "Quay", "--disappear=1h", "a secret"]);
+    bram.ok(&["status"]);
+    fleet.end(0, "KILL");
+    fleet.skip_to(31.0);
+    // It waits for longer than a device waits to be greeted.
+    assert_eq!(bram.ok(&["groups", "--timeout=6s"])[0]["unread"], 1);
+}
+
+/// Bug V6.
+#[tokio::test]
+async fn a_bookmark_is_no_mark_of_the_devices_own_whatever_its_name() {
+    let (fleet, _ada, bram) = scene();
+    let secret = Secret::KeyFile(fleet.dir.path().join("key"));
+    let client = Client::open(&bram.home, secret).await.unwrap();
+    let group = client.inspect(|device| device.groups().next().unwrap().id()).await.unwrap();
+    for name in [&group.to_string(), "notify", "failures"] {
+        assert_eq!(client.bookmark(name).await.unwrap(), 0);
+        client.set_bookmark(name, 999).await.unwrap();
+    }
+    assert_ne!(client.preferences(group).await.unwrap().read, 999);
+    for mark in [Mark::Notified, Mark::Failures] {
+        assert_ne!(client.mark(mark).await.unwrap(), 999);
+    }
+}
+
+/// Bug K18, which is open: a command cannot tell how much of its output a pager has shown.
+#[test]
+#[should_panic(expected = "it went unseen")]
+fn a_message_that_a_pager_never_shows_is_kept() {
+    let (fleet, ada, bram) = scene();
+    ada.ok(&["send", "Quay", "--disappear=1h", "a secret"]);
+    bram.plain(&["read", "Quay", "--new"]).output().unwrap();
+    fleet.skip_to(0.1);
+    assert_eq!(bram.ok(&["search", "Quay", "secret"]).len(), 1, "it went unseen");
+}

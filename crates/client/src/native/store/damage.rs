@@ -1,0 +1,87 @@
+//! Keeping damage to the history where it is.
+//!
+//! An entry that does not open reads as a notice that says so. The index is derived from the timeline,
+//! so a group's is made afresh when any of it does not open, or does not match the timeline.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_protocol::GroupId;
+use rusqlite::Row;
+
+use super::timeline::TimelineEditor;
+use super::{End, PAGE, Store, operation};
+use crate::LoadError;
+use crate::native::Error;
+use crate::native::client::wall_ms;
+use crate::native::seal::Seed;
+use crate::timeline::{Entry, Kind, Position};
+
+impl Store {
+    /// The entry in a whole row of the timeline, or the notice that stands for it.
+    pub(super) fn entry(&self, row: &Row) -> Result<(Position, Entry), Error> {
+        let position = row.get(0)?;
+        if let Some(entry) = self.sound_entry(row)? {
+            return Ok((position, entry));
+        }
+        let ends = row.get::<_, Option<u64>>(2)?.map(operation);
+        let reason = "an entry is damaged on this device's disk".into();
+        let kind = match ends {
+            Some(_) => Kind::Unknown { reason, payload: None },
+            None => Kind::Gap { from: 0, reason },
+        };
+        Ok((position, Entry { group: GroupId::from_bytes(row.get(1)?), time_ms: 0, ends, kind }))
+    }
+
+    /// The same, or `None` if it is damaged.
+    pub(super) fn sound_entry(&self, row: &Row) -> Result<Option<Entry>, Error> {
+        let (position, seed): (Position, Seed) = (row.get(0)?, row.get(3)?);
+        let bytes = self.seal.open(&position.to_be_bytes(), &seed, row.get(4)?).ok();
+        Ok(bytes.map(|it| Entry::from_bytes(&it)).transpose()?)
+    }
+
+    /// The error for a damaged index. It notes the group, for whoever is to mend that.
+    pub(super) fn damaged_index(&self, group: GroupId) -> Error {
+        self.unmended.set(Some(group));
+        LoadError::Damaged.into()
+    }
+
+    /// Runs whole transactions that use the index, and again after mending each group that they find
+    /// damaged.
+    pub(super) fn mending<T>(&self, mut run: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+        let mut mended = BTreeSet::new();
+        loop {
+            let result = run();
+            let Some(group) = self.unmended.take().filter(|it| mended.insert(*it)) else {
+                return result;
+            };
+            let (tx, mut editor) = (self.transaction()?, TimelineEditor::new(self));
+            editor.reindex(group, Position::MAX, &self.person()?)?;
+            editor.finish()?;
+            tx.commit()?;
+        }
+    }
+}
+
+impl TimelineEditor<'_> {
+    /// Makes a group's index afresh, from its entries before a position.
+    pub(super) fn reindex(&mut self, group: GroupId, end: Position, me: &str) -> Result<(), Error> {
+        let store = self.messages.store;
+        let timers = BTreeMap::from_iter(self.messages.index.clear(group)?);
+        let mut next = 0;
+        loop {
+            let page = store.entries(Some(group), next..end, End::Oldest, PAGE)?;
+            let Some((last, _)) = page.last() else { return Ok(()) };
+            next = last + 1;
+            // A request was erased when it was declined.
+            let page = page.into_iter().filter(|(_, it)| !matches!(it.kind, Kind::Declined { .. }));
+            for (position, entry) in page {
+                let timer = match timers.get(&position) {
+                    Some(timer) => Some(*timer),
+                    None => store.timer_by_read_mark(position, &entry, wall_ms())?,
+                };
+                self.index(position, entry, timer, me)?;
+            }
+            self.messages.index.save()?;
+        }
+    }
+}

@@ -1,0 +1,12 @@
+# Sending cleared unseen mentions
+
+Bug: WT5
+Found by: the independent test of the web app at `414cbc76`
+
+A reply to the first of 200 unread messages marked them all read.
+
+**Cause.** Sending moves the view to the end, which counted as choosing to pass them.
+
+**Fix.** It is a jump like any other, and passes nothing.
+
+**Test.** "sending passes no unread mention" in `web/tests/seen.spec.ts`.
