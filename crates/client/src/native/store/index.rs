@@ -188,6 +188,8 @@ impl<'a> Index<'a> {
             if !block.is_changed {
                 continue;
             }
+            // Its range of records narrows when it loses messages.
+            let block = Block::new(block.slots);
             let Some(summary) = block.summary() else {
                 db.prepare_cached("DELETE FROM blocks WHERE first = ?")?.execute([first])?;
                 db.prepare_cached("DELETE FROM summaries WHERE group_id = ? AND first = ?")?

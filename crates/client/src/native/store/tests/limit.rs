@@ -89,12 +89,12 @@ fn copies_stay_within_the_limit_and_cost_no_message() {
         store.keep_copy(position, 0, &bytes).unwrap();
         assert_eq!(store.storage().unwrap().excess_bytes(), 0);
     }
-    append(&mut store, filler(group, 9..500), 0);
-    assert_eq!(indexed(&store, group, 0).len(), 499);
+    append(&mut store, filler(group, 9..600), 0);
+    assert_eq!(indexed(&store, group, 0).len(), 599);
     assert!(store.copy(1, 0).unwrap().is_some() && store.copy(2, 0).unwrap().is_none());
 
     // A fetch outlasts its message.
-    append(&mut store, filler(group, 500..2000), 0);
+    append(&mut store, filler(group, 600..2000), 0);
     store.keep_copy(2, 0, &bytes).unwrap();
     assert_eq!([store.copy(1, 0).unwrap(), store.copy(2, 0).unwrap()], [None, None]);
 }
