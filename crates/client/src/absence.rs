@@ -49,3 +49,8 @@ pub(crate) fn add_failure(failures: &mut Option<Denial>, failure: Denial) {
         None => *failures = Some(failure),
     }
 }
+
+/// The same for a reason that does not yet say whom it is about.
+pub(crate) fn add_failure_of(name: &str, failures: &mut Option<Denial>, failure: &Denial) {
+    add_failure(failures, failure.reason.because(format!("\"{name}\": {failure}")));
+}

@@ -2,6 +2,9 @@
 //!
 //! The hash of no entries is all zeros, and that of one is the hash of 0, its key and its value.
 //! More are divided by the next bit of their keys, and hash as 1 and the two halves' hashes.
+//!
+//! A division with an empty half is hashed but not stored, as in a PATRICIA trie. So n entries take
+//! 2n - 1 nodes, however their keys were chosen.
 
 use std::fmt;
 use std::iter;
@@ -22,20 +25,34 @@ pub struct AppData(Option<Arc<Node>>);
 
 struct Node {
     len: usize,
+    /// One of the keys below it.
+    key: Key,
+    /// How many leading bits all of those share. The next bit divides the halves.
+    shared: u32,
+    /// Its hash at the depth `shared`.
     hash: OnceLock<Digest>,
     body: Body,
 }
 
 enum Body {
-    Entry(Key, Box<[u8]>),
+    Entry(Box<[u8]>),
+    /// Neither is empty.
     Halves([AppData; 2]),
 }
 
-fn bit(key: &Key, depth: usize) -> usize {
-    usize::from(key[depth / 8] >> (7 - depth % 8) & 1)
+fn bit(key: &Key, depth: u32) -> usize {
+    usize::from((u128::from_be_bytes(*key) << depth).leading_zeros() == 0)
+}
+
+fn shared_bits(one: &Key, other: &Key) -> u32 {
+    (u128::from_be_bytes(*one) ^ u128::from_be_bytes(*other)).leading_zeros()
 }
 
 impl AppData {
+    /// The most entries in a tree that is decoded, which bounds the work of hashing it. The
+    /// application must accept no commit that leads to more.
+    pub const ENTRIES: usize = 1 << 17;
+
     /// How many entries it has.
     pub fn len(&self) -> usize {
         self.0.as_ref().map_or(0, |node| node.len)
@@ -48,19 +65,18 @@ impl AppData {
 
     /// The value of a key.
     pub fn get(&self, key: &Key) -> Option<&[u8]> {
-        let (mut body, mut depth) = (self.body()?, 0);
+        let mut node = self.0.as_ref()?;
         loop {
-            match body {
-                Body::Entry(found, value) => return (found == key).then_some(value),
-                Body::Halves(halves) => body = halves[bit(key, depth)].body()?,
+            match &node.body {
+                Body::Entry(value) => return (node.key == *key).then_some(value),
+                Body::Halves(halves) => node = halves[bit(key, node.shared)].0.as_ref()?,
             }
-            depth += 1;
         }
     }
 
     /// Sets or removes the value of a key.
     pub fn set(&mut self, key: Key, value: Option<&[u8]>) {
-        *self = self.with(&key, value, 0);
+        *self = self.with(&key, value);
     }
 
     /// The entries, in order of key.
@@ -68,10 +84,10 @@ impl AppData {
         let mut stack = vec![self];
         iter::from_fn(move || {
             loop {
-                match stack.pop()?.body() {
-                    Some(Body::Entry(key, value)) => return Some((key, &value[..])),
-                    Some(Body::Halves(halves)) => stack.extend(halves.iter().rev()),
-                    None => {}
+                let node = stack.pop()?.0.as_ref()?;
+                match &node.body {
+                    Body::Entry(value) => return Some((&node.key, &value[..])),
+                    Body::Halves(halves) => stack.extend(halves.iter().rev()),
                 }
             }
         })
@@ -79,27 +95,42 @@ impl AppData {
 
     /// A hash of all entries.
     pub fn hash(&self) -> Digest {
+        self.hash_at(0)
+    }
+
+    /// The hash of these entries as a half that `depth` divisions lead to.
+    fn hash_at(&self, depth: u32) -> Digest {
         let Some(node) = &self.0 else { return Digest::default() };
-        *node.hash.get_or_init(|| match &node.body {
-            Body::Entry(key, value) => hash(&[&[0], key, value]),
-            Body::Halves([low, high]) => hash(&[&[1], &low.hash(), &high.hash()]),
+        let of_halves = |[low, high]: [Digest; 2]| hash(&[&[1], &low, &high]);
+        let halves = match &node.body {
+            Body::Entry(value) => {
+                return *node.hash.get_or_init(|| hash(&[&[0], &node.key, value]));
+            }
+            Body::Halves(halves) => halves.each_ref(),
+        };
+        let own = node.hash.get_or_init(|| of_halves(halves.map(|it| it.hash_at(node.shared + 1))));
+        (depth..node.shared).rfold(*own, |below, depth| {
+            let mut halves = [Digest::default(); 2];
+            halves[bit(&node.key, depth)] = below;
+            of_halves(halves)
         })
     }
 
     /// Gives `write` each entry that differs from `saved`, with `None` for one that has gone.
     pub(crate) fn save_changes(&self, saved: &Self, write: &mut impl FnMut(Key, Option<&[u8]>)) {
-        match (self.body(), saved.body()) {
-            _ if self.hash() == saved.hash() => {}
-            (Some(Body::Halves(new)), Some(Body::Halves(old))) => {
-                new.iter().zip(old).for_each(|(new, old)| new.save_changes(old, write));
-            }
-            // One side has at most one entry, so this is linear.
-            _ => {
-                let gone = saved.iter().filter(|old| self.iter().all(|new| new.0 != old.0));
-                gone.for_each(|(key, _)| write(*key, None));
-                let changed = self.iter().filter(|new| saved.iter().all(|old| old != *new));
-                changed.for_each(|(key, value)| write(*key, Some(value)));
-            }
+        let (Some(new), Some(old)) = (&self.0, &saved.0) else {
+            saved.iter().for_each(|(key, _)| write(*key, None));
+            return self.iter().for_each(|(key, value)| write(*key, Some(value)));
+        };
+        if Arc::ptr_eq(new, old) {
+            return;
+        }
+        let depth = shared_bits(&new.key, &old.key).min(new.shared).min(old.shared);
+        if depth < u128::BITS {
+            let halves = self.divide(depth).into_iter().zip(saved.divide(depth));
+            halves.for_each(|(new, old)| new.save_changes(&old, write));
+        } else if self.get(&new.key) != saved.get(&new.key) {
+            write(new.key, self.get(&new.key));
         }
     }
 
@@ -111,60 +142,66 @@ impl AppData {
     pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (mut reader, mut entries) = (Reader::new(reader.opaque()?), Vec::new());
         while !reader.is_empty() {
+            if entries.len() == Self::ENTRIES {
+                return Err(Malformed::TooLarge);
+            }
             entries.push((reader.array()?, reader.opaque()?));
         }
         if entries.is_empty() { Err(Malformed::TreeLayout) } else { Self::from_sorted(&entries) }
     }
 
-    /// Random keys need about 1.44 branches each. Keys that were chosen to need 128 are refused.
     pub(crate) fn from_sorted(entries: &[(Key, &[u8])]) -> Result<Self, Malformed> {
-        if !entries.is_sorted_by(|one, next| one.0 < next.0) {
-            return Err(Malformed::TreeLayout);
-        }
-        Self::build(entries, 0, &mut (4096 + 4 * entries.len()))
+        let is_sorted = entries.is_sorted_by(|one, next| one.0 < next.0);
+        if is_sorted { Ok(Self::build(entries)) } else { Err(Malformed::TreeLayout) }
     }
 
-    fn build(entries: &[(Key, &[u8])], depth: usize, spare: &mut usize) -> Result<Self, Malformed> {
-        match entries {
-            [] => return Ok(Self(None)),
-            [(key, value)] => return Ok(Self::entry(key, Some(value))),
-            _ => *spare = spare.checked_sub(1).ok_or(Malformed::TooLarge)?,
-        }
+    fn build(entries: &[(Key, &[u8])]) -> Self {
+        let depth = match entries {
+            [] => return Self(None),
+            [(key, value)] => return Self::entry(key, Some(value)),
+            [(first, _), .., (last, _)] => shared_bits(first, last),
+        };
         let (low, high) = entries.split_at(entries.partition_point(|it| bit(&it.0, depth) == 0));
-        let low = Self::build(low, depth + 1, spare)?;
-        Ok(Self::join([low, Self::build(high, depth + 1, spare)?]))
+        Self::join([Self::build(low), Self::build(high)], depth)
     }
 
-    fn body(&self) -> Option<&Body> {
-        self.0.as_ref().map(|node| &node.body)
-    }
-
-    fn node(len: usize, body: Body) -> Self {
-        Self(Some(Arc::new(Node { len, hash: OnceLock::new(), body })))
+    fn node(len: usize, key: Key, shared: u32, body: Body) -> Self {
+        Self(Some(Arc::new(Node { len, key, shared, hash: OnceLock::new(), body })))
     }
 
     fn entry(key: &Key, value: Option<&[u8]>) -> Self {
-        value.map_or(Self(None), |value| Self::node(1, Body::Entry(*key, value.into())))
+        value.map_or(Self(None), |value| Self::node(1, *key, u128::BITS, Body::Entry(value.into())))
     }
 
-    fn join([low, high]: [Self; 2]) -> Self {
-        match (low.len(), high.len()) {
-            (0 | 1, 0) => low,
-            (0, 1) => high,
-            (one, other) => Self::node(one + other, Body::Halves([low, high])),
-        }
-    }
-
-    fn with(&self, key: &Key, value: Option<&[u8]>, depth: usize) -> Self {
+    /// Divides its entries by the bit at `depth`. They must share all earlier bits.
+    fn divide(&self, depth: u32) -> [Self; 2] {
         let mut halves = <[Self; 2]>::default();
-        match self.body() {
-            Some(Body::Halves(old)) => halves.clone_from(old),
-            Some(Body::Entry(other, _)) if other != key => halves[bit(other, depth)] = self.clone(),
-            Some(Body::Entry(..)) | None => return Self::entry(key, value),
+        match self.0.as_deref() {
+            Some(Node { body: Body::Halves(own), shared, .. }) if *shared == depth => {
+                halves.clone_from(own);
+            }
+            Some(node) => halves[bit(&node.key, depth)] = self.clone(),
+            None => {}
         }
+        halves
+    }
+
+    /// The inverse of [`Self::divide`].
+    fn join([low, high]: [Self; 2], depth: u32) -> Self {
+        match low.0.as_ref().map(|node| node.key) {
+            None => high,
+            Some(_) if high.is_empty() => low,
+            Some(key) => Self::node(low.len() + high.len(), key, depth, Body::Halves([low, high])),
+        }
+    }
+
+    fn with(&self, key: &Key, value: Option<&[u8]>) -> Self {
+        let depth = self.0.as_ref().map(|node| shared_bits(&node.key, key).min(node.shared));
+        let Some(depth @ ..u128::BITS) = depth else { return Self::entry(key, value) };
+        let mut halves = self.divide(depth);
         let half = &mut halves[bit(key, depth)];
-        *half = half.with(key, value, depth + 1);
-        Self::join(halves)
+        *half = half.with(key, value);
+        Self::join(halves, depth)
     }
 }
 
@@ -180,13 +217,25 @@ mod tests {
 
     use super::*;
 
+    fn specified_hash(entries: &[(&Key, &[u8])], depth: usize) -> Digest {
+        let is_low = |it: &(&Key, _)| it.0[depth / 8] & (0x80 >> (depth % 8)) == 0;
+        let (low, high) = match entries {
+            [] => return Digest::default(),
+            [(key, value)] => return hash(&[&[0], *key, value]),
+            _ => entries.split_at(entries.partition_point(is_low)),
+        };
+        hash(&[&[1], &specified_hash(low, depth + 1), &specified_hash(high, depth + 1)])
+    }
+
     #[test]
     fn it_answers_saves_and_hashes_as_its_entries_do_whatever_their_history() {
         let (mut data, mut model, mut store) =
             (AppData::default(), BTreeMap::new(), BTreeMap::new());
         for step in 0..2000u32 {
             let [name, value, removes, ..] = hash(&[&step.to_be_bytes()]);
-            let key: Key = *hash(&[&[name % 50]]).first_chunk().unwrap();
+            // Ten families of keys, each of which differ in one bit.
+            let family = u128::from_be_bytes(*hash(&[&[name % 10]]).first_chunk().unwrap());
+            let key = (family ^ (1 << (name % 50 / 10 * 31))).to_be_bytes();
             let (saved, value) = (data.clone(), (removes % 3 > 0).then(|| vec![value]));
             data.set(key, value.as_deref());
             let old = match value.clone() {
@@ -207,13 +256,31 @@ mod tests {
             data.encode(&mut bytes);
             let copy = Reader::whole(&bytes, AppData::decode).unwrap();
             assert_eq!((copy.len(), copy.hash()), (model.len(), data.hash()));
+            assert_eq!(data.hash(), specified_hash(&Vec::from_iter(data.iter()), 0));
         }
     }
 
     #[test]
-    fn keys_that_repeat_or_are_chosen_to_swell_the_trie_are_refused() {
+    fn keys_that_repeat_or_are_too_many_are_refused() {
         assert!(AppData::from_sorted(&[([1; 16], &[]), ([1; 16], &[])]).is_err());
-        let keys = (0..1000u128).map(|n| ((((n / 2) << 118) | (n % 2)).to_be_bytes(), &[][..]));
-        assert!(AppData::from_sorted(&Vec::from_iter(keys)).is_err());
+        let keys = (0..=AppData::ENTRIES as u128).map(|n| (n.to_be_bytes(), &[][..]));
+        let mut bytes = Vec::new();
+        AppData::from_sorted(&Vec::from_iter(keys)).unwrap().encode(&mut bytes);
+        assert!(Reader::whole(&bytes, AppData::decode).is_err());
+    }
+
+    #[test]
+    fn keys_that_share_long_prefixes_load_again_and_do_not_swell_the_trie() {
+        fn nodes(data: &AppData) -> usize {
+            match &data.0.as_ref().unwrap().body {
+                Body::Entry(_) => 1,
+                Body::Halves([low, high]) => 1 + nodes(low) + nodes(high),
+            }
+        }
+        let (mut data, mut bytes) = (AppData::default(), Vec::new());
+        (0..1000u128).for_each(|n| data.set((((n / 2) << 118) | (n % 2)).to_be_bytes(), Some(&[])));
+        data.encode(&mut bytes);
+        let copy = Reader::whole(&bytes, AppData::decode).unwrap();
+        assert_eq!((copy.hash(), nodes(&copy), nodes(&data)), (data.hash(), 1999, 1999));
     }
 }

@@ -120,6 +120,11 @@ impl Warrants {
 }
 
 impl RollNote {
+    /// At least as many as the Reservations that [`Self::in_data`] finds. It decodes none.
+    pub(crate) fn count_reservations(data: &[u8]) -> usize {
+        ROLL_NOTE.check(data).and_then(|()| ROLL_NOTE.count(data)).map_or(0, |items| items - 1)
+    }
+
     /// The one in a commit's authenticated data, or an empty one.
     pub fn in_data(data: &[u8]) -> Self {
         ROLL_NOTE.check(data).ok().and_then(|()| Self::decode(data).ok()).unwrap_or_default()

@@ -53,13 +53,17 @@ pub const SPARE_ROLL_ENTRIES: usize = 2048;
 /// How many further entries count as one device.
 pub const ROLL_ENTRIES_PER_LEAF: usize = 6;
 
+/// No roll has more entries, so any roll that a commit leads to can be decoded.
+pub const ROLL_ENTRIES: usize = SPARE_ROLL_ENTRIES + ROLL_ENTRIES_PER_LEAF * GROUP_MEMBERS;
+const _: () = assert!(ROLL_ENTRIES <= hawser_mls::AppData::ENTRIES);
+
 /// The longest reaction. Members ignore a longer one.
 pub const EMOJI_BYTES: usize = 32;
 
 /// The most bytes in a leaf besides its certificate. Hawser's own have about 200.
 pub const LEAF_OVERHEAD_BYTES: usize = 384;
 
-/// No MLS credential is longer, however its device was invited.
+/// No MLS credential is longer, but for the delegation and the inviter in a clerk's grant.
 pub const CREDENTIAL_BYTES: usize = 320;
 
 /// The largest tree. [`GROUP_MEMBERS`] devices always fit.

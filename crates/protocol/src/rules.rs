@@ -7,7 +7,7 @@ mod places;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_mls::wire::{LeafNode, LeafSource};
+use hawser_mls::wire::{LeafNode, LeafSource, PublicMessage};
 use hawser_mls::{
     Added, Digest, Member, Proposer, PublicGroup, UnixTime, ValidatedCommit, ValidatedProposal,
 };
@@ -97,6 +97,8 @@ pub fn judge_commit(
     proposals: &[impl AsRef<[u8]>],
     time_ms: u64,
 ) -> Result<Judged, Denial> {
+    let data = PublicMessage::peek_authenticated_data(commit).unwrap_or_default();
+    places::verify_reservations(trust, data)?;
     let commit = group.validate_commit(commit, proposals, unix_time(time_ms), trust)?;
     let change = judge_change(trust, group, &commit, time_ms)?;
     Ok(Judged { commit, change })

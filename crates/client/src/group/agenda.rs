@@ -74,7 +74,8 @@ impl<'a> Agenda<'a> {
             Aim::Add(targets) => match claims.packages(targets) {
                 Some(packages) => {
                     self.add.extend(packages);
-                    self.reserve.extend(targets.reservations());
+                    self.reserve
+                        .extend(targets.reservations().filter(|_| intent.refusal.is_none()));
                     self.must_commit |= targets.has_reservations();
                     self.must_commit |=
                         targets.devices.iter().any(|device| claims.is_denied(device));

@@ -109,8 +109,9 @@ impl Member {
         let newcomers = Vec::from_iter(newcomers.into_values());
         let asked = turn.repair
             || turn.warrants != Warrants::default()
-            || !(turn.remove.is_empty() && turn.proposals.is_empty() && newcomers.is_empty());
-        if !(own || asked) || turn.remove.contains(&me) {
+            || !(turn.remove.is_empty() && turn.proposals.is_empty());
+        let is_for_newcomers = !(own || asked);
+        if (is_for_newcomers && newcomers.is_empty()) || turn.remove.contains(&me) {
             return Err(Pass::Idle);
         }
         let basis = basis(agenda, Some(turn));
@@ -132,7 +133,12 @@ impl Member {
                 }
                 built => built,
             };
-            built?.offer(basis, agenda.intents.clone(), turn, pending_commits, cx);
+            let draft = built?;
+            // The engine has found every one of them unfit.
+            if is_for_newcomers && draft.built.welcome.is_none() {
+                return Err(Pass::Idle);
+            }
+            draft.offer(basis, agenda.intents.clone(), turn, pending_commits, cx);
         }
         pending_commits.commit.iter().for_each(|offer| offer.send(cx));
         Ok(())

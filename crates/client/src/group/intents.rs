@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::asked::Asked;
 use super::targets::Entrants;
-use crate::absence::add_failure;
+use crate::absence::add_failure_of;
 use crate::context::Scope;
 use crate::event::{GroupEvent, MessageId};
 use crate::intent::{Hold, IntentId, Outcome};
@@ -62,6 +62,10 @@ pub(super) struct Pending {
     early: Early,
     #[serde(skip)]
     strikes: u8,
+    /// Why an addition is past its strikes. Its Reservations go into no more commits, and are given
+    /// up when the epoch of those ends.
+    #[serde(skip)]
+    pub(super) refusal: Option<Denial>,
     /// For a change of policy, what it comes to in this epoch.
     #[serde(skip)]
     pub(super) draft: Option<Policy>,
@@ -137,6 +141,7 @@ impl Intents {
             is_blind: false,
             early: Early::default(),
             strikes: 0,
+            refusal: None,
             draft: None,
             is_awaited: cx.device.config.awaits_intents,
             is_unchecked: true,
@@ -319,6 +324,7 @@ impl Intents {
                 _ if intent.strikes < STRIKES => None,
                 Aim::Add(entrants) => {
                     hopeless.extend(&entrants.devices);
+                    intent.refusal = Some(denial.clone());
                     None
                 }
                 _ => Some(Outcome::Refused(denial.clone())),
@@ -461,8 +467,7 @@ impl Pending {
         let unsigned = self.begun.is_none();
         let Aim::Add(entrants) = &mut self.aim else { return };
         for name in entrants.drop_barred(|it, owner| unsigned || is_void(it, owner)) {
-            let denial = overtaken();
-            add_failure(&mut self.snag, denial.reason.because(format!("\"{name}\": {denial}")));
+            add_failure_of(&name, &mut self.snag, &overtaken());
         }
     }
 

@@ -58,6 +58,11 @@ impl Entrants {
         self.reservations.insert(reservation.grant.account, (person, reservation.encode_to_vec()));
     }
 
+    /// Drops every Reservation, and returns their people's names.
+    pub(super) fn drop_reservations(&mut self) -> impl Iterator<Item = String> + use<> {
+        std::mem::take(&mut self.reservations).into_values().map(|(person, _)| person)
+    }
+
     /// Those that are not barred.
     pub(super) fn reservations(&self) -> impl Iterator<Item = (AccountId, &[u8])> {
         let wanted = self.reservations.iter().filter(|(_, it)| !self.barred_people.contains(&it.0));

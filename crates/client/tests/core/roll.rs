@@ -13,7 +13,7 @@ use crate::recovery::numbered;
 use crate::world::{World, account};
 
 /// Four people, of whom only p0 may add or remove.
-fn closed_group() -> (World, GroupId) {
+pub(crate) fn closed_group() -> (World, GroupId) {
     let mut world = World::new(1);
     let (add, admins) = (Who::Admins.into(), vec![account("p0")]);
     let group = world.form_group(4, Policy { add, admins, ..Policy::default() });
@@ -29,49 +29,49 @@ fn hand_in(world: &mut World, phone: Option<usize>, request: impl Into<Request>)
 }
 
 /// The same, and lets it take effect.
-fn inject(world: &mut World, phone: Option<usize>, request: impl Into<Request>) {
+pub(crate) fn inject(world: &mut World, phone: Option<usize>, request: impl Into<Request>) {
     hand_in(world, phone, request);
     world.run(3000);
 }
 
-fn lose(world: &mut World, phone: usize) {
+pub(crate) fn lose(world: &mut World, phone: usize) {
     let (owner, device) = (world.phones[phone].device.identity().account(), world.id(phone));
     world.go_offline(phone);
     inject(world, None, world.authority.amend(owner, Action::Revoke(device)));
 }
 
-fn invite(world: &mut World, person: &str, serial: u64) -> Invitation {
+pub(crate) fn invite(world: &mut World, person: &str, serial: u64) -> Invitation {
     let invitation = numbered(world, person, serial, false);
     inject(world, None, invitation.grant.clone());
     invitation
 }
 
 /// Enrols a phone, and gives it ten seconds.
-fn switch_on(world: &mut World, invitation: Invitation) -> usize {
+pub(crate) fn switch_on(world: &mut World, invitation: Invitation) -> usize {
     let phone = world.unbox(invitation);
     world.go_online(phone);
     world.run(10_000);
     phone
 }
 
-fn replace(world: &mut World, person: &str, serial: u64) -> usize {
+pub(crate) fn replace(world: &mut World, person: &str, serial: u64) -> usize {
     let invitation = invite(world, person, serial);
     switch_on(world, invitation)
 }
 
-fn is_in(world: &World, phone: usize, group: GroupId) -> bool {
+pub(crate) fn is_in(world: &World, phone: usize, group: GroupId) -> bool {
     world.phones[phone].device.group(group).is_some_and(|it| it.status() == Status::Member)
 }
 
-fn awaited(world: &World, phone: usize, group: GroupId) -> Vec<String> {
+pub(crate) fn awaited(world: &World, phone: usize, group: GroupId) -> Vec<String> {
     world.view(phone, group).awaited().into_iter().map(|it| it.person).collect()
 }
 
-fn add(person: &str) -> Intent {
+pub(crate) fn add(person: &str) -> Intent {
     Intent::AddPeople(vec![person.into()])
 }
 
-fn remove(person: &str) -> Intent {
+pub(crate) fn remove(person: &str) -> Intent {
     Intent::RemovePeople(vec![person.into()])
 }
 

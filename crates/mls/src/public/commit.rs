@@ -8,14 +8,14 @@ use super::changes::{Added, ExtensionChange, FormerLeaves, Proposer, Removed, Up
 use super::draft::{Draft, Item};
 use super::group::PublicGroup;
 use super::handshake::{Handshake, MembershipTag};
-use super::leaf_rules::Judge;
+use super::leaf_rules::{Judge, Requirements};
 use super::proposal::{Change, ValidatedProposal};
 use crate::codec::{Encode, Reader};
 use crate::error::{Error, Unreadable, Violation};
-use crate::member::Member;
+use crate::member::{Member, MemberId};
 use crate::suite::{Digest, Secret, hash};
 use crate::tree::SealedPath;
-use crate::wire::{Content, Epoch, LeafIndex, Proposal, ProposalOrRef, PskId, UnixTime};
+use crate::wire::{Content, Epoch, LeafIndex, LeafNode, Proposal, ProposalOrRef, PskId, UnixTime};
 
 /// The proposals of a commit that cites none.
 pub const NO_PROPOSALS: &[&[u8]] = &[];
@@ -34,6 +34,14 @@ impl PublicGroup {
         let item = Item { proposer: valid.proposer.clone(), change: valid.change.clone() };
         Draft::new(self, None, &[&item], judge, |_, error| Err(error))?.check_support()?;
         Ok(valid)
+    }
+
+    /// Checks what [`KeyPackage::validate`](crate::KeyPackage::validate) cannot: that a client's leaf
+    /// meets this group's requirements, and shares no key or id with its tree.
+    pub fn check_fit(&self, id: MemberId, leaf: &LeafNode) -> Result<(), Error> {
+        Requirements::of(self.extensions())?.check(leaf)?;
+        let member = Member::new(self.tree().vacancy()?, id, leaf.clone())?;
+        Ok(self.tree().check_unique(&member)?)
     }
 
     /// Checks everything about a commit that needs no secret, and computes the next epoch's public

@@ -90,6 +90,18 @@ pub struct PublicMessage {
 
 mls_message!(PublicMessage);
 
+impl PublicMessage {
+    /// The authenticated data that an encoded `MLSMessage` claims. Nothing after it is read.
+    pub fn peek_authenticated_data(message: &[u8]) -> Result<&[u8], Malformed> {
+        let mut reader = Reader::new(message);
+        let (Version, WireFormat::PublicMessage) = (reader.read()?, reader.read()?) else {
+            return Err(Malformed::WireFormat);
+        };
+        let _: (_, Epoch, Sender) = (reader.opaque()?, reader.read()?, reader.read()?);
+        reader.opaque()
+    }
+}
+
 impl Encode for PublicMessage {
     fn encode(&self, out: &mut Vec<u8>) {
         (&self.content, &self.auth).encode(out);

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use hawser_mls::{PublicGroup, ValidatedCommit};
 
+use crate::limits::ROLL_ENTRIES;
 use crate::refusal::Denial;
 use crate::roll::{Place, Roll, Settlement};
 use crate::trust::Trust;
@@ -50,7 +51,7 @@ pub(super) fn judge(
         return Err(Reason::Invalid.because("its committer has another roll"));
     }
     if next.room().is_none() {
-        return Err(Reason::TooLarge.because("the group has no room for so many people"));
+        return Err(no_room());
     }
     let settlement = roll.settle(removed, &warrants);
     let mut change = RollChange { may_predate: roll.may_predate(&note, removed), ..<_>::default() };
@@ -67,7 +68,7 @@ pub(super) fn judge(
         check_closures(trust, &warrants, &struck)?;
         change.successors = warrants.successors(policy, &struck);
         check_endings(trust, group, &warrants, &vacating, time_ms)?;
-        change.reserved = check_reservations(trust, roll, policy, commit, note)?;
+        change.reserved = check_reservations(roll, policy, commit, note)?;
         change.decisive = decisive.iter().map(|it| (it.asker, it.signature.clone())).collect();
         (change.struck, change.vacating) = (struck, vacating);
     }
@@ -126,8 +127,27 @@ fn check_endings(
     Ok(())
 }
 
+/// Checks the Reservations in a commit's authenticated data, before a roll is built of them.
+pub(super) fn verify_reservations(trust: &Trust, data: &[u8]) -> Result<(), Denial> {
+    if RollNote::count_reservations(data) > ROLL_ENTRIES {
+        return Err(no_room());
+    }
+    let mut reserved = BTreeSet::new();
+    for grant in RollNote::in_data(data).reservations.into_iter().map(|it| it.grant) {
+        if !reserved.insert(grant.account) {
+            return Err(Reason::Invalid.because("it reserves a place twice"));
+        }
+        trust.verify_event(&Event::Invited(grant))?;
+    }
+    Ok(())
+}
+
+fn no_room() -> Denial {
+    Reason::TooLarge.because("the group has no room for so many people")
+}
+
+/// They have been [verified](verify_reservations).
 fn check_reservations(
-    trust: &Trust,
     roll: Roll,
     policy: &Policy,
     commit: &ValidatedCommit,
@@ -137,12 +157,9 @@ fn check_reservations(
     if !note.reservations.is_empty() && !may_add() {
         return Err(Reason::Forbidden.because("only admins may add other people"));
     }
-    let mut reserved = BTreeSet::new();
-    for grant in note.reservations.into_iter().map(|it| it.grant) {
-        if roll.contains(grant.account) || !reserved.insert(grant.account) {
-            return Err(Reason::Invalid.because("it reserves a place for somebody who has one"));
-        }
-        trust.verify_event(&Event::Invited(grant))?;
+    let reserved = BTreeSet::from_iter(note.reservations.iter().map(|it| it.grant.account));
+    if reserved.iter().any(|account| roll.contains(*account)) {
+        return Err(Reason::Invalid.because("it reserves a place for somebody who has one"));
     }
     Ok(reserved.into_iter().collect())
 }

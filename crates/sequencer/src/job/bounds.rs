@@ -4,11 +4,10 @@ use bytes::Bytes;
 use hawser_mls::{PublicGroup, ValidatedCommit, Welcome};
 use hawser_protocol::Denial;
 use hawser_protocol::limits::{
-    COMMIT_DATA_BYTES, CONTEXT_BYTES, CREDENTIAL_BYTES, GROUP_INFO_BYTES, KEY_PACKAGE_BYTES,
-    PROPOSAL_BYTES,
+    COMMIT_DATA_BYTES, CONTEXT_BYTES, GROUP_INFO_BYTES, KEY_PACKAGE_BYTES, PROPOSAL_BYTES,
 };
 use hawser_protocol::rules::RollChange;
-use hawser_protocol::wire::Reason;
+use hawser_protocol::wire::{Message, Reason, RollNote};
 
 /// More than the framing of a commit, its author's leaf and the public keys of its path.
 const FIXED_BYTES: usize = 2 * KEY_PACKAGE_BYTES;
@@ -30,10 +29,12 @@ pub(super) fn check_commit(
 ) -> Result<(), Denial> {
     // A committer may add a Removal of its own to the warrants of its Turn.
     let ids = commit.removed().len() + roll.struck.len();
-    let data_limit = COMMIT_DATA_BYTES
-        + warrant_bytes
-        + ids * TARGET_BYTES
-        + roll.reserved.len() * CREDENTIAL_BYTES;
+    // Every field of a note has been verified, and encoding it again leaves out any padding.
+    let note_bytes = match roll.reserved.is_empty() {
+        true => 0,
+        false => RollNote::in_data(commit.authenticated_data()).encoded_len(),
+    };
+    let data_limit = COMMIT_DATA_BYTES + warrant_bytes + ids * TARGET_BYTES + note_bytes;
     let data = commit.authenticated_data().len();
     if data > data_limit {
         return Err(too_large("this commit's authenticated data", data_limit));

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hawser_mls::KeyPackage;
 use hawser_protocol::roll::Roll;
 use hawser_protocol::{AccountId, DeviceId};
 
@@ -23,10 +24,15 @@ const TURN_SEATINGS: usize = 128;
 const EAGER_SPAN: Duration = Duration::from_secs(60 * 60);
 const EAGER_GAP: Duration = Duration::from_secs(7);
 
+/// By account and serial, since seating a device spends every lower serial. Each has its key package.
+type Devices = BTreeMap<(AccountId, u64, DeviceId), (Bytes, ForeignAdd)>;
+
 #[derive(Default)]
 pub(crate) struct Seatings {
-    /// By account and serial, since seating a device spends every lower serial. Each has its key package.
-    due: BTreeMap<(AccountId, u64, DeviceId), (Bytes, ForeignAdd)>,
+    due: Devices,
+    /// Those that are due, but whose packages no commit of this epoch could add. Nobody is invited
+    /// to commit for their sake.
+    unfit: Devices,
     search: Search,
     /// Members that are known to be online, and have not had a turn since.
     present: Vec<Origin>,
@@ -41,8 +47,9 @@ impl Seatings {
 
     pub(crate) fn add(&mut self, key_package: Bytes, add: ForeignAdd) {
         let grant = &add.certificate.grant;
-        if self.due.insert((grant.account, grant.serial, add.device), (key_package, add)).is_none()
-        {
+        let key = (grant.account, grant.serial, add.device);
+        self.unfit.remove(&key);
+        if self.due.insert(key, (key_package, add)).is_none() {
             self.search = Search::default();
         }
     }
@@ -61,10 +68,14 @@ impl Seatings {
         (tree, state): (&Tree, &State),
         now: Now,
     ) -> Move {
-        while let Some(first) = self.due.first_entry()
-            && !is_still_due(&first.get().1, (tree, state), now)
-        {
-            first.remove();
+        while let Some(first) = self.due.first_entry() {
+            if !is_still_due(&first.get().1, (tree, state), now) {
+                first.remove();
+            } else if !fits(first.get(), tree) {
+                self.unfit.extend([first.remove_entry()]);
+            } else {
+                break;
+            }
         }
         if self.is_empty() || Roll::of(&tree.public).room() == Some(0) {
             self.present = Vec::new();
@@ -95,6 +106,9 @@ impl Seatings {
                 break;
             } else if !is_still_due(&seating.1, (tree, state), now) {
                 stale.push(key);
+            } else if !fits(seating, tree) {
+                self.unfit.insert(key, seating.clone());
+                stale.push(key);
             } else if last.replace((account, serial)) != Some((account, serial))
                 && !is_striking(account)
                 && room.reserve(std::slice::from_ref(&seating.1))
@@ -110,7 +124,13 @@ impl Seatings {
     /// Some member has just committed, so the rest need not wait for a slow search.
     pub(super) fn end_epoch(&mut self) {
         (self.handed, self.search) = Default::default();
+        self.due.append(&mut self.unfit);
     }
+}
+
+fn fits((package, add): &(Bytes, ForeignAdd), tree: &Tree) -> bool {
+    KeyPackage::from_bytes(package)
+        .is_ok_and(|it| tree.public.check_fit(add.device.into(), &it.leaf_node).is_ok())
 }
 
 /// Whether a commit that is made soon can seat this device.

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use hawser_mls::{CommitRequest, Proposal};
-use hawser_protocol::Terms;
+use hawser_mls::{CommitRequest, NO_PROPOSALS, Proposal};
+use hawser_protocol::limits::ROLL_ENTRIES;
 use hawser_protocol::roll::Roll;
-use hawser_protocol::rules::unix_time;
+use hawser_protocol::rules::{judge_commit, unix_time};
 use hawser_protocol::wire::{
-    Ask, Close, Message, Need, Policy, Reason, Reservation, Revocation, RollNote, Turn, Warrants,
-    Who, amendment::Action,
+    Ask, Close, Grant, Message, Need, Policy, Reason, Reservation, Revocation, RollNote, Turn,
+    Warrants, Who, amendment::Action,
 };
+use hawser_protocol::{AccountId, Terms};
 
 use crate::dock::Dock;
 use crate::phone::{GROUP, Phone, upload};
@@ -185,4 +186,26 @@ fn an_admins_removal_of_a_person_and_of_her_own_other_device_can_be_committed_af
     assert_eq!(attempt(&mut dock, vec![], honest), None);
     let roll = Roll::of(dock.phones[3].mls().public());
     assert_eq!([0, 1].map(|it| roll.contains(dock.phones[it].identity.account())), [true, false]);
+}
+
+#[test]
+fn reservations_are_counted_and_verified_before_the_rest_of_their_commit_is_read() {
+    let mut dock = closed();
+    for (count, reason) in [(ROLL_ENTRIES + 1, Reason::TooLarge), (1000, Reason::BadCredential)] {
+        let unsigned = (1..=count as u128).map(|number| {
+            let account = AccountId::from_bytes((!number).to_be_bytes());
+            Reservation { grant: Grant { account, ..Grant::default() }, is_spent: false }
+        });
+        let (data, now_ms) =
+            (note(&dock, unsigned.collect()).encode_to_vec(), dock.node.host.now.wall_ms);
+        let request = CommitRequest { authenticated_data: &data, ..<_>::default() };
+        let Phone { group: Some(group), trust, rng, .. } = &mut dock.phones[0] else {
+            panic!("a member")
+        };
+        let commit = group.commit(request, unix_time(now_ms), trust, rng).unwrap().commit;
+        // The engine, which builds the roll, would call this malformed.
+        let cut = &commit[..commit.len() - 1];
+        let verdict = judge_commit(trust, group.public(), cut, NO_PROPOSALS, now_ms);
+        assert_eq!(verdict.unwrap_err().reason, reason);
+    }
 }

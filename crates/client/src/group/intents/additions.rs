@@ -4,7 +4,7 @@ use hawser_protocol::wire::Reservation;
 use hawser_protocol::{Denial, DeviceId};
 
 use super::{Aim, Intents};
-use crate::absence::add_failure;
+use crate::absence::{add_failure, add_failure_of};
 use crate::context::Scope;
 use crate::event::Peer;
 use crate::roster::Roster;
@@ -81,8 +81,7 @@ impl Intents {
                 && entrants.devices.remove(&device)
             {
                 if let Some(denial) = denial {
-                    let why = format!("\"{}\": {denial}", entrants.name_of(&device));
-                    add_failure(&mut intent.snag, denial.reason.because(why));
+                    add_failure_of(&entrants.name_of(&device), &mut intent.snag, denial);
                 }
                 cx.touch(Part::Intent(intent.id));
             }

@@ -6,6 +6,7 @@ use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Reason, Warrants};
 
 use super::{Aim, Intents, Pending, overtaken};
+use crate::absence::add_failure_of;
 use crate::context::Scope;
 use crate::event::{Change, MessageId, Peer};
 use crate::group::edit::Edit;
@@ -189,6 +190,11 @@ impl Intents {
                     acted = strike_out(&mut entrants.devices, &change.added);
                     is_changed = entrants.barred().next().is_some() || entrants.has_reservations();
                     acted |= entrants.strike_out_reservations(after, &verdict.reservations);
+                    if let Some(denial) = &intent.refusal {
+                        for person in entrants.drop_reservations() {
+                            add_failure_of(&person, &mut intent.snag, denial);
+                        }
+                    }
                 }
                 (Aim::Remove(leavers), Some(_)) => {
                     for peer in change.newcomers.iter().chain(&reserved) {
