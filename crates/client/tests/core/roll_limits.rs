@@ -27,6 +27,7 @@ fn a_roll_of_ids_that_share_long_prefixes_is_loaded_by_members_and_by_newcomers(
     world.crash(1);
     world.relay.fail_over();
     let late = world.enrol("late");
+    world.settle();
     assert!(matches!(world.grant(0, group, add("late")), Outcome::Done { .. }));
     world.run(10_000);
     assert_eq!([1, late].map(|it| awaited(&world, it, group).len()), [120, 120]);
