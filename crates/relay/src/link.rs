@@ -115,6 +115,8 @@ pub enum Update {
         group: GroupId,
         /// The most to name.
         count: usize,
+        /// Whether an earlier answer has not helped, so that members on slow links count too.
+        is_repeat: bool,
     },
     /// Tell a device on each of its open sessions.
     Push(DeviceId, Box<Notice>),

@@ -46,8 +46,8 @@ impl Gateway {
             }
             Update::Page(_, page) => self.supply(now, page),
             Update::PresenceQuery { .. } if self.service.is_stalled() => {}
-            Update::PresenceQuery { asker, group, count } => {
-                self.presence_query(asker, group, count)
+            Update::PresenceQuery { asker, group, count, is_repeat } => {
+                self.presence_query(asker, group, count, is_repeat)
             }
             Update::Push(device, notice) => {
                 for id in self.sessions_of(device) {
@@ -305,14 +305,14 @@ impl Gateway {
         }
     }
 
-    fn presence_query(&mut self, asker: u32, group: GroupId, count: usize) {
+    fn presence_query(&mut self, asker: u32, group: GroupId, count: usize, is_repeat: bool) {
         let mut slow = Vec::new();
         let ready = self.feed.followers(group).iter().filter_map(|follower| {
             let session = self.sessions.at(follower.slot as usize)?;
             let live = session.subscription(group)?.progress == Progress::Live;
             let caller = session.caller().filter(|_| live && !session.held && session.takes_live());
             slow.extend(caller.filter(|_| session.is_slow));
-            caller.filter(|_| !session.is_slow)
+            caller.filter(|_| is_repeat || !session.is_slow)
         });
         let mut callers = ready.sample(&mut self.rng, count);
         if callers.is_empty() {

@@ -20,7 +20,10 @@ pub(crate) enum Datagram {
     /// For a device on the receiving node.
     Notice(Caller, Notice),
     /// Who there is following this group, and is up to date?
-    PresenceQuery(GroupId),
+    PresenceQuery {
+        group: GroupId,
+        is_repeat: bool,
+    },
     Present(GroupId, Vec<Caller>),
     Archive(Bytes),
     /// To a shard's leader: put this number in the log.
@@ -52,9 +55,10 @@ impl Datagram {
                 request.encode_raw(&mut out);
             }
             Self::Notice(caller, notice) => put_addressed(2, caller, notice, &mut out),
-            Self::PresenceQuery(group) => {
+            Self::PresenceQuery { group, is_repeat } => {
                 out.put_u8(3);
                 out.put_slice(&group.to_bytes());
+                out.put_u8((*is_repeat).into());
             }
             Self::Present(group, callers) => {
                 out.put_u8(4);
@@ -101,7 +105,10 @@ impl Datagram {
                 get_message(&bytes)?,
             ),
             2 => Self::Notice(get_caller(&mut bytes)?, get_message(&bytes)?),
-            3 => Self::PresenceQuery(GroupId::from_bytes(get_id(&mut bytes)?)),
+            3 => Self::PresenceQuery {
+                group: GroupId::from_bytes(get_id(&mut bytes)?),
+                is_repeat: bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
+            },
             4 => {
                 let group = GroupId::from_bytes(get_id(&mut bytes)?);
                 let callers =
@@ -172,7 +179,7 @@ mod tests {
         for datagram in [
             Datagram::Request(caller, 7, Claim { id: 4, device }.into()),
             Datagram::Notice(caller, Retry {}.into()),
-            Datagram::PresenceQuery(group),
+            Datagram::PresenceQuery { group, is_repeat: true },
             Datagram::Report(Report { devices: 9, delay_ms: 4, room: 7, intake: 2 }),
             Datagram::Space(DiskSpace {
                 capacity_bytes: 9,

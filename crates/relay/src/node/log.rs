@@ -191,11 +191,11 @@ impl Node {
                     self.stats.sequencing_jobs += 1;
                     self.jobs.push_back(Job(Work::Sequencer(job)));
                 }
-                Output::PresenceQuery(group) => {
+                Output::PresenceQuery { group, is_repeat } => {
                     let nodes: Vec<NodeId> = self.cluster.members().map(|node| node.id).collect();
-                    nodes
-                        .into_iter()
-                        .for_each(|to| _ = self.send(to, Datagram::PresenceQuery(group)));
+                    nodes.into_iter().for_each(|to| {
+                        _ = self.send(to, Datagram::PresenceQuery { group, is_repeat })
+                    });
                 }
                 Output::Expire { shard, before_ms } => {
                     // Devices must know of a shorter period before they are told of its gaps.

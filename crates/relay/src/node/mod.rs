@@ -479,12 +479,13 @@ impl Node {
                 self.defer(Deferred { origin, request, is_admitted: false });
             }
             Ok(Datagram::Notice(caller, notice)) => self.tell(caller, notice),
-            Ok(Datagram::PresenceQuery(group)) => {
+            Ok(Datagram::PresenceQuery { group, is_repeat }) => {
                 let count = PRESENCE_QUERY_SAMPLE.div_ceil(self.settings.gateways);
                 self.updates.push_back(Update::PresenceQuery {
                     asker: from.0.into(),
                     group,
                     count,
+                    is_repeat,
                 });
             }
             Ok(Datagram::Present(group, callers)) => {

@@ -265,6 +265,7 @@ fn a_presence_query_names_only_followers_that_are_up_to_date() {
         asker: 2,
         group: GROUP,
         count,
+        is_repeat: false,
     }));
     rig.settle();
     assert_eq!(rig.passed_on.len(), 2);

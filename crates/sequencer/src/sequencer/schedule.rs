@@ -280,8 +280,8 @@ impl Sequencer {
                 crowd.into_iter().for_each(|to| self.notify(to, Collect { group, epoch }));
                 self.schedule(group);
             }
-            Move::PresenceQuery { until } => {
-                self.out.push_back(Output::PresenceQuery(group));
+            Move::PresenceQuery { until, is_repeat } => {
+                self.out.push_back(Output::PresenceQuery { group, is_repeat });
                 self.set_alarm(group, Some(until));
             }
             Move::Invite(holder, task) => {
