@@ -75,7 +75,11 @@ impl Gateway {
             }
             Update::Advice(advice) => self.referrer.follow(advice),
             Update::Stuck if self.service == Service::Closed => {}
-            Update::Stuck => self.stall(now, Some(STUCK)),
+            Update::Stuck => {
+                // The advice is as old as the hang, and may name relays that have hung too.
+                self.referrer.follow(Default::default());
+                self.stall(now, Some(STUCK));
+            }
             Update::Parting => self.service = Service::Closed,
             Update::Stalled(notice) => self.stall(now, notice),
             Update::Resumed => self.resume(now),

@@ -72,9 +72,7 @@ impl Node {
             Service::Stalled(_, notice) => {
                 tracing::info!(stall = ?self.cluster.stall(), "stalled");
                 self.stats.stalls += u64::from(!was_stalled);
-                if self.cluster.stall() == Some(Stall::CutOff) {
-                    self.advise_cut_off();
-                }
+                self.advise_if_in_minority();
                 self.updates.push_back(Update::Stalled(notice));
             }
             Service::Open | Service::Lagging(_) if was_stalled => {
