@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
-use hawser_sequencer::{LoggedMessage, MessageRun};
+use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 
 /// The most that a [`Page`] holds, unless its only record is larger.
 pub const PAGE_BYTES: usize = 128 << 10;
@@ -138,6 +138,9 @@ pub enum Update {
     Stuck,
     /// The stall is over.
     Resumed,
+    /// The node may have missed a revocation in these shards. It treats their accounts' devices as it
+    /// does all in a stall, until the next such update.
+    Stale(Layout, Arc<[u16]>),
     /// Whether the node takes devices. `false` also sheds those that it has.
     Serving(bool),
 }
@@ -161,6 +164,7 @@ impl Update {
             | Self::Parting
             | Self::Stalled(_)
             | Self::Resumed
+            | Self::Stale(..)
             | Self::Stuck
             | Self::Serving(_) => None,
         }

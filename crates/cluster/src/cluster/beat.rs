@@ -8,7 +8,7 @@ use super::Cluster;
 use super::stall::FORSAKEN;
 use crate::context::Context;
 use crate::event::Event;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, ShardId};
 use crate::lane::Lane;
 use crate::membership::majority;
 use crate::node_list::NodeState;
@@ -252,6 +252,13 @@ impl Cluster {
     /// Whether the application's [lag](Self::set_application_lag) alone keeps this node from serving.
     pub fn is_application_stuck(&self) -> bool {
         self.context.application_lag > GRACE_TIMEOUTS * self.context.config.timing.election_timeout
+    }
+
+    /// Whether the application may lack an entry that the shard committed five election timeouts ago.
+    pub fn is_stale(&self, shard: ShardId) -> bool {
+        let grace = GRACE_TIMEOUTS * self.context.config.timing.election_timeout;
+        let since = (self.context.now + self.context.application_lag).checked_sub(grace);
+        !self.shards[usize::from(shard.0)].is_fresh(since)
     }
 
     pub(super) fn judge_self(&mut self) {

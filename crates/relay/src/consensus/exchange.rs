@@ -111,6 +111,7 @@ pub(super) struct ShardView {
     pub(super) saved_snapshots: Option<u64>,
     /// Whether its entries are being left in the log until the node has room.
     pub(super) lacks_credit: bool,
+    pub(super) is_stale: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -368,6 +368,10 @@ impl Handle {
         self.view.health.is_nearly_current
     }
 
+    pub fn is_stale(&self, shard: ShardId) -> bool {
+        self.view.shards[usize::from(shard.0)].is_stale
+    }
+
     pub fn is_disk_full(&self) -> bool {
         self.view.health.is_disk_full
     }

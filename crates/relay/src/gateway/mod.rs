@@ -39,7 +39,7 @@ use self::limits::RequestLimiter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
 use self::referrer::Referrer;
 pub use self::service::Occupancy;
-use self::service::Service;
+use self::service::{Service, StaleShards};
 use self::session::{Phase, Sessions};
 use self::session_memory::{Holder, SessionMemory};
 pub use self::stats::Stats;
@@ -93,6 +93,7 @@ pub struct Gateway {
     settings: Settings,
     rng: ChaCha12Rng,
     service: Service,
+    stale: StaleShards,
     congested: bool,
     /// How much longer than usual devices should wait for anything.
     busy_ms: u32,
@@ -139,6 +140,7 @@ impl Gateway {
             referrer: Referrer::new(rng.random()),
             rng,
             service: Service::Closed,
+            stale: StaleShards::default(),
             congested: false,
             busy_ms: 0,
             relays: Default::default(),
@@ -290,7 +292,10 @@ impl Gateway {
             if self.service.is_stalled() && matches!(session.phase, Phase::Challenged(_)) {
                 continue;
             }
-            if lane == Lane::Backlog && !self.service.is_stalled() {
+            if lane == Lane::Backlog
+                && !self.service.is_stalled()
+                && !session.device.is_some_and(|device| self.stale.holds(device))
+            {
                 self.feed.refill(session, &mut self.stats);
             }
             self.feed.queue_chunks(session);

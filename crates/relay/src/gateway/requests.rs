@@ -16,7 +16,7 @@ use super::chunks::Chunker;
 use super::frame::next_request;
 use super::limits::RequestLimiter;
 use super::seats::SeatLimit;
-use super::service::full;
+use super::service::{full, is_answered_locally};
 use super::session::Phase;
 use super::session_memory::Holder;
 use crate::link::{Command, SessionId};
@@ -142,7 +142,10 @@ impl Gateway {
                     }
                 };
                 match (admitted, kind) {
-                    (Ok(()), _) if self.service.withholds(kind) => {
+                    (Ok(()), _)
+                        if is_answered_locally(kind)
+                            && (self.service.is_stalled() || self.stale.holds(caller.device)) =>
+                    {
                         let denial = Reason::Unavailable.because("this node is out of touch");
                         self.tell(now, id, request.about().refuse(denial));
                     }

@@ -4,10 +4,14 @@
 //! of them, or a revocation. So it accepts no Hello, tells nobody where a log ends or who has a seat
 //! or a device, and serves no history and no files. Devices that were connecting wait for the stall
 //! to end, unless another relay would be better.
+//!
+//! A node that lags on some shards withholds the same from just the devices of those shards' accounts.
+
+use std::sync::Arc;
 
 use hawser_protocol::wire::{Reason, Referral, Resumed, Stalled, Subject, request::Kind};
-use hawser_protocol::{About, Denial};
-use hawser_sequencer::Now;
+use hawser_protocol::{About, Denial, DeviceId};
+use hawser_sequencer::{Layout, Now};
 
 use super::Gateway;
 use crate::link::{ALL_STALLED, SessionId};
@@ -27,19 +31,26 @@ impl Service {
     pub(super) fn is_stalled(self) -> bool {
         matches!(self, Self::Stalled { .. })
     }
+}
 
-    /// Whether this node would answer a request itself, from what may be out of date.
-    pub(super) fn withholds(self, request: &Kind) -> bool {
-        self.is_stalled()
-            && matches!(
-                request,
-                Kind::Follow(_)
-                    | Kind::Enter(_)
-                    | Kind::Lookup(_)
-                    | Kind::Fetch(_)
-                    | Kind::ReadRange(_)
-            )
+/// The shards in which the node may have missed a revocation.
+#[derive(Debug, Default)]
+pub(super) struct StaleShards(Option<(Layout, Arc<[u16]>)>);
+
+impl StaleShards {
+    pub(super) fn holds(&self, device: DeviceId) -> bool {
+        self.0
+            .as_ref()
+            .is_some_and(|(layout, shards)| shards.contains(&layout.device_shard(device)))
     }
+}
+
+/// Whether the node would answer a request itself, from what may be out of date.
+pub(super) fn is_answered_locally(request: &Kind) -> bool {
+    matches!(
+        request,
+        Kind::Follow(_) | Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_) | Kind::ReadRange(_)
+    )
 }
 
 /// How much of a node's limit on connections some of its gateways are using.
@@ -116,6 +127,19 @@ impl Gateway {
                 _ => self.schedule(now, id),
             }
             self.greet(id);
+        }
+    }
+
+    /// Takes a new list of stale shards, and resumes the devices that it no longer covers.
+    pub(super) fn set_stale(&mut self, now: Now, layout: Layout, shards: Arc<[u16]>) {
+        let stale = StaleShards((!shards.is_empty()).then_some((layout, shards)));
+        let previous = std::mem::replace(&mut self.stale, stale);
+        for (id, _) in self.everyone() {
+            let device = self.sessions.get(id).and_then(|it| it.device);
+            if device.is_some_and(|it| previous.holds(it) && !self.stale.holds(it)) {
+                self.schedule(now, id);
+                self.greet(id);
+            }
         }
     }
 

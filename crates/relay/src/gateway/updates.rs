@@ -83,6 +83,7 @@ impl Gateway {
             Update::Parting => self.service = Service::Closed,
             Update::Stalled(notice) => self.stall(now, notice),
             Update::Resumed => self.resume(now),
+            Update::Stale(layout, shards) => self.set_stale(now, layout, shards),
             Update::Serving(true) => self.service = Service::Open,
             Update::Serving(false) => self.shed(now),
         }
@@ -198,7 +199,11 @@ impl Gateway {
             || !self.session_memory.takes_large_answers(session.holder);
         let about = match (&notice.kind, &session.phase) {
             // The Hello is put to the node again when the stall is over.
-            (Some(Kind::Ready(_)), _) if self.service.is_stalled() => return,
+            (Some(Kind::Ready(_)), _)
+                if self.service.is_stalled() || self.stale.holds(caller.device) =>
+            {
+                return;
+            }
             (Some(Kind::Ready(_)), Phase::Greeting(_)) => return self.welcome(now, caller, notice),
             (Some(Kind::Retry(_)), Phase::Greeting(_)) => return self.greet(id),
             (Some(Kind::Refusal(refusal)), _) if refusal.subject() == Subject::Hello => {

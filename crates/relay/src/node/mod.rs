@@ -114,7 +114,11 @@ pub struct Node {
     links: Links,
     lookups: Lookups,
     offers: OfferQueue,
+    /// `None` if it has no administrative port, as in the simulator.
+    operators: Option<OperatorGossip>,
     service: Service,
+    /// The shards that the gateways were last told are stale.
+    stale_shards: Vec<u16>,
     /// How many times the consensus thread is known to have stalled the gateways.
     alarms: u64,
     change_timeout: members::ChangeTimeout,
@@ -160,7 +164,9 @@ impl Node {
             links: Links::default(),
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
+            operators: None,
             service: Service::Closed,
+            stale_shards: Vec::new(),
             alarms: 0,
             change_timeout: members::ChangeTimeout::default(),
             space: space::Space::default(),

@@ -300,6 +300,31 @@ fn a_stalled_node_keeps_its_devices_and_gives_them_only_new_records() {
     greeted(&mut rig);
 }
 
+#[test]
+fn a_stale_shard_holds_up_its_own_devices_and_no_others() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let layout = hawser_sequencer::Layout { regions: 1, shards_per_region: u16::MAX };
+    let (ana, ben) = (rig.device_of("ana"), rig.device_of("ben"));
+    rig.publish(GROUP, 10, &[ana.device(), ben.device()], &[]);
+    let (stale, fresh) = (rig.follow(&ana, 0, 0), rig.follow(&ben, 0, 0));
+    rig.updates.push_back(Update::Stale(layout, [layout.device_shard(ana.device())].into()));
+    rig.settle();
+
+    let (greeting, challenge) = rig.open();
+    rig.send(greeting, hello(&ana, &challenge));
+    rig.send(stale, Lookup::default());
+    assert_eq!(rig.refusals(stale), [(Subject::Lookup, Unavailable)]);
+    [stale, fresh].into_iter().for_each(|id| rig.send(id, Credit { bytes: PLENTY }));
+    rig.settle();
+    assert_eq!([rig.take(stale), rig.take(greeting)], [[], []]);
+    assert_eq!(rig.numbers(fresh), [0]);
+
+    rig.updates.push_back(Update::Stale(layout, [].into()));
+    rig.settle();
+    assert_eq!(rig.numbers(stale), [0]);
+    assert!(matches!(rig.take(greeting)[0].kind, Some(Kind::Ready(_))));
+}
+
 /// The stall is one that all nodes share, so no other is a better place for these devices.
 #[test]
 fn a_stall_that_goes_unmentioned_keeps_the_queue_of_handshakes() {
