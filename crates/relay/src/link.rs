@@ -79,6 +79,8 @@ pub enum Command {
         group: GroupId,
         /// The first record wanted, which has been published.
         from: u64,
+        /// About how much to read, up to [`PAGE_BYTES`].
+        bytes: usize,
         /// How much a device has credit for after this page, which is worth reading ahead.
         ahead_bytes: usize,
     },

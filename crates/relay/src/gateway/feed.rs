@@ -15,7 +15,7 @@ use hawser_protocol::{About, GroupId};
 
 use super::followed::FollowedGroups;
 use super::pages::{Demand, Pages, Place};
-use super::session::{Progress, Session, Subscription};
+use super::session::{Progress, SHORT_READS, Session, Subscription};
 use super::stats::Stats;
 use crate::link::{Access, Position, Publication};
 
@@ -93,6 +93,7 @@ impl Feed {
             next,
             end: u64::MAX,
             progress: Progress::Locating,
+            is_mid_page: false,
             alias: cursor.alias.try_into().unwrap_or(0),
             backlog_limit,
         };
@@ -217,10 +218,16 @@ impl Feed {
             let place = (group, subscription.next);
             if self.pages.get(place).is_empty() {
                 subscription.progress = Progress::Reading;
+                let has_lost_page = std::mem::take(&mut subscription.is_mid_page);
                 let records =
                     self.channels[&group].head.min(subscription.end).saturating_sub(place.1);
                 session.reading += 1;
-                let demand = Demand { records, credit_bytes: session.credit_bytes() };
+                session.short_reads =
+                    if has_lost_page { SHORT_READS } else { session.short_reads.saturating_sub(1) };
+                let demand = match session.short_reads {
+                    0 => Demand { records, credit_bytes: session.credit_bytes() },
+                    _ => Demand::LEAST,
+                };
                 self.pages.want(place, session.id, demand);
             } else {
                 let head = self.channels[&group].head;
@@ -339,5 +346,7 @@ fn queue(
         session.subscriptions[index].next += 1;
         stats.history_deliveries += 1;
     }
+    let subscription = &mut session.subscriptions[index];
+    subscription.is_mid_page = subscription.next < head.min(next + records.len() as u64);
     true
 }

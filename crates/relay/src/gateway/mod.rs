@@ -266,9 +266,11 @@ impl Gateway {
     /// The same, with a charge if a device asked for it. Keep that until the node has taken it.
     pub fn poll_charged(&mut self, now: Now) -> Option<(Command, Option<Charge>)> {
         self.commands.pop_front().or_else(|| {
-            let ((group, from), ahead_bytes) = self.feed.pages.poll_read(now.instant)?;
+            let ((group, from), demand) = self.feed.pages.poll_read(now.instant)?;
             self.stats.reads += 1;
-            Some((Command::Read { gateway: self.settings.index, group, from, ahead_bytes }, None))
+            let (gateway, bytes, ahead_bytes) =
+                (self.settings.index, demand.most_bytes(), demand.ahead_bytes());
+            Some((Command::Read { gateway, group, from, bytes, ahead_bytes }, None))
         })
     }
 

@@ -28,6 +28,8 @@ const BACKED_UP_BYTES: usize = 1 << 20;
 const HISTORY_BYTES: usize = 48 << 10;
 /// How many of a session's groups may be waiting for history at once.
 const READS_AT_ONCE: usize = 4;
+/// After it has lost a page, so many of its reads are short, and made one at a time.
+pub(super) const SHORT_READS: u8 = 128;
 /// The memory for a subscription, if it is the only one to its group.
 const SUBSCRIPTION_BYTES: usize = 128;
 
@@ -68,6 +70,8 @@ pub(super) struct Subscription {
     /// The first record that the seat does not hold, once a removal has been published.
     pub(super) end: u64,
     pub(super) progress: Progress,
+    /// The record at the cursor has been read already, as part of a page.
+    pub(super) is_mid_page: bool,
     /// What the device calls the group, or 0 if it takes no packed messages.
     pub(super) alias: u16,
     /// The Follow's limit on [`Session::backlog_bytes`], until the cursor has reached the head.
@@ -110,6 +114,8 @@ pub(super) struct Session {
     pub(super) behind: VecDeque<GroupId>,
     /// How many subscriptions are [`Progress::Reading`].
     pub(super) reading: usize,
+    /// What is left of [`SHORT_READS`].
+    pub(super) short_reads: u8,
     /// How much history has been queued for subscriptions with a limit.
     pub(super) backlog_bytes: u64,
     credit: i64,
@@ -149,6 +155,7 @@ impl Session {
             subscriptions: Vec::new(),
             behind: VecDeque::new(),
             reading: 0,
+            short_reads: 0,
             backlog_bytes: 0,
             credit: 0,
             busy_ms: 0,
@@ -238,7 +245,8 @@ impl Session {
     }
 
     pub(super) fn wants_history(&self) -> bool {
-        !self.behind.is_empty() && self.reading < READS_AT_ONCE && self.takes_history()
+        let most = if self.short_reads > 0 { 1 } else { READS_AT_ONCE };
+        !self.behind.is_empty() && self.reading < most && self.takes_history()
     }
 
     pub(super) fn push_notice(&mut self, notice: impl Into<Notice>) {

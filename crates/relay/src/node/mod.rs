@@ -283,8 +283,8 @@ impl Node {
             Command::Request(caller, request) => self.submit(caller, request),
             Command::Locate { caller, cursors } => self.locate(caller, &cursors),
             Command::Offers(caller, asked) => self.offer_seats(caller, &asked),
-            Command::Read { gateway, group, from, ahead_bytes } => {
-                self.read_page(gateway, group, from, ahead_bytes);
+            Command::Read { gateway, group, from, bytes, ahead_bytes } => {
+                self.read_page(gateway, group, from, bytes, ahead_bytes);
             }
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));

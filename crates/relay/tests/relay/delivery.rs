@@ -40,6 +40,42 @@ fn a_returning_device_is_told_the_head_and_then_reads_on_into_live_records() {
     assert_eq!(rig.gateway.stats().live_deliveries, 10);
 }
 
+/// Bug N650. Each takes a third of a page at a turn, and the cache has room for a tenth of them.
+#[test]
+fn a_crowd_that_overflows_the_page_cache_does_not_multiply_the_reads() {
+    let mut rig = Rig::new(Limits { page_cache_mib: 1, ..Limits::default() }, 1);
+    let mut sessions = Vec::new();
+    for device in 0..20 {
+        let (who, groups) = (rig.identity(), [0, 1, 2, 3].map(|it| [4 * device + it; 16]));
+        let groups = groups.map(GroupId::from_bytes);
+        for group in groups {
+            rig.publish(group, 0, &[who.device()], &[]);
+            (1..1000).for_each(|_| rig.publish(group, 1000, &[], &[]));
+        }
+        sessions.push((who, groups.map(|group| Follow { group, ..Follow::default() })));
+    }
+    rig.settle();
+    for (who, cursors) in sessions {
+        rig.dial(&who, cursors.into(), PLENTY);
+    }
+    let mut read = 0;
+    while rig.gateway.stats().history_deliveries < 80_000 {
+        rig.serve();
+        for (group, from) in std::mem::take(&mut rig.reads) {
+            let rest = rig.logs[&group].records[from as usize..].iter().cloned();
+            let records = Vec::from_iter(rest.take(rig.read_bytes[&(group, from)] / 1000));
+            read += records.len();
+            let content = Content::Records(records);
+            rig.updates.push_back(Update::Page(0, Page { group, from, content }));
+        }
+        rig.deliver(usize::MAX);
+        for lane in Lane::ALL {
+            rig.write(lane, rig.gateway.waiting(lane));
+        }
+    }
+    assert!(read < 96_000, "{read} records were read for 80,000");
+}
+
 #[test]
 fn a_backlog_over_the_follows_limit_is_suspended_and_live_records_never_are() {
     let (mut rig, members) = group_of(1);
