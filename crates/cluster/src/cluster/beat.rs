@@ -29,6 +29,7 @@ impl Cluster {
         self.review_introductions();
         self.choose_links();
         self.give_up_silent_quorum();
+        let others_serve = self.others_serve();
         let context = &mut self.context;
         let timing = context.config.timing;
         for (&node, peer) in &mut context.peers {
@@ -42,7 +43,7 @@ impl Cluster {
             context.peers.iter().filter(|(id, it)| it.live && context.node_list.votes(**id));
         let degrees =
             Vec::from_iter(voters.filter_map(|(_, it)| Some(it.node_heartbeat()?.degree)));
-        context.connectivity.review(&degrees, context.awake);
+        context.connectivity.review(&degrees, others_serve, context.awake);
         let writing_for = self.writing_since.map_or(Duration::ZERO, |since| context.awake - since);
         if writing_for > DISK_TIMEOUT {
             return self.halt(DiskError::Failed(format!("a write has taken {writing_for:.0?}")));
