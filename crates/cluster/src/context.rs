@@ -154,10 +154,10 @@ impl Context {
     }
 
     /// A peer has answered a fetch.
-    pub(crate) fn note_fetched(&mut self, from: NodeId, shard: ShardId, bytes: usize) {
+    pub(crate) fn note_fetched(&mut self, from: NodeId, number: u64, bytes: usize) {
         let distance = self.peers.get(&from).and_then(Peer::base_round_trip).unwrap_or_default();
         let arrived = self.now.checked_sub(distance).unwrap_or(self.now);
-        self.fetch_windows.note_answer((from, shard), bytes, arrived, &self.config.timing);
+        self.fetch_windows.note_answer((from, number), bytes, arrived, &self.config.timing);
     }
 
     /// The members in this node's region, in order of id.

@@ -21,7 +21,7 @@ use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::request::Request;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 12;
+pub(crate) const VERSION: u8 = 13;
 
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),
