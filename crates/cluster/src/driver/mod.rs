@@ -30,7 +30,7 @@ pub use self::direct::{DirectLinks, DirectSender};
 use self::disk::Disk;
 use self::generation::Generation;
 use self::network::Network;
-pub use self::tls::Tls;
+pub use self::tls::{OPERATOR_NAME, Tls};
 use crate::cluster::Cluster;
 use crate::config::{Config, ConfigError};
 use crate::storage::DiskError;

@@ -32,7 +32,7 @@ use crate::file::{self, FileError};
 /// The public file's name, in the federation's directory and in each node's.
 pub const FILE: &str = "federation.toml";
 /// The name in an operator's certificate, which no node may have.
-pub(crate) const OPERATOR: &str = "operator.invalid";
+pub(crate) const OPERATOR: &str = hawser_cluster::OPERATOR_NAME;
 const FORMAT: u32 = 1;
 const AUTHORITY_KEY: &str = "authority/authority.key";
 
@@ -198,6 +198,11 @@ impl Federation {
                 .chain(fallback)
                 .collect(),
         }
+    }
+
+    /// Checks that the file could list just these nodes.
+    pub(crate) fn check_nodes(&self, nodes: Vec<Member>) -> Result<(), String> {
+        Self { nodes, ..self.clone() }.check()
     }
 
     /// Says what is wrong, naming the key.
