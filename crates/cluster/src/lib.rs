@@ -81,7 +81,7 @@ pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;
 pub use completeness::Completeness;
 pub use config::{Config, ConfigError, Timing};
-pub use driver::{DirectLinks, DirectSender, Driver, DriverError, Site, OPERATOR_NAME, Tls, Waker};
+pub use driver::{DirectLinks, DirectSender, Driver, DriverError, OPERATOR_NAME, Site, Tls, Waker};
 pub use egress::CROWDED;
 pub use event::Event;
 pub use forwarders::forwarding_pays;

@@ -114,8 +114,6 @@ pub struct Node {
     links: Links,
     lookups: Lookups,
     offers: OfferQueue,
-    /// `None` if it has no administrative port, as in the simulator.
-    operators: Option<OperatorGossip>,
     service: Service,
     /// The shards that the gateways were last told are stale.
     stale_shards: Vec<u16>,
@@ -164,7 +162,6 @@ impl Node {
             links: Links::default(),
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
-            operators: None,
             service: Service::Closed,
             stale_shards: Vec::new(),
             alarms: 0,
