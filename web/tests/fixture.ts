@@ -47,6 +47,12 @@ export class Fixture {
     };
   }
 
+  /** Gives the relay and the terminal another address, which an open browser does not follow. */
+  hideFromBrowser() {
+    this.host = this.host.replace("127.0.", "127.1.");
+    this.env.FIXTURE_HOST = this.host;
+  }
+
   run(...args: string[]) {
     return String(
       execFileSync(HAWSER, args, { env: this.env, cwd: this.dir, stdio: "pipe" }),

@@ -1,11 +1,24 @@
 import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
-import { APP, FIXTURES, test } from "./fixture";
+import { APP, type Fixture, FIXTURES, test } from "./fixture";
 
-// upgrades.write.ts shows what Ada and Chidi did.
 test("a profile that release 0.1.0 wrote opens whole, and goes on talking", async ({ fixture }) => {
-  execFileSync("tar", ["xf", `${FIXTURES}/0.1.0/browser.tar.xz`], { cwd: fixture.dir });
+  await openWhole(fixture, "0.1.0");
+});
+
+test("so does one that 414cbc76 wrote, with its block and its limit", async ({ fixture }) => {
+  const ada = await openWhole(fixture, "414cbc76");
+  await ada.visit("You and your devices");
+  await expect(ada.page.getByLabel("Storage limit")).toHaveValue("500000000");
+  await ada.visit("You and your devices", "Blocked people");
+  await expect(ada.page.getByRole("button", { name: "Unblock" })).toHaveCount(1);
+  await ada.sees("mallory");
+});
+
+/** upgrades.write.ts shows what Ada and Chidi did. */
+async function openWhole(fixture: Fixture, release: string) {
+  execFileSync("tar", ["xf", `${FIXTURES}/${release}/browser.tar.xz`], { cwd: fixture.dir });
   fixture.prepare("dist", 60);
   await fixture.startRelay();
   let ada = await fixture.openBrowser();
@@ -43,4 +56,5 @@ test("a profile that release 0.1.0 wrote opens whole, and goes on talking", asyn
   expect(found.map(({ text }) => text)).toEqual(said);
   fixture.run("save", "North quay", `${found[said.indexOf("Queued file")].record}`);
   expect(readFileSync(`${fixture.dir}/queued.txt`, "utf8")).toBe("queued");
-});
+  return ada;
+}

@@ -40,6 +40,16 @@ test("write a browser's profile", async ({ fixture }) => {
   await ada.page.getByRole("switch", { name: "Mute" }).click();
   await expect(ada.page.getByRole("switch", { name: "Mute" })).toBeChecked();
 
+  fixture.run("--home=mallory", "enrol", fixture.run("invite", "mallory"));
+  await ada.visit("You and your devices");
+  await ada.page.getByLabel("Storage limit").selectOption("500000000");
+  await ada.visit("You and your devices", "Blocked people");
+  await ada.page.getByRole("searchbox", { name: "Find someone to block" }).fill("mal");
+  await expect(ada.page.getByRole("button", { name: "Block", exact: true })).toHaveCount(1);
+  await ada.tap("Block");
+  await ada.tap("Block them");
+  await expect(ada.page.getByRole("button", { name: "Unblock" })).toHaveCount(1);
+
   await ada.visit("New group");
   await ada.page.getByLabel("Name").fill("Quay");
   await ada.page.getByRole("checkbox", { name: "chidi" }).check();
@@ -59,8 +69,10 @@ test("write a browser's profile", async ({ fixture }) => {
   await ada.reads(["First", "Fetched file", "Question", "Answer"]);
   await Promise.all([ada.page.waitForEvent("download"), ada.tap("Download fetched.txt")]);
 
-  await ada.page.context().setOffline(true);
+  await fixture.stopRelay();
   await ada.sees(/^\s*Offline/);
+  fixture.hideFromBrowser();
+  await fixture.startRelay();
   fixture.run("rotate", "Quay");
   fixture.run("send", "Quay", "Unread");
   await fixture.stopRelay();
@@ -79,6 +91,5 @@ test("write a browser's profile", async ({ fixture }) => {
   const paths = ["nodes", "terminal", "key", ...STORAGE.map((it) => `profile/Default/${it}`)];
   const tar = ["cJ", "--sparse", "--owner=0", "--group=0", "--numeric-owner", "--exclude=LOG*"];
   const archive = execFileSync("tar", [...tar, ...paths], { cwd: fixture.dir });
-  const release = fixture.run("--version").split(" ")[1];
-  writeFileSync(`${FIXTURES}/${release}/browser.tar.xz`, archive, { flag: "wx" });
+  writeFileSync(`${FIXTURES}/${process.env.RELEASE}/browser.tar.xz`, archive, { flag: "wx" });
 });
