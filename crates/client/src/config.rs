@@ -27,7 +27,8 @@ pub struct Config {
     /// How many bytes the relay may send ahead of what has been processed and saved.
     pub credit_bytes: u64,
     /// A device with a store is sent at most this much of its backlogs on a connection before it has
-    /// saved their commits, which might otherwise expire unread.
+    /// saved their commits, which might otherwise expire unread. It takes an eighth of that once
+    /// a group has gone unread for days.
     pub prefetch_after_bytes: u32,
     /// With a backlog of more records than this, a device sends before it has read them, and can
     /// [preview](crate::Device::preview) the newest.

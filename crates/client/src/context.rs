@@ -46,6 +46,8 @@ pub(crate) struct Context {
     pub(crate) has_slow_link: bool,
     /// The most that a page of commits may take of the receive window.
     pub(crate) page_bytes: u64,
+    /// Whether some group had gone unread for days when this connection began.
+    pub(crate) has_old_backlog: bool,
     /// The files of the groups' queued messages.
     pub(crate) uploads: Uploads,
     /// When each person's token bucket for requests of missed epochs will be full again. It is one for
@@ -77,6 +79,13 @@ impl Context {
     /// slept between a Ready's arrival and its reading.
     pub(crate) fn note_passed(&mut self, time_ms: u64) {
         self.skew_ms = self.skew_ms.saturating_add_unsigned(time_ms.saturating_sub(self.log_ms()));
+    }
+
+    /// So many bytes of a backlog's first step, or fewer if that is old. The device's connections
+    /// may then be too short for a whole step, and each must still save some commits.
+    pub(crate) fn first_step_bytes(&self, bytes: u32) -> u32 {
+        const DIVISOR: u32 = 8;
+        if self.has_old_backlog { bytes / DIVISOR } else { bytes }
     }
 
     /// Whether a record of this time may have expired, by the relays' clock.

@@ -178,6 +178,7 @@ impl Device {
                 busy_ms: 0,
                 has_slow_link: false,
                 page_bytes: 0,
+                has_old_backlog: false,
                 uploads: Uploads::default(),
                 rations: BTreeMap::new(),
                 checked: None,

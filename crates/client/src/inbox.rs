@@ -17,7 +17,9 @@ use crate::peer::Peer;
 
 /// The relay is asked for the offers that it held back at most this often.
 const ASKING_MS: u64 = 1000;
-/// That doubles up to this many times while a declined seat does not end.
+/// A request for offers that the device is waiting for is repeated this much later still.
+const ANSWER_MS: u64 = 4000;
+/// [`ASKING_MS`] doubles up to this many times while a declined seat does not end.
 const MOST_DOUBLINGS: u32 = 9;
 /// A device checks at most this often on one connection whether any Welcome is waiting.
 const CHECKING_MS: u64 = 10 * 60 * 1000;
@@ -42,6 +44,10 @@ pub(crate) struct Inbox {
 pub(crate) struct Backlog {
     exists: bool,
     has_room: bool,
+    /// Whether the device has joined a group since it last asked.
+    has_joined: bool,
+    /// The id of the latest request for offers, while the device is waiting for its answer.
+    awaited: Option<u64>,
     not_before_ms: u64,
     /// The id of the latest request for offers, if that checks whether any Welcome is waiting. It
     /// is the log's time at which it was sent.
@@ -212,9 +218,21 @@ impl Backlog {
         self.has_room = true;
     }
 
+    /// An offer has been taken up.
+    pub(crate) fn note_joined(&mut self) {
+        (self.has_joined, self.has_room) = (true, true);
+    }
+
+    /// Whether the relay may have more seats that the device would take. It waits for those only while
+    /// it goes on joining groups, which the quota bounds, so no flood keeps it waiting.
+    pub(crate) fn is_awaited(&self) -> bool {
+        (self.exists && self.has_joined) || self.awaited.is_some()
+    }
+
     /// When to ask for more offers.
     pub(crate) fn deadline(&self) -> Option<u64> {
-        (self.exists && self.has_room).then_some(self.not_before_ms).or(self.declined_ms)
+        let due_ms = (self.exists && self.has_room).then_some(self.not_before_ms);
+        due_ms.or(self.declined_ms).or(self.awaited.map(|_| self.not_before_ms + ANSWER_MS))
     }
 
     /// The user has declined a seat, and only an offer of it shows whether the relay has heard.
@@ -230,16 +248,22 @@ impl Backlog {
         }
     }
 
-    /// The relay has been asked, by a Hello or otherwise.
-    pub(crate) fn note_asked(&mut self, now_ms: u64) {
-        (self.exists, self.has_room, self.check) = (false, false, None);
+    /// The relay has ended its answer to the request with this id.
+    pub(crate) fn note_answered(&mut self, id: u64) {
+        self.awaited.take_if(|awaited| *awaited == id);
+    }
+
+    /// The relay has been asked with this id, by a Hello or otherwise.
+    pub(crate) fn note_asked(&mut self, id: u64, now_ms: u64) {
+        self.awaited = self.is_awaited().then_some(id);
+        (self.exists, self.has_room, self.has_joined, self.check) = (false, false, false, None);
         (self.not_before_ms, self.declined_ms) = (now_ms + ASKING_MS, None);
     }
 
     /// A Hello has asked, on a new connection.
     pub(crate) fn note_greeted(&mut self, now_ms: u64) {
         *self = Self::default();
-        self.note_asked(now_ms);
+        self.note_asked(0, now_ms);
     }
 
     /// The earliest time for the next check.

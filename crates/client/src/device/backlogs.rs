@@ -2,12 +2,15 @@
 //!
 //! Every answer waits behind the records that are on their way. So once the relay has suspended any
 //! group, every group's missing commits are fetched before the suspended ones are followed again.
-//! Long ones also wait while a group's newest messages are read ahead, or a reply is sent.
+//! The commits that are nearest to expiring go first, since the connection may end at any moment.
+//! Long backlogs also wait while a group's newest messages are read ahead, or a reply is sent.
 
 use super::Device;
 
 /// How many groups fetch commits at once. A relay refuses a person more ranged reads than this.
 const FETCHES_AT_ONCE: usize = 4;
+/// A backlog is old after this fraction of the retention period: two days of 30.
+const OLD_DIVISOR: u64 = 15;
 
 impl Device {
     /// Has each group with a long backlog learn its [latest name](crate::GroupView::latest_name) from
@@ -18,6 +21,12 @@ impl Device {
         self.awaits_commits = true;
         self.size_pages();
         self.settle();
+    }
+
+    pub(super) fn may_have_old_backlog(&self) -> bool {
+        let old_ms = self.retention().kept_ms(self.cx.log_ms()) / OLD_DIVISOR;
+        let mut followed = self.groups.values().filter(|it| !it.is_paused());
+        followed.any(|it| it.unread_age_ms(&self.cx) > Some(old_ms))
     }
 
     /// Divides the receive window among the groups that fetch commits at once.
@@ -43,7 +52,8 @@ impl Device {
             let is_due = |id: &_| {
                 self.groups.get(id).is_some_and(|it| it.consent.request().is_none() == is_accepted)
             };
-            let due = Vec::from_iter(self.unsettled.iter().copied().filter(is_due));
+            let mut due = Vec::from_iter(self.unsettled.iter().copied().filter(is_due));
+            due.sort_by_cached_key(|id| self.groups[id].commits_kept_until_ms());
             fetching += due.iter().filter(|id| self.groups[id].is_prefetching()).count();
             for id in &due {
                 if fetching < FETCHES_AT_ONCE

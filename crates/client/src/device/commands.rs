@@ -287,6 +287,7 @@ impl Device {
     pub fn is_settled(&self) -> bool {
         self.is_account_settled()
             && self.unsettled.is_empty()
+            && !self.awaits_offers()
             && self.groups().all(|group| group.trouble().is_none())
     }
 

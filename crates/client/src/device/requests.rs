@@ -114,7 +114,7 @@ impl Device {
         let (id, mut adder) = (entry.group, None);
         self.tell_with_shelf(id, |group, shelf, cx| adder = group.handle_entry(entry, shelf, cx));
         let Some(adder) = adder else { return };
-        self.inbox.backlog.note_room();
+        self.inbox.backlog.note_joined();
         let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
         let bytes = match &self.groups[&id].consent {
             Consent::Pending(pending) => pending.bytes,
@@ -136,6 +136,7 @@ impl Device {
     /// only so many.
     pub(super) fn greet_groups(&mut self) -> Cursors {
         self.inbox.backlog.note_greeted(self.cx.now_ms);
+        self.cx.has_old_backlog = self.may_have_old_backlog();
         let mut groups = Vec::from_iter(&mut self.groups);
         groups.sort_by_key(|(_, group)| !group.consent.is_given());
         let (mut followed, mut accepted, mut unfollowed) = (Vec::new(), 0, Vec::new());
@@ -164,7 +165,13 @@ impl Device {
         if self.cx.now_ms < due_ms {
             return self.repeat_by(Some(due_ms));
         }
-        self.request_offers(0);
+        // Only the answer to a request with an id says where it ends.
+        self.request_offers(if self.awaits_offers() { self.cx.log_ms() } else { 0 });
+    }
+
+    /// Whether the relay has held back seats that the device may yet take.
+    pub(crate) fn awaits_offers(&self) -> bool {
+        self.inbox.backlog.is_awaited()
     }
 
     /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is.
@@ -181,6 +188,7 @@ impl Device {
     }
 
     pub(super) fn handle_offered(&mut self, Offered { id }: Offered) {
+        self.inbox.backlog.note_answered(id);
         let is_behind = self.groups.values().any(|group| group.is_behind());
         if self.inbox.backlog.is_complete(id) && !self.has_seats() && !is_behind {
             self.shelf.erase_spent(id, &mut self.cx);
@@ -203,6 +211,6 @@ impl Device {
         let accepted = cursors.partition_point(|(Reverse((accepted, _)), _)| *accepted) as u32;
         let cursors = cursors.into_iter().map(|(_, cursor)| cursor).collect();
         self.cx.output.request(Offers { cursors, accepted, id }.into());
-        self.inbox.backlog.note_asked(self.cx.now_ms);
+        self.inbox.backlog.note_asked(id, self.cx.now_ms);
     }
 }

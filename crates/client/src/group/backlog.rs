@@ -46,9 +46,15 @@ impl Group {
                 self.lead.handle_page(first_epoch, page);
             }
             Some(page) => saved.load_page(first_epoch, page),
-            None => saved.clear(cx),
+            None => self.forget_saved_commits(cx),
         }
         self.replay(shelf, cx);
+    }
+
+    /// The lead goes with them, as its keys may have come from them.
+    pub(super) fn forget_saved_commits(&mut self, cx: &mut Scope) {
+        self.prefetch.saved.clear(cx);
+        self.lead.discard(&mut self.outbox);
     }
 
     /// Gives the reader what the lead has left for its epoch. This must precede any encryption by the

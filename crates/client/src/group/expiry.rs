@@ -149,7 +149,7 @@ impl Group {
                 self.skip_to(first_kept, cx);
                 self.feed.restart();
             } else if !commits.iter().all(|commit| self.replay_commit(commit, shelf, cx)) {
-                self.prefetch.saved.clear(cx);
+                self.forget_saved_commits(cx);
             }
         }
     }

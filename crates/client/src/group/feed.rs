@@ -134,7 +134,8 @@ impl Feed {
         (self.following, self.followed_ms) = (true, cx.device.now_ms);
         let config = &cx.device.config;
         let is_limited = (config.persistent || self.is_preview_wanted) && !self.takes_whole_backlog;
-        let backlog_bytes = if is_limited { config.prefetch_after_bytes.max(1) } else { 0 };
+        let limit = cx.device.first_step_bytes(config.prefetch_after_bytes).max(1);
+        let backlog_bytes = if is_limited { limit } else { 0 };
         let last = std::cmp::max_by_key(self.lead_stamp, self.last, |it| it.time_ms);
         Follow { group: cx.group, next: self.cursor, last, backlog_bytes, ..Follow::default() }
     }

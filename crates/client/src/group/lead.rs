@@ -230,6 +230,19 @@ impl Attempt {
         reader: &mut Reader,
         cx: &mut Scope,
     ) -> Result<(), Stop> {
+        if self.commits.is_some() || !reader.prefetch.is_proved() {
+            let epoch = reader.member.roster.epoch();
+            reader.prefetch.begin(epoch, reader.feed);
+            reader.prefetch.advance(epoch, false, reader.feed, cx);
+        }
+        // Keys from a commit that the relays have lost would encrypt for nobody, or for the wrong members.
+        if !reader.prefetch.is_proved() {
+            let cursor = reader.feed.cursor;
+            return match reader.prefetch.is_fetching() {
+                true => self.tail.advance(self.is_current, cursor, cx),
+                false => Err(Stop(cursor)),
+            };
+        }
         self.apply_saved_commits(ledger, reader, cx)?;
         if self.commits.is_none()
             && let Some(records) = self.tail.take_records(cx)?
@@ -252,11 +265,6 @@ impl Attempt {
         reader: &mut Reader,
         cx: &mut Scope,
     ) -> Result<(), Stop> {
-        if self.commits.is_some() {
-            let epoch = reader.member.roster.epoch();
-            reader.prefetch.begin(epoch, reader.feed);
-            reader.prefetch.advance(epoch, false, reader.feed, cx);
-        }
         while let Some(commits) = self.commits.as_mut().map(std::mem::take) {
             for record in &commits {
                 if record.number >= self.tail.cursor {

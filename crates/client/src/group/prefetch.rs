@@ -16,7 +16,7 @@ use crate::retry_timer::RetryTimer;
 
 /// The size of a connection's first page. Each later one is twice as large, as in TCP's slow start,
 /// so that a few seconds on a slow link save something and a fast link needs few round trips.
-const FIRST_PAGE_BYTES: usize = 32 << 10;
+const FIRST_PAGE_BYTES: u32 = 32 << 10;
 /// A page is at most the device's credit, or this share of it in a stranger's group.
 const QUOTA_DIVISOR: u64 = 32;
 /// After this many requests in a row have been put off or ignored, backlogs no longer wait.
@@ -29,6 +29,8 @@ pub(crate) struct Prefetch {
     pub(super) replays_until: Option<u64>,
     pub(super) lookahead: Option<Box<Lookahead>>,
     is_fetching: bool,
+    /// Whether the relay has answered on this connection, which it does only if it has the saved commits.
+    is_answered: bool,
     /// How many requests in a row have had to be repeated.
     failures: u32,
     /// The first epoch of the request that is unanswered.
@@ -59,7 +61,13 @@ impl Prefetch {
     }
 
     pub(super) fn is_needed(&self, epoch: u64, feed: &Feed) -> bool {
-        feed.head() > Some(self.finished_head) && feed.may_hold_commit_after(epoch)
+        let needs_proof = !self.is_proved() && feed.head() > Some(feed.cursor);
+        feed.head() > Some(self.finished_head) && (feed.may_hold_commit_after(epoch) || needs_proof)
+    }
+
+    /// Whether the saved commits are known to be in this relay's log. A rollback may have lost them.
+    pub(super) fn is_proved(&self) -> bool {
+        self.is_answered || self.saved.last_page().is_none()
     }
 
     /// Whether backlogs should wait, so that messages take none of the link from commits.
@@ -81,11 +89,12 @@ impl Prefetch {
         self.is_fetching &= !feed.is_caught_up();
         if self.is_fetching && self.asked.is_none() {
             let credit = cx.device.config.credit_bytes / if has_quota { QUOTA_DIVISOR } else { 1 };
-            let bytes = (FIRST_PAGE_BYTES << self.full_pages.min(8)).min(RANGE_BYTES);
+            let first_bytes = cx.device.first_step_bytes(FIRST_PAGE_BYTES) as usize;
+            let bytes = (first_bytes << self.full_pages.min(8)).min(RANGE_BYTES);
             let max_bytes = credit.min(cx.device.page_bytes).clamp(1, bytes as u64) as u32;
             let mut request = ReadRange { max_bytes, ..self.next_request(epoch, feed, cx) };
-            // It may need commits that were saved before it began.
-            let ahead = self.lookahead_epoch();
+            // It may need commits that were saved before it began. A request for those proves nothing.
+            let ahead = self.lookahead_epoch().filter(|_| self.is_proved());
             if let Some(first) = ahead.map(|it| it + 1).filter(|it| *it < request.first) {
                 request =
                     ReadRange { first, cursor: feed.cursor, stamp: Stamp::default(), ..request };
@@ -114,7 +123,7 @@ impl Prefetch {
             return;
         }
         self.repeat.reset();
-        self.failures = 0;
+        (self.failures, self.is_answered) = (0, true);
         // The feed may have brought some of them meanwhile.
         let (next, is_empty) = (self.next_request(epoch, feed, cx), records.is_empty());
         records.drain(..next.first.saturating_sub(first).min(records.len() as u64) as usize);
@@ -127,21 +136,27 @@ impl Prefetch {
         }
     }
 
-    pub(super) fn handle_refusal(&mut self, refusal: &Refusal, feed: &Feed, cx: &mut Scope) {
+    /// Returns whether the relays have lost saved commits, whose epochs others may have taken.
+    pub(super) fn handle_refusal(
+        &mut self,
+        refusal: &Refusal,
+        feed: &Feed,
+        cx: &mut Scope,
+    ) -> bool {
         if self.asked != Some(refusal.number) {
-            return;
+            return false;
         }
         if !refusal.reason().is_final() {
-            return cx.device.put_off(refusal, &mut self.repeat);
+            cx.device.put_off(refusal, &mut self.repeat);
+            return false;
         }
         self.repeat.reset();
         self.rewind();
-        if refusal.reason() == Reason::RolledBack && self.saved.last_page().is_some() {
-            // The relays have lost some of these, and other commits may have taken their epochs.
-            self.saved.clear(cx);
-        } else {
+        let is_lost = refusal.reason() == Reason::RolledBack && self.saved.last_page().is_some();
+        if !is_lost {
             self.finish(feed);
         }
+        is_lost
     }
 
     fn finish(&mut self, feed: &Feed) {
@@ -151,7 +166,7 @@ impl Prefetch {
 
     /// Starts afresh on a new connection.
     pub(super) fn reconnect(&mut self) {
-        (self.is_fetching, self.failures) = (false, 0);
+        (self.is_fetching, self.is_answered, self.failures) = (false, false, 0);
     }
 
     /// Forgets what the relay has been asked and has said, so that it is asked again.

@@ -20,6 +20,9 @@ use crate::roster::Roster;
 
 /// A node that denies a seat may only be behind, but not for this many repeats.
 const DENIALS: u8 = 12;
+/// No node is so far behind as to lack a seat that is older than the retention period. These few
+/// repeats only let the offer of a later seat arrive first.
+const OLD_SEAT_DENIALS: u8 = 2;
 
 impl Group {
     /// Whether the Claim or Lookup with this id is this group's.
@@ -133,8 +136,10 @@ impl Group {
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
         if refusal.subject() == Subject::ReadRange {
-            if !self.lead.handle_refusal(refusal, cx) {
-                self.prefetch.handle_refusal(refusal, &self.feed, cx);
+            if !self.lead.handle_refusal(refusal, cx)
+                && self.prefetch.handle_refusal(refusal, &self.feed, cx)
+            {
+                self.forget_saved_commits(cx);
             }
             return;
         }
@@ -208,8 +213,19 @@ impl Group {
         }
     }
 
+    /// Whether the relay has denied the seat for too long to be only behind. The count is not saved,
+    /// so a device that has been away must get through it on one short connection.
+    fn is_denial_lasting(&self, cx: &Scope) -> bool {
+        let has_entered = !matches!(self.membership, Membership::Invited | Membership::Removed);
+        let is_old = has_entered
+            && self.skipped.is_none()
+            && !self.was_current(cx)
+            && cx.device.may_have_expired(self.read_ms);
+        self.feed.repeat.tries() >= if is_old { OLD_SEAT_DENIALS } else { DENIALS }
+    }
+
     fn seat_refused(&mut self, refusal: &Refusal, denial: Denial, cx: &mut Scope) {
-        let denied = denial.reason == Reason::NotAMember && self.feed.repeat.tries() >= DENIALS;
+        let denied = denial.reason == Reason::NotAMember && self.is_denial_lasting(cx);
         match (refusal.subject(), &self.membership) {
             // If it is this device's own group that exists, its first record will come.
             (Subject::Create, Membership::Member(member))

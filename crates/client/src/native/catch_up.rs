@@ -74,7 +74,12 @@ impl CatchUp {
             Self::Newest(None) => device.is_account_settled() || device.groups().any(is_busy),
             Self::Account => device.is_account_settled(),
         };
-        device.relay().is_some() && self.pending(device).next().is_none() && is_rest_done()
+        let lacks_groups = matches!(self, Self::All | Self::Welcomes | Self::Newest(None))
+            && device.awaits_offers();
+        device.relay().is_some()
+            && !lacks_groups
+            && self.pending(device).next().is_none()
+            && is_rest_done()
     }
 }
 

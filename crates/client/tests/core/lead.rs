@@ -10,6 +10,8 @@ use crate::epoch_recovery::{come_back, say};
 use crate::rejoining::assert_whole;
 use crate::world::{Crash, World};
 
+mod rollbacks;
+
 const READER: usize = 1;
 
 /// The reader has missed 30 messages and 3 commits, and that counts as a long backlog.

@@ -30,7 +30,7 @@ enum Source {
     /// The device was added again to a group that its user has accepted.
     AcceptedGroup(GroupId),
     OwnAccount,
-    /// The adder is in a group that the user has accepted.
+    /// The adder is in a group that the user has accepted, or invited the device.
     Contact(AccountId),
     Stranger(AccountId),
 }
@@ -210,9 +210,10 @@ impl Sequencer {
         let account = self.state.person(adder).unwrap_or_default();
         let is_in =
             |group: &GroupId| self.state.group(*group).is_some_and(|it| it.seat(adder).is_ok());
+        let inviter = || self.state.certificate(self.state.device(device)?).grant.inviter;
         if self.state.person(device) == Some(account) {
             Source::OwnAccount
-        } else if accepted.iter().any(is_in) {
+        } else if accepted.iter().any(is_in) || inviter() == Some(account) {
             Source::Contact(account)
         } else {
             Source::Stranger(account)
