@@ -1,4 +1,4 @@
-//! Reads what release 0.1.0 stored.
+//! Reads what earlier releases stored.
 //!
 //! A device's pairs are migrated in memory when it is loaded, and the changes lead its first batch,
 //! which also holds the new format's number. So a store is wholly in one format at every moment,
@@ -26,8 +26,9 @@ pub(crate) type Pairs = BTreeMap<Key, Zeroizing<Vec<u8>>>;
 /// Inserts, rewrites and removes pairs.
 type Step = fn(&mut Pairs) -> Result<(), LoadError>;
 
-/// From [`RELEASED_FORMAT`] to [`FORMAT`], in order.
-const STEPS: &[Step] = &[intents::replace_times, names::keep_signed];
+/// For each format from [`RELEASED_FORMAT`] on, the steps to the next, in order.
+const STEPS: [&[Step]; (FORMAT - RELEASED_FORMAT) as usize] =
+    [&[intents::replace_times, names::keep_signed], &[]];
 
 /// The stored pairs in the present format, and the changes that bring the store to it.
 pub(crate) fn read(
@@ -41,12 +42,13 @@ pub(crate) fn read(
         None if stored.is_empty() => return Err(LoadError::Empty),
         None => return Err(LoadError::Damaged),
     };
-    if ![RELEASED_FORMAT, FORMAT].contains(&format) {
+    if !(RELEASED_FORMAT..=FORMAT).contains(&format) {
         return Err(LoadError::Format(format));
     }
     let pairs = stored.into_iter().map(|(key, value)| Ok((decode(&key)?, value)));
     let pairs = pairs.collect::<Result<Pairs, LoadError>>()?;
-    if format == FORMAT { Ok((pairs, Changes::new())) } else { migrate(pairs, STEPS) }
+    let steps = STEPS[(format - RELEASED_FORMAT) as usize..].concat();
+    if format == FORMAT { Ok((pairs, Changes::new())) } else { migrate(pairs, &steps) }
 }
 
 fn migrate(mut old: Pairs, steps: &[Step]) -> Result<(Pairs, Changes), LoadError> {
