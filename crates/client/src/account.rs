@@ -11,13 +11,14 @@ use hawser_protocol::wire::list_entry::Event as ListEvent;
 use hawser_protocol::wire::{
     DeviceList, Found, ListEntry, Lookup, Message, Reason, Refusal, Renew,
 };
-use hawser_protocol::{Account, AccountId, Denial, DeviceId, ListedDevice};
+use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, ListedDevice};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::event::{Event, LookupId};
 use crate::group::Asked;
 use crate::retry_timer::RetryTimer;
+use crate::shares::Shares;
 use crate::store::{Key, LoadError, decode, encode};
 
 /// What a person must be told about their account. It stands until it is
@@ -66,6 +67,11 @@ pub(crate) struct OwnAccount {
     /// The revocations that have been confirmed on this connection. To repeat them here would gain nothing.
     confirmed: BTreeSet<DeviceId>,
     pub(crate) repeat: RetryTimer,
+    pub(crate) shares: Shares,
+    /// Whether the device has asked for its own revocation, and must not send that yet.
+    pub(crate) is_own_revocation_held: bool,
+    /// The additions that have been tried on this connection, so that it ends no place.
+    pub(crate) heirs_added: BTreeSet<(GroupId, DeviceId)>,
 }
 
 impl OwnAccount {
@@ -82,6 +88,9 @@ impl OwnAccount {
             refused,
             confirmed,
             repeat,
+            shares: Shares::default(),
+            is_own_revocation_held: false,
+            heirs_added: BTreeSet::new(),
         }
     }
 
@@ -102,10 +111,14 @@ impl OwnAccount {
 
     /// Whether the user is waiting for something here.
     pub(crate) fn has_operations(&self) -> bool {
-        self.operations() > 0
+        self.amendments() > usize::from(self.is_own_revocation_held) || !self.shares.is_settled()
     }
 
     pub(crate) fn operations(&self) -> usize {
+        self.amendments() + self.shares.unbegun().count()
+    }
+
+    fn amendments(&self) -> usize {
         self.saved.revocations.len() + usize::from(self.saved.display_name.is_some())
     }
 
@@ -118,6 +131,16 @@ impl OwnAccount {
         // A revocation does not wait behind anything else.
         self.sent.take_if(|(action, _)| !matches!(action, Action::Revoke(_)));
         cx.output.touch(Key::Account);
+    }
+
+    pub(crate) fn call_off_own_revocation(&mut self, cx: &mut Context) {
+        self.saved.revocations.remove(&cx.id);
+        self.heirs_added.clear();
+        cx.output.touch(Key::Account);
+    }
+
+    pub(crate) fn advance_shares(&mut self, cx: &mut Context) {
+        self.shares.advance(&self.list, cx);
     }
 
     /// The devices whose revocation has been asked for, and not answered.
@@ -164,6 +187,7 @@ impl OwnAccount {
 
     /// Forgets what has been sent, so that it is sent again.
     pub(crate) fn rewind(&mut self) {
+        self.shares.rewind();
         self.sent = None;
         self.refresh.iter_mut().for_each(|(_, sent)| *sent = false);
     }
@@ -173,6 +197,8 @@ impl OwnAccount {
         self.repeat.reset();
         self.is_renewal_refused = false;
         self.confirmed.clear();
+        self.shares.repeat.reset();
+        self.heirs_added.clear();
     }
 
     /// When the device should renew, by its own clock, if that is still to come.
@@ -201,9 +227,12 @@ impl OwnAccount {
     }
 
     fn next_action(&self, cx: &Context) -> Option<Action> {
-        let revocation = self.saved.revocations.first().copied().map(Action::Revoke);
+        let revocation =
+            self.revoking().iter().find(|it| **it != cx.id).copied().map(Action::Revoke);
         let renewal = self.is_renewal_due(cx).then_some(Action::Renew(Renew {}));
-        revocation.or(renewal).or_else(|| self.saved.display_name.clone().map(Action::DisplayName))
+        let name = || self.saved.display_name.clone().map(Action::DisplayName);
+        let own = self.revoking().get(&cx.id).filter(|_| !self.is_own_revocation_held);
+        revocation.or(renewal).or_else(name).or(own.copied().map(Action::Revoke))
     }
 
     fn is_renewal_due(&self, cx: &Context) -> bool {

@@ -418,7 +418,7 @@ impl Device {
             if self.account.list().replaced_devices().next().is_none() {
                 self.shelf.advance(&mut self.cx);
             }
-            self.account.advance(&mut self.cx);
+            self.advance_account();
             self.blocks.advance(&mut self.cx);
             self.repeat_by(self.blocks.repeat.deadline());
             self.directory.advance(&mut self.cx);

@@ -55,6 +55,7 @@ mod revocations;
 mod rng;
 mod roster;
 mod shared;
+mod shares;
 mod shelf;
 mod storage;
 mod store;

@@ -1,5 +1,8 @@
 //! Where the device stands with its account, and with its person's other devices.
 
+mod own_revocation;
+mod sharing;
+
 use hawser_protocol::wire::{Reason, Request};
 use hawser_protocol::{Denial, DeviceId};
 
@@ -8,6 +11,14 @@ use crate::error::CommandError;
 use crate::group::{GroupView, Status};
 
 impl Device {
+    /// Sends what the account needs. The groups must have been advanced.
+    pub(super) fn advance_account(&mut self) {
+        self.advance_shares();
+        self.account.is_own_revocation_held =
+            self.is_revoking(self.id()) && self.prepare_own_revocation();
+        self.account.advance(&mut self.cx);
+    }
+
     /// Why the relays have [turned it away](crate::Event::Rejected), unless one has accepted it
     /// since. A revocation or an expiry is saved, but is only a relay's word: going online asks again.
     pub fn rejection(&self) -> Option<&Denial> {

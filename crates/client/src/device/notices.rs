@@ -119,6 +119,7 @@ impl Device {
             Kind::Turn(turn) => self.tell(turn.group, |group, _| group.handle_turn(turn)),
             Kind::Shelf(shelf) => self.shelf.handle_shelf(shelf, &mut self.cx),
             Kind::Claimed(claimed) => {
+                self.account.shares.handle_claimed(claimed.id);
                 if let Some(id) = self.asker(claimed.id) {
                     self.tell(id, |group, cx| group.handle_claimed(&claimed, cx));
                 }
@@ -133,6 +134,9 @@ impl Device {
                 None => self.directory.handle_found(&found, &mut self.cx),
             },
             Kind::Revoked(revoked) => {
+                if revoked.device == self.id() && self.is_revoking(revoked.device) {
+                    self.abandon_work(&Reason::Revoked.because("this device has been revoked"));
+                }
                 self.directory.submissions.handle_revoked(revoked.device);
                 self.account.handle_revoked(revoked.device, Ok(()), &mut self.cx);
             }
@@ -291,8 +295,11 @@ impl Device {
             self.connection.stop();
             self.notice_disconnection();
             self.cx.output.touch(Key::Rejection);
-            let denial = self.rejection.insert(reason.because(&refusal.detail));
-            self.cx.output.event(Event::Rejected(denial.clone()));
+            let denial = self.rejection.insert(reason.because(&refusal.detail)).clone();
+            if self.ending().is_some() {
+                self.abandon_work(&denial);
+            }
+            self.cx.output.event(Event::Rejected(denial));
         } else {
             // One node's being cut off is no reason to keep away from the others.
             let wait_ms = if reason == Reason::Overloaded { refusal.retry_after_ms } else { 0 };
@@ -314,6 +321,9 @@ impl Device {
             Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),
             Subject::Lookup if self.account.is_asking(refusal.number) => {
                 return self.account.handle_refusal(refusal, &mut self.cx);
+            }
+            Subject::Claim if self.account.shares.is_asking(refusal.number) => {
+                return self.account.shares.handle_refusal(refusal, &mut self.cx);
             }
             Subject::Claim | Subject::Lookup => self.asker(refusal.number),
             _ => Some(refusal.group),

@@ -63,6 +63,7 @@ impl Device {
                     device.rejection = Some(reason.because(detail));
                 }
                 Key::Push => device.push.settings = decode(value)?,
+                Key::Shares => device.account.shares = decode(value)?,
                 Key::Blocks => device.blocks.load(value)?,
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
@@ -161,6 +162,7 @@ impl Device {
                 self.ending().map(|it| encode(&(it.reason == Reason::Expired, &it.detail)))
             }
             Key::Push => Some(encode(&self.push.settings)),
+            Key::Shares => Some(encode(&self.account.shares)),
             Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),

@@ -334,6 +334,14 @@ impl Intents {
         hopeless
     }
 
+    /// The device has ended. A leave stays, in case that is only one relay's lie.
+    pub(super) fn abandon(&mut self, ending: &Denial, cx: &mut Scope) {
+        let judge = |intent: &mut Pending, _: &[Pending]| {
+            (!matches!(intent.aim, Aim::Leave)).then(|| intent.cut_short(ending.clone()))
+        };
+        self.end_if(judge, cx);
+    }
+
     /// Ends each intent for which `judge`, given it and those before it, has an outcome.
     fn end_if(
         &mut self,

@@ -1,5 +1,7 @@
 //! A group's roll: membership that outlasts a person's devices, or comes before the first.
 
+mod changing_phones;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::{Device, GroupEvent, Intent, Outcome, PolicyEdit, Quota, Status};

@@ -1,10 +1,17 @@
 //! What a group must be told of an account, for the right ones of its invitations to be seated there.
 
-use super::{Account, InvitationState, decode};
+use super::{Account, InvitationState, ListedDevice, decode};
 use crate::wire::list_entry::Event;
 use crate::wire::{DeviceId, Reservation};
 
 impl Account {
+    /// Whether a valid device should have the one seat that a group gives for its grant. A linked
+    /// device shares its sponsor's grant, and comes after every earlier device that is valid under it.
+    pub fn has_first_claim(&self, device: &ListedDevice) -> bool {
+        let mut earlier = self.valid_devices().take_while(|it| it.id != device.id);
+        !earlier.any(|it| it.certificate.grant.key == device.certificate.grant.key)
+    }
+
     /// What to commit in adding this person to a group, besides any valid devices. With it, no device
     /// of an invitation that is used is ever due a seat there, nor of one that is cancelled or
     /// expired, unless an earlier one is open.

@@ -149,7 +149,7 @@ impl Sequencer {
 
     /// Tells an account's devices of a new entry in its list, and shuts out those that it ended.
     pub(super) fn listed(&mut self, Appended { news, audience, ended, is_closed, .. }: Appended) {
-        if is_closed {
+        if is_closed || !ended.is_empty() {
             self.visit_places_of(news.account);
         }
         for to in audience {

@@ -66,7 +66,7 @@ impl PlaceVisits {
 }
 
 impl Sequencer {
-    /// An account has been closed, or a device of it has stocked a last-resort key package.
+    /// An account has been closed, or a device of it has ended or has stocked a last-resort key package.
     pub(super) fn visit_places_of(&mut self, account: AccountId) {
         let own = &self.state.shard(self.state.layout.account_shard(account)).roll_index;
         let devices = Vec::from_iter(own.superseded_devices(account));
@@ -154,7 +154,9 @@ impl Sequencer {
         let Some(next_serial) = stored.or_else(implied) else { return };
         let due = Vec::from_iter(account.valid_devices().filter_map(|device| {
             let grant = &device.certificate.grant;
-            let is_due = next_serial <= grant.serial && self.now.wall_ms <= grant.seat_by_ms();
+            let is_due = next_serial <= grant.serial
+                && self.now.wall_ms <= grant.seat_by_ms()
+                && account.has_first_claim(device);
             let package = self.state.device(device.id).filter(|_| is_due)?.last_resort.clone();
             // It is its own author, as no member is to blame if it cannot be added after all.
             let add =
