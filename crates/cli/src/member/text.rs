@@ -259,6 +259,9 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
     }
     let trouble = line(&group.trouble()?.to_string());
     Some(match group.is_set_aside() {
+        _ if group.trouble() == Some(&hawser_client::Trouble::Damaged) => {
+            format!("this group is set aside, as {trouble}. Use another device for it")
+        }
         true => format!(
             "this group is set aside, as {trouble}. To try again now: hawser retry {}",
             short(group.id())

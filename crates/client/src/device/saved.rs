@@ -74,7 +74,7 @@ impl Device {
             }
         }
         for (id, parts) in groups {
-            device.groups.insert(id, Box::new(Group::load(&parts, &mut device.cx.scope(id))?));
+            device.groups.insert(id, Box::new(Group::load(&parts, &mut device.cx.scope(id))));
             device.stirred.push(id);
         }
         for (key, value) in &values {
@@ -97,6 +97,11 @@ impl Device {
         changes.reserve(keys.len());
         let mut last_group = None;
         for key in keys {
+            if let Key::Group(id, _) | Key::CommitPage(id, _) | Key::FilePart(id, ..) = &key
+                && self.groups.get(id).is_some_and(|group| group.is_damaged())
+            {
+                continue;
+            }
             changes.push((encode(&key), self.save(&key)));
             if let Key::Group(id, _) = key
                 && last_group.replace(id) != Some(id)

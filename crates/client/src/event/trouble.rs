@@ -18,4 +18,8 @@ pub enum Trouble {
     /// The relay is there, but ignores this group's requests.
     #[error("the relay does not answer")]
     Unanswered,
+    /// What the device saved of the group cannot be loaded. The group is set aside and takes no
+    /// commands, and what was saved is left as it is, for a version that can load it.
+    #[error("what this device saved of it is damaged")]
+    Damaged,
 }

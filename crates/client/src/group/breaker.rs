@@ -32,6 +32,8 @@ pub(super) struct Breaker {
     pub(super) failures: Option<Box<Failures>>,
     /// Why the group's requests are getting nowhere, though its log can be read.
     stuck: Option<Box<Trouble>>,
+    /// See [`Trouble::Damaged`]. It stays open until the device is next loaded.
+    pub(super) is_damaged: bool,
     reported: bool,
     /// Whether another relay should be tried, and has not been yet.
     wants_other_relay: bool,
@@ -39,7 +41,7 @@ pub(super) struct Breaker {
 
 impl Breaker {
     pub(super) fn is_open(&self) -> bool {
-        self.deadline().is_some()
+        self.is_damaged || self.deadline().is_some()
     }
 
     pub(super) fn deadline(&self) -> Option<u64> {
@@ -48,7 +50,8 @@ impl Breaker {
 
     /// Whether the group has failed so often that nobody should wait for it.
     pub(super) fn is_persistent(&self) -> bool {
-        self.failures.as_ref().is_some_and(|failures| failures.count >= PERSISTENT)
+        self.is_damaged
+            || self.failures.as_ref().is_some_and(|failures| failures.count >= PERSISTENT)
     }
 
     /// Whether the last failure here broke a connection.
@@ -57,6 +60,9 @@ impl Breaker {
     }
 
     pub(super) fn trouble(&self) -> Option<&Trouble> {
+        if self.is_damaged {
+            return Some(&Trouble::Damaged);
+        }
         let failed = self.failures.as_ref().filter(|_| self.is_persistent());
         failed.map(|failures| &failures.trouble).or(self.stuck.as_deref())
     }

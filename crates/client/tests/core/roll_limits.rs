@@ -1,14 +1,14 @@
 //! People whose ids, handles or key packages are unusual cost a group nothing.
 
-use hawser_client::{Intent, Outcome};
+use hawser_client::{Intent, Outcome, Trouble};
 use hawser_mls::{KeyPackageSecrets, Lifetime};
 use hawser_protocol::limits::HANDLE_BYTES;
 use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Reason, Turn, request::Kind};
+use hawser_protocol::wire::{Policy, Reason, Turn, request::Kind};
 use hawser_protocol::{AccountId, Clerk, Terms};
 
 use crate::roll::{add, awaited, closed_group, inject, invite, is_in};
-use crate::world::account;
+use crate::world::{World, account};
 
 #[test]
 fn a_roll_of_ids_that_share_long_prefixes_is_loaded_by_members_and_by_newcomers() {
@@ -96,4 +96,33 @@ fn a_due_device_whose_key_package_does_not_fit_the_group_causes_no_turn_and_no_c
     world.tell(1, Turn { group, epoch, seat, ..Turn::default() });
     world.run(5000);
     assert_eq!((world.relay.records(group).len(), is_in(&world, rusty, group)), (records, false));
+}
+
+#[test]
+fn a_group_that_cannot_be_loaded_is_set_aside_untouched_and_the_others_go_on() {
+    let (mut world, group) = closed_group();
+    let other = world.phones[0].device.create_group("other", Policy::open(), world.now_ms).unwrap();
+    world.grant(0, other, add("p1"));
+    world.settle();
+    let id = postcard::to_stdvec(&group).unwrap();
+    let parts = |world: &World| {
+        let pairs = world.phones[1].disk.clone().into_iter();
+        Vec::from_iter(pairs.filter(|(key, _)| key[1..].starts_with(&id)))
+    };
+    let whole = parts(&world);
+    world.phones[1].disk.insert(whole[1].0.clone(), Vec::new());
+    let damaged = parts(&world);
+    world.restore(1, world.phones[1].disk.clone());
+    world.send(0, group, "meanwhile");
+    world.send(1, other, "still here");
+    world.run(10_000);
+    assert_eq!(world.phones[0].heard(other), ["still here"]);
+    assert_eq!(world.view(1, group).trouble(), Some(&Trouble::Damaged));
+    assert!(world.phones[1].device.send(group, "lost".into(), world.now_ms).is_err());
+    assert_eq!(parts(&world), damaged);
+
+    world.phones[1].disk.extend(whole);
+    world.crash(1);
+    world.run(10_000);
+    assert_eq!(world.phones[1].heard(group), ["meanwhile"]);
 }

@@ -1,0 +1,15 @@
+# A device's revocation of itself dropped its queued removals and messages
+
+Bug: J3, G14, WK6
+
+Found by: the independent tests of the record, of membership and of the web app at `414cbc76`.
+
+**How it showed.** Offline, `remove` and `send` exited with 4. The next command was `devices revoke-this`, which exited with 0. The person who was to be removed read on, the message never went, and nothing said so. Erasing a browser's device did the same.
+
+**Cause.** The revocation was sent on connecting, ahead of everything else. By the order of ids it could also overtake the revocation of a lost phone. And a rejection ended no queued work, so there was no failure to report.
+
+**Fix.** In the core, [a device's own revocation goes last](../decisions/changing-phones.md). A device that learns that it has ended, by whoever's doing, ends its queued messages and changes as failed, or as unknown if they were sent. The web app shows those before it erases itself.
+
+**Cost.** The revocation waits for queued work, also while the relays' disks are full. A relay that falsely calls a device revoked can make its queued work fail, though not in silence.
+
+**Test.** `a_device_revokes_itself_only_after_its_queued_removal_and_message`, `a_device_revokes_itself_only_after_the_lost_one` and `what_was_queued_on_a_device_that_another_revokes_is_reported_as_failed`.
