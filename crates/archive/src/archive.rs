@@ -491,6 +491,16 @@ impl Archive {
         Some(self.context.now.saturating_sub(as_of(shard)?.min(as_of(shard.annex())?)))
     }
 
+    /// How much history is not yet known to outlast a minority since nodes left the list, leaving out
+    /// any that the disks have no room to mend. A removal is done when this is zero.
+    pub fn exposed_bytes(&self) -> u64 {
+        let context = &self.context;
+        let Some(rule) = self.coordinator.redundancy(context) else {
+            return self.inventory().bytes();
+        };
+        context.shard_ids().map(|it| self.inventory_poll.exposed_bytes(it, &rule, context)).sum()
+    }
+
     /// How much of a shard only its log keeps safe. Stop appending if this grows without end.
     pub fn unstored_bytes(&self, shard: ShardId) -> usize {
         self.context.shards[shard.index()].unstored_bytes()

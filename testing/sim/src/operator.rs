@@ -217,24 +217,10 @@ impl Operator {
                 .iter()
                 .all(|view| self.goals.iter().all(|(it, stays)| shows(view, *it, *stays)))
         {
-            let listed = cluster.members().map(|it| {
-                let (id, live) = (hawser_archive::NodeId(it.id.0.into()), cluster.is_live(it.id));
-                (
-                    hawser_archive::Node {
-                        id,
-                        region: 0,
-                        live,
-                        role: hawser_archive::Role::Member,
-                    },
-                    None,
-                )
-            });
-            let forecast =
-                hawser_archive::Forecast::new(&node.archive().inventory(), &Vec::from_iter(listed));
             // `declare-dead` returns at once, and the guide has the operator wait after it.
             let is_mended =
                 self.burying.is_empty() || self.staying().all(|it| self.is_safe(world, it));
-            if forecast.map_or(0, |it| it.exposed_bytes) == 0 && is_mended {
+            if node.archive().exposed_bytes() == 0 && is_mended {
                 world.narrate(format_args!("REPLACED: {:?}", self.goals));
                 world.coverage.hit("recovery: several nodes are replaced");
                 for (server, stays) in std::mem::take(&mut self.goals) {

@@ -331,7 +331,7 @@ impl SegmentCoordinator {
         }
     }
 
-    fn redundancy<'a>(&'a self, context: &'a Context) -> Option<Redundancy<'a>> {
+    pub(crate) fn redundancy<'a>(&'a self, context: &'a Context) -> Option<Redundancy<'a>> {
         let staying = context.node_list.next().ids().filter(|node| self.usable.contains(node));
         let disks = staying.filter_map(|node| context.disk_space.get(&node).copied());
         let budget = Budget::new(context.inventory(), disks);

@@ -22,7 +22,7 @@ use crate::{
     model::message::{MAX_REPORTED, Message, Report, Verdict},
     model::stamp::Stamp,
     model::stats::{Health, Readability},
-    planning::redundancy,
+    planning::redundancy::{self, Redundancy},
 };
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -139,6 +139,20 @@ impl InventoryPoll {
     /// The nodes that the latest verdict counts on.
     pub(crate) fn holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
         self.shards[shard.index()].heard.iter().flat_map(|it| &it.verdict.holders).copied()
+    }
+
+    /// The size of the segments that are [exposed](Redundancy::is_exposed). Nobody counts as a holder
+    /// unless the verdict allows a change, since only then does it name none that lacks anything.
+    pub(crate) fn exposed_bytes(
+        &self,
+        shard: ShardId,
+        rule: &Redundancy,
+        context: &Context,
+    ) -> u64 {
+        let is_firm = self.health(shard, context).is_some_and(|(it, _)| it.allows_change);
+        let holders = BTreeSet::from_iter(self.holders(shard).filter(|_| is_firm));
+        let usage = context.catalog(shard).usage();
+        usage.filter(|(it, _)| rule.is_exposed(it, |id| holders.contains(&id))).map(|it| it.1).sum()
     }
 
     /// Whether the nodes that are up hold too few fragments of some segment. If too few of them even

@@ -86,15 +86,20 @@ impl Forecast {
         let (majority, recoded) = (node_list.next().majority(), redundancy.plan_recoding().layout);
         let (mut recode_bytes, mut exposed_bytes, mut outcome) = (0, 0, Vec::new());
         let holders = nodes.iter().filter(|(it, _)| it.live && it.role != Role::Joining).count();
+        // By then every node will have a slot in every layout, and the other rows will be gone.
+        let with = |role| nodes.iter().filter(move |(it, _)| it.role == role).map(|(it, _)| it.id);
+        let mut stored = (*recoded).clone();
+        stored.nodes.extend(with(Role::Leaving).skip(with(Role::Joining).count()));
+        // A node that is down may lack what those rows were to make up for.
+        let survivors = if stored == *recoded { majority } else { redundancy.survivors() };
         let mut unreadable_bytes = 0;
         for (needed, bytes) in inventory.iter() {
             if usize::from(needed) > holders {
                 unreadable_bytes += bytes;
                 outcome.push((needed, bytes));
-            // By then every node will have a slot in every layout.
-            } else if redundancy.judge(&Layout { needed, ..(*recoded).clone() }).is_some() {
+            } else if redundancy.judge(&Layout { needed, ..stored.clone() }).is_some() {
                 recode_bytes += bytes;
-                exposed_bytes += if usize::from(needed) > majority { bytes } else { 0 };
+                exposed_bytes += if usize::from(needed) > survivors { bytes } else { 0 };
                 outcome.push((recoded.needed, bytes));
             } else {
                 outcome.push((needed, bytes));

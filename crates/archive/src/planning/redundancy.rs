@@ -55,11 +55,14 @@ impl Plan {
     /// Whether it is enough that these nodes hold their fragments.
     pub(crate) fn is_met(&self, node_list: &NodeList, holds: impl Fn(NodeId) -> bool) -> bool {
         let needed = usize::from(self.layout.needed);
-        node_list.lists().all(|list| {
-            // A reduced layout may need more fragments than a majority has. Then all must hold.
-            let wanted = if self.reduced { needed.min(list.majority()) } else { needed };
-            list.count(&holds) >= needed && list.survivors(&holds) >= wanted
-        })
+        // A minority of two nodes is none, yet either may have its disk changed.
+        let has_second_holder = self.layout.rows_of(&holds) >= self.layout.up.min(2).into();
+        has_second_holder
+            && node_list.lists().all(|list| {
+                // A reduced layout may need more fragments than a majority has. Then all must hold.
+                let wanted = if self.reduced { needed.min(list.majority()) } else { needed };
+                list.count(&holds) >= needed && list.survivors(&holds) >= wanted
+            })
     }
 }
 
@@ -161,6 +164,15 @@ impl<'a> Redundancy<'a> {
         }
     }
 
+    /// Whether the segments of a layout have lost rows with their nodes, so that the known holders do
+    /// not outlast a minority, and repair or recoding will improve on that.
+    pub(crate) fn is_exposed(&self, layout: &Layout, holds: impl Fn(NodeId) -> bool) -> bool {
+        let next = self.node_list.next();
+        has_lost_rows(layout, next)
+            && !outlasts(layout, next, holds)
+            && (outlasts(layout, next, |id| self.usable.contains(&id)) || self.is_unsafe(layout))
+    }
+
     /// Whether fewer nodes will be running once the change of the list is complete.
     pub(crate) fn is_losing_usable_nodes(&self) -> bool {
         let count = |list: List| list.count(|id| self.usable.contains(&id));
@@ -173,14 +185,8 @@ impl<'a> Redundancy<'a> {
     /// no slot yet counts too, as it will be given one.
     fn is_unsafe(&self, layout: &Layout) -> bool {
         let (next, needed) = (self.node_list.next(), usize::from(layout.needed));
-        let rows_of = |counts: &dyn Fn(NodeId) -> bool| {
-            layout.rows_of(|id| next.contains(id) && counts(id))
-                + next.count(|id| !layout.includes(id) && counts(id))
-        };
-        let mut rows = rows_of(&|_| true);
-        if rows < layout.rows().into() || self.is_losing_usable_nodes() {
-            rows = rows_of(&|id| self.usable.contains(&id));
-        }
+        let counts_absent = !has_lost_rows(layout, next) && !self.is_losing_usable_nodes();
+        let rows = eventual_rows(layout, next, |id| counts_absent || self.usable.contains(&id));
         let shares_rows = shares_rows(layout, next);
         // Half of the slack is worth recoding for, but not while that would have to allow for nodes
         // that are down.
@@ -219,6 +225,17 @@ impl<'a> Redundancy<'a> {
     }
 }
 
+/// How many rows the nodes of a list that pass `counts` will have, once each has a slot.
+fn eventual_rows(layout: &Layout, list: List, counts: impl Fn(NodeId) -> bool) -> usize {
+    layout.rows_of(|id| list.contains(id) && counts(id))
+        + list.count(|id| !layout.includes(id) && counts(id))
+}
+
+/// Whether a list has too few nodes to take over all the rows of those that are no longer on it.
+fn has_lost_rows(layout: &Layout, list: List) -> bool {
+    eventual_rows(layout, list, |_| true) < layout.rows().into()
+}
+
 /// Whether two nodes of a list have the same row, as when one was to replace the other.
 fn shares_rows(layout: &Layout, list: List) -> bool {
     layout.rows_of(|id| list.contains(id)) < list.count(|id| layout.includes(id))
@@ -232,7 +249,9 @@ pub(crate) fn outlasts(layout: &Layout, list: List, holds: impl Fn(NodeId) -> bo
 
 /// Whether the next list may take over from the present one, as far as this layout goes.
 ///
-/// It may once the layout outlasts any minority of the next list. Nothing is known of what a lost
+/// Every node that joins must hold its fragments first, since it is ready as soon as it votes.
+///
+/// It then may if the layout outlasts any minority of the next list. Nothing is known of what a lost
 /// node holds, so with nodes lost that may never be. It therefore also may if the change takes away
 /// nothing but lost nodes: all others hold rows of their own, are no fewer than now, and can give the
 /// segments back. Each node that joins then adds a row, which makes up for a running node that
@@ -246,9 +265,9 @@ pub(crate) fn allows_change(
     let (present, next) = (node_list.present(), node_list.next());
     let mut joining = next.ids().filter(|id| !present.contains(*id));
     let [before, after] = [present, next].map(|list| list.count(|id| !is_lost(id)));
-    outlasts(layout, next, &holds)
-        || joining.all(|id| holds(id) && layout.includes(id))
-            && !shares_rows(layout, next)
-            && after >= before.max(layout.needed.into())
-            && layout.rows_of(|id| holds(id) && next.contains(id)) == after
+    let takes_only_lost_nodes = !shares_rows(layout, next)
+        && after >= before.max(layout.needed.into())
+        && layout.rows_of(|id| holds(id) && next.contains(id)) == after;
+    joining.all(|id| holds(id) && layout.includes(id))
+        && (outlasts(layout, next, &holds) || takes_only_lost_nodes)
 }

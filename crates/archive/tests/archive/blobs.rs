@@ -143,3 +143,14 @@ fn blobs_are_stored_over_links_whose_queues_outlast_a_timeout() {
         assert!(sent < 2 * stored, "{sent} bytes were sent to store {stored} on {nodes} nodes");
     }
 }
+
+#[test]
+fn either_of_two_disks_can_be_changed_as_soon_as_a_blob_is_stored() {
+    let mut world = World::new(2, 1, uncached(), 1);
+    let other = NodeId(1 - world.cluster.leaders[0].unwrap().0);
+    world.cluster.links.insert(other, (100_000, world.cluster.now));
+    put(&mut world, 1, 1000);
+    let mut remains = world.remains(&[other]);
+    remains.cluster.run_for(seconds(1));
+    assert!(is_readable(&mut remains, other, 1));
+}

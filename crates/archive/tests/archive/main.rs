@@ -6,6 +6,7 @@ mod cluster;
 mod disk;
 mod expiry;
 mod formats;
+mod joining;
 mod keepers;
 mod losses;
 mod reading;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use hawser_relay::admin::{Forecast, NodeState, Obstacle, Status};
+use hawser_relay::admin::{Forecast, NodeState, Obstacle};
 use hawser_relay::federation::Member;
 use indicatif::{DecimalBytes, HumanDuration};
 use serde_json::{Value, json};
@@ -93,11 +93,6 @@ impl Estimate {
         }
         lines.join("\n")
     }
-}
-
-/// How much history does not yet outlast a minority of the present list, though there is room for it to.
-pub(super) fn exposed_bytes(view: &Status) -> u64 {
-    view.forecast(&[], &[]).map_or(0, |it| it.exposed_bytes)
 }
 
 fn explain(obstacle: Obstacle, added: &[&Member]) -> String {

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use super::console::{Console, Survey, member};
 use super::disks::remedy_for_absence;
-use super::forecast::{Estimate, exposed_bytes};
+use super::forecast::Estimate;
 use super::{holdings, returning};
 use crate::exit::usage;
 
@@ -113,10 +113,10 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
                 let is_recorded = give(&console, asked, since, orders.clone())
                     .with_context(|| names.join(", "))?;
                 let is_reached = goals.iter().all(|(node, goal)| goal.is_reached(node, &survey));
-                match exposed_bytes(view) {
+                match view.archive.exposed_bytes {
                     _ if !is_recorded || !is_reached => obstacle(view, is_recorded),
                     bytes @ 1.. if removes_votes => format!(
-                        "the votes have changed, and {} of history is still to be recoded",
+                        "the votes have changed, and {} of history is still to be recoded or repaired",
                         DecimalBytes(roughly(bytes))
                     ),
                     _ => break,

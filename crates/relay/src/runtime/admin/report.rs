@@ -55,6 +55,7 @@ struct Inside {
     lacking_needs: Vec<Option<Vec<u16>>>,
     is_restoring: bool,
     inventory: Inventory,
+    exposed_bytes: u64,
     own_disk: Option<DiskSpace>,
     log_blocked: bool,
     time_ms: u64,
@@ -114,6 +115,7 @@ impl Report {
             archive: ArchiveStatus {
                 inventory: inside.inventory.clone(),
                 short_of_space: inside.archive.short_of_space,
+                exposed_bytes: inside.exposed_bytes,
                 unreadable_shards: inside.archive.unreadable_shards,
                 lacking_fragments: inside.archive.lacking_fragments,
                 audited: inside.archive.audited && !inside.is_restoring,
@@ -179,6 +181,7 @@ impl Inside {
             lacking_needs,
             is_restoring: node.is_restoring(),
             inventory: archive.inventory(),
+            exposed_bytes: archive.exposed_bytes(),
             own_disk: node.disk_space(node.cluster().id()),
             log_blocked: node.cluster().is_disk_full(),
             time_ms: node.time_ms(),
