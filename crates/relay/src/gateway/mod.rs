@@ -39,7 +39,7 @@ use self::limits::RequestLimiter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
 use self::referrer::Referrer;
 pub use self::service::Occupancy;
-use self::service::Service;
+use self::service::{Service, StaleShards};
 use self::session::{Phase, Sessions};
 use self::session_memory::{Holder, SessionMemory};
 pub use self::stats::Stats;
@@ -93,6 +93,7 @@ pub struct Gateway {
     settings: Settings,
     rng: ChaCha12Rng,
     service: Service,
+    stale: StaleShards,
     congested: bool,
     /// How much longer than usual devices should wait for anything.
     busy_ms: u32,
@@ -139,6 +140,7 @@ impl Gateway {
             referrer: Referrer::new(rng.random()),
             rng,
             service: Service::Closed,
+            stale: StaleShards::default(),
             congested: false,
             busy_ms: 0,
             relays: Default::default(),
@@ -264,9 +266,11 @@ impl Gateway {
     /// The same, with a charge if a device asked for it. Keep that until the node has taken it.
     pub fn poll_charged(&mut self, now: Now) -> Option<(Command, Option<Charge>)> {
         self.commands.pop_front().or_else(|| {
-            let ((group, from), ahead_bytes) = self.feed.pages.poll_read(now.instant)?;
+            let ((group, from), demand) = self.feed.pages.poll_read(now.instant)?;
             self.stats.reads += 1;
-            Some((Command::Read { gateway: self.settings.index, group, from, ahead_bytes }, None))
+            let (gateway, bytes, ahead_bytes) =
+                (self.settings.index, demand.most_bytes(), demand.ahead_bytes());
+            Some((Command::Read { gateway, group, from, bytes, ahead_bytes }, None))
         })
     }
 
@@ -290,7 +294,10 @@ impl Gateway {
             if self.service.is_stalled() && matches!(session.phase, Phase::Challenged(_)) {
                 continue;
             }
-            if lane == Lane::Backlog && !self.service.is_stalled() {
+            if lane == Lane::Backlog
+                && !self.service.is_stalled()
+                && !session.device.is_some_and(|device| self.stale.holds(device))
+            {
                 self.feed.refill(session, &mut self.stats);
             }
             self.feed.queue_chunks(session);
