@@ -8,7 +8,7 @@ Found by: the independent tests of the record, of membership and of the web app 
 
 **Cause.** The revocation was sent on connecting, ahead of everything else. By the order of ids it could also overtake the revocation of a lost phone. And a rejection ended no queued work, so there was no failure to report.
 
-**Fix.** In the core, [a device's own revocation goes last](../decisions/changing-phones.md). A device that learns that it has ended, by whoever's doing, ends its queued messages and changes as failed, or as unknown if they were sent. The web app shows those before it erases itself.
+**Fix.** In the core, [a device's own revocation goes last](../decisions/changing-phones.md). A device that learns that it has ended, by whoever's doing, ends its unsent changes as refused, and the rest of its queue as unknown. The web app shows those before it erases itself.
 
 **Cost.** The revocation waits for queued work, also while the relays' disks are full. A relay that falsely calls a device revoked can make its queued work fail, though not in silence.
 

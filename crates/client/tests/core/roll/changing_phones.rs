@@ -76,7 +76,7 @@ fn what_was_queued_on_a_device_that_another_revokes_is_reported_as_failed() {
     world.run(10_000);
     let outcome = world.phones[0].outcome(group, removal);
     assert!(matches!(outcome, Some(Outcome::Refused(it)) if it.reason == Reason::Revoked));
-    let is_failure = |it: &_| matches!(it, GroupEvent::Failed { failure: Failure::Refused(_), .. });
+    let is_failure = |it: &_| matches!(it, GroupEvent::Failed { failure: Failure::Unknown, .. });
     assert!(world.phones[0].first_shown(is_failure).is_some());
 }
 
