@@ -173,6 +173,7 @@ impl Roster {
         let mut struck = self.roll().settle(&going, &Warrants::default()).struck;
         struck.extend(striking);
         struck.sort_unstable();
+        struck.dedup();
         self.policy.after_removing(&self.public, &going, &struck)
     }
 

@@ -27,7 +27,12 @@ pub fn selects(typed: &str, handle: &str) -> bool {
 /// The same, but with Turkish `İ` as the capital of `i`. Both `İpek` and `ipek` can be handles, so
 /// such a name means this one only if the directory has no other that fits as well.
 pub fn may_select(typed: &str, handle: &str) -> bool {
-    text::Undotted::of(typed).text == text::Undotted::of(handle).text
+    undotted(typed) == undotted(handle)
+}
+
+/// What a handle shares with every name that [`may_select`] it.
+pub fn undotted(name: &str) -> String {
+    text::Undotted::of(name).text
 }
 
 /// The skeleton of the handle that a typed name [`selects`], if there is such a handle.

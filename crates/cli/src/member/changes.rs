@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hawser_client::native::{CatchUp, Error, Ticket};
 use hawser_client::timeline::Operation;
-use hawser_client::{CommandError, Device, GroupView, Intent, Label, NotMembers};
+use hawser_client::{CommandError, Device, GroupView, Intent, Label, NotMembers, Status};
 use hawser_protocol::{GroupId, handle};
 use serde_json::json;
 
@@ -54,22 +54,27 @@ enum Progress {
     Confirmed {
         changed: bool,
     },
-    /// The device has read its departure in the log.
+    /// The device has read the departure in the log.
     Logged,
     Ended,
 }
 
 /// Waits until the relay has confirmed a removal or a leave whose record is still behind a long
-/// backlog.
+/// backlog, or the log has a removal that only another member can commit.
 async fn confirmation(ticket: Ticket, session: &Session) -> Result<Progress, Error> {
     let confirmed = move |device: &Device| {
         let Operation::Intent(intent) = ticket.operation else { return None };
-        device.group(ticket.group).filter(|it| !it.is_caught_up())?.confirmed_removal(intent)
+        let group = device.group(ticket.group)?;
+        if !group.is_caught_up() {
+            return group.confirmed_removal(intent).map(|changed| Progress::Confirmed { changed });
+        }
+        (group.status() == Status::Unconfirmed && group.is_removal_logged(intent))
+            .then_some(Progress::Logged)
     };
     tokio::time::sleep(SHORT_BACKLOG).await;
     loop {
         match session.client.inspect(confirmed).await? {
-            Some(changed) => return Ok(Progress::Confirmed { changed }),
+            Some(progress) => return Ok(progress),
             None => tokio::time::sleep(POLL).await,
         }
     }

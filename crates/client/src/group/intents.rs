@@ -86,7 +86,7 @@ pub(super) struct Intents {
     /// in the belief that it is still queued may be sent.
     pub(super) is_failure_untold: bool,
     pub(super) queries: SeatQueries,
-    /// The accounts whose vacant places the log says are to end.
+    /// The accounts whose places the log says are to end. The intents have been told of each.
     pub(super) striking: BTreeSet<AccountId>,
 }
 
@@ -161,8 +161,20 @@ impl Intents {
         self.pending.iter().find_map(|intent| Some((intent.id, intent.hold()?)))
     }
 
+    pub(super) fn has_removal(&self) -> bool {
+        self.pending.iter().any(|intent| matches!(intent.aim, Aim::Remove(_)))
+    }
+
     pub(super) fn has_leave(&self) -> bool {
         self.pending.iter().any(|intent| matches!(intent.aim, Aim::Leave))
+    }
+
+    /// Whether the log says that all of a removal's targets are to go, and only its commit is missing.
+    pub(super) fn is_logged(&self, id: IntentId, departing: &BTreeSet<DeviceId>) -> bool {
+        self.begun().filter(|it| it.id == id && it.snag.is_none()).any(|intent| {
+            matches!(&intent.aim, Aim::Remove(it)
+                if !it.is_empty() && it.devices.is_subset(departing) && it.accounts.is_subset(&self.striking))
+        })
     }
 
     /// Whether this device, or another copy of it, may have sent anything for any of them.
@@ -265,8 +277,8 @@ impl Intents {
         }
     }
 
-    /// The same for the removals alone, in a device that has yet to rejoin. A relay may put that
-    /// off, and another member can commit them meanwhile.
+    /// The same for the removals alone, in a device that has yet to rejoin or is in doubt. That may
+    /// last, and another member can commit them meanwhile.
     pub(super) fn review_removals(&mut self, grounds: &Grounds, cx: &mut Scope) {
         let mut index = 0;
         while index < self.pending.len() {
@@ -447,7 +459,11 @@ impl Pending {
         self.done = self.done.and(Some(roster.epoch()));
         match &mut self.aim {
             Aim::Add(entrants) => entrants.devices.retain(|device| !roster.contains(*device)),
-            Aim::Remove(leavers) => leavers.resolve(roster, cx.device.id),
+            Aim::Remove(leavers) => {
+                let near_miss = leavers.near_miss(roster.everyone().map(|it| it.person));
+                self.snag = self.snag.take().or(near_miss);
+                leavers.resolve(roster, cx.device.id);
+            }
             Aim::Leave | Aim::Rotate | Aim::Policy(_) => {}
         }
         // It must not end as refused if some of it was done inside the gap.
@@ -484,6 +500,10 @@ impl Pending {
     /// How an intent ends without a further commit, if it does.
     fn outcome(&mut self, earlier: &[Self], grounds: &Grounds, cx: &Scope) -> Option<Outcome> {
         if self.is_over(earlier) {
+            if let (Aim::Remove(leavers), None, None) = (&self.aim, self.done, &self.snag) {
+                let entrants = earlier.iter().filter_map(Self::entrants);
+                self.snag = leavers.near_miss(entrants.flat_map(|it| it.named().iter().cloned()));
+            }
             return Some(self.conclusion());
         }
         self.begun?;

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_protocol::wire::{Message, Removal, Reservation};
-use hawser_protocol::{AccountId, DeviceId, handle};
+use hawser_protocol::wire::{Message, Reason, Removal, Reservation};
+use hawser_protocol::{AccountId, Denial, DeviceId, handle};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Scope;
@@ -14,7 +14,7 @@ use crate::roster::Roster;
 /// A device or an [absentee](Peer::absent) that a record removes, or says is to be removed.
 pub(super) struct Loss {
     pub(super) peer: Peer,
-    /// Whether its owner goes with it. A revocation takes out a device, and never a person.
+    /// Whether its owner goes with it. A revocation by another takes out a device, and never a person.
     pub(super) is_last: bool,
     /// Whether the device that reads the record is known to have asked for it.
     pub(super) is_own_doing: bool,
@@ -75,6 +75,10 @@ impl Entrants {
     /// Whether the intent is about this device, by its id or by its owner's handle.
     pub(super) fn names(&self, peer: &Peer) -> bool {
         self.devices.contains(&peer.device) || self.named.contains(&peer.person)
+    }
+
+    pub(super) fn named(&self) -> &HandleSet {
+        &self.named
     }
 
     pub(super) fn names_person(&self, person: &str) -> bool {
@@ -255,6 +259,19 @@ impl Leavers {
             roster.everyone().for_each(|peer| _ = people.remove(&peer.person));
         }
         !people.is_empty() || self.named_devices.iter().any(|it| !roster.contains(*it))
+    }
+
+    /// Why it fails, if it has a name that selects none of these handles, but [may](handle::may_select)
+    /// select one. An addition by that name could have found her, so she must not seem to be out.
+    pub(super) fn near_miss(&self, handles: impl Iterator<Item = String>) -> Option<Denial> {
+        let handles = HandleSet::from_iter(handles.take_while(|_| !self.named_people.is_empty()));
+        let unknown = self.named_people.iter().filter(|it| !handles.contains(it));
+        let unknown = BTreeMap::from_iter(unknown.map(|it| (handle::undotted(it), it)));
+        handles.iter().take_while(|_| !unknown.is_empty()).find_map(|member| {
+            let typed = unknown.get(&handle::undotted(member))?;
+            let why = format!("the group has no \"{typed}\", but it has {member}");
+            Some(Reason::UnknownDevice.because(why))
+        })
     }
 
     /// Keeps an earlier addition from bringing in any of them. Returns whether that changed it.

@@ -119,7 +119,7 @@ impl Group {
             Membership::Watching { roster, .. } => roster,
             _ => return,
         };
-        if self.feed.has_head() && !self.is_unconfirmed() {
+        if self.feed.has_head() {
             self.intents.send_early(roster, self.lead.ledger.first_unlogged(&self.outbox), cx);
         }
     }
@@ -232,23 +232,24 @@ impl Group {
         self.turns.ask(need, &agenda, additions, epoch, cx);
     }
 
-    /// Declines every invitation, as a device that is in doubt or may not rejoin must. It can only leave.
+    /// Declines every invitation, as a device that is in doubt or may not rejoin must. It can leave.
+    /// One in doubt first has others removed, as a Removal is signed over no tree.
     pub(super) fn stand_aside(&mut self, cx: &mut Scope) {
         let Some(roster) = self.roster().cloned() else { return };
-        let epoch = roster.epoch();
-        self.intents.begin_leaves(&roster, cx);
+        let (epoch, me, mut agenda) = (roster.epoch(), cx.device.id, Agenda::default());
         let (collect, turn) = self.turns.invitations(epoch);
         if collect || turn.is_some() {
             pass(cx);
         }
-        let remove = self.intents.has_leave().then_some(cx.device.id).into_iter().collect();
-        self.turns.ask(
-            Need::Nothing,
-            &Agenda { remove, ..Agenda::default() },
-            Vec::new(),
-            epoch,
-            cx,
-        );
+        if self.known.is_some() {
+            agenda.take_on_removals(me, &self.intents, &self.claims);
+        }
+        if agenda.removals.is_empty() {
+            self.intents.begin_leaves(&roster, cx);
+            let remove = self.intents.has_leave().then_some(me).into_iter().collect();
+            agenda = Agenda { remove, ..Agenda::default() };
+        }
+        self.turns.ask(Need::Nothing, &agenda, Vec::new(), epoch, cx);
     }
 
     /// Gives up adding these devices, and answers the same invitation again.

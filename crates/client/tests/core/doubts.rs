@@ -14,7 +14,7 @@ fn questions(world: &World, group: GroupId) -> usize {
 
 /// Phone 1 is away for 70 days, and queues a message. Early on, a newcomer joins. After `lately`,
 /// the last commit is the newcomer's.
-fn absence(lately: impl Fn(&mut World, GroupId)) -> (World, GroupId) {
+pub(crate) fn absence(lately: impl Fn(&mut World, GroupId)) -> (World, GroupId) {
     let (mut world, group) = World::with_group(3);
     world.go_offline(1);
     world.enrol("newcomer");

@@ -30,7 +30,7 @@ pub struct Settlement<'a> {
 
 impl Revocation {
     /// Whether the device revoked itself, which is a way to leave all its groups.
-    pub(crate) fn is_own(&self) -> bool {
+    pub fn is_own(&self) -> bool {
         self.amendment.as_ref().is_some_and(|it| it.signer() == Some(self.device))
     }
 

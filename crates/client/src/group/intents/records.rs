@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use hawser_protocol::DeviceId;
+use hawser_protocol::roll::Place;
 use hawser_protocol::wire::{Reason, Warrants};
+use hawser_protocol::{AccountId, DeviceId};
 
 use super::{Aim, Intents, Pending, overtaken};
 use crate::context::Scope;
@@ -14,16 +15,18 @@ use crate::intent::{IntentId, Outcome};
 use crate::roster::{Roster, Verdict};
 use crate::store::Part;
 
-/// What the going of these members or absentees comes to, where `stays` says whether an account has
-/// another device.
+/// What the going of these members or absentees comes to. `stays` says whether an account has another
+/// device, and `is_struck` whether its place is known to end.
 pub(in crate::group) fn losses(
     going: impl Iterator<Item = Peer>,
     stays: impl Fn(&Peer) -> bool,
+    is_struck: impl Fn(&Peer) -> bool,
     warrants: &Warrants,
     is_own: bool,
     me: DeviceId,
 ) -> Vec<Loss> {
-    let revoked = BTreeSet::from_iter(warrants.revocations.iter().map(|it| it.device));
+    let revoked = warrants.revocations.iter().filter(|it| !it.is_own());
+    let revoked = BTreeSet::from_iter(revoked.map(|it| it.device));
     let own = warrants.removals.iter().filter(|it| it.asker == me).flat_map(|removal| {
         removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device))
     });
@@ -34,7 +37,7 @@ pub(in crate::group) fn losses(
         own_people.extend(removal.accounts.iter().filter(|_| removal.asker == me));
     }
     let loss = |peer: Peer| Loss {
-        is_last: peer.is_absent()
+        is_last: is_struck(&peer)
             || ((people.contains(&peer.account) || !revoked.contains(&peer.device))
                 && !stays(&peer)),
         is_own_doing: is_own
@@ -46,12 +49,19 @@ pub(in crate::group) fn losses(
 }
 
 impl Intents {
-    /// Notes the vacant places that a departure is to end, and returns those that are news. Nothing
-    /// is checked, as believing it only makes the device wait for a commit.
+    /// Notes the places that end with these devices.
+    pub(in crate::group) fn note_last_devices(&mut self, losses: &[Loss], cx: &mut Scope) {
+        let news = losses.iter().filter(|it| it.is_last && self.striking.insert(it.peer.account));
+        news.for_each(|_| cx.touch(Part::Striking));
+    }
+
+    /// Notes the places that a departure is to end, and in which no device stays. Returns those that
+    /// are news. Nothing is checked, as believing it lets nobody in.
     pub(in crate::group) fn note_strikes(
         &mut self,
         warrants: &Warrants,
         roster: &Roster,
+        departing: &BTreeSet<DeviceId>,
         cx: &mut Scope,
     ) -> Vec<Peer> {
         let asked = warrants
@@ -61,7 +71,7 @@ impl Intents {
         let closed =
             warrants.revocations.iter().filter_map(|it| Some((it.closed_account()?, u64::MAX)));
         let vacancy = |(account, epoch)| {
-            roster.roll().place(account).filter(|it| it.devices.is_empty() && it.since <= epoch)
+            deserted_place(account, roster, departing).filter(|it| it.since <= epoch)
         };
         let news =
             asked.chain(closed).filter_map(vacancy).filter(|it| self.striking.insert(it.account));
@@ -69,9 +79,15 @@ impl Intents {
     }
 
     /// A commit that ends no place has shown that the relay counts none of them.
-    pub(in crate::group) fn forget_strikes(&mut self, verdict: &Verdict, cx: &mut Scope) {
+    pub(in crate::group) fn forget_strikes(
+        &mut self,
+        verdict: &Verdict,
+        departing: &BTreeSet<DeviceId>,
+        cx: &mut Scope,
+    ) {
         let is_moot = verdict.is_plain() && verdict.change.struck.is_empty();
-        let done = self.striking.extract_if(.., |it| is_moot || !verdict.next.is_vacant(*it));
+        let is_done = |it: &AccountId| deserted_place(*it, &verdict.next, departing).is_none();
+        let done = self.striking.extract_if(.., |it| is_moot || is_done(it));
         done.for_each(|_| cx.touch(Part::Striking));
     }
 
@@ -392,6 +408,15 @@ impl Pending {
         let is_waiting = self.aim.takes_access() && self.asked.is_live(cx.device);
         self.begun.is_some() || (self.asked.precedes(record) && !is_waiting)
     }
+}
+
+/// An account's place, if it has no device or all of them are departing.
+fn deserted_place(
+    account: AccountId,
+    roster: &Roster,
+    departing: &BTreeSet<DeviceId>,
+) -> Option<Place> {
+    roster.roll().place(account).filter(|it| it.devices.iter().all(|it| departing.contains(it)))
 }
 
 /// Returns whether any was struck out.
