@@ -115,6 +115,8 @@ pub struct Node {
     lookups: Lookups,
     offers: OfferQueue,
     service: Service,
+    /// The shards that the gateways were last told are stale.
+    stale_shards: Vec<u16>,
     /// How many times the consensus thread is known to have stalled the gateways.
     alarms: u64,
     change_timeout: members::ChangeTimeout,
@@ -161,6 +163,7 @@ impl Node {
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
             service: Service::Closed,
+            stale_shards: Vec::new(),
             alarms: 0,
             change_timeout: members::ChangeTimeout::default(),
             space: space::Space::default(),
@@ -277,8 +280,8 @@ impl Node {
             Command::Request(caller, request) => self.submit(caller, request),
             Command::Locate { caller, cursors } => self.locate(caller, &cursors),
             Command::Offers(caller, asked) => self.offer_seats(caller, &asked),
-            Command::Read { gateway, group, from, ahead_bytes } => {
-                self.read_page(gateway, group, from, ahead_bytes);
+            Command::Read { gateway, group, from, bytes, ahead_bytes } => {
+                self.read_page(gateway, group, from, bytes, ahead_bytes);
             }
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
@@ -479,12 +482,13 @@ impl Node {
                 self.defer(Deferred { origin, request, is_admitted: false });
             }
             Ok(Datagram::Notice(caller, notice)) => self.tell(caller, notice),
-            Ok(Datagram::PresenceQuery(group)) => {
+            Ok(Datagram::PresenceQuery { group, is_repeat }) => {
                 let count = PRESENCE_QUERY_SAMPLE.div_ceil(self.settings.gateways);
                 self.updates.push_back(Update::PresenceQuery {
                     asker: from.0.into(),
                     group,
                     count,
+                    is_repeat,
                 });
             }
             Ok(Datagram::Present(group, callers)) => {
