@@ -158,12 +158,32 @@ function Enrolled() {
 /** Only its own keys can revoke a person's last device, so they are kept until that is done. */
 function Erasing({ me }: { me: Overview }) {
   const isRevoked = me.revoked || !me.devices.some((it) => it.device === me.device && it.revoking);
-  useEffect(() => void (isRevoked && start("erase")), [isRevoked]);
+  const isDone = isRevoked && me.undone.length === 0;
+  useEffect(() => void (isDone && start("erase")), [isDone]);
+  if (isRevoked && !isDone) {
+    const text = [...new Set(me.undone)].map(sentence).join(" ");
+    return (
+      <Splash title="Some messages or changes were not sent" text={text}>
+        <button className="primary" onClick={() => start("erase")}>
+          Erase
+        </button>
+      </Splash>
+    );
+  }
+  if (me.obstacle) {
+    return (
+      <Splash title="Not erased" text={sentence(me.obstacle)}>
+        <button className="primary" onClick={() => call("keepDevice", {}).catch(console.warn)}>
+          Keep this device
+        </button>
+      </Splash>
+    );
+  }
   return (
     <Splash
       busy
       title="Not erased yet"
-      text="This device is first revoked, so that it leaves its groups. That needs a connection, and will keep trying."
+      text="This device first sends what is queued and is revoked, so that it leaves its groups. That needs a connection, and will keep trying."
     >
       <Confirm
         className="quiet danger"

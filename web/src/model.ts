@@ -15,6 +15,10 @@ export interface Overview {
   revoked: boolean;
   /** Whether it is to be erased once the relays have revoked it. */
   erasing: boolean;
+  /** What was queued then, and has failed. */
+  undone: string[];
+  /** Why its revocation is not being sent, if only the user can change that. */
+  obstacle: string | null;
   /** Goes up whenever the history changes. */
   applied: number;
   /** Whether something is waiting for room on the relays' disks. */
@@ -358,6 +362,7 @@ export interface Commands {
   nameDevice(_: { device: string; name: string }): void;
   share(_: { device: string }): void;
   erase(_: object): void;
+  keepDevice(_: object): void;
   revoke(_: { device: string }): void;
 }
 

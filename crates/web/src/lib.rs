@@ -4,7 +4,6 @@
 //! Bytes cross as typed arrays, and all else as JSON in the shapes of `web/src/model.ts`.
 
 mod error;
-mod linking;
 mod notes;
 mod phone;
 mod queries;

@@ -8,7 +8,11 @@ use hawser_client::timeline::{Operations, Position};
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::linking::{Link, Links};
+/// An invitation that an earlier version was waiting on. The device keeps those itself now.
+#[derive(Clone, PartialEq, Deserialize)]
+struct Link {
+    invitation: Vec<u8>,
+}
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -18,12 +22,15 @@ pub(crate) struct Notes {
     pub(crate) enrolled: bool,
     /// Why a new display name was refused, until the user has dismissed that.
     pub(crate) name_refusal: Option<String>,
-    pub(crate) links: Links,
-    /// The one link that version 0.1.0 kept. [`Self::parse`] moves it to `links`.
+    #[serde(skip_serializing)]
+    links: Vec<Link>,
+    /// The one link that version 0.1.0 kept.
     #[serde(skip_serializing)]
     linking: Option<Link>,
     /// Whether the device is to be erased once the relays have revoked it.
     pub(crate) erasing: bool,
+    /// What has failed since then. The user is shown it before it is erased.
+    pub(crate) undone: Vec<String>,
     /// The failed messages whose files are kept to be sent again, each with its group.
     pub(crate) failed_files: BTreeMap<Position, String>,
     /// Whether the user wants notifications, once they have said.
@@ -44,11 +51,13 @@ impl Notes {
     }
 
     pub(crate) fn parse(json: &str) -> serde_json::Result<Self> {
-        let mut notes: Self = serde_json::from_str(json)?;
-        if let Some(link) = notes.linking.take() {
-            notes.links.expect(&link.invitation);
-        }
-        Ok(notes)
+        serde_json::from_str(json)
+    }
+
+    /// The keys of the invitations that an earlier version was waiting on, the oldest first.
+    pub(crate) fn take_links(&mut self) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let links = std::mem::take(&mut self.links).into_iter().rev();
+        links.chain(self.linking.take()).map(|link| link.invitation)
     }
 
     pub(crate) fn preferences(&self, group: GroupId) -> GroupPreferences {
@@ -65,10 +74,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_link_that_the_first_release_saved_is_still_awaited() {
-        let notes = Notes::parse(r#"{"linking":{"invitation":[7],"until_ms":9,"tries":0}}"#);
-        let mut links = Links::default();
-        links.expect(&[7]);
-        assert!(notes.unwrap().links == links);
+    fn a_link_that_either_release_saved_is_still_awaited() {
+        for json in [
+            r#"{"linking":{"invitation":[7],"until_ms":9,"tries":0}}"#,
+            r#"{"links":[{"invitation":[7],"tries":0}]}"#,
+        ] {
+            assert_eq!(Vec::from_iter(Notes::parse(json).unwrap().take_links()), [[7]]);
+        }
     }
 }

@@ -63,7 +63,8 @@ pub(crate) struct Batch {
 }
 
 impl Phone {
-    pub(crate) fn new(mut device: Device, notes: Notes, now_ms: u64) -> Self {
+    pub(crate) fn new(mut device: Device, mut notes: Notes, now_ms: u64) -> Self {
+        notes.take_links().for_each(|key| device.share_with_invited(&key, now_ms));
         device.handle_timeout(now_ms);
         Self {
             timeline_writer: TimelineWriter::new(&device),
@@ -121,15 +122,13 @@ impl Phone {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        let linking = self.notes.links.poll_timeout(&self.device);
         // A fetch ends between batches, and its copy needs one.
         let copies = (!self.files.copies.is_empty()).then_some(0);
-        copies.into_iter().chain(linking).chain(self.device.poll_timeout()).min()
+        copies.into_iter().chain(self.device.poll_timeout()).min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ms: u64) {
         self.device.handle_timeout(now_ms);
-        self.notes.links.advance(&mut self.device, &mut self.notes.operations, now_ms);
     }
 
     /// Gathers the next batch, as far as the segments in memory allow.
@@ -148,6 +147,14 @@ impl Phone {
             }
             for mut entry in self.timeline_writer.write(&self.device, &batch.events, wall_ms) {
                 self.notes.operations.explain(&mut entry);
+                if let Kind::Failed { reason, .. }
+                | Kind::Partial { reason }
+                | Kind::Unknown { reason, .. } = &entry.kind
+                    && self.notes.erasing
+                {
+                    let name = self.device.group(entry.group).map_or("", |it| it.latest_name());
+                    self.notes.undone.push(format!("{name}: {reason}"));
+                }
                 let position = self.history.push(entry.clone());
                 self.note_file(position, &entry);
             }

@@ -48,6 +48,8 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "enrolled": phone.notes.enrolled || !groups.is_empty(),
         "rejection": device.rejection().map(|it| &it.detail),
         "erasing": phone.notes.erasing,
+        "undone": phone.notes.undone,
+        "obstacle": device.own_revocation_obstacle().map(|it| it.detail),
         "revoked": device.check_valid().is_err(),
         "applied": phone.history.applied(),
         "relaysFull": phone.relays_full,

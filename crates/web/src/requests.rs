@@ -199,6 +199,7 @@ pub(crate) enum Request {
     },
     Link {},
     Erase {},
+    KeepDevice {},
     Share {
         device: String,
     },
@@ -467,10 +468,16 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.notes.erasing = true;
             Value::Null
         }
+        Request::KeepDevice {} => {
+            if phone.device.call_off_own_revocation().is_some() {
+                (phone.notes.erasing, phone.notes.undone) = Default::default();
+            }
+            Value::Null
+        }
         Request::Link {} => {
             phone.device.check_valid()?;
             let invitation = phone.device.sponsor(LINK_MS, now_ms);
-            phone.notes.links.expect(invitation.key());
+            phone.device.share_with_invited(invitation.key(), now_ms);
             let (locked, passcode) = invitation.lock();
             json!({ "code": locked.to_code(), "passcode": passcode, "invitation": rows::invitation(invitation.key()) })
         }
@@ -489,16 +496,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::Share { device } => {
-            let device = device.parse()?;
-            let groups = phone.device.groups_without(device).map(|group| group.id());
-            for group in groups.collect::<Vec<_>>() {
-                phone.notes.operations.request_change(
-                    &mut phone.device,
-                    group,
-                    Intent::Add(vec![device]),
-                    now_ms,
-                )?;
-            }
+            phone.device.share_with(device.parse()?, now_ms)?;
             Value::Null
         }
 

@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use hawser_client::native::{Client, Error};
-use hawser_client::{Announcement, Device, Intent, Peer, Person, Status};
+use hawser_client::native::{Client, Error, Ticket};
+use hawser_client::{Announcement, Device, GroupView, Peer, Person, Status};
+use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Reason;
-use hawser_protocol::{DeviceId, GroupId};
 use serde_json::json;
 
 use super::json as shape;
@@ -16,9 +16,8 @@ use crate::exit::{Stop, in_part, is_queued, usage};
 
 /// After this, a revoked device's removal is left to whoever sends next.
 const SEEING_OUT: Duration = Duration::from_secs(10);
-/// A device is listed a moment before its key packages arrive.
-const GLANCE: Duration = Duration::from_secs(1);
-const TRIES: usize = 5;
+/// How often `link` looks for the new device.
+const GLANCE: Duration = Duration::from_millis(250);
 
 /// List, link and revoke your own devices
 #[derive(clap::Args)]
@@ -182,7 +181,7 @@ async fn link(
         match session.client.inspect(linked.clone()).await? {
             Some(device) => break device,
             None if is_over => bail!("the invitation has expired unused"),
-            None => tokio::time::sleep(GLANCE / 4).await,
+            None => tokio::time::sleep(GLANCE).await,
         }
         if began.elapsed() > within {
             // This device may have been cut off, and is never told later of one that it has linked.
@@ -199,19 +198,12 @@ async fn link(
 }
 
 async fn share(device: DeviceId, session: &Session) -> Result<()> {
-    let client = &session.client;
     session.catch_up().await?;
-    let lacking = move |it: &Device| Vec::from_iter(it.groups_without(device).map(|it| it.id()));
-    let groups = client.inspect(lacking).await?;
-    let mut left = groups.clone();
-    for tries_left in (0..TRIES).rev() {
-        let Err(error) = add_to_all(device, &mut left, session).await else { break };
-        if tries_left == 0 || error.is::<Stop>() {
-            return Err(if left.len() < groups.len() { in_part(error) } else { error });
-        }
-        tokio::time::sleep(GLANCE).await;
-    }
-    let ids: Vec<_> = groups.iter().map(GroupId::to_string).collect();
+    let mut tickets = Vec::new();
+    let sharing = async { session.client.share_with(device).await.map(|it| tickets = it) };
+    session.queue_and_finish(sharing).await?;
+    await_additions(&tickets, session).await?;
+    let ids = Vec::from_iter(tickets.iter().map(|ticket| ticket.group.to_string()));
     let text = format!(
         "Added {} to {}. It can read what is sent from now on.",
         short(device),
@@ -220,32 +212,34 @@ async fn share(device: DeviceId, session: &Session) -> Result<()> {
     session.say(json!({ "device": device.to_string(), "groups": ids }), text)
 }
 
-/// Adds a device to these groups, and leaves in the list those that refused. All the additions are
-/// queued before any is waited for, and this fails as queued only if none was refused.
-async fn add_to_all(device: DeviceId, groups: &mut Vec<GroupId>, session: &Session) -> Result<()> {
-    let (mut tickets, mut refusal, mut queued) = (Vec::new(), None, None);
-    for group in std::mem::take(groups) {
-        tickets
-            .push((group, session.client.request_change(group, Intent::Add(vec![device])).await));
-    }
-    for (group, ticket) in tickets {
-        let outcome = match ticket {
-            Ok(_) if queued.is_some() => continue,
-            Ok(ticket) => session.finish(session.outcome(ticket)).await.map(drop),
-            Err(error) => Err(error.into()),
+/// Waits for a device's additions. This fails as queued only if none was refused.
+async fn await_additions(tickets: &[Ticket], session: &Session) -> Result<()> {
+    let (mut refusals, mut queued) = (Vec::new(), None);
+    for ticket in tickets {
+        let is_stopped = |it: GroupView| {
+            it.status() == Status::Unconfirmed || it.is_set_aside() || it.is_rolled_back()
         };
-        match outcome {
-            Ok(()) => {}
-            Err(error) if is_queued(&error) => queued = Some(error),
-            Err(error) if error.is::<Stop>() => return Err(error),
-            Err(error) => {
-                groups.push(group);
-                refusal.get_or_insert(error);
+        if session.view(ticket.group, is_stopped).await? {
+            let name = session.view(ticket.group, super::text::title).await?;
+            let why =
+                format!("the device will be added to \"{name}\" once this one can send there");
+            queued = Some(anyhow::Error::from(Stop::Queued).context(why));
+            continue;
+        }
+        match session.finish(session.outcome(*ticket)).await {
+            Ok(_) => {}
+            Err(error) if is_queued(&error) => {
+                queued = Some(error);
+                break;
             }
+            Err(error) if error.is::<Stop>() => return Err(error),
+            Err(error) => refusals.push(error),
         }
     }
-    let context = || format!("the device was not added to {}", count(groups.len(), "group"));
-    refusal.map(|error| error.context(context())).or(queued).map_or(Ok(()), Err)
+    let refused = refusals.len();
+    let Some(first) = refusals.into_iter().next() else { return queued.map_or(Ok(()), Err) };
+    let error = first.context(format!("the device was not added to {}", count(refused, "group")));
+    Err(if refused < tickets.len() { in_part(error) } else { error })
 }
 
 /// Search the federation's directory

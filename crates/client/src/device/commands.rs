@@ -193,6 +193,9 @@ impl Device {
     /// they fail if it is refused. It never is while the [device list](Self::device_list) has that
     /// device: it is asked for again, whatever a relay says. Even if it is refused, nothing more is
     /// encrypted to a device of this person's, which is revoked once the list shows it.
+    ///
+    /// Its own revocation waits for all else that is queued, and may meet an
+    /// [obstacle](Self::own_revocation_obstacle).
     pub fn revoke(&mut self, device: DeviceId, now_ms: u64) {
         self.set_time(now_ms);
         self.account.revoke(device, &mut self.cx);
@@ -364,6 +367,10 @@ impl Device {
     ) -> Result<T, CommandError> {
         self.set_time(now_ms);
         let (group, mut cx) = self.stir(id).ok_or(CommandError::UnknownGroup)?;
+        if group.is_damaged() {
+            let why = format!("this group is set aside, as {}", crate::event::Trouble::Damaged);
+            return Err(Reason::Invalid.because(why).into());
+        }
         let result = run(group, &mut cx);
         self.hurry();
         result

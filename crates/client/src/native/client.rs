@@ -19,6 +19,9 @@ use crate::preferences::GroupPreferences;
 use crate::timeline::{Entry, Kind, Operation, Position};
 use crate::{Announcement, CommandError, Device, GroupView, Intent, Listing};
 
+/// How often the device is inspected for what no event tells of.
+const GLANCE: Duration = Duration::from_millis(50);
+
 /// How many entries are read at once, so that a long timeline does not hold up the device.
 pub(super) const PAGE: usize = 1000;
 
@@ -317,12 +320,50 @@ impl Client {
     }
 
     /// Ends one of this person's devices for good, and waits until the relays have saved that.
+    /// This device's own revocation is refused if it meets an [obstacle](Device::own_revocation_obstacle).
     pub async fn revoke(&self, device: DeviceId) -> Result<(), Error> {
         let asking = self.handle.ask(move |session, reply| {
             session.device.revoke(device, session.now_ms());
             Question::Revoke(device, reply)
         });
-        asking.await
+        let is_stuck =
+            move |it: &Device| it.id() == device && it.own_revocation_obstacle().is_some();
+        let obstacle = async {
+            loop {
+                tokio::time::sleep(GLANCE).await;
+                if self.inspect(is_stuck).await?
+                    && let Some(why) = self.run(|it, _| Ok(it.call_off_own_revocation())).await?
+                {
+                    return Err(Error::Refused(why.detail));
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = asking => ended,
+            ended = obstacle => ended,
+        }
+    }
+
+    /// [Adds](Device::share_with) another of this person's devices to this one's groups. It waits for
+    /// that device's key packages, and returns the additions. They are made whether or not it waits.
+    pub async fn share_with(&self, other: DeviceId) -> Result<Vec<Ticket>, Error> {
+        self.run(move |device, now_ms| device.share_with(other, now_ms)).await?;
+        let look = move |device: &Device| {
+            let ending = device.device_list().device(other).and_then(|it| it.ended);
+            match (device.rejection(), ending) {
+                (Some(denial), _) => Err(Error::Rejected(denial.clone())),
+                (None, Some((ending, _))) => Err(Error::Refused(ending.denial(other).detail)),
+                (None, None) => Ok(device.shared_with(other)),
+            }
+        };
+        loop {
+            if let Some(additions) = self.inspect(look).await?? {
+                let ticket = |(group, id)| Ticket { group, operation: Operation::Intent(id) };
+                return Ok(additions.into_iter().map(ticket).collect());
+            }
+            tokio::time::sleep(GLANCE).await;
+        }
     }
 
     /// Sets the name that others see beside this person's handle, and waits until that is saved.
