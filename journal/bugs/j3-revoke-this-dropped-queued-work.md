@@ -13,3 +13,4 @@ Found by: the independent tests of the record, of membership and of the web app 
 **Cost.** The revocation waits for queued work, also while the relays' disks are full. A relay that falsely calls a device revoked can make its queued work fail, though not in silence.
 
 **Test.** `a_device_revokes_itself_only_after_its_queued_removal_and_message`, `a_device_revokes_itself_only_after_the_lost_one` and `what_was_queued_on_a_device_that_another_revokes_is_reported_as_failed`.
+`a_group_is_inspected_and_a_revoked_device_is_put_out_of_it` expected a revoked device's message to stay queued, which is this bug, and now expects an empty queue.

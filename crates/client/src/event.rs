@@ -363,7 +363,7 @@ pub enum Failure {
     Refused(Denial),
     /// The message may or may not be in a [`GroupEvent::Gap`], inside which the seat ended or
     /// another copy of this device spoke. Or the device was revoked before it could find out.
-    #[error("this device cannot tell whether the message was sent")]
+    #[error("this device was away too long to tell whether the message was sent")]
     Unknown,
 }
 

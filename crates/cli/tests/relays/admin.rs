@@ -145,7 +145,7 @@ fn a_group_is_inspected_and_a_revoked_device_is_put_out_of_it() {
     bram.fails(&["send", "Quay", "and now?"], 3, "revoked");
     let status = bram.command(&["status"]).output().unwrap().stdout;
     let queued = serde_json::from_slice::<Value>(&status).unwrap()["queued"].as_u64().unwrap();
-    assert!(matches!((first.status.code(), queued), (Some(8), 1) | (Some(3), 0)), "{first:?}");
+    assert!(matches!((first.status.code(), queued), (Some(8 | 3), 0)), "{first:?}");
     ada.ok(&["send", "Quay", "after"]);
     chidi.expect("Quay", &["ada: before", "ada: after"]);
     assert_eq!(json(&fleet, &["group", text(&group)])["tree"]["members"], 2);

@@ -113,7 +113,13 @@ impl TimelineWriter {
                 ends = Some(Operation::Message(*id));
                 let payload = self.unsent.remove(&(group, *id));
                 match failure {
-                    Failure::Unknown => Kind::Unknown { reason: failure.to_string(), payload },
+                    Failure::Unknown => {
+                        let ending = device.check_valid().err().map(|it| it.to_string());
+                        Kind::Unknown {
+                            reason: ending.unwrap_or_else(|| failure.to_string()),
+                            payload,
+                        }
+                    }
                     _ => Kind::Failed { reason: failure.to_string(), payload },
                 }
             }
