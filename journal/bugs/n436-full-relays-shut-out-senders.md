@@ -6,13 +6,15 @@ Found by: `peak-loss.toml` on forty VMs.
 
 Open: While relays are full and crowds are catching up, an online device can wait minutes to send, as it first reads a backlog of up to 10,000 records (1,024 in a browser); after 19 of 40 test VMs were lost at Harborline's peak, one send took 365 s, and 77 of 22.5 million sends and at least two leaves had no answer after a drain of 400 s.
 
+The latest figures here are of [unreleased code](../decisions/the-unreleased-work.md), whose changes for this bug were not kept.
+
 **How it showed.** In [that run](../runs/following-the-bottleneck.md#the-peaks-faults), all 21 survivors stayed at the 18,543 connections that 20,000 descriptors allow, throughout the drain.
 They dismissed 12,000 to 16,000 dials a second, and greeted about 2,400. The log was all but idle.
 
 **The likely cause.** That is room for 389,000 devices. The workload keeps 360,000 online, and the load generator's shifts added 24,000 or more, which took each place as it came free.
 A device with a message waiting has no better chance than any other, and backs off after each refusal. We did not trace any one sender, but a member that stayed online waited 309 s.
 
-**A fix that was not enough.** [Idle devices give way](../decisions/full-relays-evict-idle-devices.md). The figures at the top are from [the next run](../runs/the-peak-at-0-2-0.md#c-the-peaks-faults), which had it.
+**A fix that was not enough.** Idle devices give way. The figures at the top are from the next run, which had it.
 The stall of 20 s in the first run is [N590](n590-a-regions-loss-at-the-peak-stalls-sends.md).
 
 **The likely cause of what remains.** A device reads its backlog before it sends. It sends ahead only if the backlog is longer than `lead_after_records`, which assumes that a shorter one takes under a second.
@@ -45,4 +47,4 @@ The simulator shows it with 30 phones on three relays, and a turn every 1.6 s. N
 **Not built.** A device could send ahead once a message has waited a second or two, whatever the backlog's length. That would make common a path that must never reuse a message key, so it needs the soaks.
 Relays could instead serve history first to sessions whose users are waiting, but any device could claim that.
 
-**Tests.** `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` is expected to fail. Evictions have `devices_take_turns_when_every_relay_is_full`, in which 100 simulated phones are left with 75 places, and `evictions::`.
+**Tests.** `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` is expected to fail.

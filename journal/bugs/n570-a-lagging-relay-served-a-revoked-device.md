@@ -1,6 +1,6 @@
 # A lagging relay served a revoked device for 15 s
 
-Bug: N570
+Bug: N570, K16
 
 Found by: comparing SECURITY.md with that of release 0.1.0.
 

@@ -6,6 +6,8 @@ Found by: `peak-loss.toml` on forty VMs.
 
 Open: At Harborline's peak on forty VMs, a region's power cut delayed the slowest sends by 10.7 s, where the goal is 5; nothing was seen to be lost.
 
+The latest figures here are of [unreleased code](../decisions/the-unreleased-work.md), whose changes for this bug were not kept.
+
 **What [the run](../runs/following-the-bottleneck.md#the-peaks-faults) kept.** Only each load VM's longest stall. For 48 of the 57 that was 5.1 to 8.9 s. The other nine were spread evenly from 10 to 20 s, so they are a few devices with a cause of their own.
 Handshakes queued only briefly, and the limiter shut nobody out. The generator's QUIC never falls back to WebSocket, so that played no part.
 
@@ -23,6 +25,6 @@ The first two figures are arithmetic. On a virtual clock, a sender now leaves a 
 
 **The nine long stalls are not explained.** We suspected joiners. The generator holds a send until its device has heard of the group, so that device is idle, pings after up to 20 s, and searches slowly.
 Nine real relays with 679 joins did not show it: their stall was 2.2 s. Reports now give `member_stall_ms` beside `stall_ms`.
-In [the next run](../runs/the-peak-at-0-2-0.md#c-the-peaks-faults), with the changes above, both were 10.7 s. So the stall that remains is not joiners'.
+In the next run, with the changes above, both were 10.7 s. So the stall that remains is not joiners'.
 
-**Tests.** `connection::crowds::`. None shows the stall itself, which took 97 machines.
+**Tests.** None shows the stall, which took 97 machines.

@@ -1,8 +1,8 @@
 # A member on a quick link hid those on slow ones
 
-Bug: N610
+Bug: N610, I1
 
-Found by: [`make soak`](../runs/the-suites-at-0-2-0.md), in about one seed of 2,500.
+Found by: `make soak`, in about one seed of 2,500, and again by the independent test of stalls at `414cbc76`.
 
 Fixed: only the first query of a search passes over members on slow links.
 

@@ -2,7 +2,7 @@
 
 Bug: N612
 
-Found by: [restoring a test](../runs/the-suites-at-0-2-0.md) whose limit had gone from 20 s to 45.
+Found by: restoring a test whose limit had gone from 20 s to 45.
 
 Open: If all of a region's relays are late by hundreds of milliseconds and one is far fuller than the rest, devices can go on moving off it for up to 45 s, where 0.1.0 had stopped after 20; nothing is lost.
 

@@ -2,7 +2,7 @@
 
 Bug: N613
 
-Found by: [restoring tests](../runs/the-suites-at-0-2-0.md) that had been cut to one seed, or to a lighter load.
+Found by: restoring tests that had been cut to one seed, or to a lighter load.
 
 Open: On overloaded links, goodput can dip just under the goal of 85% for two seconds, and beside one person's flood 1% of others' messages can wait nearly 3 s, where the goal is 2; nothing is lost.
 

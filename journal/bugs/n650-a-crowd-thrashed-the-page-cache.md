@@ -4,7 +4,7 @@ Bug: N650
 
 Found by: the drain of `peak-short.toml` on forty VMs.
 
-**How it showed.** In [that run](../runs/the-peak-at-0-2-0.md), 39 relays had served all their history after 140 s. The slowest still had 3,500 devices behind after 285 s, so P12 was broken.
+**How it showed.** In that run, 39 relays had served all their history after 140 s. The slowest still had 3,500 devices behind after 285 s, so P12 was broken.
 It fetched 175 MB/s from its neighbours and delivered 26,000 records a second, which is twenty bytes read for each one delivered. It had begun at 160,000 records for 47 MB/s.
 
 **The cause.** A session read up to four pages of 128 KiB, and took 48 KiB at each turn. The rest waited in the gateway's cache of 64 MiB. Once about 500 sessions on a gateway were catching up, pages were evicted before their next turn, and read again.

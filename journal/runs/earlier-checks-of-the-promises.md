@@ -37,7 +37,7 @@ No run showed two commits or secrets for one epoch, a message read after a remov
 | Held in the part that these runs try | P17 (the backlog cleared), D7 and D25 (`upkeep`), D17, D20 (`--dry-run`, `call-off`), D38, D39, D62, D66, D68, D72, D80, D83 to D85, D88, D90 (`catch-up.toml` was not played) |
 | Not checked here; most have a test in `make test` | D15, D16, D22, D23, D30, D32, D49, D52, D54, D67, D69 to D71, D79, D81, D86, D87, D89 |
 
-These runs do not try the other [known issues](../../docs/known-issues.md), which still break their rows: R3 breaks P3, X3 and X5 break P9, A24 breaks P6, A25 breaks P15, A23 breaks D34,
+These runs do not try the other [known issues](../../README.md#known-issues), which still break their rows: R3 breaks P3, X3 and X5 break P9, A24 breaks P6, A25 breaks P15, A23 breaks D34,
 A21 breaks D70, and H16 and H18 break P16. `poison.sh` saw no message missed, but does not notice the gap itself as a fault.
 
 In `steady-month` a rotation waited 127 s. The generator had held it until the device got a seat, and it was done 0.6 s after that. The second run's longest wait, of 199 s, was not traced.
@@ -71,7 +71,7 @@ The statements of P7, D56, P16, D76 and D24 that broke at `ec9fca3` now hold.
 | Held in the part that these runs try | P16 (no attack was played), D7, D17, D20, D25, D38, D39, D62, D66, D68, D72, D80, D83, D84, D88, D90 (only `far-behind`) |
 | Not checked here | P17, D15, D16, D22, D23, D30, D32, D49, D52, D54, D67, D69 to D71, D79, D81, D85 to D87, D89 |
 
-"Held" speaks only of these runs. They include no test of `make test` or `make test-web`, and do not try the other [known issues](../../docs/known-issues.md), which still break their rows.
+"Held" speaks only of these runs. They include no test of `make test` or `make test-web`, and do not try the other [known issues](../../README.md#known-issues), which still break their rows.
 `clocks.toml`, `storm.toml`, `overload.toml`, `scripts/fill-disks` and the attacks were not played again.
 
 `poison.sh` passes, but prints that the audit's checker found P4 broken 40 times and P3 once. A second run, with seed 15665, gave the same counts and was traced:
@@ -124,7 +124,7 @@ The audit's own checker passed the record. It looks like [N62](../bugs/n62-a-mov
 | Shown by the row's tests, which passed in `make test` at `ca051e1` | D15 (also `alerts.py`), D22, D23, D32 (no fuzzer was run), D49, D52, D54 (with the RFC's vectors), D67, D69 to D71, D79, D81, D86, D87, D89, D98 to D101 |
 | Not checked | No whole row. No test was found for two clauses: that a browser changes its key after each start (D69), and that a notification names no group or sender (D89). Each has one since, in `web/tests/keys.spec.ts` and `web/tests/traces.spec.ts`. |
 
-`ca051e1` is six commits later, and those tests were read but not run again. The other [known issues](../../docs/known-issues.md) still break their rows.
+`ca051e1` is six commits later, and those tests were read but not run again. The other [known issues](../../README.md#known-issues) still break their rows.
 
 ## The check at `761220a`
 
@@ -141,7 +141,7 @@ This repeats part of the check on the fixes that came after `f76e966`. It used t
 The other scripts were not run again. `steady-month` kept every promise in two earlier runs, and **failed both times** to level off. Seed 112095527 failed on open files, which was [the check's fault](../bugs/n75-the-logs-files-passed-for-a-leak.md).
 Seed 118482145, on `7bccd0e`, failed because p99 rose from 647 to 827 ms. Other heavy work began on the machine during that run, so it does not show whether the rise is real.
 
-Of 20,000 fresh `--hostile` seeds of the simulator on `4308462`, from 78475521916498, two failed. Both were waits beyond a bound, and are [known issues](../../docs/known-issues.md) N79 and N80.
+Of 20,000 fresh `--hostile` seeds of the simulator on `4308462`, from 78475521916498, two failed. Both were waits beyond a bound, and are [known issues](../../README.md#known-issues) N79 and N80.
 
 ## The check at `51231dd`
 
@@ -186,7 +186,7 @@ On a build from before the fixes of N82 to N102, `stale_orders`, `called_off`, `
 | Held in the part that these runs try | P16 (no attack was played), P17 (`surge.sh`), D7, D15, D17, D20, D25, D30, D38, D39, D62, D66, D68, D72, D80, D84, D88, D90 (only `far-behind`), D105, D106, D111 |
 | Not checked here; most have a test in `make test` | D22, D23, D32, D49, D52, D54, D67, D69 to D71, D79, D81, D83, D85 to D87, D89, D98 to D101, D112 to D115 |
 
-The audit was not run with kept votes. Nor were `reproductions/`, the attacks, or the workloads outside the audit and `load.sh`. The other [known issues](../../docs/known-issues.md) still break their rows.
+The audit was not run with kept votes. Nor were `reproductions/`, the attacks, or the workloads outside the audit and `load.sh`. The other [known issues](../../README.md#known-issues) still break their rows.
 
 **Where the documents now promise less.** No row was changed.
 
@@ -252,7 +252,7 @@ It was played once more with release relays, at a load of 40 to 187. That flood 
 | D79, D86, D87, D98, D100, D112, D115 | `insiders.sh`, in several cases with the group's leader killed | The groups are small and carry no other load. D87 is judged by the client's event, and not by the timeline's words. A25 and N122 are open beside D100 and D98. |
 | D113 | `resumed.py`, under load | An ordinary file stands in for the device, and no memory was put back. That needs a hypervisor. |
 
-So every row has now been checked on real relays at some commit, at least in part. That does not say that every row holds: the [known issues](../../docs/known-issues.md) still break theirs.
+So every row has now been checked on real relays at some commit, at least in part. That does not say that every row holds: the [known issues](../../README.md#known-issues) still break theirs.
 [N142](../bugs/n142-an-order-that-changed-nothing-cancelled-nothing.md), which was found and fixed after `a224c38`, broke D102 in a case that `reversals.py` does not try.
 
 The new cases were not run against builds that lack the fixes. Three of `insiders.sh` failed at first by faults of their own: one expected the gate to take a replay, which it refuses;
