@@ -161,6 +161,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [What waits behind the read mark is kept beside its message](decisions/finding-what-woke-you.md)
 - [What a browser says of itself is a hint](decisions/a-browsers-word-is-a-hint.md)
 - [Where anyone may remove, admins are spared, so the last has a successor](decisions/anyone-may-remove-spares-admins.md)
+- [Only the fixes of the unreleased work were kept](decisions/the-unreleased-work.md)
 
 ### Attack and overload
 
@@ -251,48 +252,44 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 
 ### Open
 
-- [A24: A deposed leader writes old-epoch messages after a removal](bugs/a24-a-deposed-leader-writes-old-epoch-messages.md)
-- [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md)
-- [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md)
-- [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
-- [M9: A device could be stranded for good](bugs/m9-a-device-could-be-stranded-for-good.md)
-- [M17: A paused request loses messages](bugs/m17-a-paused-request-loses-messages.md)
-- [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md)
-- [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md)
-- [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md)
-- [N84: An idle device can take minutes to find the one relay that is back](bugs/n84-an-idle-device-is-slow-to-find-the-last-relay.md)
-- [N85: Additions with messages between them are made one after another](bugs/n85-additions-wait-behind-their-own-queue.md)
-- [N114: A device list could grow too long to be fetched](bugs/n114-a-device-list-could-outgrow-a-lookup.md)
-- [N122: A removal gave a stolen phone masks that its disk had erased](bugs/n122-a-removal-gave-erased-masks.md)
-- [N135: A restored victim of poison cannot get its gap again](bugs/n135-a-restored-victim-cannot-ask-again.md)
-- [N144: A node that stalls turns its queue of handshakes away](bugs/n144-a-stall-turns-the-queue-away.md)
-- [N147: The month's check takes recovery from restarts for a rise in latency](bugs/n147-the-months-check-takes-restarts-for-drift.md)
-- [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md)
-- [N161: A device whose enrolment and revocation were both lost enrolled again](bugs/n161-a-forgotten-device-enrolled-again.md)
-- [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](bugs/n166-a-loss-during-a-change-stops-archiving.md)
-- [N198: A stranger's devices overtook a rejoin of the stranger's group](bugs/n198-a-strangers-devices-overtook-a-rejoin.md)
-- [N222: A mention also names the owner of a shorter handle](bugs/n222-a-mention-also-names-a-shorter-handle.md)
-- [N223: A Turkish handle is not matched in its other case](bugs/n223-turkish-case-is-not-folded.md)
-- [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md)
-- [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md)
-- [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md)
-- [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md)
-- [N437: The load generator runs out of UDP ports](bugs/n437-the-load-generator-runs-out-of-udp-ports.md)
-- [N240: A removal that was asked for just before a sleep undid a later addition](bugs/n240-a-removal-outlived-a-sleep.md)
-- [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
-- [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)
-- [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
-- [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md)
-- [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md)
-- [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md)
-- [N244: Messages outran the first page of commits](bugs/n244-messages-outran-the-first-page-of-commits.md)
-- [N250: A short visit left a group silent](bugs/n250-a-short-visit-left-a-group-silent.md)
-- [N251: A new member was woken for a message that it could not read](bugs/n251-a-new-member-was-woken-in-vain.md)
-- [N252: Each new leader restarts the wait for a push](bugs/n252-each-new-leader-restarts-the-wait-for-a-push.md)
-- [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md)
-- [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md)
-- [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md)
-- [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md)
+Each says whether a fix has been tried since `414cbc76`.
+
+- [A24: A deposed leader writes old-epoch messages after a removal](bugs/a24-a-deposed-leader-writes-old-epoch-messages.md) (not reached)
+- [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (not reached)
+- [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
+- [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md) (not reached)
+- [M9: A device could be stranded for good](bugs/m9-a-device-could-be-stranded-for-good.md) (not reached)
+- [M17: A paused request loses messages](bugs/m17-a-paused-request-loses-messages.md) (not reached)
+- [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (not reached)
+- [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (not reached)
+- [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (not reached)
+- [N84: An idle device can take minutes to find the one relay that is back](bugs/n84-an-idle-device-is-slow-to-find-the-last-relay.md) (not reached)
+- [N85: Additions with messages between them are made one after another](bugs/n85-additions-wait-behind-their-own-queue.md) (not reached)
+- [N114: A device list could grow too long to be fetched](bugs/n114-a-device-list-could-outgrow-a-lookup.md) (not reached)
+- [N122: A removal gave a stolen phone masks that its disk had erased](bugs/n122-a-removal-gave-erased-masks.md) (not reached)
+- [N135: A restored victim of poison cannot get its gap again](bugs/n135-a-restored-victim-cannot-ask-again.md) (not reached)
+- [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md) (not reached)
+- [N161: A device whose enrolment and revocation were both lost enrolled again](bugs/n161-a-forgotten-device-enrolled-again.md) (not reached)
+- [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](bugs/n166-a-loss-during-a-change-stops-archiving.md) (not reached)
+- [N198: A stranger's devices overtook a rejoin of the stranger's group](bugs/n198-a-strangers-devices-overtook-a-rejoin.md) (not reached)
+- [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md) (not reached)
+- [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md) (not reached)
+- [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (not reached)
+- [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md) (not reached)
+- [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (not reached)
+- [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
+- [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
+- [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
+- [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md) (not reached)
+- [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md) (not reached)
+- [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
+- [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
+- [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
+- [N613: Overload misses its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md) (not reached)
+- [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
+- [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md) (not reached)
+- [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (not reached)
+- [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
 
 ### Fixed
 
@@ -319,6 +316,9 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A21: Deleted words stayed in the browser](bugs/a21-deleted-words-stayed-in-the-browser.md)
 - [A22: An admin who was being removed still added a stranger](bugs/a22-an-admin-who-was-going-still-added.md)
 - [A23: Two handles could be drawn alike, or differ only in case](bugs/a23-handles-that-are-drawn-alike.md)
+- [B17: The lead encrypted under a commit that the relays had lost](bugs/b17-the-lead-sent-under-a-lost-commit.md)
+- [F19: Catching up ended after sixteen groups](bugs/f19-catching-up-ended-after-sixteen-groups.md)
+- [G15: A returner never believed that its old seat had gone](bugs/g15-a-returner-never-believed-its-removal.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](bugs/h2-empty-creates-hung-leaders.md)
 - [H3: Revoking one's own devices hung every relay](bugs/h3-revoking-ones-own-devices-hung-every-relay.md)
@@ -336,6 +336,8 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [H15: Long messages froze the page](bugs/h15-long-messages-froze-the-page.md)
 - [H16: A long history stopped the web app](bugs/h16-a-long-history-stops-the-web-app.md)
 - [H17: The web app stopped or went blank](bugs/h17-the-web-app-stopped-or-went-blank.md)
+- [I5: `hawser-load` passed a run in which a relay crashed](bugs/i5-a-run-passed-although-a-relay-crashed.md)
+- [K10: Connections of 64 KiB never reached the commits](bugs/k10-short-connections-never-reached-the-commits.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
 - [M4: Any member could spend a newcomer's key package](bugs/m4-any-member-could-spend-a-key-package.md)
@@ -391,11 +393,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N39: A restored device made a queued removal a second time](bugs/n39-a-restored-device-repeated-a-removal.md)
 - [N40: A backup from before a forgotten seat was entered called sent messages unsent](bugs/n40-a-backup-called-sent-messages-unsent.md)
 - [N41: A connected device that missed a departure does not learn that its group is forgotten](bugs/n41-a-connected-device-waits-in-a-forgotten-group.md)
-- [N300: A device at the end of a forgotten group's log waits for ever](bugs/n300-a-cursor-at-the-end-of-a-forgotten-group.md)
-- [N381: A sender stayed paused for a queued message that had been refused](bugs/n381-a-refusal-did-not-end-a-pause.md)
-- [N382: A second lead reused message keys](bugs/n382-a-second-lead-reused-message-keys.md)
-- [N411: A message that was acknowledged ahead of a backlog could end otherwise](bugs/n411-an-acknowledged-message-could-fail.md)
-- [N412: A running 0.1.0 left messages out of the index](bugs/n412-an-old-process-left-messages-unindexed.md)
 - [N42: An expired Welcome is called unreadable if the relay's time lags](bugs/n42-an-expired-welcome-is-called-unreadable.md)
 - [N43: A device that dialled as it expired was told that it had been revoked](bugs/n43-an-expired-device-was-told-it-was-revoked.md)
 - [N45: A device left a relay that had just resumed](bugs/n45-a-device-left-a-relay-that-had-resumed.md)
@@ -490,8 +487,10 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N141: A newcomer read one message of a sender, and not the next](bugs/n141-a-newcomer-had-a-hole-in-a-senders-messages.md)
 - [N142: An order that changed nothing did not cancel its opposite](bugs/n142-an-order-that-changed-nothing-cancelled-nothing.md)
 - [N143: The audit's `parting` scene raced the news of a removal](bugs/n143-the-parting-scene-raced-its-removal.md)
+- [N144: A node that stalls turns its queue of handshakes away](bugs/n144-a-stall-turns-the-queue-away.md)
 - [N145: An addition that had waited on a cut-off node undid a later move](bugs/n145-an-old-addition-undid-a-later-move.md)
 - [N146: Two commands that saved one folder at once failed](bugs/n146-two-commands-shared-one-draft.md)
+- [N147: The month's check takes recovery from restarts for a rise in latency](bugs/n147-the-months-check-takes-restarts-for-drift.md)
 - [N149: A queued message failed, and no command said so](bugs/n149-a-queued-failure-was-hidden-by-another.md)
 - [N150: An addition that was made in part was called refused](bugs/n150-a-partial-addition-was-called-refused.md)
 - [N151: `status` said that nothing was queued while a new name or topic was](bugs/n151-status-left-out-a-queued-name.md)
@@ -523,6 +522,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N179: Adding a removed node again could hang, and then block a cold start](bugs/n179-a-removed-node-could-not-be-added-again.md)
 - [N180: Drained nodes split the vote](bugs/n180-drained-nodes-split-the-vote.md)
 - [N181: "Send again" made a disappearing message permanent](bugs/n181-send-again-made-a-message-permanent.md)
+- [N182: A surge on thin links can still put nodes out of touch](bugs/n182-a-surge-can-still-put-nodes-out-of-touch.md)
 - [N183: A new key that was waiting hid the refusal of a suspended person's removal](bugs/n183-a-waiting-key-hid-a-refusal.md)
 - [N184: A repeat of the name that could not be posted held up `status` and `leave`](bugs/n184-a-repeat-held-up-status-and-leave.md)
 - [N185: A waiting move of a node that was not listed undid a later addition](bugs/n185-a-waiting-move-undid-a-later-addition.md)
@@ -539,7 +539,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N196: A confirmed move is lost to an addition that overlaps it](bugs/n196-an-overlapping-addition-undoes-a-move.md)
 - [N197: A repeat that was due in a lost group cut every later catching up short](bugs/n197-a-stale-repeat-cut-catching-up-short.md)
 - [N199: Work that waits in one group ends a command before its device has rejoined another](bugs/n199-a-busy-group-cuts-catching-up-short.md)
-- [N182: A surge on thin links can still put nodes out of touch](bugs/n182-a-surge-can-still-put-nodes-out-of-touch.md)
 - [N200: A drained node can take devices](bugs/n200-a-drained-node-can-take-devices.md)
 - [N210: `resume` made a second cluster after an interrupted `add`](bugs/n210-resume-made-a-second-cluster.md)
 - [N211: `resume` could not resume the true cluster from a folder that had missed a change](bugs/n211-resume-could-not-resume-the-true-cluster.md)
@@ -548,8 +547,35 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N214: An image made just after the founding never expired](bugs/n214-a-new-clusters-image-never-expired.md)
 - [N220: Disappearing words were shown without starting their lifetime](bugs/n220-printed-words-did-not-start-their-lifetime.md)
 - [N221: A restored device's command ended before it had rejoined its other groups](bugs/n221-a-restored-device-left-before-rejoining.md)
+- [N222: A mention also names the owner of a shorter handle](bugs/n222-a-mention-also-names-a-shorter-handle.md)
+- [N223: A Turkish handle is not matched in its other case](bugs/n223-turkish-case-is-not-folded.md)
+- [N224: A group that 0.1.0 opened to removals lost its last admin when she left](bugs/n224-an-old-open-group-can-lose-its-last-admin.md)
+- [N240: A removal that was asked for just before a sleep undid a later addition](bugs/n240-a-removal-outlived-a-sleep.md)
 - [N242: Upgraded relays derived other history from their logs, and all exited](bugs/n242-upgraded-relays-derived-other-history.md)
 - [N243: A rename in a backup of release 0.1.0 undid its original's later one](bugs/n243-a-restored-rename-undid-its-originals.md)
+- [N244: Messages outran the first page of commits](bugs/n244-messages-outran-the-first-page-of-commits.md)
+- [N250: A short visit left a group silent](bugs/n250-a-short-visit-left-a-group-silent.md)
+- [N251: A new member was woken for a message that it could not read](bugs/n251-a-new-member-was-woken-in-vain.md)
+- [N252: Each new leader restarts the wait for a push](bugs/n252-each-new-leader-restarts-the-wait-for-a-push.md)
+- [N300: A device at the end of a forgotten group's log waits for ever](bugs/n300-a-cursor-at-the-end-of-a-forgotten-group.md)
+- [N381: A sender stayed paused for a queued message that had been refused](bugs/n381-a-refusal-did-not-end-a-pause.md)
+- [N382: A second lead reused message keys](bugs/n382-a-second-lead-reused-message-keys.md)
+- [N410: A backlog that commands only previewed expired unread](bugs/n410-a-previewed-backlog-expires.md)
+- [N411: A message that was acknowledged ahead of a backlog could end otherwise](bugs/n411-an-acknowledged-message-could-fail.md)
+- [N412: A running 0.1.0 left messages out of the index](bugs/n412-an-old-process-left-messages-unindexed.md)
+- [N430: An acknowledgement that was due was delayed again](bugs/n430-a-due-acknowledgement-was-delayed.md)
+- [N431: Early data starved a QUIC handshake](bugs/n431-early-data-starved-a-handshake.md)
+- [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
+- [N437: The load generator runs out of UDP ports](bugs/n437-the-load-generator-runs-out-of-udp-ports.md)
+- [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)
+- [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
+- [N514: A command aborted as it exited](bugs/n514-a-command-aborted-as-it-exited.md)
+- [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
+- [N570, K16: A lagging relay served a revoked device for 15 s](bugs/n570-a-lagging-relay-served-a-revoked-device.md)
+- [N571: An operator could list itself as a node](bugs/n571-an-operator-could-list-itself-as-a-node.md)
+- [N610, I1: A member on a quick link hid those on slow ones](bugs/n610-a-quick-member-hid-the-slow-ones.md)
+- [N611: A late answer doubled every later fetch](bugs/n611-a-late-answer-doubled-every-fetch.md)
+- [N650: A crowd that was catching up thrashed the page cache](bugs/n650-a-crowd-thrashed-the-page-cache.md)
 - [R1: Nodes that were only cut off were counted as lost, and a minority then lost history](bugs/r1-cut-off-nodes-were-written-off.md)
 - [R2: During a replacement, a shard could shrink to one voter](bugs/r2-voters-were-a-mixture-of-two-lists.md)
 - [R4: A second `declare-dead` destroyed history without `--accept-loss`, and status called it readable](bugs/r4-declare-dead-destroyed-history-unasked.md)
@@ -569,17 +595,9 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [R18: One shard's stamp proved a rollback of another](bugs/r18-one-shards-stamp-proved-anothers-rollback.md)
 - [R19: `relay --check` did not read the directory key](bugs/r19-the-check-skipped-the-directory-key.md)
 - [R20: A replacement that was ordered in an outage could not be called off](bugs/r20-an-order-in-an-outage-could-not-be-called-off.md)
+- [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
 - [X1: After a poisoned commit, members dropped messages whose keys they held](bugs/x1-poison-cost-the-keys-of-earlier-epochs.md)
 - [X2: A poisoner switched recovery off by reseating one device](bugs/x2-a-partial-reseat-switched-recovery-off.md)
 - [X4: One member's key packages made every reseat outlast its lease](bugs/x4-unfit-packages-multiplied-a-reseat.md)
 - [X5: A member kept others out of a reseat by copying their public keys](bugs/x5-a-copied-key-kept-a-member-out.md)
 - [X6: Nobody was told who had made a poisoned commit](bugs/x6-nobody-was-told-who-poisoned.md)
-- [N224: A group that 0.1.0 opened to removals lost its last admin when she left](bugs/n224-an-old-open-group-can-lose-its-last-admin.md)
-- [N410: A backlog that commands only previewed expired unread](bugs/n410-a-previewed-backlog-expires.md)
-- [N430: An acknowledgement that was due was delayed again](bugs/n430-a-due-acknowledgement-was-delayed.md)
-- [N431: Early data starved a QUIC handshake](bugs/n431-early-data-starved-a-handshake.md)
-- [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
-- [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)
-- [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
-- [N514: A command aborted as it exited](bugs/n514-a-command-aborted-as-it-exited.md)
-- [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
