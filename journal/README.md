@@ -317,7 +317,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A22: An admin who was being removed still added a stranger](bugs/a22-an-admin-who-was-going-still-added.md)
 - [A23: Two handles could be drawn alike, or differ only in case](bugs/a23-handles-that-are-drawn-alike.md)
 - [B17: The lead encrypted under a commit that the relays had lost](bugs/b17-the-lead-sent-under-a-lost-commit.md)
+- [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [F19: Catching up ended after sixteen groups](bugs/f19-catching-up-ended-after-sixteen-groups.md)
+- [G6, Z10: A clerk's Reservations were refused as padding, and their addition never ended](bugs/g6-long-handles-jammed-a-clerks-device.md)
+- [G7: An unconfirmed group held a removal, and every roster](bugs/g7-an-unconfirmed-group-held-a-removal.md)
+- [G12: An old addition undid a removal, if the person's phone had just been revoked](bugs/g12-an-old-addition-undid-a-removal.md)
 - [G15: A returner never believed that its old seat had gone](bugs/g15-a-returner-never-believed-its-removal.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](bugs/h2-empty-creates-hung-leaders.md)
@@ -338,6 +342,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H17: The web app stopped or went blank](bugs/h17-the-web-app-stopped-or-went-blank.md)
 - [I5: `hawser-load` passed a run in which a relay crashed](bugs/i5-a-run-passed-although-a-relay-crashed.md)
 - [K10: Connections of 64 KiB never reached the commits](bugs/k10-short-connections-never-reached-the-commits.md)
+- [K11: The library's removal of `ipek` succeeded, and `İpek` read on](bugs/k11-a-removal-by-a-near-name-succeeded.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
 - [M4: Any member could spend a newcomer's key package](bugs/m4-any-member-could-spend-a-key-package.md)
@@ -573,6 +578,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
 - [N570, K16: A lagging relay served a revoked device for 15 s](bugs/n570-a-lagging-relay-served-a-revoked-device.md)
 - [N571: An operator could list itself as a node](bugs/n571-an-operator-could-list-itself-as-a-node.md)
+- [N580: QR codes of one size did not scan](bugs/n580-codes-of-one-size-did-not-scan.md)
 - [N610, I1: A member on a quick link hid those on slow ones](bugs/n610-a-quick-member-hid-the-slow-ones.md)
 - [N611: A late answer doubled every later fetch](bugs/n611-a-late-answer-doubled-every-fetch.md)
 - [N650: A crowd that was catching up thrashed the page cache](bugs/n650-a-crowd-thrashed-the-page-cache.md)
@@ -595,9 +601,14 @@ Each says whether a fix has been tried since `414cbc76`.
 - [R18: One shard's stamp proved a rollback of another](bugs/r18-one-shards-stamp-proved-anothers-rollback.md)
 - [R19: `relay --check` did not read the directory key](bugs/r19-the-check-skipped-the-directory-key.md)
 - [R20: A replacement that was ordered in an outage could not be called off](bugs/r20-an-order-in-an-outage-could-not-be-called-off.md)
+- [S9: A new node was ready before it held any history](bugs/s9-a-new-node-is-ready-without-its-share.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
 - [X1: After a poisoned commit, members dropped messages whose keys they held](bugs/x1-poison-cost-the-keys-of-earlier-epochs.md)
 - [X2: A poisoner switched recovery off by reseating one device](bugs/x2-a-partial-reseat-switched-recovery-off.md)
 - [X4: One member's key packages made every reseat outlast its lease](bugs/x4-unfit-packages-multiplied-a-reseat.md)
 - [X5: A member kept others out of a reseat by copying their public keys](bugs/x5-a-copied-key-kept-a-member-out.md)
 - [X6: Nobody was told who had made a poisoned commit](bugs/x6-nobody-was-told-who-poisoned.md)
+- [Z1: A roll that every member accepted could not be loaded](bugs/z1-a-roll-that-could-not-be-loaded.md)
+- [Z2: One QUIC connection grew a relay's memory until it died](bugs/z2-retired-connection-ids-fill-a-relay.md)
+- [Z4: A due device's unfit key package had members commit without end](bugs/z4-an-unfit-package-caused-endless-commits.md)
+- [Z6: One commit took 2.8 GB before it was refused](bugs/z6-one-commit-exhausted-a-leaders-memory.md)

@@ -5,7 +5,8 @@
 ## Why it failed
 
 A test of cluster versions restarted a node inside the test's process, and could not lock the node's log. Another test in that file ran `cp`. A child holds copies of its parent's descriptors until it executes its program, and a `flock` lasts while any copy is open.
-So the stopped node's lock outlived it for a moment. That is inferred from the error and the code: the node joins its disk threads as it stops, and nothing else in that suite started a process.
+So the stopped node's lock outlived it for a moment. The node joins its disk threads as it stops, and nothing else in that suite started a process.
+A small program that locks and closes one file 200,000 times was never refused alone, and was refused 25,627 times beside a thread that ran `true`. The test itself was not run again.
 
 No test of the cluster's suite starts a process now, and the suites that do run each relay as a process of its own. They do open devices in their own process, but a device waits for its lock.
 

@@ -254,7 +254,11 @@ impl NodeList {
 
     fn check_identity(&self, node: &Node) -> Result<(), ChangeError> {
         let clashes = |other: &Node| {
-            let same = [other.id == node.id, other.uid == node.uid, other.name == node.name];
+            let same = [
+                other.id == node.id,
+                other.uid == node.uid,
+                other.name.eq_ignore_ascii_case(&node.name),
+            ];
             same.contains(&true) && same.contains(&false)
         };
         match self.nodes.values().find(|(other, _)| clashes(other)) {
