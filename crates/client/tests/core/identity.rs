@@ -132,7 +132,13 @@ fn a_damaged_store_is_an_error_and_never_a_panic() {
     for (key, value) in disk {
         let mut cut = disk.clone();
         cut.insert(key.clone(), value[..value.len() - 1].into());
-        assert_eq!(load(cut), Some(LoadError::Damaged), "{key:?}");
+        if key[1..].starts_with(&postcard::to_stdvec(&group).unwrap()) {
+            let device = Device::load(cut, Config::default(), [1; 32]).unwrap();
+            let trouble = device.group(group).unwrap().trouble();
+            assert_eq!(trouble, Some(&hawser_client::Trouble::Damaged), "{key:?}");
+        } else {
+            assert_eq!(load(cut), Some(LoadError::Damaged), "{key:?}");
+        }
     }
     let mut newer = disk.clone();
     newer.insert(vec![0], vec![99]);
