@@ -178,6 +178,7 @@ impl Device {
                 busy_ms: 0,
                 has_slow_link: false,
                 page_bytes: 0,
+                has_old_backlog: false,
                 uploads: Uploads::default(),
                 rations: BTreeMap::new(),
                 checked: None,
@@ -417,7 +418,7 @@ impl Device {
             if self.account.list().replaced_devices().next().is_none() {
                 self.shelf.advance(&mut self.cx);
             }
-            self.account.advance(&mut self.cx);
+            self.advance_account();
             self.blocks.advance(&mut self.cx);
             self.repeat_by(self.blocks.repeat.deadline());
             self.directory.advance(&mut self.cx);

@@ -50,6 +50,8 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "rejection": device.rejection().map(|it| &it.detail),
         "invitationRefused": device.is_invitation_refused(),
         "erasing": phone.notes.erasing,
+        "undone": phone.notes.undone,
+        "obstacle": device.own_revocation_obstacle().map(|it| it.detail),
         "revoked": device.check_valid().is_err(),
         "applied": phone.history.applied(),
         "relaysFull": phone.relays_full,

@@ -63,6 +63,7 @@ impl Device {
                     device.rejection = Some(reason.because(detail));
                 }
                 Key::Push => device.push.settings = decode(value)?,
+                Key::Shares => device.account.shares = decode(value)?,
                 Key::Blocks => device.blocks.load(value)?,
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
@@ -73,7 +74,7 @@ impl Device {
             }
         }
         for (id, parts) in groups {
-            device.groups.insert(id, Box::new(Group::load(&parts, &mut device.cx.scope(id))?));
+            device.groups.insert(id, Box::new(Group::load(&parts, &mut device.cx.scope(id))));
             device.stirred.push(id);
         }
         for (key, value) in &values {
@@ -96,6 +97,11 @@ impl Device {
         changes.reserve(keys.len());
         let mut last_group = None;
         for key in keys {
+            if let Key::Group(id, _) | Key::CommitPage(id, _) | Key::FilePart(id, ..) = &key
+                && self.groups.get(id).is_some_and(|group| group.is_damaged())
+            {
+                continue;
+            }
             changes.push((encode(&key), self.save(&key)));
             if let Key::Group(id, _) = key
                 && last_group.replace(id) != Some(id)
@@ -161,6 +167,7 @@ impl Device {
                 self.ending().map(|it| encode(&(it.reason == Reason::Expired, &it.detail)))
             }
             Key::Push => Some(encode(&self.push.settings)),
+            Key::Shares => Some(encode(&self.account.shares)),
             Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
