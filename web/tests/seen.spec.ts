@@ -32,7 +32,7 @@ async function begin(harbor: Harbor, browser: Phone) {
 /** Taps one spot twice, 250 ms apart by the page's clock, and lets the first take effect in between. */
 async function doubleTap(button: Locator, effect: () => Promise<unknown>) {
   const page = button.page();
-  await button.click({ trial: true });
+  await button.hover();
   const { x, y, width, height } = (await button.boundingBox())!;
   await page.clock.install({ time: 0 });
   await page.clock.pauseAt(Date.now());
