@@ -10,3 +10,4 @@ A reply to the first of 200 unread messages marked them all read.
 **Fix.** It is a jump like any other, and passes nothing.
 
 **Test.** "sending passes no unread mention" in `web/tests/seen.spec.ts`.
+The keyboard's test in `access.spec.ts` had relied on sending to mark all as read. It now presses "Go to the latest" first, with the same bounds.

@@ -88,6 +88,9 @@ test("a keyboard alone joins, talks and answers, and a screen reader hears what 
   await ada.sees("30 unread");
   await press("link", GROUP);
   await expect(focused).toHaveAccessibleName("Message");
+  await press("button", "Go to the latest", "Shift+Tab");
+  await expect(page).toHaveTitle("Hawser");
+  await press("textbox", "Message");
   await page.keyboard.type("Here\n");
   await expect(ada.saved().last()).toHaveText("Here");
 

@@ -11,6 +11,8 @@ const GROUP = "Night shift";
 /** Ada has accepted Eve's group, and is at her list of groups. */
 async function begin(harbor: Harbor, browser: Phone) {
   const eve = await harbor.member("eve");
+  // A clock that was installed later could not cancel the timers of earlier taps.
+  await browser.page.clock.install();
   const ada = await browser.join(await harbor.invite("ada"));
   await eve(["create", GROUP, "ada"]);
   await ada.visit(GROUP);
@@ -34,8 +36,7 @@ async function doubleTap(button: Locator, effect: () => Promise<unknown>) {
   const page = button.page();
   await button.hover();
   const { x, y, width, height } = (await button.boundingBox())!;
-  await page.clock.install({ time: 0 });
-  await page.clock.pauseAt(Date.now());
+  await page.clock.pauseAt(Date.now() + 600_000);
   await page.mouse.click(x + width / 2, y + height / 2);
   await effect();
   await page.clock.runFor(250);
@@ -156,7 +157,7 @@ test("sending an edit twice does not send the draft behind it", async ({ harbor,
 });
 
 test("a double tap unblocks one person", async ({ harbor, phone }) => {
-  const ada = await (await phone()).join(await harbor.invite("ada"));
+  const { ada } = await begin(harbor, await phone());
   await ada.visit("You and your devices", /^Blocked people/);
   const buttons = ada.page.getByRole("button", { name: "Unblock" });
   const block = async (person: string, count: number) => {
