@@ -73,7 +73,12 @@ impl Replica {
                 (next.voters, next.outgoing) = (voters, current.voters.clone());
             }
         }
-        let differs = current.is_joint() || next.is_joint() || next.node_list != current.node_list;
+        // A cold start from a membership of format 6 is taken for the upgrade, so none is left standing.
+        next.last_cold_start.get_or_insert_default();
+        let differs = current.is_joint()
+            || next.is_joint()
+            || next.node_list != current.node_list
+            || next.last_cold_start != current.last_cold_start;
         // A leader on its way out leaves the last step to its successor.
         if differs && next.contains(self.id()) {
             self.append(next.to_entry());

@@ -11,6 +11,7 @@ use raft::StateRole;
 use raft::eraftpb::{Entry, Message, MessageType};
 
 use super::Replica;
+use super::leader::Phase;
 use crate::config::{Config, Timing};
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId, ShardId};
@@ -100,4 +101,17 @@ fn a_burst_of_entries_leaves_no_large_buffer() {
     shard.advance(&mut context);
     assert_eq!(shard.logged(), 49_999);
     assert!(shard.node.raft().raft_log.unstable.entries.capacity() <= 1024);
+}
+
+/// Otherwise its next cold start, however much later, would be taken for the upgrade from format 6.
+#[test]
+fn a_leader_that_kept_its_vote_through_an_upgrade_logs_its_membership_in_the_present_format() {
+    let (mut shard, mut context, _) = restarted(1);
+    shard.node.raft().become_candidate();
+    shard.node.raft().become_leader();
+    shard.observe_role(&mut context);
+    shard.set_phase(Phase::Open { uncommitted_bytes: 0 }, &mut context);
+    shard.change_voters(None, &mut context);
+    shard.advance(&mut context);
+    assert!(shard.log().membership_at(shard.end().index).last_cold_start.is_some());
 }
