@@ -144,7 +144,7 @@ impl Cluster {
         }
     }
 
-    /// The shards that are behind take turns at the peers that have room, the longest waiting first.
+    /// The shards that are behind take turns at the peers that have room.
     fn fetch(&mut self) {
         let mut turns =
             Vec::from_iter(self.shards.iter_mut().filter_map(|it| Some((it.fetching_turn()?, it))));

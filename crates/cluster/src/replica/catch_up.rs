@@ -34,6 +34,10 @@ pub(super) struct CatchUp {
     progressed: Option<Instant>,
     /// The peer that was last asked, and when.
     asked: Option<(Instant, NodeId)>,
+    /// The last entry that was asked for, until the answer comes.
+    awaited: Option<u64>,
+    /// Whether the last answer held all that was asked for, and no later one is overdue.
+    is_within_one_fetch: bool,
 }
 
 /// What a follower lacks.
@@ -75,6 +79,21 @@ impl CatchUp {
         self.asked
     }
 
+    pub(super) fn note_request(&mut self, last: u64) {
+        self.awaited = Some(last);
+    }
+
+    /// Takes the last entry of an answer, if it has any.
+    pub(super) fn note_answer(&mut self, last: Option<u64>) {
+        self.is_within_one_fetch = self.awaited.take().is_some_and(|it| Some(it) <= last);
+    }
+
+    /// Such a follower only waits for its turn at a peer, however old its gap is. If its leader
+    /// sent it nothing meanwhile, each turn would leave it with a new gap.
+    pub(super) fn is_within_one_fetch(&self) -> bool {
+        self.is_within_one_fetch
+    }
+
     /// Says whether that is news.
     pub(super) fn note_gap(&mut self) -> bool {
         std::mem::replace(&mut self.beats_left, LINGER_BEATS) == 0
@@ -95,6 +114,9 @@ impl CatchUp {
         self.announced.rotate_right(1);
         self.announced[0] = announced;
         self.beats_left = self.beats_left.saturating_sub(1);
+        let due =
+            self.awaited.and(self.asked).map(|it| it.0 + context.config.timing.election_timeout);
+        self.is_within_one_fetch &= self.is_fetching() && due.is_none_or(|at| context.now < at);
         let lifetime = context.config.timing.touch_timeout();
         self.holdings.retain(|_, (at, _)| context.now < *at + lifetime);
     }

@@ -22,6 +22,14 @@ use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::wire::fetch::{FetchItem, FetchRequest, Holding};
 use crate::wire::{Item, Position, ShardItem};
 
+/// The order in which a node's shards may fetch.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Turn {
+    /// It goes first, as its source soon forgets a snapshot that nobody asks for.
+    MidSnapshot,
+    LastAsked(Option<Instant>),
+}
+
 /// Every method's `raft` must be following this leader, or be it.
 pub(super) struct Feed {
     shard: ShardId,
@@ -129,9 +137,10 @@ impl Feed {
         (next <= self.reassembly.announced && expected != Some(next)).then(|| next..=last.max(next))
     }
 
-    /// Whether it lacks what it knew of this many heartbeats ago.
+    /// Whether it lacks what it knew of this many heartbeats ago, and more than one fetch brings.
     pub(super) fn lags_by(&self, beats: usize, raft: &RaftNode) -> bool {
         self.reassembly.received(raft) < self.catch_up.past_end(beats)
+            && !self.catch_up.is_within_one_fetch()
     }
 
     /// Asks a peer for the start of the gap, unless one has yet to answer or none has room.
@@ -145,6 +154,7 @@ impl Feed {
             && let Some(max_bytes) = context.fetch_windows.room(node)
         {
             let number = context.fetch_windows.note_request(node, self.shard, context.now);
+            self.catch_up.note_request(last);
             let request =
                 FetchRequest { number, first, last, max_bytes, resume: self.download.resume(node) };
             let request = ShardItem::Fetch(self.leader, FetchItem::Request(request));
@@ -156,9 +166,12 @@ impl Feed {
         }
     }
 
-    /// When it last asked for anything, if it is fetching.
-    pub(super) fn fetching_turn(&self) -> Option<Option<Instant>> {
-        self.catch_up.is_fetching().then(|| self.catch_up.asked().map(|(at, _)| at))
+    /// Its turn, if it is fetching.
+    pub(super) fn fetching_turn(&self) -> Option<Turn> {
+        self.catch_up.is_fetching().then(|| match self.download.source() {
+            Some(_) => Turn::MidSnapshot,
+            None => Turn::LastAsked(self.catch_up.asked().map(|(at, _)| at)),
+        })
     }
 
     /// Begins to fetch, if there is a gap.

@@ -160,6 +160,11 @@ impl Replica {
         if !matches!(answer, FetchAnswer::Refusal) {
             self.feed.iter_mut().for_each(|feed| feed.catch_up.note_progress(context.now));
         }
+        let last = match &answer {
+            FetchAnswer::Entries(_, entries) => entries.last().map(|entry| entry.index),
+            _ => None,
+        };
+        self.feed.iter_mut().for_each(|feed| feed.catch_up.note_answer(last));
         match answer {
             FetchAnswer::Entries(previous, entries) => {
                 context.note_fetched(from, number, size(&entries));
