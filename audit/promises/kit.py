@@ -191,6 +191,7 @@ class World:
         """Another program fills a file system up to that, or with None lets go."""
         if free_bytes is None:
             return (path / "junk").unlink(missing_ok=True)
+        assert path.stat().st_dev != self.folder.stat().st_dev, "only a file system of the check's own may be filled"
         with open(path / "junk", "ab") as file, suppress(OSError):
             size = max(1, file.tell() + shutil.disk_usage(path).free - free_bytes)
             file.truncate(min(size, file.tell()))

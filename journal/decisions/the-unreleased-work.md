@@ -14,7 +14,7 @@ No test of the cluster's suite starts a process now, and the suites that do run 
 
 | | |
 |---|---|
-| Fixes, with their tests | N147, N437, N515, N570 (K16), N571, N610 (I1), N611 and N650, and a part of N380 |
+| Fixes, with their tests | N147, N437, N515, N570 (K16), N571, N580's test, N610 (I1), N611 and N650, and a part of N380 |
 | Tests that had been eased | E2, E21 and E22, and `hoards.rs`. E3 and E10 are expected failures at their old limits (N613, N612). |
 | Records | N436, N470, N516, N590, N630 and N631, and N670 to N673, which were noticed after its last commit |
 
@@ -22,7 +22,7 @@ Figures in those entries that name a commit after `414cbc76` are of the unreleas
 
 ## What was left
 
-- **Features:** direct conversations, rolling upgrades, backups of the directory, revoking operators, and the Debian package. N551 and N662 to N664 were bugs of those alone.
+- **Features:** direct conversations, rolling upgrades, backups of the directory, revoking operators, and the Debian package. N551, N662 and N664 were bugs of those alone.
 - **Speed work:** prefetching, the write limit's probe, and N590's shorter timers. After those, `stampede.toml` on links of 7,000 packets gave no result within 280 s, which may have been their doing.
 - **Evicting idle devices from full relays.** It was built for N436, and did not fix it.
 - **Fixes that change a stored format for one case:** N490's and N630's. Each is a case of a wider rule.
