@@ -145,7 +145,7 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                 };
                 // A command that leaves its work queued has given up on the relays already.
                 if !outcome.as_ref().is_err_and(is_queued) {
-                    session.stay_for_backlogs().await;
+                    drop(session.stay_for_leftovers().await);
                 }
                 if outcome.is_ok() {
                     drop(restored::catch_up(&session).await);
@@ -157,7 +157,8 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                 // What is not told now is kept for the next command.
                 drop(devices::announce(&session.client, devices::warn).await);
                 drop(requests::warn_of_paused(&session).await);
-                session.client.close().await;
+                drop(session.warn_of_unread().await);
+                session.client.close_at_once().await;
                 outcome
             }
         }

@@ -1,13 +1,14 @@
 //! The one object that other languages hold.
 
 use hawser_client::native::{self, Enrolment, Error, Preference, Ticket, describe_file};
-use hawser_client::{Announcement, Device, Intent, Peer};
+use hawser_client::{Announcement, Device, GroupView, Intent, Peer, Person};
 use hawser_protocol::wire::{Policy, Text};
 use hawser_protocol::{DeviceId, GroupId};
 
 use crate::error::HawserError;
 use crate::event::{Event, Outcome};
 use crate::group::Group;
+use crate::ids::not_an_id;
 use crate::message::Message;
 use crate::status::Connection;
 use crate::wakeups::call;
@@ -78,6 +79,7 @@ impl Client {
 #[uniffi::export]
 impl Client {
     /// Disconnects, and returns once the folder is free. What is queued goes out after the next open.
+    /// While connected, it first fetches unread messages that are over an hour old, which might expire.
     pub async fn stop(&self) {
         let closing = async {
             self.0.clone().close().await;
@@ -116,6 +118,9 @@ impl Client {
 
     /// Ends one of the user's devices for good, and waits until the relays have saved that.
     pub async fn revoke(&self, device: DeviceId) -> Result<()> {
+        if device == DeviceId::default() {
+            return Err(not_an_id(""));
+        }
         call(self.0.revoke(device)).await
     }
 
@@ -133,9 +138,12 @@ impl Client {
         call(self.0.inspect(|device| device.groups().map(Group::from).collect())).await
     }
 
-    /// Every device in a group.
+    /// Everybody in a group: each device, and then each person who has none there, with an empty
+    /// `device`. Those have yet to enrol or have lost their last, and join with their next unless removed.
     pub async fn members(&self, group: GroupId) -> Result<Vec<Peer>> {
-        call(self.0.inspect_group(group, |group| group.members())).await
+        let absent = |Person { account, person }| Peer { device: DeviceId::default(), account, person };
+        let everybody = move |it: GroupView| it.members().into_iter().chain(it.awaited().into_iter().map(absent)).collect();
+        call(self.0.inspect_group(group, everybody)).await
     }
 
     /// Makes a group, which can be used at once: its id is in the ticket. The user is its admin.
@@ -188,8 +196,10 @@ impl Client {
     /// Queues a message, which every member gets once, after those of calls that began earlier.
     /// Calls that run together share one write to the disk.
     ///
-    /// A repeat with the same `once` sends nothing, and returns the first ticket. Those keys are kept
-    /// for good, and are not sealed. With a lifetime, members erase it so long after reading it.
+    /// A repeat with the same `once` sends nothing, and returns the first ticket. It is `Invalid` if it
+    /// has other words. Those keys are kept for good, and are not sealed.
+    ///
+    /// With a lifetime, members erase it so long after reading it.
     #[uniffi::method(default(reply_to = None, lifetime_s = None, once = None))]
     pub async fn send(
         &self,

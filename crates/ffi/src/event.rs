@@ -2,7 +2,7 @@
 
 use hawser_client::conversation::{Conversation, amended_record};
 use hawser_client::native::Ticket;
-use hawser_client::timeline::{Cause, Entry, Kind, Operation, Position};
+use hawser_client::timeline::{Cause, Entry, Kind, Operation, Position, RollChange};
 use hawser_client::{Label, Peer};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
@@ -63,8 +63,10 @@ pub enum EventKind {
     Amended { record: u64 },
     /// This device has made the group, been added to it, or got new keys after a gap.
     Joined,
-    /// The group has new keys, and these devices have joined and left.
-    Committed { added: Vec<Peer>, removed: Vec<Peer> },
+    /// The group has new keys, and these devices have joined and left. The rest are handles: of those
+    /// devices' owners who are in the group both before and after, and of the people who were added
+    /// (`reserved`) or removed (`struck`) while they had no device.
+    Committed { added: Vec<Peer>, removed: Vec<Peer>, staying: Vec<String>, reserved: Vec<String>, struck: Vec<String> },
     /// The group has a new name or topic.
     Renamed { author: Peer, name: String, topic: String },
     /// This device is no longer in the group.
@@ -122,8 +124,9 @@ impl EventKind {
                 let message = conversation.push(position, entry).and_then(Message::of);
                 message.map(|message| Self::Posted { message }).or(amended).unwrap_or(Self::Done)
             }
-            Kind::Epoch { cause: Cause::Commit { added, removed, .. }, .. } => {
-                Self::Committed { added, removed }
+            Kind::Epoch { cause: Cause::Commit { added, removed, staying, roll, .. }, .. } => {
+                let RollChange { reserved, struck, .. } = *roll;
+                Self::Committed { added, removed, staying, reserved, struck }
             }
             Kind::Epoch { .. } => Self::Joined,
             Kind::Renamed { by, name } => {

@@ -62,6 +62,19 @@ class Bindings(unittest.TestCase):
         await first(ada, group, lambda kind: kind.is_committed() and kind.removed == [members["bram"]])
 
     @scene
+    async def test_a_person_with_no_device_is_listed_and_can_be_removed(self, relays):
+        """Bug Y9."""
+        ada = await relays.enrol("ada")
+        relays.run("invite", "dan")
+        group = await make_group(ada, "dan")
+        me, dan = await ada.members(group)
+        self.assertEqual((dan.person, dan.device), ("dan", ""))
+        await first(ada, group, lambda kind: kind.is_committed() and kind.reserved == ["dan"])
+        self.assertTrue((await ada.outcome(await ada.remove(group, [dan]))).changed)
+        await first(ada, group, lambda kind: kind.is_committed() and kind.struck == ["dan"])
+        self.assertEqual(await ada.members(group), [me])
+
+    @scene
     async def test_history_and_files_agree_with_the_command_line(self, relays):
         ada, bram = await relays.enrol("ada"), await relays.enrol("bram")
         group = await make_group(ada, "bram")

@@ -14,10 +14,12 @@ use super::groups::Which;
 use super::preferences::lifetime_s;
 use super::session::Session;
 use super::text::{count, line};
-use crate::exit::{Stop, if_unsaved, is_queued};
+use crate::exit::{Stop, if_unsaved, is_queued, usage};
 
 /// Lines that are ready together share one synced write, up to this many.
 const BATCH: usize = 256;
+/// A pipe takes a shorter write than this whole or not at all.
+const PIPE_BUF: usize = 4096;
 
 /// Send a message, and wait until the relays have saved it
 ///
@@ -85,7 +87,7 @@ impl Manner {
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (group, client) = (args.which.find_seat(session).await?, &session.client);
-    let (mut lines, mut tickets) = (lines(args.text), Vec::new());
+    let (mut lines, mut tickets) = (lines(args.text, args.manner.once.is_some()), Vec::new());
     let blank = args.manner.blank(group, session).await?;
     let payload = |body| Text { body, ..blank.clone() }.into();
     let (mut batch, mut failure) = (Vec::new(), None);
@@ -133,7 +135,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
 }
 
 /// Standard input is read on a thread, so that earlier lines go out while it waits.
-fn lines(words: Vec<String>) -> mpsc::Receiver<std::io::Result<String>> {
+fn lines(words: Vec<String>, is_keyed: bool) -> mpsc::Receiver<Result<String>> {
     let (sender, lines) = mpsc::channel(BATCH);
     std::thread::spawn(move || {
         if !words.is_empty() {
@@ -142,8 +144,28 @@ fn lines(words: Vec<String>) -> mpsc::Receiver<std::io::Result<String>> {
         if stdin().is_terminal() {
             eprintln!("Each line is a message. End with Ctrl-D.");
         }
-        let said = |line: &std::io::Result<String>| !line.as_ref().is_ok_and(String::is_empty);
-        stdin().lines().filter(said).try_for_each(|line| sender.blocking_send(line))
+        let said = |line: &Result<String>| !line.as_ref().is_ok_and(String::is_empty);
+        input_lines(is_keyed && is_piped()).filter(said).try_for_each(|line| sender.blocking_send(line))
     });
     lines
+}
+
+/// A pipe ends in the same way whether its writer has finished or been killed. If the input
+/// `may_be_cut`, only a newline shows that a line is whole, unless one write has carried all of it.
+fn input_lines(may_be_cut: bool) -> impl Iterator<Item = Result<String>> {
+    (0_u64..).map_while(move |earlier| {
+        let mut line = String::new();
+        match stdin().read_line(&mut line) {
+            Err(error) => Some(Err(error.into())),
+            Ok(bytes @ 1..) if may_be_cut && !line.ends_with('\n') && (earlier > 0 || bytes >= PIPE_BUF) => Some(Err(usage(
+                "the last line has no newline, so it may have been cut short, and --once does not send it",
+            ))),
+            Ok(_) => line.lines().next().map(|line| Ok(line.to_owned())),
+        }
+    })
+}
+
+/// Whether another program writes the standard input.
+fn is_piped() -> bool {
+    !stdin().is_terminal() && !std::fs::metadata("/dev/stdin").is_ok_and(|it| it.is_file())
 }

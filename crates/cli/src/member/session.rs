@@ -1,5 +1,7 @@
 //! An open device, and waiting for the relays on a person's behalf.
 
+mod leftovers;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
@@ -19,8 +21,8 @@ use crate::exit::{Stop, is_queued};
 pub(super) const TIMEOUT: Duration = Duration::from_secs(30);
 /// How long to look for a relay when what the device already has would do.
 pub(super) const SHORT_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a command that names one group stays for what is queued in the others.
-const OTHER_GROUPS: Duration = Duration::from_secs(2);
+/// How long a change waits for a relay before it is queued.
+const CONNECTING: Duration = Duration::from_secs(2);
 /// Quicker work than this shows no spinner.
 const QUIET: Duration = Duration::from_millis(400);
 const SPIN: Duration = Duration::from_millis(100);
@@ -38,6 +40,8 @@ pub(super) struct Session {
     pub(super) named: Cell<Option<GroupId>>,
     /// The groups in which the command may have done its work ahead of a backlog.
     ahead: RefCell<BTreeSet<GroupId>>,
+    /// Whether it has [flushed](Self::flush) every group.
+    has_flushed_all: Cell<bool>,
     /// How much of `--timeout` has gone since the relays last answered a request of the user's.
     waited: Cell<Duration>,
 }
@@ -45,13 +49,13 @@ pub(super) struct Session {
 impl Session {
     pub(super) async fn open(options: Options, awaits_intents: bool) -> Result<Self> {
         let home = options.home()?;
-        let open = |secret| Client::open_for(&home, secret, awaits_intents);
+        let open = |secret| Client::open_for_command_line(&home, secret, awaits_intents);
         let client = match open(Secret::KeyFile(options.key_file()?)).await {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
-        let (failed, named, ahead, waited) = Default::default();
-        let session = Self { client: client?, options, failed, named, ahead, waited };
+        let (failed, named, ahead, has_flushed_all, waited) = Default::default();
+        let session = Self { client: client?, options, failed, named, ahead, has_flushed_all, waited };
         // Another process may have the device, and a person should see why nothing happens.
         if session.wait(TIMEOUT, session.client.inspect(|_| ())).await.transpose()?.is_none() {
             session.client.inspect(|_| ()).await?;
@@ -114,20 +118,9 @@ impl Session {
             .inspect_err(|_| _ = self.failed.borrow_mut().insert(ticket))
     }
 
-    /// Has the command [stay](Self::stay_for_backlogs) for this group's backlog, however it ends.
+    /// Has the command [stay](Self::stay_for_leftovers) for this group's backlog, however it ends.
     pub(super) fn goes_ahead_in(&self, group: GroupId) {
         self.ahead.borrow_mut().insert(group);
-    }
-
-    /// Nothing runs between commands, so a backlog that every one of them left would expire unread.
-    /// The command's own work is over by now, and a failure here does not change how it ends.
-    pub(super) async fn stay_for_backlogs(&self) {
-        for group in self.ahead.take() {
-            if let Ok(false) = self.view(group, |it| it.is_caught_up()).await {
-                self.named.set(Some(group));
-                drop(self.try_catch_up(CatchUp::Group(group)).await);
-            }
-        }
     }
 
     /// Waits for a change to a group, and says `done`, or `moot` if there was nothing to do.
@@ -173,11 +166,13 @@ impl Session {
     }
 
     /// Gives a relay a moment to answer. A change that is asked for before then may yield to an
-    /// earlier one that the device has not read.
+    /// earlier one that the device has not read. This ends at once if another process takes the device,
+    /// as that one may send what the change should have held back.
     pub(super) async fn connect(&self) {
-        let mut state = self.client.state();
-        let connected = state.wait_for(|it| it.relay.is_some() || it.failure.is_some());
-        drop(self.wait(SHORT_TIMEOUT, connected).await);
+        let (mut state, began) = (self.client.state(), Instant::now());
+        let ended = state.wait_for(|it| it.relay.is_some() || it.failure.is_some() || !it.running);
+        drop(timeout(self.time_left().unwrap_or(CONNECTING).min(CONNECTING), ended).await);
+        self.waited.update(|waited| waited + began.elapsed());
     }
 
     /// Catches up on the group that the command names, or else on all.
@@ -220,9 +215,10 @@ impl Session {
         self.named.get().map_or(CatchUp::All, CatchUp::Group)
     }
 
-    /// Gives what earlier commands left queued its chance to go out.
+    /// Gives what earlier commands left queued its chance to go out, in the named group or else in all.
     pub(super) async fn flush(&self) -> Result<()> {
         let named = self.named.get();
+        self.has_flushed_all.update(|it| it || named.is_none());
         let is_own = move |group| named.is_none_or(|named| named == group);
         for ticket in self.client.inspect(queued).await?.into_iter().filter(|it| is_own(it.group)) {
             if self.view(ticket.group, |it| it.is_rolled_back() || it.is_set_aside()).await? {
@@ -237,33 +233,11 @@ impl Session {
             self.goes_ahead_in(ticket.group);
         }
         // What the device sends of its own accord has no ticket.
-        let is_posting = move |it: GroupView| {
-            is_own(it.id()) && it.status() == Status::Member && it.is_posting()
+        let is_posting = move |device: &Device| {
+            able_groups(device).any(|it| is_own(it.id()) && it.status() == Status::Member && it.is_posting())
         };
-        self.stay_while(SHORT_TIMEOUT, is_posting).await?;
-        let has_work = move |it: GroupView| match it.status() {
-            _ if is_own(it.id()) => false,
-            Status::Unconfirmed => false,
-            Status::Creating | Status::Rejoining => it.request().is_none(),
-            _ => it.is_posting() || it.intents().next().is_some(),
-        };
-        self.stay_while(OTHER_GROUPS, has_work).await
-    }
-
-    /// Stays connected for up to this long, while a group that is able to go on passes this test.
-    async fn stay_while(
-        &self,
-        limit: Duration,
-        test: impl Fn(GroupView) -> bool + Copy + Send + 'static,
-    ) -> Result<()> {
-        let is_working = move |device: &Device| {
-            let can_go_on = |it: &GroupView| {
-                !it.is_rolled_back() && !it.is_set_aside() && !it.is_departing(device.id())
-            };
-            device.groups().filter(can_go_on).any(test)
-        };
-        let (began, left) = (Instant::now(), self.time_left().unwrap_or(limit));
-        while self.client.inspect(is_working).await? && began.elapsed() < limit.min(left) {
+        let (began, left) = (Instant::now(), self.time_left().unwrap_or(SHORT_TIMEOUT));
+        while self.client.inspect(is_posting).await? && began.elapsed() < SHORT_TIMEOUT.min(left) {
             sleep(SPIN).await;
         }
         self.waited.update(|waited| waited + began.elapsed());
@@ -365,6 +339,11 @@ pub(super) fn queued(device: &Device) -> Vec<Ticket> {
         operations.map(move |operation| Ticket { group: view.id(), operation })
     });
     tickets.collect()
+}
+
+/// The groups in which queued work can go on.
+fn able_groups(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
+    device.groups().filter(|it| !it.is_rolled_back() && !it.is_set_aside() && !it.is_departing(device.id()))
 }
 
 /// Names a group that has not caught up, unless that is for want of a relay.

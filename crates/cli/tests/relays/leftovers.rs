@@ -39,7 +39,9 @@ fn whatever_connects_reads_other_groups_old_backlogs_or_warns_of_them() {
     fill(ada, "Busy", BACKLOG, 10);
 
     fleet.skip_to(20.0);
+    fleet.signal(0, "STOP");
     let hurried = bram.command(&["read", "Quiet", "--timeout=1ms"]).output().unwrap();
+    fleet.signal(0, "CONT");
     assert!(String::from_utf8_lossy(&hurried.stderr).contains("\"Busy\""), "{hurried:?}");
     bram.ok(&["send", "Quiet", "all is well"]);
     chidi.ok(&["read", "Quiet", "--new"]);

@@ -5,6 +5,8 @@
 //! The commits that are nearest to expiring go first, since the connection may end at any moment.
 //! Long backlogs also wait while a group's newest messages are read ahead, or a reply is sent.
 
+use hawser_protocol::GroupId;
+
 use super::Device;
 
 /// How many groups fetch commits at once. A relay refuses a person more ranged reads than this.
@@ -23,8 +25,19 @@ impl Device {
         self.settle();
     }
 
+    /// The greatest age that an unread record of a group may have, or `None` if there is nothing to read.
+    /// It is lost once it is as old as the [retention period](Self::retention).
+    pub fn unread_age_ms(&self, group: GroupId) -> Option<u64> {
+        self.groups.get(&group)?.unread_age_ms(&self.cx)
+    }
+
+    /// How long the relays keep a record at present.
+    pub fn kept_ms(&self) -> u64 {
+        self.retention().kept_ms(self.cx.log_ms())
+    }
+
     pub(super) fn may_have_old_backlog(&self) -> bool {
-        let old_ms = self.retention().kept_ms(self.cx.log_ms()) / OLD_DIVISOR;
+        let old_ms = self.kept_ms() / OLD_DIVISOR;
         let mut followed = self.groups.values().filter(|it| !it.is_paused());
         followed.any(|it| it.unread_age_ms(&self.cx) > Some(old_ms))
     }

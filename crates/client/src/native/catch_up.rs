@@ -1,6 +1,8 @@
 //! When a device has caught up. Each group is judged by itself, up to the head of its log that
 //! the relay gave on connecting, so no flood can prolong a wait.
 
+mod overdue;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -10,6 +12,7 @@ use super::Error;
 use super::store::{Notes, Store};
 use crate::timeline::{Entry, Kind, Position};
 use crate::{Device, GroupView, Status};
+pub(super) use overdue::OverdueWait;
 
 /// With a group's id, the note that is 1 while the timeline has only part of its backlog.
 const BACKLOG: &str = "backlog/";
@@ -89,6 +92,12 @@ fn is_caught_up(device: &Device, group: GroupView) -> bool {
     let awaits_rejoin = group.status() == Status::Rejoining && !is_kept_out(device, group);
     device.is_group_settled(group.id())
         || (is_read(group) && is_busy(device, group) && !awaits_rejoin)
+}
+
+/// A number that changes as any backlog is read, but not with live messages.
+pub(super) fn progress(device: &Device) -> u64 {
+    let behind = device.groups().filter(|it| !it.is_caught_up());
+    behind.fold(device.groups().count() as u64, |sum, it| sum.wrapping_add(it.progress()).wrapping_add(1))
 }
 
 /// Whether no more of a group's backlog is coming.

@@ -1,5 +1,8 @@
 //! One process's spell of running the device, from loading it to letting go.
 
+mod removals;
+mod repeats;
+
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -9,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::arrivals::Arrivals;
-use super::catch_up::{Backlogs, CatchUp};
+use super::catch_up::{self, Backlogs, CatchUp, OverdueWait};
 use super::clock::BootClock;
 use super::links::{Bell, Links};
 use super::seal::random;
@@ -21,6 +24,7 @@ use crate::timeline::{Operations, TimelineWriter};
 use crate::{
     CommandError, Config, Device, Event, FetchId, GroupEvent, Listing, LookupId, MessageId,
 };
+pub(super) use removals::Program;
 
 const REGION: &str = "region";
 /// The note that is 1 from when a display name is refused, with nobody waiting, until that is told.
@@ -46,6 +50,7 @@ pub(super) enum Question {
     /// A relay offers seats just after it greets, so they have all come once it answers a lookup.
     Seats(LookupId, CatchUp, Reply<()>),
     CaughtUp(CatchUp, Reply<()>),
+    Overdue(OverdueWait, Reply<()>),
     Lookup(LookupId, Reply<Listing>),
     Revoke(DeviceId, Reply<()>),
     Name(Reply<()>),
@@ -57,6 +62,7 @@ pub(super) struct DeviceSession {
     pub(super) questions: Vec<Question>,
     pub(super) operations: Operations,
     saved_operations: Operations,
+    program: Program,
     timeline_writer: TimelineWriter,
     backlogs: Backlogs,
     links: Links,
@@ -95,6 +101,7 @@ impl DeviceSession {
 
     pub(super) fn begin(
         store: &Store,
+        program: Program,
         awaits_intents: bool,
         runtime: Handle,
         bell: Bell,
@@ -117,6 +124,7 @@ impl DeviceSession {
         let mut session = Self {
             saved_operations: operations.clone(),
             operations,
+            program,
             timeline_writer: TimelineWriter::new(&device),
             backlogs: Backlogs::load(store)?,
             arrivals: Arrivals::new(runtime.clone(), bell.clone()),
@@ -159,24 +167,31 @@ impl DeviceSession {
         self.replies.push(Box::new(|| drop(reply.send(result))));
     }
 
-    /// Queues a message, unless one was queued under this note before.
+    /// Queues a message with these words, unless it was queued under this note before.
     pub(super) fn send(
         &mut self,
         store: &Store,
         group: GroupId,
         note: Option<String>,
+        words: Option<&str>,
         send: impl FnOnce(&mut Device, u64) -> Result<(MessageId, Bytes), CommandError>,
     ) -> Result<MessageId, Error> {
         if let Some(note) = &note
-            && let Some(id) = self.notes.get(note).copied().or(store.note(note)?)
+            && let Some(id) = self.note(store, note)?
         {
-            return Ok(id);
+            return repeats::check(&self.device, store, group, id, words).map(|()| id);
         }
+        self.check_told(store, group)?;
         let now_ms = self.now_ms();
         let (id, payload) = send(&mut self.device, now_ms)?;
         self.timeline_writer.queued(group, id, payload);
         self.notes.extend(note.map(|note| (note, id)));
         Ok(id)
+    }
+
+    /// A note as the next transaction will leave it.
+    fn note(&self, store: &Store, name: &str) -> Result<Option<u64>, Error> {
+        Ok(self.notes.get(name).copied().or(store.note(name)?))
     }
 
     /// Gives the device a page of saved commits, if it is waiting for one.
@@ -200,6 +215,7 @@ impl DeviceSession {
             let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let mut entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
             entries.iter_mut().for_each(|entry| self.operations.explain(entry));
+            self.note_ended_removals(store, &entries)?;
             if self.operations != self.saved_operations {
                 self.saved_operations.clone_from(&self.operations);
                 batch.changes.push((OPERATIONS.into(), Some(encode(&self.operations))));
@@ -224,9 +240,10 @@ impl DeviceSession {
         }
         if !self.is_ahead {
             self.level = Instant::now();
-            let mut ended = Notes::new();
-            self.backlogs.update(&self.device, &[], &mut ended);
-            ended.iter().try_for_each(|(name, number)| store.set_note(name, *number))?;
+            // These came with no change to the device.
+            let mut notes = std::mem::take(&mut self.notes);
+            self.backlogs.update(&self.device, &[], &mut notes);
+            notes.iter().try_for_each(|(name, number)| store.set_note(name, *number))?;
         }
         while let Some(action) = self.device.poll_action() {
             self.links.act(action);
@@ -240,6 +257,7 @@ impl DeviceSession {
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());
+        state.progress = catch_up::progress(&self.device);
         state.transfers = self.device.transfers().collect();
         Ok(())
     }
@@ -280,6 +298,7 @@ impl DeviceSession {
         match event {
             Event::Connected { .. } | Event::Stalled(_) => {
                 state.relay = self.device.serving_relay().map(|relay| relay.name.clone());
+                state.has_connected = true;
             }
             Event::RelaysFull(full) => state.relays_full = full,
             Event::Disconnected => (state.relay, state.backlogs) = Default::default(),
@@ -336,8 +355,11 @@ impl DeviceSession {
                 .drain(..)
                 .for_each(|it| it.conclude(Err(Error::Rejected(denial.clone()))));
         } else if !self.is_ahead {
-            let answered =
-                |it: &mut _| matches!(it, Question::CaughtUp(on, _) if on.is_done(&self.device));
+            let answered = |question: &mut Question| match question {
+                Question::CaughtUp(on, _) => on.is_done(&self.device),
+                Question::Overdue(wait, _) => wait.is_over(&self.device),
+                _ => false,
+            };
             self.questions.extract_if(.., answered).for_each(|it| it.conclude(Ok(())));
         }
     }
@@ -347,7 +369,7 @@ impl Question {
     fn lookup(&self) -> Option<LookupId> {
         match self {
             Self::Seats(id, ..) | Self::Lookup(id, _) => Some(*id),
-            Self::CaughtUp(..) | Self::Revoke(..) | Self::Name(_) | Self::Fetch(..) => None,
+            Self::CaughtUp(..) | Self::Overdue(..) | Self::Revoke(..) | Self::Name(_) | Self::Fetch(..) => None,
         }
     }
 
@@ -360,6 +382,7 @@ impl Question {
             Self::Seats(.., reply)
             | Self::CaughtUp(_, reply)
             | Self::Revoke(_, reply)
+            | Self::Overdue(_, reply)
             | Self::Name(reply) => reply.is_closed(),
             Self::Lookup(_, reply) => reply.is_closed(),
             Self::Fetch(_, reply) => reply.is_closed(),
@@ -372,6 +395,7 @@ impl Question {
             Self::Seats(.., reply)
             | Self::CaughtUp(_, reply)
             | Self::Revoke(_, reply)
+            | Self::Overdue(_, reply)
             | Self::Name(reply) => drop(reply.send(result)),
             Self::Lookup(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
             Self::Fetch(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),

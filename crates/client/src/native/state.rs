@@ -17,12 +17,16 @@ pub struct State {
     pub running: bool,
     /// The name of the relay that serves this process. One that is stalled does not.
     pub relay: Option<String>,
+    /// Whether any relay has served this process.
+    pub has_connected: bool,
     /// Why each address could not be reached, since a relay last answered a dial.
     pub dial_failures: BTreeMap<String, String>,
     /// Whether something is waiting for room on the relays' disks.
     pub relays_full: bool,
     /// For each group that is catching up: the records done, and how many there were.
     pub backlogs: BTreeMap<GroupId, (u64, u64)>,
+    /// A number that changes as any backlog is read or its commits are saved, but not with live messages.
+    pub progress: u64,
     /// How many groups' backlogs the timeline has only in part, whichever process is fetching them.
     pub partial_backlogs: usize,
     /// Each group's last message that the relays have saved beyond a backlog.

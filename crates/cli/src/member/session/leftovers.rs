@@ -1,0 +1,116 @@
+//! What a command does, once its own work is over, for the rest of the device.
+//!
+//! Nothing runs between commands. A backlog that each of them left would expire unread, and a queued
+//! message would never go.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use hawser_client::native::{CatchUp, Ticket};
+use hawser_client::{Device, GroupView, Status};
+use hawser_protocol::GroupId;
+use tokio::time::{Instant, sleep};
+
+use super::{SPIN, Session, TIMEOUT, able_groups, queued, transferred};
+use crate::member::text::{count, names, title};
+
+/// How long a command stays for other groups' queued work while that makes no progress.
+const STALL: Duration = Duration::from_secs(2);
+
+impl Session {
+    /// Reads the backlogs that the command went ahead of. If it has connected, it also reads every
+    /// group's overdue records, and carries out what is queued in the groups that it did not name.
+    pub(in crate::member) async fn stay_for_leftovers(&self) -> Result<()> {
+        let named = self.named.get();
+        for group in self.ahead.take() {
+            if let Ok(false) = self.view(group, |it| it.is_caught_up()).await {
+                self.named.set(Some(group));
+                self.try_catch_up(CatchUp::Group(group)).await?;
+            }
+        }
+        if self.has_connected() {
+            self.named.take();
+            self.wait(TIMEOUT, self.client.catch_up_on_overdue()).await.transpose()?;
+            if !self.has_flushed_all.get() {
+                self.stay_for_queued(named).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Names the groups that this command has left overdue, and those in which unread messages may
+    /// have had half their time.
+    pub(in crate::member) async fn warn_of_unread(&self) -> Result<()> {
+        let overdue = if self.has_connected() { self.client.overdue().await? } else { Vec::new() };
+        let look = move |device: &Device| {
+            let is_at_risk = |id| overdue.contains(&id) || device.unread_age_ms(id) > Some(device.kept_ms() / 2);
+            // Paused requests have a warning of their own.
+            let fetched = device.groups().filter(|it| !it.request().is_some_and(|it| it.paused));
+            let behind = fetched.filter(|it| device.rejection().is_none() && is_at_risk(it.id()));
+            (Vec::from_iter(behind.map(|it| format!("\"{}\"", title(it)))), device.retention().target_days())
+        };
+        let (behind, days) = self.client.inspect(look).await?;
+        if !behind.is_empty() {
+            eprintln!(
+                "hawser: this device has yet to catch up on {}. A message that it has not fetched is \
+                 lost when it is {days} days old: run `hawser status`",
+                names(&behind)
+            );
+        }
+        Ok(())
+    }
+
+    fn has_connected(&self) -> bool {
+        self.client.state().borrow().has_connected
+    }
+
+    /// It waits only for what is queued already, as another process may go on adding to that.
+    async fn stay_for_queued(&self, named: Option<GroupId>) -> Result<()> {
+        let look = || self.client.inspect(move |device| Work::outside(named, device));
+        let (mut work, began, left) = (look().await?, Instant::now(), self.time_left());
+        let (mut moved, mut progress) = (began, None);
+        while (work.has_unbidden || !work.tickets.is_empty())
+            && moved.elapsed() < STALL
+            && left.is_none_or(|left| began.elapsed() < left)
+        {
+            sleep(SPIN).await;
+            let now = look().await?;
+            work = Work { tickets: &work.tickets & &now.tickets, ..now };
+            let state = self.client.state().borrow().clone();
+            let now = (work.tickets.len(), state.progress, transferred(&state));
+            if progress.replace(now) != Some(now) {
+                moved = Instant::now();
+            }
+        }
+        self.waited.update(|waited| waited + began.elapsed());
+        if !work.tickets.is_empty() {
+            let groups = HashSet::<_>::from_iter(work.tickets.iter().map(|it| it.group));
+            eprintln!(
+                "hawser: what is queued for {} has yet to go, and waits for the next command",
+                count(groups.len(), "other group")
+            );
+        }
+        Ok(())
+    }
+}
+
+/// What waits for the relays.
+struct Work {
+    tickets: HashSet<Ticket>,
+    /// Whether any of it has no ticket: a creation, a rejoin, or what the device sends of its own accord.
+    has_unbidden: bool,
+}
+
+impl Work {
+    fn outside(named: Option<GroupId>, device: &Device) -> Self {
+        let others = || able_groups(device).filter(|it| Some(it.id()) != named && it.status() != Status::Unconfirmed);
+        let has_unbidden = others().any(|it| match it.status() {
+            Status::Creating | Status::Rejoining => it.request().is_none(),
+            _ => it.is_posting() && it.unsent().next().is_none(),
+        });
+        let groups = HashSet::<_>::from_iter(others().map(|it| it.id()));
+        let tickets = queued(device).into_iter().filter(|it| groups.contains(&it.group)).collect();
+        Self { tickets, has_unbidden }
+    }
+}
