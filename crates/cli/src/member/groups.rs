@@ -8,7 +8,7 @@ use hawser_client::preferences::Unread;
 use hawser_client::{Device, GroupView, Intent, Status};
 use hawser_protocol::text::fold;
 use hawser_protocol::wire::{Policy, Who};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::GroupId;
 use serde_json::json;
 
 use super::json as shape;
@@ -61,13 +61,17 @@ impl Which {
 
     /// The same, for a command that needs a seat. A device that has lost its own, or has a leave
     /// queued, may have been added again, so it asks the relays before the command is refused.
+    /// So does one that has been away for longer than the relays remember a seat that has ended.
     pub(super) async fn find_seat(&self, session: &Session) -> Result<GroupId> {
-        self.find_fresh(session, |group, me| group.is_leaving(me)).await
+        let may_be_going = |group: &GroupView, device: &Device| {
+            group.is_leaving(device.id()) || device.unread_age_ms(group.id()) > Some(device.kept_ms())
+        };
+        self.find_fresh(session, may_be_going).await
     }
 
     /// The same, for a removal or a leave. A queued leave refuses neither, and must not go first.
     pub(super) async fn find_seat_to_remove(&self, session: &Session) -> Result<GroupId> {
-        let group = self.find_fresh(session, |group, me| group.is_departing(me)).await?;
+        let group = self.find_fresh(session, |group, me| group.is_departing(me.id())).await?;
         session.connect().await;
         Ok(group)
     }
@@ -91,11 +95,11 @@ impl Which {
     async fn find_fresh(
         &self,
         session: &Session,
-        is_going: fn(&GroupView, DeviceId) -> bool,
+        is_going: fn(&GroupView, &Device) -> bool,
     ) -> Result<GroupId> {
-        let (group, me) = (self.find(session).await?, session.client.inspect(Device::id).await?);
-        let is_out = move |it: GroupView| it.status() == Status::Removed || is_going(&it, me);
-        if session.view(group, is_out).await? {
+        let group = self.find(session).await?;
+        let is_out = move |me: &Device| me.group(group).is_some_and(|it| it.status() == Status::Removed || is_going(&it, me));
+        if session.client.inspect(is_out).await? {
             session.freshen().await?;
         }
         Ok(group)
