@@ -141,8 +141,11 @@ impl Client {
     /// Everybody in a group: each device, and then each person who has none there, with an empty
     /// `device`. Those have yet to enrol or have lost their last, and join with their next unless removed.
     pub async fn members(&self, group: GroupId) -> Result<Vec<Peer>> {
-        let absent = |Person { account, person }| Peer { device: DeviceId::default(), account, person };
-        let everybody = move |it: GroupView| it.members().into_iter().chain(it.awaited().into_iter().map(absent)).collect();
+        let absent =
+            |Person { account, person }| Peer { device: DeviceId::default(), account, person };
+        let everybody = move |it: GroupView| {
+            it.members().into_iter().chain(it.awaited().into_iter().map(absent)).collect()
+        };
         call(self.0.inspect_group(group, everybody)).await
     }
 

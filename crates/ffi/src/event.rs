@@ -66,7 +66,13 @@ pub enum EventKind {
     /// The group has new keys, and these devices have joined and left. The rest are handles: of those
     /// devices' owners who are in the group both before and after, and of the people who were added
     /// (`reserved`) or removed (`struck`) while they had no device.
-    Committed { added: Vec<Peer>, removed: Vec<Peer>, staying: Vec<String>, reserved: Vec<String>, struck: Vec<String> },
+    Committed {
+        added: Vec<Peer>,
+        removed: Vec<Peer>,
+        staying: Vec<String>,
+        reserved: Vec<String>,
+        struck: Vec<String>,
+    },
     /// The group has a new name or topic.
     Renamed { author: Peer, name: String, topic: String },
     /// This device is no longer in the group.

@@ -6,9 +6,9 @@ use anyhow::{Context, Result};
 use hawser_client::native::CatchUp;
 use hawser_client::preferences::Unread;
 use hawser_client::{Device, GroupView, Intent, Status};
+use hawser_protocol::GroupId;
 use hawser_protocol::text::fold;
 use hawser_protocol::wire::{Policy, Who};
-use hawser_protocol::GroupId;
 use serde_json::json;
 
 use super::json as shape;
@@ -64,7 +64,8 @@ impl Which {
     /// So does one that has been away for longer than the relays remember a seat that has ended.
     pub(super) async fn find_seat(&self, session: &Session) -> Result<GroupId> {
         let may_be_going = |group: &GroupView, device: &Device| {
-            group.is_leaving(device.id()) || device.unread_age_ms(group.id()) > Some(device.kept_ms())
+            group.is_leaving(device.id())
+                || device.unread_age_ms(group.id()) > Some(device.kept_ms())
         };
         self.find_fresh(session, may_be_going).await
     }
@@ -98,7 +99,9 @@ impl Which {
         is_going: fn(&GroupView, &Device) -> bool,
     ) -> Result<GroupId> {
         let group = self.find(session).await?;
-        let is_out = move |me: &Device| me.group(group).is_some_and(|it| it.status() == Status::Removed || is_going(&it, me));
+        let is_out = move |me: &Device| {
+            me.group(group).is_some_and(|it| it.status() == Status::Removed || is_going(&it, me))
+        };
         if session.client.inspect(is_out).await? {
             session.freshen().await?;
         }

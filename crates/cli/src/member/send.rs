@@ -145,7 +145,9 @@ fn lines(words: Vec<String>, is_keyed: bool) -> mpsc::Receiver<Result<String>> {
             eprintln!("Each line is a message. End with Ctrl-D.");
         }
         let said = |line: &Result<String>| !line.as_ref().is_ok_and(String::is_empty);
-        input_lines(is_keyed && is_piped()).filter(said).try_for_each(|line| sender.blocking_send(line))
+        input_lines(is_keyed && is_piped())
+            .filter(said)
+            .try_for_each(|line| sender.blocking_send(line))
     });
     lines
 }

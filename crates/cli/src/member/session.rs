@@ -55,7 +55,8 @@ impl Session {
             opened => opened,
         };
         let (failed, named, ahead, has_flushed_all, waited) = Default::default();
-        let session = Self { client: client?, options, failed, named, ahead, has_flushed_all, waited };
+        let session =
+            Self { client: client?, options, failed, named, ahead, has_flushed_all, waited };
         // Another process may have the device, and a person should see why nothing happens.
         if session.wait(TIMEOUT, session.client.inspect(|_| ())).await.transpose()?.is_none() {
             session.client.inspect(|_| ()).await?;
@@ -234,7 +235,8 @@ impl Session {
         }
         // What the device sends of its own accord has no ticket.
         let is_posting = move |device: &Device| {
-            able_groups(device).any(|it| is_own(it.id()) && it.status() == Status::Member && it.is_posting())
+            able_groups(device)
+                .any(|it| is_own(it.id()) && it.status() == Status::Member && it.is_posting())
         };
         let (began, left) = (Instant::now(), self.time_left().unwrap_or(SHORT_TIMEOUT));
         while self.client.inspect(is_posting).await? && began.elapsed() < SHORT_TIMEOUT.min(left) {
@@ -343,7 +345,9 @@ pub(super) fn queued(device: &Device) -> Vec<Ticket> {
 
 /// The groups in which queued work can go on.
 fn able_groups(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
-    device.groups().filter(|it| !it.is_rolled_back() && !it.is_set_aside() && !it.is_departing(device.id()))
+    device
+        .groups()
+        .filter(|it| !it.is_rolled_back() && !it.is_set_aside() && !it.is_departing(device.id()))
 }
 
 /// Names a group that has not caught up, unless that is for want of a relay.

@@ -155,8 +155,13 @@ impl Driver {
             let bell = self.bell.clone();
             let bell = Arc::new(move || drop(bell.send(Input::Bell)));
             let runtime = self.runtime.clone();
-            self.session =
-                Some(DeviceSession::begin(&self.store, self.program, self.awaits_intents, runtime, bell)?);
+            self.session = Some(DeviceSession::begin(
+                &self.store,
+                self.program,
+                self.awaits_intents,
+                runtime,
+                bell,
+            )?);
             state.running = true;
         }
         let Some(session) = &mut self.session else {

@@ -26,7 +26,9 @@ impl Client {
         let note = key.map(|key| format!("sent/{group}/{key}"));
         let queueing = self.handle.command(move |session, store| {
             let caption = text.body.clone();
-            session.send(store, group, note, Some(&caption), |device, now| device.send_file(group, text, &file, now))
+            session.send(store, group, note, Some(&caption), |device, now| {
+                device.send_file(group, text, &file, now)
+            })
         });
         Ok(Ticket { group, operation: Operation::Message(queueing.await?) })
     }

@@ -4,6 +4,7 @@ use std::sync::{Arc, mpsc};
 
 use tokio::sync::{oneshot, watch};
 
+use super::catch_up::OverdueWait;
 use super::driver::{self, Input, Opening};
 use super::session::{DeviceSession, Question, Reply};
 use super::store::Store;
@@ -32,7 +33,20 @@ impl Handle {
         answer.await.unwrap_or(Err(Error::Stopped)).map(|()| handle)
     }
 
+    /// Stops, but first catches up on what is overdue if it is connected.
     pub(super) async fn stop(&self) {
+        if self.state.borrow().relay.is_some() {
+            drop(self.catch_up_on_overdue().await);
+        }
+        self.stop_at_once().await;
+    }
+
+    pub(super) async fn catch_up_on_overdue(&self) -> Result<(), Error> {
+        let wait = OverdueWait::default();
+        self.ask(move |_, reply| Question::Overdue(wait, reply)).await
+    }
+
+    pub(super) async fn stop_at_once(&self) {
         drop(self.inputs.0.send(Input::Stop));
         self.stopped().await;
     }

@@ -369,7 +369,11 @@ impl Question {
     fn lookup(&self) -> Option<LookupId> {
         match self {
             Self::Seats(id, ..) | Self::Lookup(id, _) => Some(*id),
-            Self::CaughtUp(..) | Self::Overdue(..) | Self::Revoke(..) | Self::Name(_) | Self::Fetch(..) => None,
+            Self::CaughtUp(..)
+            | Self::Overdue(..)
+            | Self::Revoke(..)
+            | Self::Name(_)
+            | Self::Fetch(..) => None,
         }
     }
 

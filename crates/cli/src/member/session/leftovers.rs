@@ -44,11 +44,15 @@ impl Session {
     pub(in crate::member) async fn warn_of_unread(&self) -> Result<()> {
         let overdue = if self.has_connected() { self.client.overdue().await? } else { Vec::new() };
         let look = move |device: &Device| {
-            let is_at_risk = |id| overdue.contains(&id) || device.unread_age_ms(id) > Some(device.kept_ms() / 2);
+            let is_at_risk =
+                |id| overdue.contains(&id) || device.unread_age_ms(id) > Some(device.kept_ms() / 2);
             // Paused requests have a warning of their own.
             let fetched = device.groups().filter(|it| !it.request().is_some_and(|it| it.paused));
             let behind = fetched.filter(|it| device.rejection().is_none() && is_at_risk(it.id()));
-            (Vec::from_iter(behind.map(|it| format!("\"{}\"", title(it)))), device.retention().target_days())
+            (
+                Vec::from_iter(behind.map(|it| format!("\"{}\"", title(it)))),
+                device.retention().target_days(),
+            )
         };
         let (behind, days) = self.client.inspect(look).await?;
         if !behind.is_empty() {
@@ -104,7 +108,10 @@ struct Work {
 
 impl Work {
     fn outside(named: Option<GroupId>, device: &Device) -> Self {
-        let others = || able_groups(device).filter(|it| Some(it.id()) != named && it.status() != Status::Unconfirmed);
+        let others = || {
+            able_groups(device)
+                .filter(|it| Some(it.id()) != named && it.status() != Status::Unconfirmed)
+        };
         let has_unbidden = others().any(|it| match it.status() {
             Status::Creating | Status::Rejoining => it.request().is_none(),
             _ => it.is_posting() && it.unsent().next().is_none(),

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use hawser_protocol::GroupId;
 
 use super::{is_caught_up, progress};
-use crate::native::session::Question;
 use crate::native::{Client, Error};
 use crate::{Device, GroupView, Status};
 
@@ -24,9 +23,14 @@ impl Client {
     }
 
     /// Waits until no group is [overdue](Self::overdue), or nothing has come for five seconds.
+    /// A client that is connected does so as it [closes](Self::close).
     pub async fn catch_up_on_overdue(&self) -> Result<(), Error> {
-        let wait = OverdueWait::default();
-        self.handle.ask(move |_, reply| Question::Overdue(wait, reply)).await
+        self.handle.catch_up_on_overdue().await
+    }
+
+    /// [Closes](Self::close) without that wait.
+    pub async fn close_at_once(self) {
+        self.handle.stop_at_once().await;
     }
 }
 
@@ -36,7 +40,8 @@ pub(in crate::native) struct OverdueWait(Arc<Mutex<Option<(u64, Instant)>>>);
 
 impl OverdueWait {
     pub(in crate::native) fn is_over(&self, device: &Device) -> bool {
-        let (mut last, now) = (self.0.lock().unwrap_or_else(PoisonError::into_inner), progress(device));
+        let (mut last, now) =
+            (self.0.lock().unwrap_or_else(PoisonError::into_inner), progress(device));
         last.take_if(|(before, _)| *before != now);
         let (_, moved) = last.get_or_insert_with(|| (now, Instant::now()));
         moved.elapsed() > STALL || !(device.awaits_offers() || overdue(device).next().is_some())
@@ -44,6 +49,8 @@ impl OverdueWait {
 }
 
 fn overdue(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
-    let is_old = |it: &GroupView| it.status() == Status::Joining || device.unread_age_ms(it.id()) > Some(OVERDUE_MS);
+    let is_old = |it: &GroupView| {
+        it.status() == Status::Joining || device.unread_age_ms(it.id()) > Some(OVERDUE_MS)
+    };
     device.groups().filter(is_old).filter(|it| !is_caught_up(device, *it))
 }

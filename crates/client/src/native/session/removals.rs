@@ -38,8 +38,13 @@ impl Program {
 }
 
 impl DeviceSession {
-    pub(in crate::native) fn request_change(&mut self, group: GroupId, intent: Intent) -> Result<IntentId, Error> {
-        let (is_removal, now_ms) = (matches!(intent, Intent::Remove(_) | Intent::RemovePeople(_)), self.now_ms());
+    pub(in crate::native) fn request_change(
+        &mut self,
+        group: GroupId,
+        intent: Intent,
+    ) -> Result<IntentId, Error> {
+        let (is_removal, now_ms) =
+            (matches!(intent, Intent::Remove(_) | Intent::RemovePeople(_)), self.now_ms());
         let id = self.operations.request_change(&mut self.device, group, intent, now_ms)?;
         self.notes.extend(is_removal.then(|| (self.program.asked(group, id), 1)));
         Ok(id)
@@ -60,7 +65,11 @@ impl DeviceSession {
     }
 
     /// Takes the entries that are about to be saved, whichever process asked for what they end.
-    pub(super) fn note_ended_removals(&mut self, store: &Store, entries: &[Entry]) -> Result<(), Error> {
+    pub(super) fn note_ended_removals(
+        &mut self,
+        store: &Store,
+        entries: &[Entry],
+    ) -> Result<(), Error> {
         for &Entry { group, ends, ref kind, .. } in entries {
             let Some(Operation::Intent(id)) = ends else { continue };
             let is_untold = !matches!(kind, Kind::Done { .. })

@@ -21,10 +21,13 @@ pub(super) fn check(
     let first = match store.ending(group, Operation::Message(id))?.map(|entry| entry.kind) {
         Some(Kind::Message(message)) => Payload::parse(&message.payload),
         Some(_) => None,
-        None => device.group(group).and_then(|it| Payload::parse(it.pending().find(|it| it.0 == id)?.1)),
+        None => {
+            device.group(group).and_then(|it| Payload::parse(it.pending().find(|it| it.0 == id)?.1))
+        }
     };
     if first.is_some_and(|first| first.words() != words) {
-        let denial = Reason::Invalid.because("this was not sent, as its key has been used for other words");
+        let denial =
+            Reason::Invalid.because("this was not sent, as its key has been used for other words");
         return Err(CommandError::from(denial).into());
     }
     Ok(())
