@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::lock::Lock;
-use super::session::{DeviceSession, Program, Reply};
+use super::session::{DeviceSession, Reply};
 use super::store::Store;
 use super::{Error, Secret, State, catch_up};
 
@@ -41,7 +41,6 @@ pub(super) struct Opening {
     pub(super) dir: PathBuf,
     pub(super) secret: Secret,
     pub(super) enrol: Option<(Invitation, u32)>,
-    pub(super) program: Program,
     pub(super) awaits_intents: bool,
 }
 
@@ -53,7 +52,6 @@ struct Driver {
     /// Commands that wait for the device, and since when.
     waiting: Vec<Command>,
     waiting_since: Instant,
-    program: Program,
     awaits_intents: bool,
     runtime: Handle,
     bell: mpsc::Sender<Input>,
@@ -80,7 +78,7 @@ pub(super) fn spawn(
 
 impl Driver {
     fn open(opening: Opening, runtime: Handle, bell: mpsc::Sender<Input>) -> Result<Self, Error> {
-        let Opening { dir, secret, enrol, program, awaits_intents } = opening;
+        let Opening { dir, secret, enrol, awaits_intents } = opening;
         let open = if enrol.is_some() { Store::create } else { Store::open };
         let (mut store, mut lock) = (open(&dir, &secret)?, Lock::new(&dir)?);
         if store.is_empty()? {
@@ -98,7 +96,6 @@ impl Driver {
             lock,
             waiting,
             waiting_since,
-            program,
             awaits_intents,
             runtime,
             bell,
@@ -155,13 +152,8 @@ impl Driver {
             let bell = self.bell.clone();
             let bell = Arc::new(move || drop(bell.send(Input::Bell)));
             let runtime = self.runtime.clone();
-            self.session = Some(DeviceSession::begin(
-                &self.store,
-                self.program,
-                self.awaits_intents,
-                runtime,
-                bell,
-            )?);
+            self.session =
+                Some(DeviceSession::begin(&self.store, self.awaits_intents, runtime, bell)?);
             state.running = true;
         }
         let Some(session) = &mut self.session else {
