@@ -2,6 +2,8 @@
 
 Bug: V13
 
+Status: open
+
 Found by: the independent test of devices at `414cbc76`.
 
 A script was killed while it fed 12,000 lines to `send --once`. Members got `Pay docker 3648: 12500` for `1250000`, and the repeat exited with 0.
@@ -9,8 +11,8 @@ A script was killed while it fed 12,000 lines to `send --once`. Members got `Pay
 **Cause.** A pipe ends in the same way whether its writer has finished or died, and a last line with no newline was a message. A key then matched whatever the words were.
 
 **Fix.** With `--once`, a piped last line with no newline is refused, so the repeat sends it whole. A file's is taken, and so is a sole line of under 4,096 bytes, which one write carries whole: `printf hello | hawser send --once` still works.
-In the library, a repeat whose words differ from the first message's is refused. It is compared with the message itself, so old keys are covered too. A digest beside the key would have let erased words be guessed.
+A key still matches whatever the words are, so the second test is expected to fail.
 
-**Cost.** A script that pipes several lines to `--once` must end the last one. A message that has failed or been erased is not compared, and nor is a file's content.
+**Cost.** A script that pipes several lines to `--once` must end the last one.
 
 **Tests.** `a_line_that_a_killed_script_cut_short_is_left_to_its_repeat` and `a_key_that_was_used_for_other_words_is_refused`.

@@ -199,10 +199,8 @@ impl Client {
     /// Queues a message, which every member gets once, after those of calls that began earlier.
     /// Calls that run together share one write to the disk.
     ///
-    /// A repeat with the same `once` sends nothing, and returns the first ticket. It is `Invalid` if it
-    /// has other words. Those keys are kept for good, and are not sealed.
-    ///
-    /// With a lifetime, members erase it so long after reading it.
+    /// A repeat with the same `once` sends nothing, and returns the first ticket. Those keys are kept
+    /// for good, and are not sealed. With a lifetime, members erase it so long after reading it.
     #[uniffi::method(default(reply_to = None, lifetime_s = None, once = None))]
     pub async fn send(
         &self,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_client::native::{CatchUp, Ticket};
-use hawser_client::{Device, GroupView, Status};
+use hawser_client::{Device, Status};
 use hawser_protocol::GroupId;
 use tokio::time::{Instant, sleep};
 
