@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::arrivals::Arrivals;
-use super::catch_up::{Backlogs, CatchUp};
+use super::catch_up::{self, Backlogs, CatchUp, OverdueWait};
 use super::clock::BootClock;
 use super::links::{Bell, Links};
 use super::seal::random;
@@ -46,6 +46,7 @@ pub(super) enum Question {
     /// A relay offers seats just after it greets, so they have all come once it answers a lookup.
     Seats(LookupId, CatchUp, Reply<()>),
     CaughtUp(CatchUp, Reply<()>),
+    Overdue(OverdueWait, Reply<()>),
     Lookup(LookupId, Reply<Listing>),
     Revoke(DeviceId, Reply<()>),
     Name(Reply<()>),
@@ -224,9 +225,10 @@ impl DeviceSession {
         }
         if !self.is_ahead {
             self.level = Instant::now();
-            let mut ended = Notes::new();
-            self.backlogs.update(&self.device, &[], &mut ended);
-            ended.iter().try_for_each(|(name, number)| store.set_note(name, *number))?;
+            // These came with no change to the device.
+            let mut notes = std::mem::take(&mut self.notes);
+            self.backlogs.update(&self.device, &[], &mut notes);
+            notes.iter().try_for_each(|(name, number)| store.set_note(name, *number))?;
         }
         while let Some(action) = self.device.poll_action() {
             self.links.act(action);
@@ -240,6 +242,7 @@ impl DeviceSession {
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());
+        state.progress = catch_up::progress(&self.device);
         state.transfers = self.device.transfers().collect();
         Ok(())
     }
@@ -280,6 +283,7 @@ impl DeviceSession {
         match event {
             Event::Connected { .. } | Event::Stalled(_) => {
                 state.relay = self.device.serving_relay().map(|relay| relay.name.clone());
+                state.has_connected = true;
             }
             Event::RelaysFull(full) => state.relays_full = full,
             Event::Disconnected => (state.relay, state.backlogs) = Default::default(),
@@ -336,8 +340,11 @@ impl DeviceSession {
                 .drain(..)
                 .for_each(|it| it.conclude(Err(Error::Rejected(denial.clone()))));
         } else if !self.is_ahead {
-            let answered =
-                |it: &mut _| matches!(it, Question::CaughtUp(on, _) if on.is_done(&self.device));
+            let answered = |question: &mut Question| match question {
+                Question::CaughtUp(on, _) => on.is_done(&self.device),
+                Question::Overdue(wait, _) => wait.is_over(&self.device),
+                _ => false,
+            };
             self.questions.extract_if(.., answered).for_each(|it| it.conclude(Ok(())));
         }
     }
@@ -347,7 +354,11 @@ impl Question {
     fn lookup(&self) -> Option<LookupId> {
         match self {
             Self::Seats(id, ..) | Self::Lookup(id, _) => Some(*id),
-            Self::CaughtUp(..) | Self::Revoke(..) | Self::Name(_) | Self::Fetch(..) => None,
+            Self::CaughtUp(..)
+            | Self::Overdue(..)
+            | Self::Revoke(..)
+            | Self::Name(_)
+            | Self::Fetch(..) => None,
         }
     }
 
@@ -360,6 +371,7 @@ impl Question {
             Self::Seats(.., reply)
             | Self::CaughtUp(_, reply)
             | Self::Revoke(_, reply)
+            | Self::Overdue(_, reply)
             | Self::Name(reply) => reply.is_closed(),
             Self::Lookup(_, reply) => reply.is_closed(),
             Self::Fetch(_, reply) => reply.is_closed(),
@@ -372,6 +384,7 @@ impl Question {
             Self::Seats(.., reply)
             | Self::CaughtUp(_, reply)
             | Self::Revoke(_, reply)
+            | Self::Overdue(_, reply)
             | Self::Name(reply) => drop(reply.send(result)),
             Self::Lookup(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
             Self::Fetch(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
