@@ -5,7 +5,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 
 use crate::backlogs::fill;
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, said, text};
 
 const UNLIMITED: &str = "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999";
@@ -59,7 +59,7 @@ fn whatever_connects_reads_other_groups_old_backlogs_or_warns_of_them() {
 
 /// Bugs V15 and F21.
 #[test]
-fn a_send_carries_out_what_is_queued_in_another_group() {
+fn a_send_carries_out_what_is_queued_in_another_group_or_says_that_it_has_not() {
     let mut fleet = Fleet::start(1, UNLIMITED);
     let [ada, bram, _] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
     create(&bram, &["Crew", "ada"]);
@@ -71,7 +71,11 @@ fn a_send_carries_out_what_is_queued_in_another_group() {
     fleet.launch(0);
     fleet.await_ready(0);
 
-    bram.ok(&["send", "Log", "all is well"]);
+    eventually("a send that leaves nothing queued", || {
+        let sent = bram.command(&["send", "Log", "all is well"]).output().unwrap();
+        assert!(sent.status.success(), "{sent:?}");
+        (!String::from_utf8_lossy(&sent.stderr).contains("has yet to go")).then_some(())
+    });
     assert_eq!(said(&ada.ok(&["read", "Crew", "-n1"])), ["bram: the crane is down"]);
 }
 

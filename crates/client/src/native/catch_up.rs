@@ -95,7 +95,7 @@ fn is_caught_up(device: &Device, group: GroupView) -> bool {
 }
 
 /// A number that changes as any backlog is read, but not with live messages.
-pub(super) fn progress(device: &Device) -> u64 {
+fn progress(device: &Device) -> u64 {
     let behind = device.groups().filter(|it| !it.is_caught_up());
     behind.fold(device.groups().count() as u64, |sum, it| {
         sum.wrapping_add(it.progress()).wrapping_add(1)

@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::arrivals::Arrivals;
-use super::catch_up::{self, Backlogs, CatchUp, OverdueWait};
+use super::catch_up::{Backlogs, CatchUp, OverdueWait};
 use super::clock::BootClock;
 use super::links::{Bell, Links};
 use super::seal::random;
@@ -242,7 +242,6 @@ impl DeviceSession {
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());
-        state.progress = catch_up::progress(&self.device);
         state.transfers = self.device.transfers().collect();
         Ok(())
     }

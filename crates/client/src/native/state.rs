@@ -25,8 +25,6 @@ pub struct State {
     pub relays_full: bool,
     /// For each group that is catching up: the records done, and how many there were.
     pub backlogs: BTreeMap<GroupId, (u64, u64)>,
-    /// A number that changes as any backlog is read or its commits are saved, but not with live messages.
-    pub progress: u64,
     /// How many groups' backlogs the timeline has only in part, whichever process is fetching them.
     pub partial_backlogs: usize,
     /// Each group's last message that the relays have saved beyond a backlog.

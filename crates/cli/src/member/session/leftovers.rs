@@ -12,11 +12,11 @@ use hawser_client::{Device, Status};
 use hawser_protocol::GroupId;
 use tokio::time::{Instant, sleep};
 
-use super::{SPIN, Session, TIMEOUT, able_groups, queued, transferred};
+use super::{SPIN, Session, TIMEOUT, able_groups, queued};
 use crate::member::text::{count, names, title};
 
-/// How long a command stays for other groups' queued work while that makes no progress.
-const STALL: Duration = Duration::from_secs(2);
+/// How long a command stays for other groups' queued work.
+const OTHER_GROUPS: Duration = Duration::from_secs(2);
 
 impl Session {
     /// Reads the backlogs that the command went ahead of. If it has connected, it also reads every
@@ -72,20 +72,12 @@ impl Session {
     /// It waits only for what is queued already, as another process may go on adding to that.
     async fn stay_for_queued(&self, named: Option<GroupId>) -> Result<()> {
         let look = || self.client.inspect(move |device| Work::outside(named, device));
-        let (mut work, began, left) = (look().await?, Instant::now(), self.time_left());
-        let (mut moved, mut progress) = (began, None);
-        while (work.has_unbidden || !work.tickets.is_empty())
-            && moved.elapsed() < STALL
-            && left.is_none_or(|left| began.elapsed() < left)
-        {
+        let (mut work, began) = (look().await?, Instant::now());
+        let limit = self.time_left().unwrap_or(OTHER_GROUPS).min(OTHER_GROUPS);
+        while (work.has_unbidden || !work.tickets.is_empty()) && began.elapsed() < limit {
             sleep(SPIN).await;
             let now = look().await?;
             work = Work { tickets: &work.tickets & &now.tickets, ..now };
-            let state = self.client.state().borrow().clone();
-            let now = (work.tickets.len(), state.progress, transferred(&state));
-            if progress.replace(now) != Some(now) {
-                moved = Instant::now();
-            }
         }
         self.waited.update(|waited| waited + began.elapsed());
         if !work.tickets.is_empty() {

@@ -137,7 +137,8 @@ fn an_upload_goes_on_from_where_it_was_when_its_leader_and_then_its_sender_are_k
     assert!(sender.kill().is_empty(), "it was confirmed too soon");
 
     ada.ok(&["send", "Quay", "after", "--no-wait"]);
-    ada.ok(&["send", "Canteen", "not held up"]);
+    // It is killed once it has its answer, as it would then stay for the upload.
+    assert!(ada.spawn(&["send", "Canteen", "not held up"]).next()["record"].is_u64());
     assert_eq!(said(&bram.timeline("Quay")), ["ada: before"]);
     ada.ok(&args);
     ada.ok(&["status"]);
