@@ -162,6 +162,10 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [What a browser says of itself is a hint](decisions/a-browsers-word-is-a-hint.md)
 - [Where anyone may remove, admins are spared, so the last has a successor](decisions/anyone-may-remove-spares-admins.md)
 - [Only the fixes of the unreleased work were kept](decisions/the-unreleased-work.md)
+- [A change of phones loses neither a group nor queued work](decisions/changing-phones.md)
+- [Time that was in doubt is logged, and expiry allows for its leaps](decisions/doubted-time-is-logged.md)
+- [Whatever connects reads every group's overdue records before it ends](decisions/every-connection-pays-the-oldest-debt.md)
+- [Only what can be seen counts, and a double tap acts once](decisions/only-what-is-seen-counts.md)
 
 ### Attack and overload
 
@@ -256,7 +260,9 @@ Each says whether a fix has been tried since `414cbc76`.
 
 - [A24: A deposed leader writes old-epoch messages after a removal](bugs/a24-a-deposed-leader-writes-old-epoch-messages.md) (not reached)
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (not reached)
+- [G7: An unconfirmed group held a removal, and every roster](bugs/g7-an-unconfirmed-group-held-a-removal.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
+- [K18: Disappearing messages went unseen, or stayed](bugs/k18-disappearing-messages-went-unseen-or-stayed.md) (tried)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md) (not reached)
 - [M9: A device could be stranded for good](bugs/m9-a-device-could-be-stranded-for-good.md) (not reached)
 - [M17: A paused request loses messages](bugs/m17-a-paused-request-loses-messages.md) (not reached)
@@ -289,7 +295,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md) (not reached)
 - [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (not reached)
+- [V13: A killed script had half a line sent, and its repeat called the whole line saved](bugs/v13-a-killed-script-sent-half-a-line.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
+- [Y3: A command dismissed an app's failed removal](bugs/y3-a-command-dismissed-an-apps-failed-removal.md) (tried)
 
 ### Fixed
 
@@ -316,11 +324,17 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A21: Deleted words stayed in the browser](bugs/a21-deleted-words-stayed-in-the-browser.md)
 - [A22: An admin who was being removed still added a stranger](bugs/a22-an-admin-who-was-going-still-added.md)
 - [A23: Two handles could be drawn alike, or differ only in case](bugs/a23-handles-that-are-drawn-alike.md)
+- [B1: After an upgrade that kept the votes, a restore let revoked phones back in](bugs/b1-a-restore-after-a-warm-upgrade.md)
+- [B13: `enrol` deleted an enrolled device](bugs/b13-enrol-deleted-an-enrolled-device.md)
 - [B17: The lead encrypted under a commit that the relays had lost](bugs/b17-the-lead-sent-under-a-lost-commit.md)
+- [C1, F2: A relay that needed many snapshots fetched their first parts for ever](bugs/c1-snapshots-never-arrive.md)
+- [C3: A relay with no neighbour was never ready again while people kept writing](bugs/c3-a-lone-relay-never-draws-level.md)
+- [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-lagging-log-expires-messages-early.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
+- [F7: One flipped bit stopped every group](bugs/f7-one-flipped-bit-stopped-every-group.md)
 - [F19: Catching up ended after sixteen groups](bugs/f19-catching-up-ended-after-sixteen-groups.md)
 - [G6, Z10: A clerk's Reservations were refused as padding, and their addition never ended](bugs/g6-long-handles-jammed-a-clerks-device.md)
-- [G7: An unconfirmed group held a removal, and every roster](bugs/g7-an-unconfirmed-group-held-a-removal.md)
+- [G9: Revoking the old phone from itself cost its owner every quiet group](bugs/g9-changing-phones-lost-quiet-groups.md)
 - [G12: An old addition undid a removal, if the person's phone had just been revoked](bugs/g12-an-old-addition-undid-a-removal.md)
 - [G15: A returner never believed that its old seat had gone](bugs/g15-a-returner-never-believed-its-removal.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
@@ -341,6 +355,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H16: A long history stopped the web app](bugs/h16-a-long-history-stops-the-web-app.md)
 - [H17: The web app stopped or went blank](bugs/h17-the-web-app-stopped-or-went-blank.md)
 - [I5: `hawser-load` passed a run in which a relay crashed](bugs/i5-a-run-passed-although-a-relay-crashed.md)
+- [J2, G1: Of a new phone and a device that it had linked, only one ever joined](bugs/j2-a-linked-device-took-the-phones-seat.md)
+- [J3, G14, WK6: A device's revocation of itself dropped its queued removals and messages](bugs/j3-revoke-this-dropped-queued-work.md)
+- [J12, G17: Beside another command, `remove` sat out its timeout before it queued anything](bugs/j12-a-removal-waited-beside-another-command.md)
 - [K10: Connections of 64 KiB never reached the commits](bugs/k10-short-connections-never-reached-the-commits.md)
 - [K11: The library's removal of `ipek` succeeded, and `İpek` read on](bugs/k11-a-removal-by-a-near-name-succeeded.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
@@ -602,12 +619,37 @@ Each says whether a fix has been tried since `414cbc76`.
 - [R19: `relay --check` did not read the directory key](bugs/r19-the-check-skipped-the-directory-key.md)
 - [R20: A replacement that was ordered in an outage could not be called off](bugs/r20-an-order-in-an-outage-could-not-be-called-off.md)
 - [S9: A new node was ready before it held any history](bugs/s9-a-new-node-is-ready-without-its-share.md)
+- [S21: One slow clock brought a shortening of retention forward](bugs/s21-a-slow-clock-brings-a-shortening-forward.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
+- [U1, O2: A limit on a nearly full disk stopped the device](bugs/u1-a-limit-on-a-full-disk-stopped-the-device.md)
+- [V6: A bookmark was the read mark](bugs/v6-a-bookmark-was-the-read-mark.md)
+- [V7: Failures used up the storage limit](bugs/v7-failures-used-up-the-storage-limit.md)
+- [V8: The limit erased an edit in silence](bugs/v8-the-limit-erased-an-edit-in-silence.md)
+- [V9: Saved files passed the limit](bugs/v9-saved-files-passed-the-limit.md)
+- [V14, F18: A device that connected every day lost its other groups' messages](bugs/v14-daily-commands-lost-other-groups.md)
+- [V15, F21: `send` never carried out what was queued in another group](bugs/v15-send-left-other-groups-work-queued.md)
+- [V16: The limit went by the order of fetching](bugs/v16-the-limit-went-by-order-of-fetching.md)
+- [V18: `read -n` marked what it had left out](bugs/v18-read-marked-what-it-left-out.md)
+- [V20: A fetch pushed out its own message](bugs/v20-a-fetch-pushed-out-its-own-message.md)
+- [WK1: The limit wiped a whole chat](bugs/wk1-the-limit-wiped-a-whole-chat.md)
+- [WK2: Failed files used up the limit](bugs/wk2-failed-files-used-up-the-limit.md)
+- [WK3: A browser deleted newer messages first](bugs/wk3-a-browser-deleted-newer-messages-first.md)
+- [WK9: Search showed trimmed words](bugs/wk9-search-showed-trimmed-words.md)
+- [WP6: A double tap unblocked two people](bugs/wp6-a-double-tap-unblocked-two-people.md)
+- [WT1: Messages disappeared unread in a browser](bugs/wt1-messages-disappeared-unread.md)
+- [WT3: A double tap cancelled two messages](bugs/wt3-a-double-tap-cancelled-two-messages.md)
+- [WT4: A double tap sent a hidden draft](bugs/wt4-a-double-tap-sent-a-hidden-draft.md)
+- [WT5: Sending cleared unseen mentions](bugs/wt5-sending-cleared-unseen-mentions.md)
+- [WT6: A jump that landed at the end marked all read](bugs/wt6-a-jump-to-the-end-marked-all-read.md)
+- [WT7: Typing stopped a chat from following its end](bugs/wt7-typing-stopped-the-following.md)
+- [WT11: A queued message's buttons were hidden](bugs/wt11-a-queued-messages-buttons-were-hidden.md)
+- [WT13: "Go to the latest" left the count](bugs/wt13-going-to-the-latest-left-the-count.md)
 - [X1: After a poisoned commit, members dropped messages whose keys they held](bugs/x1-poison-cost-the-keys-of-earlier-epochs.md)
 - [X2: A poisoner switched recovery off by reseating one device](bugs/x2-a-partial-reseat-switched-recovery-off.md)
 - [X4: One member's key packages made every reseat outlast its lease](bugs/x4-unfit-packages-multiplied-a-reseat.md)
 - [X5: A member kept others out of a reseat by copying their public keys](bugs/x5-a-copied-key-kept-a-member-out.md)
 - [X6: Nobody was told who had made a poisoned commit](bugs/x6-nobody-was-told-who-poisoned.md)
+- [Y9: The bindings hid people who had a place but no device](bugs/y9-the-bindings-hid-people-with-no-device.md)
 - [Z1: A roll that every member accepted could not be loaded](bugs/z1-a-roll-that-could-not-be-loaded.md)
 - [Z2: One QUIC connection grew a relay's memory until it died](bugs/z2-retired-connection-ids-fill-a-relay.md)
 - [Z4: A due device's unfit key package had members commit without end](bugs/z4-an-unfit-package-caused-endless-commits.md)
