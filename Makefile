@@ -1,4 +1,4 @@
-.PHONY: demo web bindings test-bindings bench-bot test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit promises
+.PHONY: demo dist web bindings test-bindings bench-bot test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit promises
 
 # Where scripts/setup puts Node.js, promtool and Rust, if it has to.
 export PATH := $(CURDIR)/target/tools/node_modules/.bin:$(CURDIR)/target/tools/bin:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -16,6 +16,11 @@ demo: setup
 ## web: the web app, into web/dist
 web: setup
 	scripts/build-web
+
+## dist: a Debian package, into target/dist (BIN=DIR packs a program already built)
+dist: web
+	$(if $(BIN),,cargo build --release --locked -p hawser-cli)
+	scripts/build-deb $(or $(BIN),$(TARGET)/release)/hawser $(TARGET)/dist
 
 ## bindings: the client library for Kotlin and Python, into target/release/bindings
 bindings: setup
@@ -172,7 +177,7 @@ fuzz: $(FUZZERS)
 fuzz-gate fuzz-histories: FUZZ_BUILD := --no-trace-compares
 fuzz-gate: FUZZ_RUN := -max_len=1024
 
-# Our crates have no unsafe code, so there is no sanitizer and stable Rust will do.
+# Our only unsafe code is a prefetch, so there is no sanitizer and stable Rust will do.
 $(FUZZERS): fuzz-%: $(CARGO_FUZZ)
 	RUSTC_WRAPPER=$(CURDIR)/scripts/fuzz-rustc $(CARGO_FUZZ) run --release --debug-assertions --sanitizer none $(FUZZ_BUILD) $* -- \
 		$(FUZZ_RUN) -max_total_time=$(FUZZ_SECONDS) -timeout=10 -rss_limit_mb=512 -print_final_stats=1

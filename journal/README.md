@@ -41,6 +41,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [An addition outlasts its asker's connection](decisions/additions-outlast-their-askers.md)
 - [The authority stays offline: an invitation is a one-time key](decisions/offline-authority.md)
 - [A clerk is a delegated key, and a roster is applied by comparing](decisions/clerks-and-rosters.md)
+- [Revocations of operators are signed by the authority, and gossiped](decisions/operators-are-revoked-by-gossip.md)
+- [A backup holds device lists, and a restore merges them](decisions/a-restore-merges-device-lists.md)
 - [A recovery code is a numbered invitation, whose device revokes the others](decisions/recovery-codes.md)
 - [A person is an account with a list of devices, and a leaf carries no chain](decisions/accounts-are-device-lists.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
@@ -119,6 +121,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
 - [Consensus has a thread of its own, and the node sees it through a handle](decisions/consensus-has-its-own-thread.md)
 - [Only busy relays rest, and fewer wake-ups save less than we thought](decisions/only-busy-relays-rest.md)
+- [Half of a delivery's CPU is the kernel's and TLS's, and much of the rest is cache misses](decisions/where-a-deliverys-cpu-goes.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md)
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
 - [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
@@ -172,6 +175,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A suspension doubles with each accuser](decisions/suspensions-grow-with-accusers.md)
 - [A device drops an admin's deletion that no admin sent](decisions/admins-delete-messages.md)
 - [Relays keep each account's block list, and devices enforce it](decisions/relays-keep-the-block-list.md)
+- [A direct conversation's id is a hash of its two people](decisions/direct-conversations.md)
+- [A linked device gets no history](decisions/history-stays-behind.md)
 - [A stranger's groups get a quota until the user accepts them](decisions/strangers-get-a-quota.md)
 - [Each group has a circuit breaker on the device](decisions/a-breaker-for-each-group.md)
 - [Every store is a copy until proved otherwise](decisions/copies-change-keys-first.md)
@@ -184,6 +189,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Greetings are kept out of the write limit](decisions/greetings-are-not-governed.md)
 - [A slow or full relay refers its devices to a better one](decisions/slow-relays-refer-devices.md)
 - [Relays compare delays, and hand devices to those that are clearly better](decisions/relays-compare-delays.md)
+- [When every relay is full, idle devices give way](decisions/full-relays-evict-idle-devices.md)
 - [A queued dial is silent, and TLS is not resumed](decisions/a-queued-dial-is-silent.md)
 - [A node judges overload by how long its rounds take](decisions/overload-is-judged-by-time.md), replaced by the next
 - [Each scarce resource has one limiter, and a message waits rather than being refused](decisions/one-limiter-for-each-resource.md)
@@ -209,6 +215,9 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Find flaky tests by starving them, and run the suites side by side](decisions/starve-the-tests.md)
 - [A gap excuses nothing by itself](decisions/a-gap-excuses-nothing-by-itself.md)
 - [What a release stored opens in every later one](decisions/stored-formats.md)
+- [Relays are upgraded one at a time](decisions/rolling-upgrades.md)
+- [A library replaces our code where it removes logic that can be wrong](decisions/libraries-or-our-own.md)
+- [The package is made by debhelper, and never restarts a relay](decisions/the-debian-package.md)
 - [The code uses the field's terms, and published names stay](decisions/the-fields-terms.md)
 
 ## Runs
@@ -225,20 +234,24 @@ Measurements, soaks and independent checks.
 - [The audit's last read raced a key rotation that it had set off itself](runs/the-audit-raced-a-rotation.md)
 - [The baseline, and runs on separate machines up to release 0.1.0](runs/performance-up-to-0-1-0.md)
 - [Faults under load, up to release 0.1.0](runs/faults-under-load-up-to-0-1-0.md)
+- [Audits and soaks, up to release 0.1.0](runs/audits-and-soaks-up-to-0-1-0.md)
 - [The peak, after the redesigns](runs/the-peak-after-the-redesigns.md)
 - [What the machines carry](runs/what-the-machines-carry.md)
 - [Following the bottleneck at the peak](runs/following-the-bottleneck.md)
+- [The peak at 0.2.0](runs/the-peak-at-0-2-0.md)
 - [Real relays go through 35 days by steps of an hour, and their costs level off](runs/thirty-five-days-on-real-relays.md)
 - [Checking the promises again, after accounts, full disks and flow control](runs/checking-the-promises-again.md)
 - [Earlier checks of the promises](runs/earlier-checks-of-the-promises.md)
 - [Checking the promises of 0.2.0](runs/checking-the-promises-of-0-2-0.md)
 - [Checking QUIC, packing, fetching and the roll](runs/checking-quic-fetching-and-the-roll.md)
+- [The last check of 0.2.0](runs/the-last-check-of-0-2-0.md)
 - [Checking that a poisoned commit loses no message](runs/checking-that-poison-loses-nothing.md)
 - [The design for recovering poisoned epochs was attacked before it was built](runs/attacking-the-design-for-poisoned-epochs.md)
 - [What the fixes cost in speed](runs/what-the-fixes-cost.md)
 - [Reading, lists and upgrades were tried as a user would, and their altered tests reviewed](runs/reading-and-lists-were-tried-as-a-user.md)
 - [Soaking with the harsher faults](runs/soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](runs/the-hostile-bounds-were-tightened-again.md)
+- [The soak, the mutants, the fuzzers and the eased tests at 0.2.0](runs/the-suites-at-0-2-0.md)
 - [The checks that had been eased were looked at again](runs/the-eased-checks-were-looked-at-again.md)
 - [Orders, expiry and upgrading were tried off loopback](runs/operations-were-tried-off-loopback.md)
 - [Changes behind a backlog were checked independently](runs/changes-behind-a-backlog-were-checked.md)
@@ -266,7 +279,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N122: A removal gave a stolen phone masks that its disk had erased](bugs/n122-a-removal-gave-erased-masks.md)
 - [N135: A restored victim of poison cannot get its gap again](bugs/n135-a-restored-victim-cannot-ask-again.md)
 - [N144: A node that stalls turns its queue of handshakes away](bugs/n144-a-stall-turns-the-queue-away.md)
-- [N147: The month's check takes recovery from restarts for a rise in latency](bugs/n147-the-months-check-takes-restarts-for-drift.md)
 - [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md)
 - [N161: A device whose enrolment and revocation were both lost enrolled again](bugs/n161-a-forgotten-device-enrolled-again.md)
 - [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](bugs/n166-a-loss-during-a-change-stops-archiving.md)
@@ -275,16 +287,20 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N223: A Turkish handle is not matched in its other case](bugs/n223-turkish-case-is-not-folded.md)
 - [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md)
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md)
+- [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md)
-- [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md)
 - [N437: The load generator runs out of UDP ports](bugs/n437-the-load-generator-runs-out-of-udp-ports.md)
 - [N240: A removal that was asked for just before a sleep undid a later addition](bugs/n240-a-removal-outlived-a-sleep.md)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
 - [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md)
+- [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md)
+- [N613: Overload misses its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md)
 - [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md)
+- [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md)
 - [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md)
+- [N580: QR codes of one size did not scan](bugs/n580-codes-of-one-size-did-not-scan.md)
 - [N244: Messages outran the first page of commits](bugs/n244-messages-outran-the-first-page-of-commits.md)
 - [N250: A short visit left a group silent](bugs/n250-a-short-visit-left-a-group-silent.md)
 - [N251: A new member was woken for a message that it could not read](bugs/n251-a-new-member-was-woken-in-vain.md)
@@ -579,7 +595,18 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N430: An acknowledgement that was due was delayed again](bugs/n430-a-due-acknowledgement-was-delayed.md)
 - [N431: Early data starved a QUIC handshake](bugs/n431-early-data-starved-a-handshake.md)
 - [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
+- [N650: A crowd that was catching up thrashed the page cache](bugs/n650-a-crowd-thrashed-the-page-cache.md)
 - [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)
 - [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
 - [N514: A command aborted as it exited](bugs/n514-a-command-aborted-as-it-exited.md)
+- [N147: The month's check takes recovery from restarts for a rise in latency](bugs/n147-the-months-check-takes-restarts-for-drift.md)
+- [N630: A tree's download began again whenever the device changed process](bugs/n630-a-download-began-again-at-each-handover.md)
+- [N660 to N664: Fixes of the web app held only in the case that was tested](bugs/n660-fixes-that-held-only-in-the-tested-case.md)
 - [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
+- [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md)
+- [N610: A member on a quick link hid those on slow ones](bugs/n610-a-quick-member-hid-the-slow-ones.md)
+- [N611: A late answer doubled every later fetch](bugs/n611-a-late-answer-doubled-every-fetch.md)
+- [N550: The web app took a relay of another version for a final rejection](bugs/n550-the-web-app-took-a-version-for-a-ban.md)
+- [N551: Status offered to declare dead a node that had only been left on 0.1.0](bugs/n551-status-hid-a-node-of-the-old-release.md)
+- [N570: A lagging relay served a revoked device for 15 s](bugs/n570-a-lagging-relay-served-a-revoked-device.md)
+- [N571: An operator could list itself as a node](bugs/n571-an-operator-could-list-itself-as-a-node.md)

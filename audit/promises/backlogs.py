@@ -107,7 +107,7 @@ def removals(make):
         phone.must("status")
     copy(restored.home, world.folder / "backup")
     ana.must("add", group, "invited", "paused")
-    flood(ana, group, 100)
+    flood(ana, group, 300)
     for other in others:
         flood(ana, other, 10)
     ana.must("remove", group, "returned")

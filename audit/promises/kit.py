@@ -135,9 +135,9 @@ class Phone:
         return sorted(it["person"] for it in self.must("show", group)[0]["members"])
 
 
-def offline(phone, *words):
+def offline(phone, *words, timeout=0.3):
     command, phone.command = phone.command, ["unshare", "--net", *phone.command]
-    answer = phone.run(*words, timeout=0.3)
+    answer = phone.run(*words, timeout=timeout)
     phone.command = command
     return answer
 

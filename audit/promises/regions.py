@@ -8,13 +8,15 @@ import ctypes
 import os
 import random
 import re
+import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import kit
-from kit import FIVE, HAWSER, THREE, expect, main, note, wait_until, within
+from kit import FIVE, HAWSER, THREE, Phone, expect, main, note, wait_until, within
 from port import Port
 from search import leaks
 
@@ -232,6 +234,53 @@ def fetching(make):
     scene.judge()
 
 
+def lagging_revocations(make):
+    """A stolen phone reads and writes through a relay that cannot hear of its revocation in time.
+
+    A deaf one is frozen meanwhile, so it ignores that relay's advice to go elsewhere.
+    """
+    scene = Scene(make)
+    world, draw, everyone = scene.world, scene.draw, range(len(REGIONS))
+    (ben,) = world.enrol("ben", region="west")
+    for lost_links, is_deaf in [(2, False), (7, False), (14, False), *[(7, True)] * 5, (14, True)]:
+        (ana,) = world.enrol(f"ana{len(world.phones)}")
+        thief = Phone(world, f"thief{len(world.phones)}").enrol(ana.must("devices", "link", "--no-wait")[0]["code"], "south")
+        wait_until(lambda: thief.device in ana.run("devices").out, "she knows of her other phone")
+        groups = [ben.create(f"quay of {ana.name}", ana), thief.create(f"shed of {ana.name}", ben)]
+        for group in groups:
+            ben.say(group, "before"), thief.say(group, "mine")
+        wait_until(lambda: not any(it.connections() for it in scene.nodes), "nobody is connected")
+        connection = thief.online()
+        wait_until(lambda: sum(it.connections() for it in scene.nodes) == 1, "the thief is connected")
+        time.sleep(1)
+        lagging = max(everyone, key=lambda i: scene.nodes[i].connections())
+        node = scene.nodes[lagging]
+        # Only a relay that is cut off from a majority closes its connections. Any other withholds its answers.
+        sign = "readiness changed serving=false" if lost_links > 7 else "stalled"
+        log = open(node.folder / "log")
+        log.read()
+        if is_deaf:
+            connection.send_signal(signal.SIGSTOP)
+        drop([(lagging, j) for j in draw.sample([j for j in everyone if j != lagging], lost_links)])
+        answer, confirmed = ana.run("devices", "revoke", thief.device, timeout=STALL_S), time.monotonic()
+        expect("D2", f"a revocation is confirmed while {node.name} lacks {lost_links} links", answer.code == 0, f"in {answer.seconds:.1f} s")
+        with log, ThreadPoolExecutor() as pool:
+            sends = [pool.submit(ben.say, it, "after") for it in groups]
+            stop = pool.submit(lambda: within(15, lambda: sign in log.read() or not node.connections()) and time.monotonic() - confirmed)
+            if is_deaf:
+                stop.result()
+                connection.send_signal(signal.SIGCONT)
+            attempts = [pool.submit(thief.run, *words, timeout=20) for it in groups for words in (["send", it, "stolen"], ["remove", it, "ben"])]
+        drop([])
+        world.start()
+        codes = [it.result().code for it in attempts]
+        is_out = all(it.result() for it in sends) and set(codes) <= {3, 4, 8}
+        is_out &= all(ben.texts(it) == ["mine"] and thief.texts(it, timeout=2) == ["before"] and "ben" in ben.members(it) for it in groups)
+        expect("D37", f"a revoked {'deaf ' * is_deaf}phone whose relay lacks {lost_links} links reads and does nothing more", is_out, codes)
+        expect("D226", "and that relay stops serving it within 15 s", stop.result(), f"{stop.result():.1f} s")
+        connection.kill()
+
+
 def queued_posts(make):
     """The log has so little room that messages wait at its leaders."""
     scene = Scene(make, cluster=dict(uncommitted_kib=16), limits=dict(flight_messages=8, flight_ms=100))
@@ -272,4 +321,4 @@ def keepers(make):
     scene.judge()
 
 
-main(cut_links, stuck_threads, old_disks, fetching, queued_posts, keepers)
+main(cut_links, stuck_threads, old_disks, fetching, lagging_revocations, queued_posts, keepers)

@@ -16,9 +16,19 @@ fault = [{ at_s = 20, kind = "power_loss", target = "region:0", for_s = 5 }]
 TOML
 scripts/thin-links 8mbit "$1/hawser-load" run "$out/workload.toml" --out "$out/run" \
   --relay-toml '[threads]' --relay-toml 'gateways = 1' --relay-toml 'workers = 1' >"$out/log" 2>&1
-code=$?
+code=$(($? > 1))
 sed 's/^/        /' "$out/log" | tail -40
-"$1/hawser-load" history "$out/run" | python3 -B "$here/judge.py" || code=1
-statement="P17, D110: the backlog clears with no operator, and both checkers pass the record"
+"$1/hawser-load" history "$out/run" >"$out/history" && python3 -B "$here/judge.py" <"$out/history" || code=1
+# `hawser-load` calls any wait of over 20 s a stall, and this backlog is meant to take minutes. Here a stall is 10 s with no acknowledgement.
+python3 - "$out" <<'PY' || code=1
+import json, sys
+report = json.load(open(f"{sys.argv[1]}/run/report.json"))
+violations = [it for it in report["violations"] if not it["detail"].startswith("sends stalled for")]
+acks = sorted(it["t"] for it in map(json.loads, open(f"{sys.argv[1]}/history")) if it["event"] == "ack")
+pause = max(later - earlier for earlier, later in zip(acks, acks[1:]))
+print(f"        Acknowledgements paused for {pause:.1f} s at most.")
+sys.exit(bool(violations or report["owed_at_end"] or report["relay"]["unplanned_exits"] or pause > 10))
+PY
+statement="P17, D110: the backlog clears with no operator, loses nothing and never stalls"
 if ((code)); then echo "BROKEN  $statement [the evidence is in $out]"; else echo "held    $statement"; rm -r "$out"; fi
 exit $code

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""P1-P14, D200-D204, D223, D224: QUIC and WebSocket while devices, relays and the network between them fail.
+"""P1-P14, D200-D204, D223-D225, D233: QUIC and WebSocket while devices, relays and the network between them fail.
 
-SEED=N repeats a plan. It needs `nft`.
+SEED=N repeats a plan. It needs `nft` and `tc`.
 """
 
 import json
@@ -14,6 +14,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 from kit import FIVE, HAWSER, THREE, expect, main, note, wait_until, within
 from port import Port, together
@@ -30,14 +31,28 @@ def firewall(*rules):
     subprocess.run(["nft", "-f", "-"], input=table + "\n".join(rules) + "\n}\n}\n", text=True, check=True)
 
 
-def counted():
-    """The packets that each of the firewall's counters has seen."""
+def counted(unit="packets"):
+    """The packets or bytes that each of the firewall's counters has seen."""
     listing = subprocess.run(["nft", "list table ip wall"], capture_output=True, text=True).stdout
-    return [int(it) for it in re.findall(r"counter packets (\d+)", listing)]
+    return [int(it) for it in re.findall(rf"counter .*?{unit} (\d+)", listing)]
 
 
 def unplug(*nodes):
     return [f"ip {end}addr {node.host} {kind} {end}port 7400 counter drop" for node in nodes for end in "ds" for kind in ("udp", "tcp")]
+
+
+@contextmanager
+def slow_link(rate):
+    """Limits what the relays send to devices."""
+    script = f"""ip link set lo mtu 1500 gso_max_segs 1
+        tc qdisc add dev lo root handle 1: htb
+        tc class add dev lo parent 1: classid 1:1 htb rate {rate}
+        tc filter add dev lo parent 1: protocol ip u32 match ip sport 7400 0xffff flowid 1:1"""
+    subprocess.run(["sh", "-ec", script], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["sh", "-ec", "tc qdisc del dev lo root; ip link set lo mtu 65536 gso_max_segs 65535"], check=True)
 
 
 def restrict(phone, transport):
@@ -59,6 +74,10 @@ def gather(founder, *members):
     group = founder.create(f"quay of {members[0].name}", *members)
     together(members, lambda it: it.must("accept", group))
     return group
+
+
+def enrol_crowd(world, count):
+    return [it for part in together(range(8), lambda n: world.enrol(*(f"p{n}-{m}" for m in range(count // 8)))) for it in part]
 
 
 def bad_networks(make):
@@ -230,8 +249,7 @@ def chunked_commits(make):
     """A reader's link stops in the middle of a large commit. Meanwhile somebody is removed, and the reader's relay fails."""
     _, draw = seeded()
     world = make(THREE).start()
-    (ana,) = world.enrol("ana")
-    crowd = [it for part in together(range(8), lambda n: world.enrol(*(f"p{n}-{m}" for m in range(30)))) for it in part]
+    (ana,), crowd = world.enrol("ana"), enrol_crowd(world, 240)
     home = world.nodes[2]
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
     for transport in TRANSPORTS[1:]:
@@ -261,6 +279,97 @@ def chunked_commits(make):
     subprocess.run(["ip", "link", "set", "lo", "mtu", "65536", "gso_max_segs", "65535"], check=True)
 
 
+def resumed_downloads(make):
+    """No relay can send a newcomer more than two thirds of her group's tree, so she joins only if the download resumes."""
+    _, draw = seeded()
+    world = make(THREE).start()
+    (ana,), crowd = world.enrol("ana"), enrol_crowd(world, 640)
+    group, home, whole = ana.create("hall", *crowd), world.nodes[2], {}
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
+    for transport in TRANSPORTS[1:]:
+        for fault in "none", "silence", "kill", "pause", "wipe", "roll back":
+            reader = restrict(*world.enrol(f"reader{len(world.phones)}", region="south"), transport)
+            ana.must("add", group, reader.name)
+            ana.say(group, "welcome")
+            ana.must("remove", group, crowd.pop(draw.randrange(len(crowd))).name)
+            ana.say(group, "later")
+            if fault == "none":
+                firewall(f"{EITHER} sport 7400 counter")
+                reader.read(group)
+                (whole[transport],) = counted("bytes")
+                continue
+            firewall(*(f"ip saddr {it.host} {EITHER} sport 7400 quota over {whole[transport] * 2 // 3} bytes counter drop" for it in world.nodes))
+            connection = reader.online()
+            wait_until(lambda: counted()[2], "the download is cut short, without which this case shows nothing", 20)
+            began = time.monotonic()
+            if fault != "silence":
+                home.strike(fault, draw)
+            has_read = within(STALL_S, lambda: reader.texts(group, timeout=1) == ["welcome", "later"])
+            detail = f"in {time.monotonic() - began:.1f} s; a whole download takes {whole[transport]} bytes"
+            firewall()
+            agrees = has_read and reader.must("verify", group) == ana.must("verify", group) and not reader.troubles(group)
+            expect("D225", f"{transport}, fault {fault}: a newcomer's download resumes at another relay, and gives the right keys", agrees, detail)
+            connection.kill()
+            world.start()
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "65536", "gso_max_segs", "65535"], check=True)
+
+
+def shared_downloads(make):
+    """A tree takes 8 s on the newcomer's link, and no process of hers has the device for that long."""
+    world = make(THREE).start()
+    (ana,) = world.enrol("ana")
+    group = ana.create("hall", *enrol_crowd(world, 640))
+
+    def poll(phone):
+        phone.online()
+        return within(60, lambda: time.sleep(3) or phone.texts(group, timeout=1))
+
+    ways = {
+        "two commands wait at once": lambda phone: not any(together("12", lambda _: phone.run("status", timeout=60).code)),
+        "a script polls beside `notify`": poll,
+        "each command has 3 s": lambda phone: within(60, lambda: not phone.run("status", timeout=3).code),
+    }
+    for way, has_joined in ways.items():
+        (reader,) = world.enrol(f"reader{len(world.phones)}")
+        ana.must("add", group, reader.name)
+        ana.say(group, "welcome")
+        with slow_link("256kbit"):
+            began = time.monotonic()
+            is_in, seconds = has_joined(reader), time.monotonic() - began
+        expect("D225", f"a newcomer joins although {way}", is_in and reader.texts(group) == ["welcome"], f"{seconds:.1f} s")
+
+
+def full_relays(make):
+    """Forty devices stay online on relays with thirty places, and then with twenty."""
+    _, draw = seeded()
+    world = make(THREE, dict(limits=dict(connections=10))).start()
+    ana, *crew = (restrict(*world.enrol(f"p{n}", region=THREE[n % 3]), TRANSPORTS[n % 2 + 1]) for n in range(41))
+    group, said = ana.create("quay", *crew), []
+    for phone in crew:
+        phone.must("accept", group)
+    for phone in crew:
+        with open(world.folder / f"{phone.name}.out", "w") as out:
+            command = [*phone.command, "--json", "read", group, "--follow"]
+            world.children.append(subprocess.Popen(command, stdout=out, stderr=subprocess.DEVNULL, env=phone.clock.environment))
+
+    def shown(phone):
+        lines = (world.folder / f"{phone.name}.out").read_text().split("\n")[:-1]
+        return [it["text"] for it in map(json.loads, lines) if it["kind"] == "message"]
+
+    for fault in None, draw.choice(["kill", "pause"]):
+        if fault:
+            draw.choice(world.nodes).strike(fault, draw)
+        answers = []
+        for _ in range(8):
+            time.sleep(2)
+            said.append(str(len(said)))
+            answers.append(ana.run("send", group, said[-1], timeout=60))
+        longest, began = max(it.seconds for it in answers), time.monotonic()
+        expect("D233", f"fault {fault}: a sender gets a place", longest < STALL_S and not any(it.code for it in answers), f"in {longest:.1f} s at most")
+        have_read = within(120 + STALL_S, lambda: all(shown(it) == said for it in crew))
+        expect("D233", f"fault {fault}: every idle device gets its turn", have_read, f"{sum(shown(it) == said for it in crew)} in {time.monotonic() - began:.0f} s")
+
+
 def fast_senders(make):
     """A sender on each transport keeps its flight full, while relays fail and keys change."""
     _, draw = seeded()
@@ -288,4 +397,4 @@ def fast_senders(make):
         expect("D224", f"{phone.name}: the stream is whole", got == sent[phone] and not reader.troubles(group), len(got))
 
 
-main(choices, dead_devices, dead_relays, lost_echoes, chunked_commits, fast_senders, bad_networks)
+main(choices, dead_devices, dead_relays, lost_echoes, chunked_commits, resumed_downloads, shared_downloads, full_relays, fast_senders, bad_networks)

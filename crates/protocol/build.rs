@@ -2,8 +2,8 @@
 
 use prost_types::field_descriptor_proto::Label;
 
-const FILES: [&str; 8] =
-    ["identity", "block", "group", "policy", "push", "request", "notice", "payload"];
+const FILES: [&str; 9] =
+    ["backup", "identity", "block", "group", "policy", "push", "request", "notice", "payload"];
 const IDS: [&str; 3] = [".hawser.v1.AccountId", ".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
 /// Absent, these read as their default, which spares every reader an `Option`.
 const NEVER_OPTIONAL: &[&str] = &[

@@ -1,17 +1,16 @@
-//! What a device reads from a relay, and from other members and people.
+//! What a device reads from a relay, and from other members.
 
 #![no_main]
 
 use std::cell::RefCell;
 
-use hawser_client::people_list::RosterFile;
 use hawser_client::{Action, Config, Device, LinkId};
 use hawser_fuzz::cast::{self, NOW_MS};
 use hawser_protocol::wire::{
-    Attachment, Challenge, Invitation, Message, Notice, Payload, Policy, Ready, Receipt,
-    RelayFrame, Slice, Text, Warrants, notice::Kind,
+    Attachment, Challenge, LabelDigests, LabelNote, LabelTexts, Message, Notice, Payload, Policy,
+    Ready, Receipt, RelayFrame, Slice, Text, Warrants, notice::Kind,
 };
-use hawser_protocol::{Clerk, GroupId, VERSION, fields};
+use hawser_protocol::{GroupId, VERSION, fields};
 
 /// Making a device is slow, so each takes this many inputs, unless one costs it its link.
 const INPUTS: usize = 2000;
@@ -44,9 +43,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         assert!(file.open(0, data.to_vec()).is_err());
     }
     drop((Payload::parse(data), Policy::decode(data), Warrants::decode(data)));
-    drop((Invitation::decode(data), String::from_utf8_lossy(data).parse::<Invitation>()));
-    let text = String::from_utf8_lossy(data);
-    drop((RosterFile::parse(&text), format!("hawser-clerk1.{text}").parse::<Clerk>()));
+    drop((LabelDigests::decode(data), LabelNote::decode(data), LabelTexts::decode(data)));
     let taken: Result<Vec<Notice>, _> = fields::notices(&data.to_vec().into()).collect();
     if let (Ok(taken), Ok(frame)) = (taken, RelayFrame::decode(data)) {
         assert_eq!(taken, frame.notices);

@@ -7,13 +7,7 @@ use hawser_protocol::{DeviceId, GroupId, Trust};
 use hawser_relay::admin::{AccountQuery, Order};
 use hawser_relay::federation::Member;
 
-const STATUS: &str = r#"{"name":"a","uid":"0123456789abcdef",
-"federation":"f","version":"1","time_ms":1,"ready":true,
-"waiting_for":null,"awaited":["b"],"spare_nodes":0,"connections":0,"certificate_expires_s":1,
-"nodes_per_leader":3,
-"nodes":[{"id":0,"name":"a","region":"r","standing":"active","live":true,"serving":true,"votes":1}],
-"shards":[{"shard":0,"home":"r","leader":"a","term":1,"voter":true,"first_index":1,"applied":1,
-"lag":0,"history":{"spare_nodes":1,"settled":true},"history_age_ms":1}]}"#;
+const STATUS: &str = include_str!("../../fixtures/0.1.0/status.json");
 
 thread_local!(static TRUST: Trust = Trust::from(&cast::device().1));
 

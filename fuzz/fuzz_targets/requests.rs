@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hawser_fuzz::cast;
 use hawser_protocol::wire::{
-    Certificate, DeviceFrame, Hello, Message, Ready, RelayFrame, notice::Kind,
+    Certificate, DeviceFrame, Hello, Message, PushSubscription, Ready, RelayFrame, notice::Kind,
 };
 use hawser_protocol::{Account, AccountId, Identity, Trust, VERSION};
 use hawser_relay::Now;
@@ -84,7 +84,25 @@ impl Rig {
     }
 }
 
-libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+/// A fuzzer cannot guess a point on the curve, so it is given the generator of P-256.
+fn seed() {
+    let point: [u128; 4] = [
+        0x6b17d1f2e12c4247f8bce6e563a440f2,
+        0x77037d812deb33a0f4a13945d898c296,
+        0x4fe342e2fe1a7f9b8ee7eb4a7c0f9e16,
+        0x2bce33576b315ececbb6406837bf51f5,
+    ];
+    let subscription = PushSubscription {
+        endpoint: "https://push.invalid/a".into(),
+        p256dh: [&[4], point.map(u128::to_be_bytes).as_flattened()].concat().into(),
+        auth: vec![0; 16].into(),
+        app_url: "https://app.invalid/".into(),
+    };
+    subscription.check().unwrap();
+    hawser_fuzz::sow("requests", "subscription", &subscription.encode_to_vec());
+}
+
+libfuzzer_sys::fuzz_target!(init: seed(), |data: &[u8]| {
     hawser_relay::fuzzing::decode(data);
     hawser_sequencer::fuzzing::read_range(data);
     drop(Certificate::parse(data.to_vec().into()));

@@ -29,12 +29,18 @@ pub fn device() -> (Identity, Federation) {
     CAST.with(|(identity, federation, _)| (identity.clone(), federation.clone()))
 }
 
+pub fn authority() -> Authority {
+    Authority::new(SigningKey::generate(&mut ChaCha20Rng::seed_from_u64(0)))
+}
+
+pub fn terms(handle: &str) -> Terms {
+    Terms::new(AccountId::from_seed(handle, &[]), handle, NOW_MS)
+}
+
 /// Another person's device.
 pub fn stranger() -> Identity {
-    let authority = Authority::new(SigningKey::generate(&mut ChaCha20Rng::seed_from_u64(0)));
     let rng = &mut ChaCha20Rng::seed_from_u64(2);
-    let terms = Terms::new(AccountId::from_seed("bo", &[]), "bo", NOW_MS);
-    let invitation = authority.invite(device().1, terms, rng).unwrap();
+    let invitation = authority().invite(device().1, terms("bo"), rng).unwrap();
     Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap()
 }
 

@@ -4,7 +4,7 @@ Bug: N147
 
 Found by: a run of `make month`; by whom is not recorded.
 
-Open: `make month` can fail its check of p99, and did when last run, on a cluster whose latency does not rise with age, because the 30 s or so for which devices stay in another region after a restart last for more than a day of its accelerated time.
+Fixed: the first and last five days now have the same restarts. See [the end](#the-fix). What comes before that was written earlier.
 
 ## How it showed
 
@@ -42,6 +42,22 @@ It makes ten times the dials to a region that is dead or [full](n109-a-full-rela
 
 The sound repair is a workload whose first and last five days have the same faults. We have not made it, as this check has been eased after a failure before, and a new one would need runs and a review of its own.
 
+## The fix
+
+Region 2's restarts now begin on day 1, and not on day 6. So the workload has one more fault, and the check is unchanged. Devices also come home sooner, since [relays refer them](../decisions/relays-compare-delays.md):
+on the day after a kill, p99 is now about what it is before any, so the extra fault does not raise the baseline.
+
+These runs are of an optimised build of `414cbc7`, on a shared machine with a load of 100 to 380.
+
+| Workload | Phones late to act, at p99 | Median p99 of days 1 to 5, and of 31 to 35 | Result |
+|---|---|---|---|
+| Old | 1.6 s | 418, 614 ms | **Failed** on p99, and by a stall of 24 s |
+| Old, with disks in memory | 4.5 s | 745, 557 ms | **Failed** by a stall of 35 s |
+| New, likewise | | | Stopped half way, as its threads waited for a CPU 20 times as long as they ran |
+| New, likewise, ahead of all other work | 3.2 ms | 397, 385 ms | **Passed.** The longest stall was 3.4 s. |
+
+So the stalls came of starvation. No finished run lost anything. The old workload was not run ahead of other work, so it may pass by the referrals alone.
+
 ## The test
 
-`days_that_only_repeat_one_recovery_are_no_rise` in `checker/src/report/days.rs` is expected to fail. It repeats the failed run's days 3 to 5 after each of the workload's kills, so nothing in it grows.
+`days_that_only_repeat_one_recovery_are_no_rise` in `checker/src/report/days.rs` repeats the failed run's days 3 to 5 after each of the workload's kills, so nothing in it grows. With the old kills it failed.

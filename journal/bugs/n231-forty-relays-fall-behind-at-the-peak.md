@@ -4,9 +4,9 @@ Bug: N231
 
 Found by: a run of `a4df72f` on 40 relay VMs and 80 load VMs.
 
-Open: At Harborline's full peak on 40 test VMs, 1% of deliveries were over 0.94 s late with QUIC, where the goal is 0.1 s; with every device on WebSocket that was 9 s, and 1% of removals took over 11 s.
+Open: At Harborline's full peak on 40 test VMs, 1% of deliveries were over 0.7 s late with QUIC, and 1.06 s with WebSocket, where the goal is 0.1 s; 1% of removals took over 1.3 s, where the goal is 1.
 
-**How it showed.** Release 0.1.0 was [45.6 s late](../runs/performance-up-to-0-1-0.md#the-full-peak), for the reasons below. [Later runs](../runs/following-the-bottleneck.md) show what binds now. An earlier run, of `e5c4575` with other settings, fell 30 s behind and never recovered.
+**How it showed.** Release 0.1.0 was [45.6 s late](../runs/performance-up-to-0-1-0.md#the-full-peak), for the reasons below. [Later](../runs/following-the-bottleneck.md) [runs](../runs/the-peak-at-0-2-0.md) show what binds now. An earlier run, of `e5c4575` with other settings, fell 30 s behind and never recovered.
 
 **Likely causes.** These were read from counters, and none was traced.
 

@@ -4,7 +4,7 @@ Bug: N380
 
 Found by: `audit/promises/regions.py cut_links`, on fifteen real relays. Six lost a third of their links, and a sender waited until they healed.
 
-Open: If several relays each lose some of their links to the others and keep a majority, sends can stall for about 20 s, and with many links lost can do so again until they heal or those relays are stopped; nothing is lost.
+Open: If several relays each lose some of their links to the others and keep a majority, sends can stall for up to about 20 s; if all relays lose about equally many, sends can stall until the links heal; nothing is lost.
 
 **Cause.** A node serves only while it hears every shard's leader, and a leader stays while it has a majority. Several leaders that lose different links can so leave out most nodes, or all.
 [N36](n36-two-leaders-were-cut-from-each-other.md) has a stalled leader hand over after 15 s, but only to a node that serves, and there may be none. If there was one, the old leader caught up,
@@ -29,6 +29,13 @@ With their links to the other regions cut they have no majority, and no send wai
 - A margin of one. No cut then stalled twice, but one half-cut follower unseated a sound leader, which `a_flapping_or_half_cut_follower_unseats_nobody` forbids.
 - Yielding to any one node of higher degree. A node that only one other can reach would then draw every shard to that one.
 
-**What is left.** Such a cut still stalls sends once, for about 18 s, and 22 s in one run. A leader whose degree is about that of most of its peers still has only N36's rule, and is given its shards back.
+**A second fix** took a part of each of the first two.
+
+- A node is unfit if half of its peers have any higher degree, and one of them by two. One lost link still unseats nobody. With six of fifteen cut from their regions, most nodes now go on serving.
+- It waits 4 s, and not 15, while most nodes do not serve. A needless handover then has little to spoil. Nine nodes of which none served do so again within 7 s.
+
+In one run of `regions.py cut_links` on a shared machine (seed 456188139), the longest burst then took 10.9 s. Other seeds had taken 16 to 18 s before.
+
+**What is left.** The wait is still 15 s for a leader that sees most of its own peers serving. And if every node has the same degree, none gives way, though one leader for all shards would let a majority serve.
 
 **Tests.** `scenarios::cut_links::`, of which one is expected to fail.

@@ -4,14 +4,45 @@ Bug: N436
 
 Found by: `peak-loss.toml` on forty VMs.
 
-Open: When 19 of 40 relays were lost at Harborline's peak, the rest were full, and 189 of 22 million messages were still unsent five minutes later; a region's power cut delayed some sends by 20 s, where the goal is 5.
+Open: While relays are full and crowds are catching up, an online device can wait minutes to send, as it first reads a backlog of up to 10,000 records (1,024 in a browser); after 19 of 40 test VMs were lost at Harborline's peak, one send took 365 s, and 77 of 22.5 million sends and at least two leaves had no answer after a drain of 400 s.
 
 **How it showed.** In [that run](../runs/following-the-bottleneck.md#the-peaks-faults), all 21 survivors stayed at the 18,543 connections that 20,000 descriptors allow, throughout the drain.
 They dismissed 12,000 to 16,000 dials a second, and greeted about 2,400. The log was all but idle.
 
 **The likely cause.** That is room for 389,000 devices. The workload keeps 360,000 online, and the load generator's shifts added 24,000 or more, which took each place as it came free.
-A device with a message waiting has no better chance than any other, and backs off after each refusal. We did not trace any one sender, and did not trace the 20 s.
+A device with a message waiting has no better chance than any other, and backs off after each refusal. We did not trace any one sender, but a member that stayed online waited 309 s.
 
-**What to try.** A smaller `--shift` would show whether that is all. A full relay could also close an idle connection to take a device with work waiting.
+**A fix that was not enough.** [Idle devices give way](../decisions/full-relays-evict-idle-devices.md). The figures at the top are from [the next run](../runs/the-peak-at-0-2-0.md#c-the-peaks-faults), which had it.
+The stall of 20 s in the first run is [N590](n590-a-regions-loss-at-the-peak-stalls-sends.md).
 
-**Test.** There is none yet, as it took 97 machines.
+**The likely cause of what remains.** A device reads its backlog before it sends. It sends ahead only if the backlog is longer than `lead_after_records`, which assumes that a shorter one takes under a second.
+The slowest relay had about 5,000 sessions queued for history. Each got a turn every 1.3 to 1.7 s, and 13 or 14 records a second, so 365 s is under 5,000 records. One catch-up in that run took 410 s.
+Again we traced no single sender.
+
+The simulator shows it with 30 phones on three relays, and a turn every 1.6 s. No relay is lost or full. Each row has three seeds.
+
+| Backlog | Until the message is in the log | Until `Saved` |
+|---|---|---|
+| None | 2 to 3 s | 4 to 5 s |
+| 400 | 43 to 111 s | 44 to 112 s |
+| 1,000 | 156 to 295 s | 158 to 295 s |
+| 1,100, so it sends ahead | 10 to 13 s | 41 to 118 s |
+| 3,000, likewise | 10 to 12 s | 252 to 341 s |
+
+**The load generator makes it worse.** Its phones have no store, so in this workload they never send ahead. It also waits for `Saved`, and ignores `Acknowledged`. Both must change before a run can show a cure in the client.
+
+**Other guesses.**
+
+| Guess | Finding |
+|---|---|
+| Senders loop among dead and full relays | With 19 of 40 simulated relays lost, and 62 phones for 63 places, 24 senders without a live relay took 1 to 7 s. That has little competition for a free place, and on the VMs one device that was catching up spent 162 s offline. So it may add to the wait |
+| Relays stop evicting while another has a little room | They do, and name that one instead. A device ignores such advice from its eighth dial on |
+| A halted group has nobody to commit | Halted groups fell from 20 to 2 in four minutes, and two stayed. The median of `blocked_groups` was 0 throughout, but that misses a sender who is still behind |
+| A slow reader changes relay and starts again | The simulated sender moved up to three times, and was without a relay for at most 9 s |
+
+**Not explained.** Five of the unanswered senders had no answer from their first message on. They may be joiners, whose sends the generator holds until they have their seats.
+
+**Not built.** A device could send ahead once a message has waited a second or two, whatever the backlog's length. That would make common a path that must never reuse a message key, so it needs the soaks.
+Relays could instead serve history first to sessions whose users are waiting, but any device could claim that.
+
+**Tests.** `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` is expected to fail. Evictions have `devices_take_turns_when_every_relay_is_full`, in which 100 simulated phones are left with 75 places, and `evictions::`.

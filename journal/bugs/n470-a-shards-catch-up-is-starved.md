@@ -8,8 +8,12 @@ Open: If a region returns over links that carry less than the log's own rate, on
 
 **How it shows.** The scene fails with 3 of the seeds from 81 to 96. With the changes to elections switched off, an earlier build failed 2 of 6.
 
-**Cause.** With seed 81, shard 1's importer got about 40 KB/s of a link of 420, and its requests stayed at 8 to 50 KB. Fetch windows are only ever multiplied, so those that share a link probably never come to equal shares. That last step is inferred.
+**Cause.** With seed 81, shard 1's importer got about 40 KB/s of a link of 420, and its requests stayed at 8 to 50 KB. Another was [fetching everything twice](n611-a-late-answer-doubled-every-fetch.md), which is fixed, but 2 of seeds 81 to 86 still fail.
+With seed 82 the link then carried new entries at 94% of its rate, and the shards had about equal shares. Yet after the minute the region lacked 56 s of the link's time, and the test allows 62.
+We infer that a shard which has caught up then takes part of the link for new entries, and so delays the last.
 
-**Tried.** Letting shards without a vote fetch first changed nothing. With only those fetching, 6 of 24 seeds failed. An additive increase was not tried.
+**Tried.** Letting shards without a vote fetch first changed nothing. With only those fetching, 6 of 24 seeds failed.
+We had guessed that windows which are only multiplied never come to equal shares. Adding 2 KB at each answer failed 1 of 20 seeds before that fix, against 4, but 2 of 6 after it.
+Sending a new follower nothing until it has answered failed 4 of 40, and with 2 or 4 KB added as well, 4 of 23. No gain was clear, and none was kept.
 
 **Test.** `a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load` is expected to fail.

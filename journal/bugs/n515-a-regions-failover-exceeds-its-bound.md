@@ -4,14 +4,17 @@ Bug: N515
 
 Found by: `hawser-sim failover --from 295129070 --seeds 40`, which were fresh seeds. Four failed.
 
-Open: If a whole region can hear the others but is not heard, sends can stall for nearly 4 s where the goal is 3, and for nearly 9 s if its relays' node threads hang; nothing is lost.
+| Seed | A region is | Relays | Stall | After the fix | Bound |
+|---|---|---|---|---|---|
+| 295129088 | Mute | 9 | 3.69 s | 2.05 s | 3 s |
+| 295129074, 295129105 | Mute | 15, busy | 3.70 and 3.76 s | 2.19 and 2.25 s | 3.3 s |
+| 295129076 | Hung | 5, busy | 8.77 s | 4.92 s | 6.8 s |
 
-| Seed | A region is | Relays | Stall | Bound |
-|---|---|---|---|---|
-| 295129088 | Mute | 9 | 3.69 s | 3 s |
-| 295129074, 295129105 | Mute | 15, busy | 3.70 and 3.76 s | 3.3 s |
-| 295129076 | Hung | 5, busy | 8.77 s | 6.8 s |
+**Cause.** The slowest phones were told of the stall in time, and then took 2 and 5 s to find a relay. Their relays' last advice was from before the fault, so each referred them to a neighbour that shared it, for up to eight dials.
+Only a relay that heard nothing at all replaced its advice.
 
-**Cause.** Not traced. The elections took under 1 s, and 1.5 s in the last row, so the time goes after them.
+**Fix.** Any relay that stalls having lost most of the others names those. A gateway whose node has hung names none. All forty seeds now pass, as do eighty fresh ones from 880574464.
 
-**Test.** `a_mute_region_stalls_sends_for_at_most_three_seconds` is expected to fail.
+**Not chosen.** A device could refuse to dial a relay twice. It would still go round a large region once.
+
+**Tests.** `a_mute_region_stalls_sends_for_at_most_three_seconds` and `relays_that_have_hung_together_do_not_refer_devices_to_each_other`.

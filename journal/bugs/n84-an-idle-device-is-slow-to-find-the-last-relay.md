@@ -15,6 +15,8 @@ That leaves over 12 s for each of the others, and so over 108 s for a round. A d
 
 We later considered trying several addresses at each wake-up, as a closed port costs no relay anything. It would still break that limit. And a full relay on a full link now closes connections too, so it would multiply the load on a full cluster.
 
+It is no part of [N436](n436-full-relays-shut-out-senders.md), whose fix leaves both limits as they were.
+
 **Tests.** `an_idle_device_finds_the_one_relay_that_is_back_within_ninety_seconds_after_any_outage` is expected to fail. `an_idle_device_finds_the_one_relay_that_is_back_within_a_round_of_dials_after_any_outage` checks the bound that does hold.
 
 **Attacked independently.** The arithmetic holds: with six brisk dials, nine addresses that are each tried every 90 s need 33 dials in five minutes. The 90 s are the simulator's limit, and no document promises them to a user.

@@ -45,3 +45,12 @@ This gives the authority nothing new, as it could already become the admin. It i
 
 An invitation listed every relay, which at 40 relays was too much for a QR code. A link now keeps six, spread over the regions and chosen by the invitation's key, and the fallback address.
 The first greeting brings the rest, as it already did for a device whose list was old. With nine relays on loopback a link had 1,079 bytes, and a QR code holds 2,953. No camera has read one.
+
+## A second reading
+
+A model that had not written this read it against SECURITY.md. With honest relays it found no way past a clerk's scope, term or revocation to a person's devices or groups. It found these:
+
+- **N572, fixed.** `revoke-clerk` cancels that clerk's invitations, and a roster replaces no cancelled one. So the next clerk's run said "nothing to do" of people who could never enrol. They are now reported as problems
+  (`a_roster_reports_someone_whose_invitation_ended_with_its_clerk`).
+- **N573, fixed.** `revoke-clerk` cancelled invitations one at a time, between the devices that it listed. They are worthless by then, and a thief can make 256 for each account, so he could have held up the list of his devices for hours. Devices now come first.
+- SECURITY.md did not say that a clerk can open any number of accounts, that clerks share one allowance in a list, or that a thief's devices can link others after they are listed. It does now.

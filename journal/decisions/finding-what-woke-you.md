@@ -37,6 +37,6 @@ That index is apart from the handles', so that no crowd of namesakes slows a loo
 
 ## Smaller choices
 
-- A left group is listed for as long as it has history. That needs no stored flag, and it comes back by itself.
+- A left group is listed for as long as it has history. So it comes back by itself. Only the wait for its removal needs [stored state](../bugs/n660-fixes-that-held-only-in-the-tested-case.md).
 - Back closes a sheet by undoing the traversal. Giving each sheet an entry in the tab's history would race with any sheet whose button goes to another screen.
 - An excerpt finds its match by bisection, as a search key's offsets are not its text's.

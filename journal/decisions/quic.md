@@ -57,7 +57,7 @@ A file of 15 MB took as long either way on loopback, in one run: 1.7 s to send a
 - **The native link spun,** as tokio clears no readiness for two interests at once. All but one of the tests of real processes passed like that.
 - **Rounding timers,** so that they share wake-ups, took a light load from 36 to 31 µs in one run each, which is within the noise. It also [hung a quarter of the gateways on forty machines](../bugs/n435-a-rounded-timer-hung-a-gateway.md).
   The loops over timers and packets now have bounds that do not depend on any deadline.
-- **Prefetching** a connection's state gained nothing: 18.5 µs against 18.4, in one run.
+- **Prefetching** a connection's state gained nothing: 18.5 µs against 18.4, in one run. [A later trial](where-a-deliverys-cpu-goes.md) did gain.
 - [A due acknowledgement was delayed](../bugs/n430-a-due-acknowledgement-was-delayed.md), and [early data starved a handshake](../bugs/n431-early-data-starved-a-handshake.md).
 
 ## What it costs

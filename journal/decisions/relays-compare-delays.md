@@ -30,7 +30,7 @@ A device still connects before it leaves. One whose user is waiting now moves to
 
 **Stalls use the same figures.** A relay that hears nothing from a majority names a relay for each device at once, by the room that they last reported. Any other that is not current first waits for as long as moving its devices would take,
 which is 20 times the usual delay beyond 100 ms, or half a millisecond for each device beyond 3,000. That is the break-even rule of ski rental. It is no time at light load, and 6 to 12 s at the peak. One that only lags on some shards serves as usual meanwhile, until one is 15 s out of date.
-The price is that such a relay may serve history to a revoked device for up to those 15 s, where it was 3 s.
+The price was that such a relay could serve history to a revoked device for up to those 15 s, where it had been 3 s. [N570](../bugs/n570-a-lagging-relay-served-a-revoked-device.md) took that back.
 
 **A refusal** names a relay with room. Under a write limit the connection is closed before TLS instead, which saves most of its packets.
 

@@ -18,7 +18,10 @@ One real relay, or three, on a shared 32-core machine with a load average of 15 
 | The scrub | Its counter of bytes over 66 s, on fragments of 1 MiB | 8.00 MiB/s, which is its setting | |
 
 The rest are from earlier entries: [6.4 KB a device](../runs/what-a-relays-memory-holds.md), which is an upper bound; [the index](streams-are-trees-in-the-archive.md);
-and [5 and 15 µs](../../docs/performance.md#at-ten-and-a-hundred-times-the-peak) to apply and to deliver a message.
+and at first 5 and 15 µs to apply and to deliver a message.
+
+For 0.2.0 those came from relays' threads [at the peak over QUIC](../runs/following-the-bottleneck.md): 1.2 cores for 150,000 records is 8 µs, and 1.45 for 80,000 deliveries is 18. History costs about 4 µs a record, and had been counted as live.
+A connection is now 26 KB, as QUIC adds 14. The command also gives packets, since those are what bound every run.
 
 ## What that changed
 

@@ -27,7 +27,7 @@ The tag of their first `Option` is 0 or 1, so versions take that place, from 2.
 
 The handshake carries the name and version of each format. A checksum would be shorter, but could not tell an operator what differs. Datagrams' version is there too,
 and costs no byte for each message. `relay --check` cannot open the log of a running relay, so the relay records its formats in a file before it writes any of them.
-That file has a checksum, or one rotten digit would keep a sound node from starting. Version ranges and rolling upgrades are not built.
+That file has a checksum, or one rotten digit would keep a sound node from starting. [A cluster version](rolling-upgrades.md) has since replaced both the list and that file.
 
 ## Fixtures that do not rot
 

@@ -78,4 +78,15 @@ In the unit test of such a pause, it is back above 33,000 in one second and not 
 So it now grows in proportion to that wait, up to 8% a second.
 
 Over WebSocket that let relays [fill their way in](../runs/following-the-bottleneck.md#f-a-full-way-in-which-no-signal-saw), which drops nothing. So retransmissions beyond twice their usual share now count as drops.
-Phones' steady loss is part of the usual share. A carrier's outage is not, and will lower the ceiling for a few seconds. No VM has run this over WebSocket.
+Phones' steady loss is part of the usual share. A carrier's outage is not, and will lower the ceiling for a few seconds. That one change took the peak's p99 over WebSocket [from 9 s to about 1.5](../runs/the-peak-at-0-2-0.md).
+
+## Asking the devices
+
+Retransmissions show a queue only once it is hundreds of milliseconds long. So one WebSocket in 64 is now sent a ping with a write, at most four times a second. Each round trip counts by its excess over that connection's best, so distance is no delay.
+The median is the limit's third signal. Radios add jitter of their own, so the node learns what is usual while it writes too little to be the cause. No real phone has tried that part.
+
+[One run](../runs/the-peak-at-0-2-0.md#a-the-target-for-the-queue-to-devices) compared targets. The gain over no such signal is small: about 0.3 s of p99 between overflows. `TCP_INFO` would need no pings, but needs unsafe code.
+
+**A pause is no sign of a thin link.** After a VM paused, TCP resent for two seconds. That counted as an overflow, which may take the limit below its floor, so it fell to 4,000 and records waited 3 to 5 s.
+One relay or another was in that state for half of the run. A link that has carried more than the floor for two seconds now keeps it for five more.
+Our first version also wanted no standing queue in those two seconds. But a limit that works holds the delay at its target, so a queue stands now and then, and six relays still collapsed in the next run.

@@ -73,7 +73,7 @@ D63 now lets an admin delete, and L27 to L29 are new limits. N131 and N144 left 
 ## The second check
 
 Another tester checked `23d02773`, which adds quicker restarts, chunks, clerks, rosters, successors and a wider flight. D213 and D219 to D224 are new. The load was 20 to 360.
-**No run lost, repeated or reordered a message.** [N514](../bugs/n514-a-command-aborted-as-it-exited.md) was fixed, and [N515](../bugs/n515-a-regions-failover-exceeds-its-bound.md) is open.
+**No run lost, repeated or reordered a message.** [N514](../bugs/n514-a-command-aborted-as-it-exited.md) was fixed, and [N515](../bugs/n515-a-regions-failover-exceeds-its-bound.md) was later.
 
 | Check and seed | Result |
 |---|---|

@@ -334,6 +334,40 @@ which was the true answer to an addition that raced an enrolment. That checker a
 
 **D21 no longer holds as it is written.** While no active node serves, a drained node takes devices, so that P2 holds ([N162](../bugs/n162-one-crash-left-no-node-for-devices.md)). `operating.py nodes` checks the row only beside active nodes, where it held.
 
+## The check at `48cb672`
+
+These are from release builds, on 2027-01-05. *Not checked* means that no script tried it: the row's test or audit run was not part of this check.
+
+| Promises | Result |
+|---|---|
+| P1, P4, P5, P6, P7, P8, P10, P12, D1, D2, D3, D4, D5, D6, D8, D9, D10, D12, D13, D14, D16, D21, D26, D27, D28, D29, D33, D34, D35, D36, D37, D38, D40, D42, D44, D45, D51, D53, D59, D60, D63, D64, D65 | held |
+| P2 | **BROKEN** (R1, R21, M9) |
+| P3 | held (but see L3) |
+| P9 | **BROKEN** (M2, M3, X1, M17, M9) |
+| P11 | **BROKEN** (M2) |
+| P13, P17, D7, D15, D22, D23, D25, D30, D31, D32, D43, D49, D50, D52, D54, D67, D69, D70, D71, D72 | not checked |
+| P14 | held under load; **BROKEN** on the command line (A13, A4) |
+| P15 | held, as far as D33 to D39 were checked |
+| P16 | **BROKEN** (A13); attacks not checked |
+| P18 | held; calling off and the month's costs not checked |
+| D11, D46 | **BROKEN** (A5) |
+| D17 | **BROKEN** (R4) |
+| D18, D58 | **BROKEN** with a closed pipe (A14) |
+| D19 | **BROKEN** for stranded devices (M9) |
+| D20 | held for `--dry-run`; the rest not checked |
+| D24 | **BROKEN** (R19) |
+| D39 | held; a rewritten list not checked |
+| D41 | **BROKEN** (A2, A1) |
+| D47 | held (what is missed is X1) |
+| D48 | held (what expires meanwhile is M17) |
+| D55 | **BROKEN** (A14, A4) |
+| D56 | **BROKEN** (A10) |
+| D57 | **BROKEN** (A14) |
+| D61 | held (what it misses is M3) |
+| D62 | held; used keys not checked |
+| D66 | held; altering not checked |
+| D68 | held; names not checked |
+
 ## Also broken at `48cb672`
 
 The results in the list's last column are those of the scripts alone. The reproductions of the other bugs break 22 more rows, which makes **38 of the 90**. Each of these rows is checked by that bug's test as well.

@@ -79,7 +79,7 @@ The survivors served 2 million records of history a second, and would have neede
 
 ## On one quiet machine
 
-`a4df72f` and `06970823` ran alternately, over WebSocket. Relays took more CPU than at `7e3d0772` in the last comparison, and we have not traced why.
+`a4df72f` and `06970823` ran alternately, over WebSocket. Relays took more CPU than at `7e3d0772` in the last comparison, and we have not traced why. [A later entry](../decisions/where-a-deliverys-cpu-goes.md) accounts for their time.
 
 | | `a4df72f` | `06970823` |
 |---|---|---|

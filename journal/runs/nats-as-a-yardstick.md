@@ -23,7 +23,7 @@ to spread traffic over more routes. Someone who knows NATS well might do better 
 
 ## Measured
 
-Full size, on one shared 32-core VM. [Every run is listed](../../docs/performance.md#against-nats-jetstream).
+Full size, on one shared 32-core VM. [Every run is listed](performance-up-to-0-1-0.md#against-nats-jetstream).
 
 | Streams a region | Excess p99 | Deliveries a CPU-second |
 |---|---|---|

@@ -327,3 +327,124 @@ its log 0.10. Excess p99 was 347 ms, of which the overloaded phones' own lag was
 | Two such storms, before and after [folds kept their size](../decisions/fold-by-subtree.md#where-it-ends) | Rotation wait p99 8.2 s, and then 5.3 and 4.4 s. Removal wait p99 1.26 s, and then **1.57 and 1.37 s**. |
 | fresh-tree at `3ed817e` | The other groups' excess p99 was 352 ms, against 23 ms in the run above. We did not find out why. |
 | decay, every run | One leave took 131 s. Its timing fits a tiny group with nobody else online to commit it. |
+
+## Against NATS JetStream
+
+`harbor-day.toml` at full size, through nine `nats-server` 2.15.1 processes or nine Hawser relays (`4bbfe5d`), in the three earlier rounds.
+NATS [is asked to do less](../../docs/load.md#through-nats-for-comparison): it has no keys or commits, and keeps a message on
+three nodes. Every run made 8.3 to 8.4 million deliveries, and lost, repeated and reordered none. *Stolen* is the CPU-seconds that the host withheld.
+
+```
+target/release/hawser-load run workloads/harbor-day.toml --peer nats --peer-streams 72 --out /tmp/nats
+```
+
+| In order of running | Stolen | Excess p50 | **Excess p99** | Catch-up p99 | Relay CPU-s | **Deliveries a CPU-s** | Largest node |
+|---|---|---|---|---|---|---|---|
+| **Hawser** | 2 | 7.5 ms | 14.9 ms | 189 ms | 256 | 32,700 | 867 MB |
+| NATS | 17 | 7.4 ms | 35.9 ms | 300 ms | 913 | 9,200 | 2,390 MB |
+| **Hawser** | 3 | 7.7 ms | 15.9 ms | 190 ms | 265 | 31,600 | 857 MB |
+| NATS | 585 | 21.3 ms | 1.66 s | 1.33 s | 902 | 9,200 | 2,589 MB |
+| **Hawser** | 74 | 8.1 ms | 20.6 ms | 192 ms | 270 | 31,000 | 864 MB |
+| NATS | 323 | 17.9 ms | 138 ms | 335 ms | 899 | 9,300 | 2,385 MB |
+
+The baseline's three runs lost 1, 3 and 434, and those with the longer pulse 1, 170 and 67.
+
+- **Hawser takes under a third of the CPU for each delivery.**
+- **It is ahead at p99, by about half.** NATS's last two runs were starved by the host, and are no fair measure of its waits. But the best
+  p99 that we have had from NATS in any run is 28.6 ms, and Hawser's worst here is 20.6.
+- **The medians are level** in the quiet round. NATS has done better elsewhere: 4.3 to 7.2 ms.
+- **NATS is ahead on disk:** 0.6 GB against 2.4.
+- NATS's memory is with `GOGC=400`, which spends memory to save CPU.
+
+We chose 72 streams a region from the runs below, though 9 may be as good. The Intel VM was shared, with a load average of 17 to 160. A busy machine
+wakes threads less often, which we take to be why both systems made more deliveries a CPU-second there.
+
+| Other runs | Streams | Excess p99 | Deliveries a CPU-s |
+|---|---|---|---|
+| NATS, 12 s, a quiet AMD VM | 9 | 28.6 ms | 7,700 |
+| NATS, 12 s, an AMD VM on a busy host | 24; 72 | 46.0; 33.7 ms | 8,100 |
+| NATS, Intel | 9, twice; 24; 72 | 30.0, 56.1; 59.8; 29.3 ms | 11,600 to 13,900 |
+| NATS, Intel, `GOMAXPROCS=2` | 9 | 71.9 ms | 12,500 |
+| Hawser at `a268043`, Intel | | 22.0, 25.2, 34.5 ms | 40,800 to 43,700 |
+
+| Worse runs, with a load average of 100 to 375 | Excess p99 | Deliveries a CPU-s | |
+|---|---|---|---|
+| Hawser | 637 ms | 46,000 | These two ran at the same time, and stalled at about the same instants. |
+| NATS, 24 streams, `GOGC=200` | 2.33 s | 18,500 | Its largest node took 1,426 MB. |
+| NATS, 3 streams | 113 s | 17,400 | 20,877 deliveries were still owed after the drain. [Our client may be partly to blame](nats-as-a-yardstick.md). |
+
+## Matrix Synapse, for context
+
+One Synapse 1.167.1 process on SQLite, untuned, with a population shaped like harbor-day's scaled down by 125: 400 devices in 12 rooms,
+160 of them long-polling `/sync`. That population would send 30 messages a second. Every delivery was checked, and none was lost.
+
+```
+pip install matrix-synapse aiohttp
+python3 scripts/synapse.py 2 8 30
+```
+
+| Sends/s, for 30 s | Deliveries | Wait p50 | p99 | Deliveries a CPU-s | In a worse run, at a load average up to 400 |
+|---|---|---|---|---|---|
+| 2 | 817 | 0.22 s | 0.87 s | 120 | p99 1.0 s; 114 a CPU-s |
+| 8 | 3,786 | 3.5 s | 7.1 s | 121 | p99 11 s; 128 |
+| 30 | 15,661 | 22 s | 31 s | 369 | p99 204 s; 326 |
+
+The first run had top priority on the same busy VM. There was no TLS, replication, distance, churn or catching up, and the ciphertext was noise.
+Synapse does far more for each event than a relay does, and can be split into workers. This shows an order of magnitude only: Hawser makes
+about a hundred times as many deliveries a CPU-second.
+
+## Storms, decay and catching up
+
+Full-size runs, one each, built without link-time optimisation. The 32-core VM was also running other load
+tests and compilers, with a load average of 100 to 200. No run broke a promise.
+
+```
+target/release/hawser-load run workloads/storm.toml --out /tmp/storm
+```
+
+| Workload | Figure | Goal | Baseline | Now |
+|---|---|---|---|---|
+| storm (`d92fdf4`) | Rotation wait p99 | 5 s | 2.25 s | 3.20 s |
+| | Uploads per rotation | 3 | 1.39 | 1.07 |
+| | Removal wait p99 | 1 s | 1.58 s | 0.85 s |
+| | The group's delivery wait p99 | 2 s | | 0.29 s |
+| | Other groups' excess p99 | 100 ms | 124 ms | 93 ms |
+| decay (`d92fdf4`) | Removal wait p99 | 1 s | 1.11 s | 0.87 s |
+| | Median encryptions from 100 s on | 40 | 26 | 26 |
+| | Other groups' excess p99 | 100 ms | 131 ms | 40 ms |
+| catch-up (`333e386`) | Returning devices' wait p99 | 20 s | 82 s | 6.6 s |
+| | Other groups' excess p99 | 100 ms | over 1 s | 43 ms |
+
+Rotations are slower than at the baseline because removals now go first. Part of the gain in excess, and most of
+it in catching up, is [the load generator's](../decisions/throngs-wait.md) and not the relay's. With another seed
+(21), storm gave 3.85 s, 1.11, 0.78 s, 0.44 s and 75 ms.
+
+**On a quiet machine** (32-core AMD VM, `e7424be`, a release build, one run each) every goal was met with more room, and the phones
+were under 2 ms late:
+
+| | Other groups' excess p99 | The large group's | Removal wait p99 | |
+|---|---|---|---|---|
+| storm | 19 ms | 68 ms | 0.85 s | Rotation wait p99 3.0 s, at 1.01 uploads each |
+| decay | 17 ms | 142 ms | 0.71 s | A median of 26 encryptions from 100 s on |
+| catch-up | 19 ms | 130 ms | 0.34 s | Returning devices' wait p99 0.42 s |
+
+**What repair costs each member.** Its budget is 512 bytes for each member of the group, an hour: 4.1 MB here.
+
+| Workload | Damage | Repairs | Bytes | Median encryptions from 100 s on |
+|---|---|---|---|---|
+| one-storm | 300 rotations | 40, ending 12 s after the storm began | 0.31 MB | |
+| decay | 2,000 removed, 1,000 added | 119 | 0.77 MB | 26 |
+| fresh-tree | 8,000 added at once, a quarter online | 239, the last at 80 s of 130 | 3.3 MB | 28 |
+| power-of-two | 4,000 grow to 4,600 | 6 | 0.07 MB | 18 |
+| | 4,300 shrink to 3,300 | 65, the last at 73 s of 130 | 0.69 MB | 24 |
+| | 4,097, with some coming and going | 6 | 0.02 MB | 16 |
+
+**Slow readers and long backlogs.** In `unruly.toml`, 1,500 devices stop reading in the middle of a storm, 4,000
+drop, and 1,015 return from far behind. Rotation wait p99 was 3.4 s, removal wait p99 0.66 s, and the other groups'
+excess p99 40 ms. The largest relay reached 1,090 MB, which misses that file's goal of 1 GB. With each of those
+events cut to one device it reached 1,011 MB, so the readers are not the cause.
+
+[Racing and strict turns](../decisions/fold-rather-than-race.md) and
+[refusing every old message](../decisions/a-short-window.md) are measured in the journal.
+
+On busier machines, [some runs missed](performance-up-to-0-1-0.md#worse-runs-of-storms-decay-and-catching-up) the goals for removals and for other groups.

@@ -5,10 +5,10 @@ import { usePush } from "./app/push";
 import { go, invitation, useInvitation, useRoute } from "./app/route";
 import { useSignal } from "./app/signal";
 import { today } from "./app/today";
-import { sentence } from "./app/words";
+import { HOW_TO_UPDATE, sentence } from "./app/words";
 import { Chat } from "./chat/Chat";
 import { intents } from "./chat/intents";
-import { SeekMention, SeekRecord } from "./chat/Seek";
+import { Awaited, SeekMention, SeekRecord } from "./chat/Seek";
 import type { Overview } from "./model";
 import { Confirm } from "./parts/Sheet";
 import { Empty, Splash } from "./parts/Splash";
@@ -19,6 +19,7 @@ import { Devices } from "./screens/Devices";
 import { Doubt } from "./screens/Doubt";
 import { Groups } from "./screens/Groups";
 import { Members } from "./screens/Members";
+import { NewDirect } from "./screens/NewDirect";
 import { AddPeople, NewGroup } from "./screens/NewGroup";
 import { Safety } from "./screens/Safety";
 import { GroupSearch } from "./screens/Search";
@@ -126,6 +127,10 @@ function Enrolled() {
   if (me.erasing) return <Erasing me={me} />;
   if (me.enrolled) return <Shell me={me} />;
   const startOver = () => start("erase");
+  if (me.versionMismatch) {
+    const text = `${sentence(me.versionMismatch)} Your invitation is kept. ${HOW_TO_UPDATE}`;
+    return <Splash title="An update is needed" text={text} />;
+  }
   if (me.rejection) {
     const text = `${sentence(me.rejection)} An invitation works once, so ask for a new one.`;
     return (
@@ -191,6 +196,8 @@ function Shell({ me }: { me: Overview }) {
           <InGroup key={id} {...{ me, id, part, at }} />
         ) : screen === "new" ? (
           <NewGroup me={me} />
+        ) : screen === "write" ? (
+          <NewDirect me={me} />
         ) : screen === "blocked" ? (
           <Blocked me={me} />
         ) : screen === "devices" ? (
@@ -212,6 +219,8 @@ function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string
   // Kept here, so that Back from a match returns to the search.
   const [words, setWords] = useState("");
   if (!me.groups.some((it) => it.id === id) && !group) {
+    // A push may be the first that the device hears of a group.
+    if (part === "record") return <Awaited me={me} />;
     return (
       <Empty icon={MessagesSquare} title="No such group here" text="This device is not in it.">
         <a className="button" href="#/">
@@ -222,8 +231,8 @@ function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string
   }
   if (!group) return null;
   if (part === "details") return <Details me={me} group={group} />;
-  if (part === "members") return <Members me={me} group={group} />;
-  if (part === "add") return <AddPeople me={me} group={group} />;
+  if (part === "members" && !group.direct) return <Members me={me} group={group} />;
+  if (part === "add" && !group.direct) return <AddPeople me={me} group={group} />;
   if (part === "check") return <Doubt group={group} />;
   if (part === "safety") return <Safety group={group} />;
   if (part === "search")

@@ -13,6 +13,8 @@ export interface Overview {
   rejection: string | null;
   /** Whether that is because it has been revoked or has expired. */
   revoked: boolean;
+  /** Why it cannot connect until the app or the relays have been updated. */
+  versionMismatch: string | null;
   /** Whether it is to be erased once the relays have revoked it. */
   erasing: boolean;
   /** Goes up whenever the history changes. */
@@ -58,6 +60,10 @@ export interface OwnDevice {
 
 export interface Summary {
   id: string;
+  /** How it stands, if it is a direct conversation. Its name is then the other person's handle. */
+  direct: "open" | "awaiting_peer" | "awaiting_seat" | "ended" | null;
+  /** That person's account. */
+  peer: string | null;
   name: string;
   /** What whoever added this device calls the group, if no admin has signed that. */
   unverifiedName: string | null;
@@ -98,6 +104,8 @@ export interface Group extends Summary {
   leaving: boolean;
   /** Set once the log has that. */
   departed: boolean;
+  /** Whether deleting its messages takes it off the list. */
+  left: boolean;
   read: number;
   lifetimeS: number;
 }
@@ -179,7 +187,7 @@ export interface Failure extends Placed {
 
 export type Notice = Placed &
   (
-    | { kind: "founded" | "added" | "rejoined" | "unconfirmed" | "removed" }
+    | { kind: "founded" | "added" | "rejoined" | "unconfirmed" | "removed"; direct?: true }
     | {
         kind: "change";
         joined: People;
@@ -240,6 +248,8 @@ export interface Listing {
   absence: string | null;
   people: { person: string; account: string; displayName: string | null; devices: string[] }[];
   more: boolean;
+  /** For opening a direct conversation, if a whole handle was asked for. */
+  generation: number;
 }
 
 export interface Invitation {
@@ -302,6 +312,7 @@ export interface Queries {
 /** Each is on disk by the time that it answers. */
 export interface Commands {
   enrol(_: { code: string; passcode: string; region: number }): void;
+  direct(_: { person: string; account?: string; generation?: number }): string;
   create(_: { name: string; people: string[]; announcements: boolean }): string;
   /** `replaces` is the position of a failed message, which goes as this one is queued. */
   send(

@@ -217,4 +217,37 @@ test("words that have not gone can be seen, corrected and sent again", async ({
     await chidi(["add", GROUP, "ada"]);
     await ada.sees(GROUP);
   });
+
+  await test.step("so is one in which nobody has been online to commit the leave", async () => {
+    await chidi(["send", GROUP, "Welcome back"]);
+    await ada.sees("chidi: Welcome back");
+    await ada.manage(GROUP);
+    for (const name of ["Leave group", "Leave", "Delete this group here", "Delete it"]) {
+      await ada.tap(name);
+    }
+    await ada.sees("No groups yet");
+    await page.reload();
+    await chidi(["send", GROUP, "Anyone?"]);
+    await expect.poll(() => chidi(["groups"])).toMatchObject([{ devices: 1 }]);
+    await expect.poll(async () => JSON.stringify(await opened(page))).toMatch(/deleted\\*":\[\]/);
+    await ada.sees("No groups yet");
+    await chidi(["add", GROUP, "ada"]);
+    await chidi(["send", GROUP, "And again"]);
+    await ada.visit(GROUP);
+    await ada.reads(["And again"]);
+  });
+});
+
+test("a mention is suggested by the display name of someone who has not spoken", async ({
+  harbor,
+  phone,
+}) => {
+  const [chidi, dara] = await Promise.all([harbor.member("chidi"), harbor.member("w417")]);
+  const ada = await (await phone()).join(await harbor.invite("ada"));
+  await dara(["name", "Dara Quinn"]);
+  await chidi(["create", GROUP, "ada", "w417"]);
+  await ada.visit(GROUP);
+  await box(ada).fill("@qui");
+  await ada.page.getByRole("button", { name: "Dara Quinn" }).click();
+  await expect(box(ada)).toHaveValue("@w417 ");
 });

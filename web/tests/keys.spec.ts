@@ -2,10 +2,10 @@ import { execFileSync, execSync } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
 import { mkdirSync, readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
-import decode from "jsqr";
 import { barriers } from "./axe";
 import { Harbor } from "./harbor";
 import { Phone, test } from "./phone";
+import { scan } from "./scanner";
 
 const GROUP = "Night shift";
 
@@ -115,15 +115,16 @@ test("a second device joins its person's groups by QR code, and can be revoked",
 
   await ada.visit("You and your devices");
   await ada.tap("Link a device");
+  await ada.sees("Earlier messages stay on this device");
   const { pixels, size } = await ada.page.locator("svg.qr").evaluate(photograph);
-  const picture = Uint8ClampedArray.from(pixels.flatMap((it) => [it, it, it, 255]));
-  await tablet.join(await ada.readPasscode(decode(picture, size, size)!.data));
+  await tablet.join(await ada.readPasscode(scan(pixels, size)!));
   await tablet.visit(GROUP);
   await tablet.say("From the tablet");
   await tablet.reads(["From the tablet"]);
   await ada.sees("In all of this device’s groups");
 
   await ada.tap("Revoke");
+  await ada.sees("are not copied to your other devices");
   await ada.tap("Revoke for good");
   await tablet.sees("can no longer connect");
   await chidi(["send", GROUP, "Not for the tablet"]);

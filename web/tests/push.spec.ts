@@ -66,6 +66,13 @@ test("a push is shown with the app closed, and a tap opens its message", async (
     expect(service.answers).toEqual([201]);
   });
 
+  await test.step("a direct conversation that began meanwhile opens at its message", async () => {
+    await ada.closeTab();
+    await chidi(["send", "@ada", "Can you cover?"]);
+    await opensAt("You have a new message", "Can you cover?");
+    await ada.find('//main[.//h1="chidi"]');
+  });
+
   await test.step("a subscription that the service has lost is replaced", async () => {
     service.channels.clear();
     await ada.closeTab();

@@ -2,6 +2,8 @@
 
 mod accounts;
 mod addresses;
+mod backup;
+mod backup_file;
 mod call_off;
 mod certificates;
 mod clerks;
@@ -13,12 +15,15 @@ mod holdings;
 mod inspect;
 mod nodes;
 mod offboard;
+mod operators;
 mod reconcile;
+mod restore;
 mod resume;
 mod retention;
 mod returning;
 mod rollback;
 mod status;
+mod upgrade;
 mod warnings;
 
 use std::path::{Path, PathBuf};
@@ -52,6 +57,10 @@ enum Command {
     Status,
     /// Wait until every node votes and history outlasts any minority: run it before the next restart
     Wait,
+    /// Have the cluster write a new release's formats, once every node runs that release
+    ///
+    /// Until then any node can be rolled back. Afterwards the earlier release refuses to run.
+    FinishUpgrade,
     /// Let a cluster start that has been down for over a day, if its disks are the latest
     Resume(resume::Args),
     /// Stop reporting that acknowledged records were lost, once you have acted on it
@@ -128,6 +137,16 @@ enum Command {
         #[command(flatten)]
         lifetime: Lifetime,
     },
+    /// List operators' certificates: those issued from this folder, and those that relays have seen
+    Operators,
+    /// Make a folder from which another operator can run these commands, with a certificate of its own
+    CertifyOperator {
+        /// What to call the folder, which goes in `operators`
+        name: String,
+        #[command(flatten)]
+        lifetime: Lifetime,
+    },
+    RevokeOperator(operators::Args),
     /// Give a federation that has none its key for Web Push, which wakes phones whose apps are closed
     ///
     /// `hawser init` does this for a new federation. Repeating it keeps the key.
@@ -165,6 +184,8 @@ enum Command {
     Device {
         device: DeviceId,
     },
+    Backup(backup::Args),
+    Restore(restore::Args),
     /// List everyone who has an account
     People,
     /// Show a person's account, devices and open invitations
@@ -238,10 +259,16 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
             let (directory, joining) = refreshed(directory)?;
             certificates::renew(&directory, &joining, &nodes, lifetime.valid_for, json)
         }
+        Command::Operators => operators::list(&reconciled(directory)?),
+        Command::CertifyOperator { name, lifetime } => {
+            operators::certify(&directory, &name, lifetime.valid_for, json)
+        }
+        Command::RevokeOperator(args) => operators::revoke(directory, &args, json),
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::EnablePush => certificates::enable_push(&directory, json),
         Command::Status => status::show(&mut console(directory)?),
         Command::Wait => status::wait(&mut console(directory)?),
+        Command::FinishUpgrade => upgrade::finish(&reconciled(directory)?),
         Command::Resume(args) => resume::run(console(directory)?, &args),
         Command::AcknowledgeRollback => rollback::acknowledge(&reconciled(directory)?),
         Command::Add { nodes, mode } => {
@@ -274,6 +301,8 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         Command::Device { device } => accounts(directory)?.device(device),
         Command::AppointClerk(args) => clerks::appoint(&directory, &args, json),
         Command::RevokeClerk { clerk } => clerks::revoke(reconciled(directory)?, &clerk),
+        Command::Backup(args) => backup::run(&reconciled(directory)?, &args),
+        Command::Restore(args) => restore::run(directory, &args, json),
         Command::People => accounts(directory)?.people(),
         Command::Person { person } => accounts(directory)?.person(&person),
         Command::Invitations => accounts(directory)?.invitations(),
@@ -296,6 +325,7 @@ fn refreshed(directory: Directory) -> Result<(Directory, Vec<Member>)> {
         eprintln!("No node answers, so this directory has not been checked against the cluster.");
         return Ok((console.directory, Vec::new()));
     };
+    operators::take_up_revocations(&mut console, &survey)?;
     let joining = joiners(&console.directory.federation, view).cloned().collect();
     Ok((console.directory, joining))
 }

@@ -31,6 +31,8 @@ pub(crate) enum Stop {
     Queued,
     #[error("the relays' disks are full, so this has to wait")]
     Full,
+    #[error("this has to wait for another device")]
+    Held,
     #[error("no relay answered in time")]
     Offline,
     #[error("{0}")]
@@ -47,6 +49,8 @@ pub(crate) enum Stop {
     WritesStopped(String),
     #[error("this was done only in part")]
     Partial,
+    #[error("this operator's certificate has been revoked")]
+    OperatorRevoked,
 }
 
 /// Whoever was reading has seen enough, as with `hawser read | head`.
@@ -130,6 +134,11 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
             "It is safe on this device, and goes out with the next command that connects once there \
              is room. Do not repeat it, but tell whoever runs the relays.",
         ),
+        (Some(Stop::Held), _) => (
+            4,
+            "It is safe on this device, and goes out with the first command that connects after \
+             that, such as `hawser status`. Do not repeat it.",
+        ),
         (Some(Stop::Offline), _) => {
             (5, "Check the network and try again, or allow a longer --timeout.")
         }
@@ -161,6 +170,10 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
             "Check that this device's disk has room, and see `hawser read` before repeating it.",
         ),
         (Some(Stop::WritesStopped(_)), _) => (9, ""),
+        (Some(Stop::OperatorRevoked), _) => (
+            3,
+            "Whoever has the authority's key can issue another: `hawser admin certify-operator`.",
+        ),
         (Some(Stop::Partial), _) => (10, ""),
         (None, Some(error)) => judge_client(error),
         (None, None) => (1, ""),
@@ -202,9 +215,11 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
         Error::BadInvitation(_) | Error::Rejected(_) => {
             (3, "Ask whoever runs the federation for a new invitation.")
         }
-        Error::Command(CommandError::NotAMember) => {
-            (3, "Ask a member to add you again. `hawser read` still shows what you had.")
-        }
+        Error::Command(CommandError::NotAMember) => (
+            3,
+            "Ask a member to add you again, or start a new direct conversation with \
+             `hawser send @PERSON`. `hawser read` still shows what you had.",
+        ),
         Error::Unknown(_) => {
             (8, "It is not tried again. Look at the group, or ask another member.")
         }

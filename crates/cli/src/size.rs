@@ -62,7 +62,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
 }
 
 fn describe(sizes: &Sizes) -> String {
-    let Sizes { record, lost_nodes, cores, .. } = sizes;
+    let Sizes { record, lost_nodes, cores, packets, .. } = sizes;
     let [history, share, disk, memory, month, keeper, keeper_hour] = [
         sizes.history,
         sizes.share,
@@ -81,6 +81,7 @@ fn describe(sizes: &Sizes) -> String {
          Memory     {memory}, with every cache and backlog full.\n\
          Processor  {cores:.1} cores busy at the peak after that loss.\n\
          Network    {whole} out of a leader at the peak, and {reduced} after that loss.\n\
+         Packets    {packets:.0} a second to devices after that loss, and as many back over WebSocket.\n\
          Wide area  {wide_area} between regions at the peak, and {month} a month.\n\
          Keeper     {keeper} of that disk, for each region to keep 16 hours. An hour of the peak takes {keeper_hour}.\n\
          Scrub      {scrub} to read a disk back once.\n\

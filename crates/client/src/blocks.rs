@@ -3,9 +3,9 @@
 //! The relays keep one list for all of an account's devices. A device applies its edits to the latest
 //! version that it has, and offers the result as the next. If another device was first, it does so again.
 
-use hawser_protocol::AccountId;
 use hawser_protocol::limits::BLOCKS;
 use hawser_protocol::wire::{Block, BlockList};
+use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -17,6 +17,8 @@ pub(crate) enum BlockEdit {
     Add(Block),
     /// Removes every entry about this person.
     Lift(AccountId),
+    /// Removes every entry about this group, which the user is in after all.
+    Keep(GroupId),
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +44,13 @@ impl Blocks {
         edit.apply(&mut self.list.entries);
         self.edits.push(edit);
         cx.output.touch(Key::Blocks);
+    }
+
+    /// The user is in this group by choice, so a replacement phone must not decline it.
+    pub(crate) fn keep(&mut self, group: GroupId, cx: &mut Context) {
+        if self.list.has_declined(group) {
+            self.edit(BlockEdit::Keep(group), cx);
+        }
     }
 
     pub(crate) fn rewind(&mut self) {
@@ -85,13 +94,17 @@ impl BlockEdit {
     fn apply(&self, entries: &mut Vec<Block>) {
         match self {
             Self::Add(block) => {
-                entries.retain(|it| (it.account, it.group) != (block.account, block.group));
-                entries.push(block.clone());
+                let same = |it: &Block| (it.account, it.group) == (block.account, block.group);
+                let id = entries.iter().position(same).map_or(block.id, |at| entries.remove(at).id);
+                entries.push(Block { id, ..block.clone() });
                 if entries.len() > BLOCKS {
                     entries.remove(entries.iter().position(|it| it.group.is_some()).unwrap_or(0));
                 }
             }
             Self::Lift(account) => entries.retain(|it| it.account != *account),
+            Self::Keep(group) => {
+                entries.retain(|it| it.group.is_none_or(|it| !group.generations().contains(&it)))
+            }
         }
     }
 }

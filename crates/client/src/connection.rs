@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_protocol::limits::RETURN_MS;
 use hawser_protocol::packed::Aliases;
 use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Referral, Relay, Request};
 
@@ -28,9 +29,9 @@ use stall::Stall;
 
 const DIAL_MS: u64 = 15_000;
 /// A dial whose relay has shown that it is running gets this long in all. No other races it for about
-/// so long while the user waits, or so long otherwise. That doubles for each other such dial.
+/// so long while the user waits, or so long otherwise. That grows fourfold for each other such dial.
 const ANSWERED_DIAL_MS: u64 = 120_000;
-const ANSWERED_HEAD_START_MS: [u64; 2] = [3000, 24_000];
+const ANSWERED_HEAD_START_MS: [u64; 2] = [1500, 24_000];
 /// The devices of a relay that has died come back over this span, unless they are in a hurry.
 const SCATTER_MS: u64 = 500;
 /// The mean time that a device stays abroad before it tries its own region again.
@@ -208,6 +209,7 @@ impl Connection {
     /// The user has just asked for something.
     pub(crate) fn hurry(&mut self, now_ms: u64) {
         self.keepalive.hurry(now_ms);
+        self.search.iter_mut().for_each(Search::start_now);
     }
 
     /// Whether the device is asleep, and the relays would wake it.
@@ -319,6 +321,12 @@ impl Connection {
     ) {
         self.abandon(link, wait_ms, rng, now_ms);
         self.search.iter_mut().for_each(Search::found_alive);
+    }
+
+    /// The relay has given the device's place to another. It stays away unless its user needs it.
+    pub(crate) fn evicted(&mut self, wait_ms: u64, rng: &mut DeviceRng, now_ms: u64) {
+        let wait_ms = wait_ms.min(RETURN_MS);
+        self.search = Some(Search::starting_by(now_ms + wait_ms + rng.below(wait_ms)));
     }
 
     /// Gives up the current link, unless its relay has explained why it does not answer.
@@ -469,7 +477,7 @@ impl Connection {
 
     fn head_start_ends_ms(&self, urgent: bool) -> u64 {
         let answers = self.dials.iter().filter_map(|dial| dial.answered);
-        let doublings = answers.clone().count().saturating_sub(1);
+        let doublings = 2 * answers.clone().count().saturating_sub(1);
         let head_start_ms = ANSWERED_HEAD_START_MS[usize::from(!urgent)] << doublings;
         answers.map(|(at_ms, jitter)| at_ms + head_start_ms * jitter / 1000).max().unwrap_or(0)
     }
@@ -504,7 +512,11 @@ impl Connection {
         now_ms: u64,
     ) -> Option<usize> {
         let tried = self.search.as_ref().map_or(&[][..], |search| &search.tried);
-        self.routes.choose(&self.federation.relays, candidates, tried, rng, now_ms)
+        let suspect = self.current.iter().filter(|_| self.keepalive.is_overdue());
+        let unanswered = self.dials.iter().filter(|dial| dial.answered.is_none());
+        let mut silent = Vec::from_iter(suspect.chain(unanswered).map(|link| link.relay));
+        silent.extend(self.search.iter().flat_map(|search| &search.silent));
+        self.routes.choose(&self.federation.relays, candidates, tried, &silent, rng, now_ms)
     }
 
     fn dial(&mut self, relay: Option<usize>, now_ms: u64) {
@@ -513,6 +525,9 @@ impl Connection {
         let most = self.search.as_ref().unwrap_or(&Search::default()).most_dials(self.conditions());
         while self.dials.len() >= most {
             let outrun = self.dials.remove(1);
+            if let Some(search) = self.search.as_mut().filter(|_| outrun.answered.is_none()) {
+                search.silent.insert(outrun.relay);
+            }
             self.routes.shun(outrun.relay, now_ms);
             self.actions.push_back(Action::Close { link: outrun.id });
         }

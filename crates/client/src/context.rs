@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub(crate) revoked: Revocations,
     /// The devices whose revocation has been asked for, and not answered.
     pub(crate) revoking: BTreeSet<DeviceId>,
+    /// Its owner's other valid devices.
+    pub(crate) siblings: Vec<DeviceId>,
     pub(crate) retention: KnownRetention,
     pub(crate) now_ms: u64,
     /// How far the relays' clock is ahead of the device's.

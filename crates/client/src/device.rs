@@ -5,6 +5,7 @@ mod backlogs;
 mod blocking;
 mod chunks;
 mod commands;
+mod direct;
 mod files;
 mod frame_queue;
 mod notices;
@@ -168,6 +169,7 @@ impl Device {
                 rng,
                 revoked: Revocations::default(),
                 revoking: BTreeSet::new(),
+                siblings: Vec::new(),
                 retention: KnownRetention::default(),
                 now_ms: 0,
                 skew_ms: 0,

@@ -156,6 +156,7 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
         devices,
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
         more: found.more,
+        direct_generation: found.direct_generation,
         list: accounts.first().filter(|_| !prefix).and(found.lists.first()).cloned().map(Box::new),
     };
     let account = accounts.first().filter(|_| !prefix && !is_false);

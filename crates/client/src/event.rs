@@ -409,9 +409,17 @@ pub struct Listing {
     pub absence: Option<Absence>,
     /// The verified device list, if a whole handle was asked for and has an account.
     pub list: Option<Box<hawser_protocol::wire::DeviceList>>,
+    /// For [`Device::open_direct`](crate::Device::open_direct), if a whole handle was asked for.
+    pub direct_generation: u32,
 }
 
 impl Listing {
+    /// The person whom a lookup of this whole handle has found, with or without a device.
+    pub fn person(&self, handle: &str) -> Result<Person, Denial> {
+        let absence = || self.absence.unwrap_or(Absence::Unknown).denial(handle);
+        self.people().pop().map(|(person, _)| person).ok_or_else(absence)
+    }
+
     /// Each person with their devices, if any, in order of handle.
     pub fn people(&self) -> Vec<(Person, &[Peer])> {
         let owner = |it: &Peer| Person { account: it.account, person: it.person.clone() };

@@ -76,7 +76,7 @@ pub use event::{
     Listing, LookupId, MessageId, Peer, Person, Received, RelayMisbehaviour, Task, Transfer,
     Trouble, UnverifiedRejoin, Upload, Via,
 };
-pub use group::{GroupView, Status};
+pub use group::{DirectState, GroupView, Status};
 pub use handle_set::HandleSet;
 pub use hawser_protocol::limits::NAME_BYTES;
 pub use intent::{Hold, Intent, IntentId, Outcome, PolicyEdit};

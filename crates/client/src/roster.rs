@@ -12,7 +12,7 @@ use hawser_protocol::rules::{self, Judged};
 use hawser_protocol::wire::{
     Certificate, CommitBody, Entry, Grant, LabelDigests, Policy, Reason, Warrants,
 };
-use hawser_protocol::{AccountId, Denial, DeviceId, Trust};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, Trust};
 
 use crate::event::{Change, Peer, Person};
 
@@ -201,7 +201,13 @@ impl Roster {
     /// Admins name a group, or anyone if it has none.
     pub(crate) fn may_rename(&self, device: DeviceId) -> bool {
         self.policy.admins.is_empty()
-            || self.peer(device).is_some_and(|peer| self.policy.is_admin(peer.account))
+            || self.peer(device).is_some_and(|peer| self.may_moderate(peer.account))
+    }
+
+    /// Whether this person is an admin, other than as one of a direct conversation's two.
+    pub(crate) fn may_moderate(&self, person: AccountId) -> bool {
+        self.policy.is_admin(person)
+            && !GroupId::try_from(self.public.group_id()).is_ok_and(GroupId::is_direct)
     }
 
     /// The members that belong to this device's account.

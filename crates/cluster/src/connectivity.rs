@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// Nodes notice a death or a return at different times, and overload drops links for a while.
 const LASTING: Duration = Duration::from_secs(15);
+/// The same while most nodes do not serve, when a needless handover has little to spoil.
+const LASTING_IN_OUTAGE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Connectivity {
@@ -17,14 +19,17 @@ pub(crate) struct Connectivity {
 }
 
 impl Connectivity {
-    /// Takes the degree of each voter that is live.
-    pub(crate) fn review(&mut self, degrees: &[u32], awake: Duration) {
+    /// Takes the degree of each voter that is live, and whether most live nodes serve.
+    pub(crate) fn review(&mut self, degrees: &[u32], others_serve: bool, awake: Duration) {
         self.degree = degrees.len() as u32;
+        let better = degrees.iter().filter(|degree| **degree > self.degree).count();
         // One lost link may as well be the fault of the node at its other end.
-        let better = degrees.iter().filter(|degree| **degree > self.degree + 1).count();
-        let is_worse = better > 0 && 2 * better >= degrees.len();
+        let has_lost_several = degrees.iter().any(|degree| *degree > self.degree + 1);
+        let is_worse = has_lost_several && 2 * better >= degrees.len();
         self.poor_since = is_worse.then(|| self.poor_since.unwrap_or(awake));
-        self.is_poor = self.poor_since.is_some_and(|since| awake >= since + LASTING);
+        let lasting = if others_serve { LASTING } else { LASTING_IN_OUTAGE };
+        self.is_poor =
+            self.poor_since.is_some_and(|since| self.is_poor || awake >= since + lasting);
     }
 
     /// How many other voters this node is in touch with.
@@ -32,7 +37,7 @@ impl Connectivity {
         self.degree
     }
 
-    /// Whether at least half of those have long had a degree that is higher by two or more.
+    /// Whether at least half of those have long had a higher degree, and one of them by two or more.
     pub(crate) fn is_poor(&self) -> bool {
         self.is_poor
     }

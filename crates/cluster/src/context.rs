@@ -21,6 +21,7 @@ use crate::request::{Action, Request};
 use crate::slowness::Slowness;
 use crate::storage::{DiskError, Job};
 use crate::sync_times::SyncTimes;
+use crate::version::AnnouncedVersions;
 use crate::wire::{Item, NodeHeartbeat, ShardItem};
 
 pub(crate) struct Context {
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     /// The changes that were called off under this version of the list. A leader may have logged one.
     withdrawn: Vec<Change>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
+    pub(crate) announced: AnnouncedVersions,
     pub(crate) fetch_windows: FetchWindows,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
@@ -98,6 +100,7 @@ impl Context {
             requests: Vec::new(),
             withdrawn: Vec::new(),
             peers: BTreeMap::new(),
+            announced: AnnouncedVersions::default(),
             fetch_windows: FetchWindows::default(),
             leavers: BTreeSet::new(),
             has_listened: false,
@@ -154,10 +157,10 @@ impl Context {
     }
 
     /// A peer has answered a fetch.
-    pub(crate) fn note_fetched(&mut self, from: NodeId, shard: ShardId, bytes: usize) {
+    pub(crate) fn note_fetched(&mut self, from: NodeId, number: u64, bytes: usize) {
         let distance = self.peers.get(&from).and_then(Peer::base_round_trip).unwrap_or_default();
         let arrived = self.now.checked_sub(distance).unwrap_or(self.now);
-        self.fetch_windows.note_answer((from, shard), bytes, arrived, &self.config.timing);
+        self.fetch_windows.note_answer((from, number), bytes, arrived, &self.config.timing);
     }
 
     /// The members in this node's region, in order of id.
@@ -171,6 +174,11 @@ impl Context {
 
     pub(crate) fn is_live(&self, node: NodeId) -> bool {
         node == self.config.id || self.peers.get(&node).is_some_and(|peer| peer.live)
+    }
+
+    /// The newest cluster version that a node supports. One that is down may return with any.
+    pub(crate) fn newest_version(&self, node: NodeId) -> Option<u16> {
+        self.is_live(node).then(|| self.announced.get(node))
     }
 
     /// A quicker and less sure sign of life than `is_live`.

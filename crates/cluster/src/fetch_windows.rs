@@ -20,14 +20,18 @@ const LATE_ANSWERS: u8 = 4;
 const IDLE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(crate) struct FetchWindows(BTreeMap<NodeId, Window>);
+pub(crate) struct FetchWindows {
+    windows: BTreeMap<NodeId, Window>,
+    /// The number of the last request to any peer.
+    number: u64,
+}
 
 struct Window {
     bytes: u32,
     /// When the last request left.
     asked: Instant,
-    /// The shard that it was for, until it is answered.
-    awaited: Option<ShardId>,
+    /// Its shard and its number, until it is answered.
+    awaited: Option<(ShardId, u64)>,
     late_answers: u8,
     /// Delay that a smaller window does not cure, as when either node is short of processor time.
     other_delay: Duration,
@@ -36,41 +40,47 @@ struct Window {
 impl FetchWindows {
     /// How much a peer may be asked for, unless it has yet to answer.
     pub(crate) fn room(&self, node: NodeId) -> Option<u32> {
-        self.0.get(&node).map_or(Some(MIN_BYTES), |it| it.awaited.is_none().then_some(it.bytes))
+        self.windows
+            .get(&node)
+            .map_or(Some(MIN_BYTES), |it| it.awaited.is_none().then_some(it.bytes))
     }
 
     pub(crate) fn awaits(&self, node: NodeId, shard: ShardId) -> bool {
-        self.0.get(&node).is_some_and(|it| it.awaited == Some(shard))
+        self.windows.get(&node).and_then(|it| it.awaited).is_some_and(|(it, _)| it == shard)
     }
 
-    pub(crate) fn note_request(&mut self, node: NodeId, shard: ShardId, now: Instant) {
-        let window = self.0.entry(node).or_insert(Window {
+    /// Returns the number that the request is to have.
+    pub(crate) fn note_request(&mut self, node: NodeId, shard: ShardId, now: Instant) -> u64 {
+        self.number += 1;
+        let window = self.windows.entry(node).or_insert(Window {
             bytes: MIN_BYTES,
             asked: now,
             awaited: None,
             late_answers: 0,
             other_delay: Duration::ZERO,
         });
-        (window.asked, window.awaited) = (now, Some(shard));
+        (window.asked, window.awaited) = (now, Some((shard, self.number)));
+        self.number
     }
 
     /// `arrived` is when the answer came, less the round trip without queues.
     pub(crate) fn note_answer(
         &mut self,
-        (node, shard): (NodeId, ShardId),
+        (node, number): (NodeId, u64),
         bytes: usize,
         arrived: Instant,
         timing: &Timing,
     ) {
-        if let Some(window) = self.0.get_mut(&node).filter(|it| it.awaited == Some(shard)) {
-            window.awaited = None;
+        if let Some(window) = self.windows.get_mut(&node)
+            && window.awaited.take_if(|(_, it)| *it == number).is_some()
+        {
             window.resize(bytes, arrived.saturating_duration_since(window.asked), timing);
         }
     }
 
     /// Gives up the requests whose answers are not coming, and forgets idle windows.
     pub(crate) fn expire(&mut self, peers: &BTreeMap<NodeId, Peer>, now: Instant, timing: &Timing) {
-        self.0.retain(|node, window| {
+        self.windows.retain(|node, window| {
             let (Some(peer), age) = (peers.get(node), now - window.asked) else { return false };
             let is_silent = age.min(peer.held(now)) > timing.election_timeout;
             let is_lost = age > timing.touch_timeout() && !peer.is_sending_batch();
@@ -104,11 +114,11 @@ mod tests {
         let (node, shard) = (NodeId(0), ShardId(0));
         for _ in 0..50 {
             let bytes = windows.room(node).unwrap();
-            windows.note_request(node, shard, now);
+            let number = windows.note_request(node, shard, now);
             assert_eq!(windows.room(node), None);
             let took = Duration::from_secs(bytes.into()) / bytes_per_s;
             let arrived = now + took + Duration::from_millis(fixed_ms);
-            windows.note_answer((node, shard), bytes as usize, arrived, &Timing::default());
+            windows.note_answer((node, number), bytes as usize, arrived, &Timing::default());
         }
         windows.room(node).unwrap()
     }
@@ -116,6 +126,20 @@ mod tests {
     #[test]
     fn a_request_is_for_what_the_link_carries_in_a_heartbeat() {
         assert_eq!([200_000, 50_000_000].map(|it| settled_window(it, 0)), [20_000, 5_000_000]);
+    }
+
+    /// Bug N611. Two requests would be under way from then on, and each entry would come twice.
+    #[test]
+    fn a_late_answer_does_not_pass_for_that_to_the_next_request() {
+        let (mut windows, node, now) = (FetchWindows::default(), NodeId(0), Instant::now());
+        let late = windows.note_request(node, ShardId(0), now);
+        windows.expire(&BTreeMap::new(), now, &Timing::default());
+        let next = windows.note_request(node, ShardId(0), now);
+        let has_room = [late, next].map(|number| {
+            windows.note_answer((node, number), 1, now, &Timing::default());
+            windows.room(node).is_some()
+        });
+        assert_eq!(has_room, [false, true]);
     }
 
     #[test]

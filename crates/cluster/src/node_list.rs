@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::NodeId;
+use crate::version::FIRST_VERSION;
 
 /// A node of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -130,6 +131,8 @@ pub(crate) struct NodeList {
     pub(crate) renewed_at: Duration,
     /// What `renewed_at` was when each node was last added. Founders have none.
     pub(crate) listed_at: BTreeMap<NodeId, Duration>,
+    /// See [`crate::version`]. Zero in a node's own configuration.
+    pub(crate) cluster_version: u16,
 }
 
 impl NodeList {
@@ -254,7 +257,11 @@ impl NodeList {
 
     fn check_identity(&self, node: &Node) -> Result<(), ChangeError> {
         let clashes = |other: &Node| {
-            let same = [other.id == node.id, other.uid == node.uid, other.name == node.name];
+            let same = [
+                other.id == node.id,
+                other.uid == node.uid,
+                other.name.eq_ignore_ascii_case(&node.name),
+            ];
             same.contains(&true) && same.contains(&false)
         };
         match self.nodes.values().find(|(other, _)| clashes(other)) {
@@ -305,6 +312,13 @@ impl NodeList {
         Some(next)
     }
 
+    /// The next version, with a higher cluster version, unless this has it already.
+    pub(crate) fn upgraded(&self, cluster_version: u16) -> Option<Self> {
+        (cluster_version > self.cluster_version)
+            .then(|| Self { cluster_version, ..self.successor() })
+    }
+
+    /// Older releases read this in introductions, so a later one may only append to it.
     pub(crate) fn encode(&self, out: &mut Writer) {
         out.varint(self.version);
         out.varint(self.lineage);
@@ -329,6 +343,7 @@ impl NodeList {
             out.node(*node);
             out.millis(*time);
         }
+        out.varint(self.cluster_version.into());
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -340,6 +355,7 @@ impl NodeList {
             called_off_in: input.varint()?,
             renewed_at: input.millis()?,
             listed_at: input.list(|it| Ok((it.node()?, it.millis()?)))?,
+            cluster_version: input.short()?,
             ..head
         })
     }
@@ -353,7 +369,7 @@ impl NodeList {
             let _asker = input.flag()?.then(|| input.node()).transpose()?;
             node_list.touched.insert(node, version.max(node_list.last_touched(node)));
         }
-        Ok(Self { drained: input.list(Reader::node)?, ..node_list })
+        Ok(Self { drained: input.list(Reader::node)?, cluster_version: FIRST_VERSION, ..node_list })
     }
 
     /// Reads the part that every format begins with.

@@ -10,6 +10,8 @@ use crate::node_list::{Node, NodeState};
 pub struct Status {
     /// Whether this node is caught up and in touch.
     pub serving: bool,
+    /// See [`Cluster::version`](crate::Cluster::version).
+    pub cluster_version: u16,
     /// The version of the list of nodes. Zero until the cluster has agreed on one.
     pub list_version: u64,
     /// The last version of that list that called changes off, or zero.
@@ -51,6 +53,8 @@ pub struct NodeStatus {
     pub current: bool,
     /// Whether it is live and says that a write to its disk was overdue in the last ten seconds.
     pub slow_disk: bool,
+    /// The newest cluster version that it supports, if it is live.
+    pub newest_version: Option<u16>,
     /// In how many shards it has a vote. A removed node may be switched off once this is zero.
     pub votes: usize,
     /// Whether the cluster called off its joining or leaving, and the operator has yet to answer that.

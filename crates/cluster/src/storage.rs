@@ -159,9 +159,19 @@ pub struct Read {
     pub(crate) shard: ShardId,
     pub(crate) range: Range<u64>,
     pub(crate) max_bytes: usize,
-    /// The peer that is fetching them, and the index at which its answer must end. Otherwise they are
-    /// for this node.
-    pub(crate) asker: Option<(NodeId, Leader, u64)>,
+    /// The peer that is fetching them. Otherwise they are for this node.
+    pub(crate) asker: Option<Asker>,
+}
+
+/// A peer that awaits the answer to a fetch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Asker {
+    pub(crate) node: NodeId,
+    pub(crate) leader: Leader,
+    /// The number of its request.
+    pub(crate) number: u64,
+    /// The first entry that it does not want.
+    pub(crate) end: u64,
 }
 
 impl Read {

@@ -2,7 +2,8 @@
 //!
 //! An item is a tag and its fields. Replica ids go without their node, which the link implies, and
 //! Raft messages leave out the fields that are zero: an acknowledgement takes about 25 bytes and a
-//! commit notice about 7. Any change here needs a new [`VERSION`].
+//! commit notice about 7. A changed item needs a new tag, sent only from a new [cluster
+//! version](crate::version) on.
 
 pub(crate) mod fetch;
 
@@ -20,7 +21,7 @@ use crate::node_list::NodeList;
 use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::request::Request;
 
-/// Nodes refuse to link with any other version.
+/// The first byte of a hello. Nodes refuse to link with any other, so it must not change again.
 pub(crate) const VERSION: u8 = 12;
 
 pub(crate) enum Item {

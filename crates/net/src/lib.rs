@@ -6,11 +6,13 @@
 
 mod failure;
 mod listener;
+mod prefetch;
 pub mod quic;
 mod racing;
 mod route;
 
 pub use failure::explain;
 pub use listener::listen;
+pub use prefetch::prefetch;
 pub use racing::race;
 pub use route::{Route, is_loopback};

@@ -13,7 +13,8 @@ use crate::statement::{Statement, public_key};
 use crate::trust::Trust;
 use crate::wire::amendment::Action;
 use crate::wire::{
-    AccountId, Amendment, ClerkRevocation, Delegation, Federation, Grant, Invitation, Retention,
+    AccountId, Amendment, ClerkRevocation, Delegation, Federation, Grant, Invitation,
+    OperatorRevocation, Retention,
 };
 
 /// Whom an invitation is for, and for how long.
@@ -127,6 +128,18 @@ impl Authority {
     /// Ends the clerk who has this public key.
     pub fn revoke_clerk(&self, key: Bytes) -> ClerkRevocation {
         ClerkRevocation { signature: Statement::clerk_revocation(&key).sign(&self.key), key }
+    }
+
+    /// Ends the operators' certificates that have these keys, or were issued before this time.
+    pub fn revoke_operators(&self, keys: Bytes, issued_before_s: u64) -> OperatorRevocation {
+        let signature = Statement::operator_revocation(&keys, issued_before_s).sign(&self.key);
+        OperatorRevocation { keys, issued_before_s, signature }
+    }
+
+    /// The signature under which relays restore an encoded [`DirectoryPage`](crate::wire::DirectoryPage).
+    /// They do not check its lists' own signatures, so the caller must have.
+    pub fn sign_restore(&self, page: &[u8]) -> Bytes {
+        Statement::restore(page).sign(&self.key)
     }
 
     /// A change to an account. It holds whatever the account's list has come to by then.

@@ -127,7 +127,7 @@ impl Certificate {
 
 impl Removal {
     /// The certificate of its asker, if that is a member and has signed it, in this epoch or before.
-    pub(crate) fn signer_in(&self, group: &PublicGroup) -> Option<Certificate> {
+    pub fn signer_in(&self, group: &PublicGroup) -> Option<Certificate> {
         let asker = Certificate::of(group.member_by_id(self.asker.into())?);
         let id = GroupId::try_from(group.group_id()).ok()?;
         (self.epoch <= group.epoch().0 && self.is_signed_by(id, &asker)).then_some(asker)

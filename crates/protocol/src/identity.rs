@@ -4,11 +4,11 @@ use bytes::Bytes;
 use hawser_mls::SigningKey;
 use hawser_mls::rand_core::CryptoRng;
 
-use crate::VERSION;
 use crate::certificate::BadCredential;
 use crate::policy::POLICY_EXTENSION;
 use crate::statement::{Statement, public_key};
 use crate::trust::Trust;
+use crate::versions::Versions;
 use crate::wire::amendment::Action;
 use crate::wire::list_entry::Event;
 use crate::wire::{
@@ -145,8 +145,9 @@ impl Identity {
     /// The fields of a Hello that say who the device is, and prove it.
     pub fn hello(&self, challenge: &Challenge) -> Hello {
         let Enrolment { certificate, link } = self.enrolment.clone();
-        let (version, proof) = (VERSION, self.prove(challenge));
-        Hello { version, certificate, link, proof, ..Hello::default() }
+        let Versions { oldest: oldest_version, newest: version } = Versions::OURS;
+        let proof = self.prove(challenge);
+        Hello { version, oldest_version, certificate, link, proof, ..Hello::default() }
     }
 
     /// The proof for a Hello.

@@ -20,6 +20,7 @@ pub mod chunks;
 mod clerk;
 mod commit;
 mod delegation;
+mod direct;
 mod directory_key;
 pub mod fields;
 pub mod handle;
@@ -44,6 +45,7 @@ mod seat_query;
 mod statement;
 pub mod text;
 mod trust;
+mod versions;
 mod window;
 pub mod wire;
 
@@ -67,11 +69,9 @@ pub use refusal::{About, Denial};
 pub use relays::relays_digest;
 pub use retention::Shortening;
 pub use trust::Trust;
+pub use versions::{VERSION, Versions};
 pub use window::Window;
 pub use wire::{AccountId, DeviceId, GroupId};
-
-/// The version of the protocol that this crate speaks.
-pub const VERSION: u32 = 5;
 
 /// The path of the WebSocket endpoint.
 pub const PATH: &str = "/v1";

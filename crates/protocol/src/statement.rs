@@ -54,6 +54,14 @@ impl Statement {
         Self::new("hawser clerk revocation").sized(key)
     }
 
+    pub(crate) fn operator_revocation(keys: &[u8], issued_before_s: u64) -> Self {
+        Self::new("hawser operator revocation").sized(keys).number(issued_before_s)
+    }
+
+    pub(crate) fn restore(page: &[u8]) -> Self {
+        Self::new("hawser restore").fixed(&hash(&[page]))
+    }
+
     pub(crate) fn certificate(certificate: &Certificate) -> Self {
         Self::new("hawser certificate")
             .sized(&certificate.grant.signature)

@@ -16,7 +16,7 @@ use crate::wire::amendment::Action;
 use crate::wire::list_entry::Event;
 use crate::wire::{
     Amendment, Certificate, ClerkRevocation, Countersignature, Delegation, Enrolment, Federation,
-    Grant, Message, Retention, Revocation,
+    Grant, Message, OperatorRevocation, Retention, Revocation,
 };
 
 /// A committer knows the log's time only roughly, so an expiry is accepted this much too early.
@@ -115,6 +115,17 @@ impl Trust {
         require(
             Statement::clerk_revocation(&it.key).is_signed_by(&self.authority_key, &it.signature),
         )
+    }
+
+    /// Checks that the authority revoked these operators' certificates.
+    pub fn verify_operator_revocation(&self, it: &OperatorRevocation) -> Result<(), BadCredential> {
+        let statement = Statement::operator_revocation(&it.keys, it.issued_before_s);
+        require(statement.is_signed_by(&self.authority_key, &it.signature))
+    }
+
+    /// Checks that the authority wants this encoded page of a backup restored.
+    pub fn verify_restore(&self, page: &[u8], signature: &[u8]) -> Result<(), BadCredential> {
+        require(Statement::restore(page).is_signed_by(&self.authority_key, signature))
     }
 
     /// Checks that the authority made this change of retention.

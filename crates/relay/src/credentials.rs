@@ -10,10 +10,11 @@ use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, Error, RootCertStore};
 
-use crate::federation::Federation;
+use crate::federation::{BACKDATING, Federation, OPERATOR, OperatorCertificate, OperatorId};
 use crate::file::{self, FileError};
 
 pub(crate) struct Credentials {
@@ -94,6 +95,25 @@ pub(crate) fn validity_s(federation: &Federation, leaf: &CertificateDer) -> Rang
         }
     };
     nearest(0)..=nearest(1 << 40)
+}
+
+/// Describes a chain, if it is an operator's and in its term. It may have been revoked.
+pub(crate) fn verify_operator(
+    federation: &Federation,
+    chain: &[CertificateDer],
+) -> Option<OperatorCertificate> {
+    verify(federation, OPERATOR, chain, UnixTime::now()).ok()?;
+    describe_operator(federation, chain.first()?)
+}
+
+pub(crate) fn describe_operator(
+    federation: &Federation,
+    leaf: &CertificateDer,
+) -> Option<OperatorCertificate> {
+    let key = ParsedCertificate::try_from(leaf).ok()?.subject_public_key_info();
+    let id = OperatorId(*hawser_mls::hash(&[&key]).first_chunk()?);
+    let (from_s, expires_s) = validity_s(federation, leaf).into_inner();
+    Some(OperatorCertificate { issued_s: from_s + BACKDATING.as_secs(), expires_s, id })
 }
 
 /// The federation's root, alone.

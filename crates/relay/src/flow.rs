@@ -12,6 +12,7 @@ mod budget;
 mod ceiling;
 mod controller;
 mod lag;
+pub mod probe;
 
 pub use budget::{Budget, Class};
 pub use controller::{Controller, PacketCounters, Signals};

@@ -1,19 +1,22 @@
 //! The decoders around a gateway, and those that an operator reaches, for a fuzzer.
 
-use std::io::Read;
+use std::cell::Cell;
+use std::io::{self, Read, Write};
 use std::path::Path;
 
 use bytes::Bytes;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::list_entry::Event;
+use hawser_protocol::wire::{DirectoryPage, Message, PushSubscription};
 use hawser_protocol::{Authority, Trust};
+use hawser_sequencer::{Layout, Restore};
 
 use crate::admin::{AccountReport, GroupReport, Order, Status};
 use crate::config::Config;
-use crate::federation::Federation;
+use crate::federation::{Federation, RevokedOperators};
 use crate::node::datagram::Datagram;
-use crate::push::{EndpointPolicy, VapidKey, outcome};
-use crate::runtime::admin::http::Request;
+use crate::push::{EndpointPolicy, VapidKey, encryption, outcome};
+use crate::runtime::admin::http::{self, REQUEST_BYTES, Request, Response};
 use crate::runtime::devices::{Site, upgrade, websocket};
 
 const LIMIT: usize = 300;
@@ -31,7 +34,7 @@ pub fn decode(data: &[u8]) {
     assert_eq!(frames(data, 1 + data.len() % 17), frames(data, usize::MAX));
 }
 
-/// Reads the bytes as a push endpoint, a `Retry-After` and a key. Nothing is resolved or dialled.
+/// Reads the bytes as a subscription, an endpoint, a `Retry-After` and a key. Nothing is resolved or dialled.
 fn push(data: &[u8]) {
     let (text, policy) = (String::from_utf8_lossy(data), EndpointPolicy::default());
     for url in [text.to_string(), format!("https://{text}")] {
@@ -39,6 +42,9 @@ fn push(data: &[u8]) {
         let host = endpoint.uri().host().expect("it has an authority").trim_matches(['[', ']']);
         assert!(endpoint.origin().starts_with("https://"));
         assert!(host.parse().ok().is_none_or(|address| policy.allows(address)));
+    }
+    if let Ok(subscription) = PushSubscription::decode(data) {
+        drop((subscription.check(), encryption::encrypt(&subscription, Vec::new())));
     }
     outcome(hyper::StatusCode::TOO_MANY_REQUESTS, &text, std::time::UNIX_EPOCH);
     drop(VapidKey::parse(data));
@@ -70,10 +76,34 @@ fn frames(data: &[u8], piece: usize) -> Vec<Vec<u8>> {
     frames
 }
 
+/// What the administrative port takes from a caller that sends these bytes.
+fn admin_request(bytes: impl Read) -> Option<Request> {
+    struct Caller<R>(R);
+    impl<R: Read> Read for Caller<R> {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.0.read(buffer)
+        }
+    }
+    impl<R> Write for Caller<R> {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            Ok(bytes.len())
+        }
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    let taken = Cell::new(None);
+    drop(http::serve(&mut Caller(bytes), REQUEST_BYTES, |request| {
+        taken.set(Some(request));
+        Response::text(200, "")
+    }));
+    taken.take()
+}
+
 /// Reads the bytes as a request to the administrative port, and as an answer from it.
 pub fn administer(data: &[u8], trust: &Trust) {
-    let (request, (first, rest)) = (Request::read(&mut &*data).ok(), data.split_at(data.len() / 3));
-    assert_eq!(Request::read(&mut first.chain(rest)).ok(), request);
+    let (request, (first, rest)) = (admin_request(data), data.split_at(data.len() / 3));
+    assert_eq!(admin_request(first.chain(rest)), request);
     let body = request.as_ref().map_or(data, |request| &request.body);
     if let Ok(order) = serde_json::from_slice::<Order>(body) {
         let json = |order: &Order| serde_json::to_vec(order).expect("it is plain data");
@@ -84,10 +114,13 @@ pub fn administer(data: &[u8], trust: &Trust) {
         match order {
             Order::Register(grant) => _ = trust.verify_event(&Event::Invited(grant)),
             Order::RevokeClerk(it) => _ = trust.verify_clerk_revocation(&it),
+            Order::RevokeOperators(it) => _ = RevokedOperators::default().merge(&it, trust),
             Order::Amend(amendment) => _ = trust.verify_event(&Event::Amended(amendment)),
             _ => {}
         }
     }
+    let layout = Layout { regions: 1, shards_per_region: 1 };
+    drop(DirectoryPage::decode(body).map(|page| Restore::new(page, layout)));
     drop(serde_json::from_slice::<Status>(body).map(|status| status.history()));
     drop(serde_json::from_slice::<(GroupReport, AccountReport)>(body));
 }

@@ -25,11 +25,13 @@ pub enum Stage {
     Gateway,
     /// Waiting for room in a device's socket. Only writes that had to wait are sampled.
     Socket,
+    /// Queueing on the way to a device and back. One WebSocket in 64 is sampled.
+    Device,
 }
 
 impl Stage {
     /// Every stage, in a message's order.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Request,
         Self::Forward,
         Self::Batch,
@@ -37,11 +39,13 @@ impl Stage {
         Self::Apply,
         Self::Gateway,
         Self::Socket,
+        Self::Device,
     ];
 
     /// Its name in metrics.
     pub fn name(self) -> &'static str {
-        ["request", "forward", "batch", "quorum", "apply", "gateway", "socket"][self as usize]
+        ["request", "forward", "batch", "quorum", "apply", "gateway", "socket", "device"]
+            [self as usize]
     }
 }
 

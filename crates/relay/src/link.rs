@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
-use hawser_sequencer::{LoggedMessage, MessageRun};
+use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 
 /// The most that a [`Page`] holds, unless its only record is larger.
 pub const PAGE_BYTES: usize = 128 << 10;
@@ -79,6 +79,8 @@ pub enum Command {
         group: GroupId,
         /// The first record wanted, which has been published.
         from: u64,
+        /// About how much to read, up to [`PAGE_BYTES`].
+        bytes: usize,
         /// How much a device has credit for after this page, which is worth reading ahead.
         ahead_bytes: usize,
     },
@@ -115,6 +117,8 @@ pub enum Update {
         group: GroupId,
         /// The most to name.
         count: usize,
+        /// Whether an earlier answer has not helped, so that members on slow links count too.
+        is_repeat: bool,
     },
     /// Tell a device on each of its open sessions.
     Push(DeviceId, Box<Notice>),
@@ -136,6 +140,9 @@ pub enum Update {
     Stuck,
     /// The stall is over.
     Resumed,
+    /// The node may have missed a revocation in these shards. It treats their accounts' devices as it
+    /// does all in a stall, until the next such update.
+    Stale(Layout, Arc<[u16]>),
     /// Whether the node takes devices. `false` also sheds those that it has.
     Serving(bool),
 }
@@ -159,6 +166,7 @@ impl Update {
             | Self::Parting
             | Self::Stalled(_)
             | Self::Resumed
+            | Self::Stale(..)
             | Self::Stuck
             | Self::Serving(_) => None,
         }
@@ -172,6 +180,8 @@ pub struct Advice {
     pub delay_ms: u32,
     /// Whether that is clearly worse than at other relays.
     pub is_slow: bool,
+    /// Whether another relay that is not slow has room beyond its reserve.
+    pub has_room_elsewhere: bool,
     /// The other relays.
     pub destinations: Vec<Destination>,
 }

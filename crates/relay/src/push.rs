@@ -1,6 +1,6 @@
 //! Web Push without its I/O: the request for a push (RFC 8030), and the meaning of its answer.
 
-mod encryption;
+pub(crate) mod encryption;
 mod endpoint;
 mod vapid;
 

@@ -16,15 +16,17 @@ use crate::node::FileLimits;
 /// What MLS, padding and the record's envelope add to a message in history. Packing takes a third of
 /// that off the wire, so the figures for traffic are upper bounds.
 const RECORD_OVERHEAD_BYTES: f64 = 254.0;
-/// A connection's memory in the process. The kernel's buffers come on top.
-const CONNECTION_BYTES: f64 = 12e3;
+/// A connection's memory in the process, over QUIC. Over TCP, half of it is the kernel's.
+const CONNECTION_BYTES: f64 = 26e3;
 /// A device's entry in the directory, its memberships and its share of trees, on every node.
 const DEVICE_BYTES: f64 = 6.4e3;
 /// The archive's index, for each byte of history.
 const INDEX_RATIO: f64 = 140e6 / 39e12;
-/// Processor time to apply one message, which every node does, and to deliver it to one device.
-const APPLY_S: f64 = 5e-6;
-const DELIVERY_S: f64 = 15e-6;
+/// Processor time to apply one message, which every node does, and to deliver it to one device:
+/// at once, or from history.
+const APPLY_S: f64 = 8e-6;
+const LIVE_DELIVERY_S: f64 = 18e-6;
+const LATE_DELIVERY_S: f64 = 4e-6;
 /// The most gateway threads that a node runs by default.
 const GATEWAYS: f64 = 4.0;
 
@@ -71,6 +73,8 @@ pub struct Sizes {
     pub memory: f64,
     /// Busy cores at the peak, after the loss.
     pub cores: f64,
+    /// Packets a second to devices then, if no delivery is to wait for another. TCP receives as many.
+    pub packets: f64,
     /// What a leader sends at the peak: with every node up, and after the loss.
     pub egress: [f64; 2],
     /// What the logs send between regions at the peak.
@@ -122,6 +126,8 @@ impl Demand {
             true => (self.regions.len() - 1) as f64,
             false => elsewhere as f64 / nodes as f64,
         };
+        let online = (self.connections / self.devices).min(1.0);
+        let deliveries = self.peak_sends * self.recipients / (nodes - lost_nodes) as f64;
         Sizes {
             record,
             history,
@@ -129,8 +135,9 @@ impl Demand {
             lost_nodes,
             disk: space.saturating_add(DiskSpace::default_reserve(space)) as f64,
             memory: self.memory(history, nodes - lost_nodes, self.regions.len() * largest),
-            cores: self.peak_sends
-                * (APPLY_S + self.recipients * DELIVERY_S / (nodes - lost_nodes) as f64),
+            cores: self.peak_sends * APPLY_S
+                + deliveries * (online * LIVE_DELIVERY_S + (1.0 - online) * LATE_DELIVERY_S),
+            packets: deliveries * online,
             egress: [nodes, nodes - lost_nodes].map(|live| self.egress(record, live, nodes)),
             wide_area: self.peak_sends * record * copies(self.peak_sends),
             wide_area_month: self.mean_sends * record * copies(self.mean_sends) * 30.0 * DAY_S,

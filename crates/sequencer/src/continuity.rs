@@ -120,6 +120,13 @@ impl Continuity {
         }
     }
 
+    /// A backup is being restored, so whatever came before this log's first entry is known to be lost.
+    pub(crate) fn note_restore(&mut self) {
+        if let Some(first) = self.intervals.first_mut().filter(|it| it.from_ms == 0) {
+            first.loss = Loss::Acknowledged;
+        }
+    }
+
     /// The operator knows of the losses that had ended by this time.
     pub(crate) fn acknowledge(&mut self, until_ms: u64) {
         let known = |it: &&mut Interval| it.loss == Loss::Proven && it.until_ms <= until_ms;

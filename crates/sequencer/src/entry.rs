@@ -92,6 +92,18 @@ pub(crate) enum Action {
     RollCommit(Bytes, Box<Transition>, PlaceUpdates),
     /// The shard's device lists take nothing more from the clerk who has this public key.
     RevokeClerk(Bytes),
+    /// Accounts from a backup. Each is merged with what the shard has of it.
+    Restore(Arc<[RestoredAccount]>),
+}
+
+/// An account from a backup. Its signatures have been checked.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RestoredAccount {
+    pub(crate) id: AccountId,
+    /// As in [`Action::List`].
+    pub(crate) skeleton: String,
+    pub(crate) entries: Vec<Bytes>,
+    pub(crate) blocks: Option<Arc<BlockList>>,
 }
 
 /// What is logged with such a message, but not sent to members.
@@ -161,4 +173,17 @@ pub(crate) struct Transition {
     pub(crate) founders: Vec<DeviceId>,
     /// The account of a new group's creator, which this shard's own directory may not hold.
     pub(crate) maker: Option<AccountId>,
+}
+
+impl Action {
+    /// What logs an encoded `Record` with all of its transition.
+    pub(crate) fn record(record: Bytes, transition: Option<Box<Transition>>) -> Self {
+        match transition {
+            Some(mut transition) if !transition.places.is_empty() => {
+                let places = std::mem::take(&mut transition.places);
+                Self::RollCommit(record, transition, places)
+            }
+            transition => Self::Record(record, transition),
+        }
+    }
 }

@@ -13,6 +13,7 @@
 //! | `job` | Signature checks and other slow work | worker threads |
 
 mod continuity;
+mod direct;
 mod ending_mark;
 mod entry;
 mod format;
@@ -58,6 +59,6 @@ pub use scheduler::GROUP_BYTES_PER_S;
 pub use sequencer::{
     AccountQuery, AccountReport, ApplyError, DAILY_BYTES, DepartureReport, DeviceReport,
     FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport, NamedDevice,
-    OfferScan, PRESENCE_QUERY_SAMPLE, Sequencer, TreeReport,
+    OfferScan, PRESENCE_QUERY_SAMPLE, Restore, Sequencer, TreeReport,
 };
 pub use state::{Snapshot, Span};

@@ -41,7 +41,8 @@ pub enum Output {
     Job(Job),
     /// Ask every node, this one included, for a sample of the devices that are following this
     /// group and are up to date. Pass each answer to `handle_present`.
-    PresenceQuery(GroupId),
+    /// Devices on slow links are passed over, unless it `is_repeat`: the others may be of no use.
+    PresenceQuery { group: GroupId, is_repeat: bool },
     /// The shard's history from before this time may go. Every node is told the same.
     Expire { shard: ShardId, before_ms: u64 },
     /// Tell the operator that this group's tree cannot be read from history, and that its members are

@@ -1,9 +1,10 @@
 //! What every node knows of a group's roll, without its tree.
 //!
-//! Only the places that were reserved, or whose devices have changed, are here. Any other account on
-//! the roll has just the members that it was added with, so whoever knows it knows them.
+//! Only the places that were reserved, began under a block, or have changed devices are here. Any other
+//! account on the roll has just the members that it was added with, so whoever knows it knows them.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use hawser_protocol::rules::RollChange;
 use hawser_protocol::{AccountId, DeviceId, roll};
@@ -16,6 +17,15 @@ pub(crate) struct Place {
     pub(crate) next_serial: u64,
     pub(crate) devices: Box<[DeviceId]>,
     pub(crate) adder: Option<DeviceId>,
+    /// If its owner had blocked the person who made it, that block's id.
+    pub(crate) block: Option<NonZeroU64>,
+}
+
+impl Place {
+    pub(crate) fn new(place: &roll::Place, block: Option<NonZeroU64>) -> Self {
+        let &roll::Place { since, next_serial, ref devices, adder, .. } = place;
+        Self { since, next_serial, devices: devices[..].into(), adder, block }
+    }
 }
 
 /// The places that a commit changes, with `None` for those that it ends.
@@ -50,8 +60,9 @@ impl Places {
     /// What to log with a commit.
     pub(crate) fn updates(&self, change: &RollChange) -> PlaceUpdates {
         let ended = change.struck.iter().filter(|it| self.0.contains_key(it)).map(|it| (*it, None));
-        let changed = |&roll::Place { account, since, next_serial, ref devices, adder, .. }| {
-            (account, Some(Place { since, next_serial, devices: devices[..].into(), adder }))
+        let changed = |place: &roll::Place| {
+            let old = self.get(place.account).filter(|old| old.since == place.since);
+            (place.account, Some(Place::new(place, old.and_then(|old| old.block))))
         };
         ended.chain(change.places.iter().map(changed)).collect()
     }

@@ -402,7 +402,10 @@ impl Dispatcher {
         let listed = find_cursor(presence.map_or(&subscriber.cursors, |it| &it.cursors), group);
         // The device would decline this group without showing it.
         let is_declined = || state.block_list(account).is_some_and(|it| it.has_declined(group));
-        if listed.is_none() && (state.has_blocked(account, seat.adder) || is_declined()) {
+        let block = || state.block_on(account, state.group(group)?.places.get(account)?);
+        if listed.is_none()
+            && (state.has_blocked(account, seat.adder) || is_declined() || block().is_some())
+        {
             return None;
         }
         let cursor =

@@ -104,7 +104,7 @@ impl Host {
         match output {
             Output::Publish(published) => return Some(Operation::Publish(published)),
             Output::Notify { to, notice } => return Some(Operation::Notify(to, notice)),
-            Output::PresenceQuery(group) => return Some(Operation::PresenceQuery(group)),
+            Output::PresenceQuery { group, .. } => return Some(Operation::PresenceQuery(group)),
             Output::Push { to, notice } => return Some(Operation::Push(to, notice)),
             Output::Revoked(device, _) => return Some(Operation::Revoked(device)),
             Output::TreeUnreadable(group) => self.unreadable_trees.push(group),

@@ -15,6 +15,8 @@ pub(crate) enum Error {
     Missing(#[from] Missing),
     #[error("with no admin the rules could never change again; make someone else an admin first")]
     LastAdmin,
+    #[error("finding that person needs a connection")]
+    UnknownPerson,
     #[error("that message has been sent again already, or has gone")]
     NotFailed,
     #[error("that message has already left this device")]

@@ -8,6 +8,7 @@ use hawser_client::timeline::{Operations, Position};
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
+use crate::deleted::DeletedGroups;
 use crate::linking::{Link, Links};
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +34,7 @@ pub(crate) struct Notes {
     pub(crate) display_names: DisplayNames,
     /// What the user calls each of their devices.
     pub(crate) device_names: BTreeMap<String, String>,
+    pub(crate) deleted: DeletedGroups,
     #[serde(rename = "errands")]
     pub(crate) operations: Operations,
     pub(crate) groups: BTreeMap<String, GroupPreferences>,

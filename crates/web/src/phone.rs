@@ -148,9 +148,12 @@ impl Phone {
             }
             for mut entry in self.timeline_writer.write(&self.device, &batch.events, wall_ms) {
                 self.notes.operations.explain(&mut entry);
-                let position = self.history.push(entry.clone());
-                self.note_file(position, &entry);
+                if self.notes.deleted.admits(&entry) {
+                    let position = self.history.push(entry.clone());
+                    self.note_file(position, &entry);
+                }
             }
+            self.notes.deleted.prune(&self.device);
         }
         self.history.advance(self.clock(wall_ms))?;
         let limit_bytes = self.notes.limit_bytes.unwrap_or(u64::MAX);

@@ -6,13 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_client::conversation::Conversation;
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
-use hawser_client::{GroupView, Hold, Status, Task, UnverifiedRejoin, agreement_code};
+use hawser_client::{DirectState, GroupView, Hold, Status, Task, UnverifiedRejoin, agreement_code};
 use hawser_protocol::text::search_key;
 use hawser_protocol::wire::Payload;
 use hawser_protocol::wire::payload::Kind;
 use hawser_protocol::{DeviceId, GroupId};
 use serde_json::{Value, json};
 
+use crate::deleted::has_left;
 use crate::phone::{Phone, Searching};
 use crate::queued::Queued;
 use crate::rows;
@@ -35,8 +36,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         Reverse(item.map_or(if is_new { u64::MAX } else { 0 }, |item| item.time_ms))
     };
     // A group that has been left is listed for as long as it has anything to show.
-    let is_gone =
-        |it: &GroupView| it.status() == Status::Removed && phone.history.is_empty(it.id());
+    let is_gone = |it: &GroupView| has_left(device, *it) && phone.history.is_empty(it.id());
     let name = |id: DeviceId| phone.notes.device_names.get(&id.to_string());
     let mut groups: Vec<_> = device.groups().filter(|it| !is_gone(it)).collect();
     groups.sort_by_cached_key(latest);
@@ -46,7 +46,8 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "federation": device.federation().name,
         "relay": device.serving_relay().map(|relay| &relay.name),
         "enrolled": phone.notes.enrolled || !groups.is_empty(),
-        "rejection": device.rejection().map(|it| &it.detail),
+        "rejection": lasting_rejection(phone),
+        "versionMismatch": device.version_mismatch().map(|it| &it.detail),
         "erasing": phone.notes.erasing,
         "revoked": device.check_valid().is_err(),
         "applied": phone.history.applied(),
@@ -74,6 +75,8 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
         "id": group.id().to_string(),
         "name": group.name(),
         "unverifiedName": group.unverified_name(),
+        "direct": group.direct_state().map(DirectState::name),
+        "peer": group.direct_peer().map(|it| it.account.to_string()),
         "status": group.status().name(),
         "request": group.request().map(|it| json!({ "from": it.adder.person, "account": it.adder.account.to_string(), "paused": it.paused, "days": days })),
         "delayed": group.delayed(),
@@ -84,8 +87,16 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
         "unsent": group.unsent().filter(|(id, _)| group.means_to_send(*id)).count(),
         "keys": phone.progress(group.id(), Task::Keys),
         "backlog": phone.backlogs.get(&group.id()),
-        "last": phone.history.latest(group.id()).map(|item| rows::row(item, None, &queued, me)),
+        "last": phone.history.latest(group.id()).map(|item| in_group(group.id(), rows::row(item, None, &queued, me))),
     })
+}
+
+/// Marks a row of a direct conversation, whose notices are worded differently.
+fn in_group(group: GroupId, mut row: Value) -> Value {
+    if group.is_direct() {
+        row["direct"] = true.into();
+    }
+    row
 }
 
 pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
@@ -99,12 +110,13 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
     about["epoch"] = group.epoch().into();
     about["code"] = group.agreement().as_ref().map(agreement_code).into();
     about["policy"] = group.policy().map(|it| rows::policy(it, &admins)).into();
-    about["rejected"] = phone.device.rejection().is_some().into();
+    about["rejected"] = lasting_rejection(phone).is_some().into();
     about["changing"] = (group.intents().count() > group.renames().count()).into();
     about["renaming"] = group.is_renaming().into();
     about["removalFailed"] = group.has_failed_removal().into();
     about["leaving"] = group.is_leaving(phone.device.id()).into();
     about["departed"] = group.is_departing(phone.device.id()).into();
+    about["left"] = has_left(&phone.device, group).into();
     about["read"] = preferences.read.into();
     about["lifetimeS"] = preferences.lifetime_s.into();
     about
@@ -124,7 +136,7 @@ pub(crate) fn timeline(
     let quoted = quoted.collect::<Result<Vec<_>, _>>()?;
     let queued = Queued::of(&phone.device, group);
     let shown = items.iter().zip(quoted).map(|(item, quoted)| {
-        let mut row = rows::row(item, quoted, &queued, phone.device.person());
+        let mut row = in_group(group, rows::row(item, quoted, &queued, phone.device.person()));
         row["progress"] = json!(phone.fetch_progress(item.position));
         row["hasCopy"] = phone.notes.failed_files.contains_key(&item.position).into();
         if item.said().is_none()
@@ -195,7 +207,8 @@ fn people(group: GroupView) -> BTreeMap<String, Person> {
     for (handle, account, devices) in members.chain(awaited) {
         let person = people.entry(handle).or_default();
         person.devices += devices;
-        person.is_admin |= group.policy().is_some_and(|it| it.is_admin(account));
+        person.is_admin |=
+            !group.id().is_direct() && group.policy().is_some_and(|it| it.is_admin(account));
     }
     people
 }
@@ -245,10 +258,14 @@ pub(crate) fn presence(phone: &Phone, group: GroupId, people: Vec<String>) -> Va
     json!({ "present": present, "absent": absent })
 }
 
-/// The ids of the groups whose names hold these words.
+/// The ids of the groups whose names hold these words. A direct conversation also goes by the other
+/// person's display name.
 pub(crate) fn groups_named(phone: &Phone, words: &str) -> Value {
     let words = search_key(words);
-    let named = phone.device.groups().filter(|it| search_key(it.name()).contains(&words));
+    let named = phone.device.groups().filter(|group| {
+        let given = group.direct_peer().and_then(|it| phone.notes.display_names.get(&it.person));
+        given.into_iter().chain([group.name()]).any(|it| search_key(it).contains(&words))
+    });
     named.map(|it| it.id().to_string()).collect()
 }
 
@@ -295,4 +312,10 @@ pub(crate) fn search(
     let found = json!({ "hits": shown.collect::<Value>(), "more": hits.len() > limit, "asOf": as_of, "partial": is_partial });
     searching.take_if(|_| !is_partial);
     Ok(found)
+}
+
+/// Why the relays will not have the device, unless an update would mend that.
+fn lasting_rejection(phone: &Phone) -> Option<&str> {
+    let rejection = phone.device.rejection().filter(|_| phone.device.version_mismatch().is_none());
+    rejection.map(|it| it.detail.as_str())
 }

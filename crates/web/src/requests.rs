@@ -2,7 +2,9 @@
 
 use hawser_client::people_list::PeopleList;
 use hawser_client::timeline::{Operation, Position};
-use hawser_client::{CommandError, GroupView, Intent, Label, NotMembers, PolicyEdit, Storage};
+use hawser_client::{
+    CommandError, GroupView, Intent, Label, NotMembers, Person, PolicyEdit, Storage,
+};
 use hawser_protocol::wire::{Payload, Policy, PushSubscription, Text, Who};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -81,6 +83,12 @@ pub(crate) enum Request {
         name: String,
         people: Vec<String>,
         announcements: bool,
+    },
+    Direct {
+        person: String,
+        /// These two are from a lookup, if there was a connection.
+        account: Option<String>,
+        generation: Option<u32>,
     },
     Send(Sending),
     Discard {
@@ -316,6 +324,13 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             }
             group.into()
         }
+        Request::Direct { person, account, generation } => {
+            let peer = match account {
+                Some(account) => Person { account: account.parse()?, person },
+                None => phone.device.known_person(&person).ok_or(Error::UnknownPerson)?,
+            };
+            phone.device.open_direct(peer, generation, now_ms)?.to_string().into()
+        }
         Request::Send(Sending { group, text, reply_to, lifetime_s, replaces }) => {
             let (group, reply_to) = (group.parse()?, reply_to.unwrap_or_default());
             let lifetime_s = phone.lifetime_s(group, lifetime_s);
@@ -377,6 +392,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Leave { group } => request_change(phone, &group, Intent::Leave)?,
         Request::Clear { group } => {
             phone.history.clear(group.parse()?);
+            phone.notes.deleted.handle_cleared(&phone.device, group.parse()?);
             phone.forget_failed_files(group.parse()?);
             Value::Null
         }

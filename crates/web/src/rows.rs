@@ -42,7 +42,7 @@ pub(crate) fn listing(listing: &Listing) -> Value {
         json!({ "person": person, "account": account.to_string(), "displayName": name, "devices": devices })
     });
     let absence = listing.absence.filter(|_| listing.awaited.is_empty()).map(|it| it.to_string());
-    json!({ "people": people.collect::<Value>(), "more": listing.more, "absence": absence })
+    json!({ "people": people.collect::<Value>(), "more": listing.more, "absence": absence, "generation": listing.direct_generation })
 }
 
 pub(crate) fn block(block: &Block) -> Value {

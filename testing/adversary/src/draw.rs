@@ -67,6 +67,20 @@ impl Tactic {
         tactics
     }
 
+    /// All its devices but one ask to leave at once, each with a Removal of half a megabyte.
+    /// The other holds a lease meanwhile, so that they wait for one commit.
+    pub fn padded_removals(period_ms: u64) -> Vec<Self> {
+        let (targets, padding) = ((Whom::Itself, 1), (Whom::Invented, 26_000));
+        let removal =
+            Removal { targets, padding, whole_accounts: false, epoch_offset: 0, copies: 1 };
+        let turn = Ask { need: Need::Turn, ..Ask::default() };
+        let leave = Ask { removal: Some(removal), ..Ask::default() };
+        vec![
+            Self::new(Trigger::Every(300), Actors::First, Action::Ask(turn)),
+            Self::new(Trigger::Every(period_ms), Actors::AllButFirst, Action::Ask(leave)),
+        ]
+    }
+
     fn draw(rng: &mut Rng) -> Self {
         use {Actors::*, Trigger::*};
         let period = Every(one_of(rng, [10, 30, 30, 100, 300, 1000, 3000]));

@@ -42,6 +42,8 @@ pub(crate) struct Measures {
     pub(crate) slices: Vec<Slice>,
     /// For each fault.
     pub(crate) stalls: Vec<Wait>,
+    /// The same, without senders that had yet to hear that they were added.
+    pub(crate) member_stalls: Vec<Wait>,
     /// The longest that a member's send waited, from the first fault on, while a majority was up.
     pub(crate) majority_stall: Wait,
     /// Of named groups.
@@ -136,6 +138,7 @@ impl Measures {
             links: LinkWaits::for_each_link(workload),
             slices: vec![slice; slices],
             stalls: vec![Wait(0); faults],
+            member_stalls: vec![Wait(0); faults],
             majority_stall: Wait(0),
             ..Self::default()
         }
@@ -174,8 +177,12 @@ impl Measures {
             ours.catch_up += theirs.catch_up;
         }
         self.majority_stall = self.majority_stall.max(other.majority_stall);
-        self.stalls.resize(self.stalls.len().max(other.stalls.len()), Wait(0));
-        self.stalls.iter_mut().zip(other.stalls).for_each(|(a, b)| *a = b.max(*a));
+        for (own, other) in
+            [(&mut self.stalls, other.stalls), (&mut self.member_stalls, other.member_stalls)]
+        {
+            own.resize(own.len().max(other.len()), Wait(0));
+            own.iter_mut().zip(other).for_each(|(a, b)| *a = b.max(*a));
+        }
         self.commits.extend(other.commits);
     }
 

@@ -38,8 +38,8 @@ pub(crate) enum Assault {
 impl Assault {
     pub(crate) fn tactics(self) -> Vec<Tactic> {
         use {Actors::*, Trigger::*};
-        let remove = |whom, padding| {
-            let (targets, padding) = ((whom, 1), (Whom::Invented, padding));
+        let remove = |whom| {
+            let (targets, padding) = ((whom, 1), (Whom::Invented, 0));
             let removal =
                 Removal { targets, padding, whole_accounts: false, epoch_offset: 0, copies: 1 };
             Action::Ask(Ask { removal: Some(removal), ..Ask::default() })
@@ -52,11 +52,7 @@ impl Assault {
         };
         match self {
             Self::Idle => Vec::new(),
-            // The lease that it holds meanwhile makes them all wait for one commit.
-            Self::PaddedRemovals => vec![
-                Tactic::new(Every(300), First, ask_for_turn()),
-                Tactic::new(Every(1000), AllButFirst, remove(Whom::Itself, 26_000)),
-            ],
+            Self::PaddedRemovals => Tactic::padded_removals(1000),
             Self::UnenrolledAdds => {
                 let changes = vec![Change::Add(Whom::Unenrolled, 1, Package::Sound)];
                 vec![Tactic::new(Every(100), All, Action::Propose { changes, padding: 0 })]
@@ -69,7 +65,7 @@ impl Assault {
             Self::WastedLeases => vec![Tactic::new(Every(100), All, ask_for_turn())],
             Self::Churn => {
                 let changes = vec![Change::Add(Whom::OwnOutsiders, DEVICES, Package::Sound)];
-                let mut tactics = vec![Tactic::new(Every(100), First, remove(Whom::OwnMembers, 0))];
+                let mut tactics = vec![Tactic::new(Every(100), First, remove(Whom::OwnMembers))];
                 tactics.extend(commits(1000, Commit { changes, ..Commit::default() }));
                 tactics
             }

@@ -91,10 +91,16 @@ impl Siege {
                 tactics.retain(|_| seed.is_multiple_of(3));
                 tactics.splice(..0, Tactic::draw_poison(seed));
             }
-            let rate = Rate {
+            let mut rate = Rate {
                 requests_per_s: world.dice.of([40, 40, 100, 400]),
                 bytes_per_s: world.dice.of([256 << 10, 256 << 10, 2 << 20]),
             };
+            // Only many devices at once can fill a frame, which hardly any swarm happens to try.
+            let has_many = world.attackers[attacker].core.device_ids().len() > 32;
+            if has_many && Some(attacker) == member && seed.is_multiple_of(4) {
+                tactics = Tactic::padded_removals(5000);
+                rate = Rate { requests_per_s: 400, bytes_per_s: 256 << 20 };
+            }
             world.start_attack(attacker, tactics, rate);
         }
         Ok(Self { target, bystander, progress: Progress::default(), operator_at: world.now() })

@@ -43,7 +43,12 @@ fn one_sender_keeps_up_two_thousand_a_second_from_the_farthest_region() {
 
 /// Bug N515.
 #[test]
-#[should_panic(expected = "ms of 3000")]
 fn a_mute_region_stalls_sends_for_at_most_three_seconds() {
     play(Choices::default(), 295_129_088);
+}
+
+/// Bug N515.
+#[test]
+fn relays_that_have_hung_together_do_not_refer_devices_to_each_other() {
+    play(Choices::default(), 295_129_076);
 }

@@ -10,16 +10,38 @@ fn run(bottleneck: Bottleneck, load: f64, seconds: u64, flooder: bool) -> Report
     report
 }
 
+/// Checks one seed after another, a few at once. The bugs that use this fail about one seed in twenty.
+fn check_many_seeds(load: f64, flooder: bool, check: impl Fn(Report)) {
+    let trial = |seed| Trial { bottleneck: Bottleneck::Links, load, seconds: 5, flooder, seed };
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    for trials in Vec::from_iter((1..200).map(trial)).chunks(threads) {
+        std::thread::scope(|scope| {
+            let runs = Vec::from_iter(trials.iter().map(|it| scope.spawn(|| it.run())));
+            runs.into_iter().for_each(|run| check(run.join().unwrap()));
+        });
+    }
+}
+
 #[test]
 fn at_three_times_what_the_links_carry_they_carry_little_but_new_messages() {
     let report = run(Bottleneck::Links, 3.0, 5, false);
     assert!(report.least_goodput() > 0.85 && report.requests_per_message < 1.5, "{report}");
 }
 
+fn assert_no_dip(report: Report) {
+    assert!(report.least_goodput() > 0.85, "goodput dipped: {report}");
+}
+
 #[test]
 fn at_ten_times_what_the_links_carry_goodput_never_dips() {
-    let report = run(Bottleneck::Links, 10.0, 5, false);
-    assert!(report.least_goodput() > 0.85, "goodput dipped: {report}");
+    assert_no_dip(run(Bottleneck::Links, 10.0, 5, false));
+}
+
+/// Bug N613.
+#[test]
+#[should_panic(expected = "goodput dipped")]
+fn at_three_and_ten_times_what_the_links_carry_goodput_never_dips_whatever_the_seed() {
+    [3.0, 10.0].into_iter().for_each(|load| check_many_seeds(load, false, assert_no_dip));
 }
 
 /// Bug N330.
@@ -43,6 +65,15 @@ fn at_three_times_what_the_threads_apply_the_backlog_clears_at_their_rate() {
 fn a_flood_waits_behind_everybody_elses_messages() {
     let report = run(Bottleneck::Links, 0.45, 5, true);
     assert!(report.wait.as_secs() < 2, "{report}");
+}
+
+/// Bug N613.
+#[test]
+#[should_panic(expected = "the flood delayed others")]
+fn a_flood_waits_behind_a_heavier_load_whatever_the_seed() {
+    check_many_seeds(0.6, true, |report| {
+        assert!(report.wait.as_secs() < 2, "the flood delayed others: {report}");
+    });
 }
 
 #[test]

@@ -71,7 +71,7 @@ pub(crate) fn play(
 fn arrivals<'a>(workload: &Workload, world: &mut World) -> Vec<Item<'a>> {
     let seats: usize = world.groups.iter().map(|group| group.founders.len()).sum();
     let mut agenda = Vec::new();
-    for (kind, rate) in ChangeKind::ALL.into_iter().zip(workload.churn.rates) {
+    for (kind, rate) in ChangeKind::ALL.into_iter().zip(workload.churn.rates()) {
         let gap_s = 86_400.0 / (rate * seats as f64);
         let mut at_s = world.random.exponential(gap_s) - workload.warmup_s;
         while at_s < workload.duration_s {

@@ -31,10 +31,10 @@ mod population;
 mod presence;
 mod random;
 mod scale;
-mod section;
 mod time;
 mod timeline;
 mod traffic;
+mod validate;
 mod workload;
 
 pub use action::{Action, ActionKind, Change, ChangeKind, Request};

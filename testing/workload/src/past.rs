@@ -98,7 +98,7 @@ fn history(
     group: GroupId,
     present: &[bool],
 ) -> Vec<PastStep> {
-    let rates = workload.churn.rates;
+    let rates = workload.churn.rates();
     let kinds = Weights::new(if rates == [0.0; 4] { [0.0, 0.0, 0.0, 1.0] } else { rates });
     let is_present = |device: DeviceId| present[device.index()];
     let (epochs, messages) = (u64::from(named.past_epochs), u64::from(named.past_messages));

@@ -3,17 +3,23 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_inline_default::serde_inline_default;
 
 use crate::action::ChangeKind;
 use crate::ids::{GroupId, Region};
 
 /// What devices ask for and what befalls the relay.
-#[derive(Clone, Debug, PartialEq)]
+#[serde_inline_default]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Workload {
     /// Seeds every draw.
+    #[serde(deserialize_with = "any_integer")]
     pub seed: u64,
     /// Unmeasured traffic and churn before time 0.
+    #[serde(default)]
     pub warmup_s: f64,
     /// Measured traffic and churn from time 0.
     pub duration_s: f64,
@@ -22,26 +28,33 @@ pub struct Workload {
     // s. It is off because it rules out `past_days`, and every other time stays real, so a short
     // wait spans hours. Set it to see whether costs level off. See
     // journal/runs/thirty-five-days-on-real-relays.md.
+    #[serde(default)]
     pub days: u32,
     /// The time allowed afterwards for everything owed to arrive.
+    #[serde_inline_default(120.0)]
     pub drain_s: f64,
     /// The factor by which this was scaled down from its file; 1 if it was not.
+    #[serde(skip)]
     pub scale: f64,
     /// `[cluster]`.
     pub cluster: Cluster,
     /// `[population]`.
     pub population: Population,
     /// Each `[[group]]`.
+    #[serde(default, rename = "group")]
     pub groups: Vec<NamedGroup>,
     /// Each `[[link]]`.
+    #[serde(default, rename = "link")]
     pub links: Vec<Link>,
     /// `[traffic]`.
     pub traffic: Traffic,
     /// `[churn]`.
     pub churn: Churn,
     /// Each `[[event]]`.
+    #[serde(default, rename = "event")]
     pub events: Vec<EventEntry>,
     /// Each `[[fault]]`.
+    #[serde(default, rename = "fault")]
     pub faults: Vec<FaultEntry>,
 }
 
@@ -59,13 +72,18 @@ impl Workload {
 }
 
 /// The relay's nodes and the distances between regions.
-#[derive(Clone, Debug, PartialEq)]
+#[serde_inline_default]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Cluster {
     /// Nodes in each region.
+    #[serde_inline_default([3; 3])]
     pub nodes: [u32; 3],
     /// Round trips between regions 0–1, 0–2 and 1–2.
+    #[serde_inline_default([70.0, 80.0, 150.0])]
     pub rtt_ms: [f64; 3],
     /// Round trip from a device to its own region.
+    #[serde(default)]
     pub client_rtt_ms: f64,
 }
 
@@ -90,62 +108,81 @@ impl Cluster {
 }
 
 /// The devices and the unnamed groups.
-#[derive(Clone, Debug, PartialEq)]
+#[serde_inline_default]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Population {
     /// How many devices there are.
     pub devices: u32,
     /// How many unnamed groups there are.
     pub groups: u32,
     /// Their median size.
+    #[serde_inline_default(40.0)]
     pub size_median: f64,
     /// The spread of their sizes.
+    #[serde_inline_default(1.35)]
     pub size_sigma: f64,
     /// Their largest size.
+    #[serde_inline_default(4000)]
     pub size_max: u32,
     /// The chance of each region.
+    #[serde_inline_default([0.4, 0.35, 0.25])]
     pub region_share: [f64; 3],
     /// The chance that a seat is in its group's home.
+    #[serde_inline_default(0.9)]
     pub locality: f64,
     /// The spread of how many seats a device has.
+    #[serde_inline_default(1.0)]
     pub device_sigma: f64,
     /// The chance that a device starts online.
+    #[serde_inline_default(0.4)]
     pub online: f64,
     /// The chance that a device registers for push.
+    #[serde(default)]
     pub push: f64,
 }
 
 /// A group that events, faults and the report can name.
-#[derive(Clone, Debug, PartialEq)]
+#[serde_inline_default]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NamedGroup {
     /// Its name.
     pub name: String,
     /// Its starting size.
     pub size: u32,
     /// Its home.
+    #[serde_inline_default(Region(0))]
     pub home: Region,
     /// The chance that a seat is in its home.
     pub locality: f64,
     /// Its own messages a second.
+    #[serde(default)]
     pub rate: f64,
     /// Its key tree before any past.
     // "fresh" tries the repairs that follow a mass addition: 8,000 members took 239
     // (docs/performance.md). It is off so that a group starts as one that has been in use. Set it
     // to try that case. No journal entry covers it.
+    #[serde_inline_default(Tree::Full)]
     pub tree: Tree,
     /// Epochs of history.
     // The three `past_` keys give devices a history to catch up on, and `past_days` ages it. The
     // gain was not measured. They are off because set-up must put that history through the relay.
     // Set them to test catch-up or expiry. How `past_days` moves the clocks is in
     // journal/decisions/power-loss-by-undo-journal.md.
+    #[serde(default)]
     pub past_epochs: u32,
     /// Messages of history.
+    #[serde(default)]
     pub past_messages: u32,
     /// The span of that history.
+    #[serde(default)]
     pub past_days: f64,
 }
 
 /// The shape of a key tree as it is dealt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Tree {
     /// No blank parent over a member, and no unmerged leaf.
     Full,
@@ -154,7 +191,9 @@ pub enum Tree {
 }
 
 /// A class of poor connection.
-#[derive(Clone, Debug, PartialEq)]
+#[serde_inline_default]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Link {
     /// Its name in the report.
     pub name: String,
@@ -167,40 +206,58 @@ pub struct Link {
     /// Its round trip, in place of [`Cluster::client_rtt_ms`].
     pub rtt_ms: f64,
     /// The mean gap between outages, which is infinite if it has none.
+    #[serde_inline_default(f64::INFINITY)]
     pub outage_every_s: f64,
     /// How long each lasts.
+    #[serde(default)]
     pub outage_s: f64,
 }
 
 /// Who sends how much.
-#[derive(Clone, Debug, PartialEq)]
+#[serde_inline_default]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Traffic {
     /// Sends a second over all unnamed groups.
     pub rate: f64,
     /// How a group's share depends on its size.
+    #[serde_inline_default(-0.25)]
     pub size_exponent: f64,
     /// The spread of groups' shares.
+    #[serde_inline_default(1.0)]
     pub group_sigma: f64,
     /// The spread of senders' shares.
+    #[serde_inline_default(1.0)]
     pub sender_sigma: f64,
     /// Mean messages in a turn.
+    #[serde_inline_default(1.0)]
     pub turn_mean: f64,
     /// Mean gap between them.
+    #[serde_inline_default(500.0)]
     pub turn_gap_ms: f64,
     /// Median plaintext length.
+    #[serde_inline_default(60.0)]
     pub bytes_median: f64,
     /// The spread of plaintext lengths.
+    #[serde_inline_default(1.2)]
     pub bytes_sigma: f64,
 }
 
 /// How often seats, keys and connections change.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Churn {
-    /// Requests per seat per day, in the order of [`ChangeKind::ALL`].
+    /// Joins per seat per day.
     // These put commits among the messages. They are off so that a workload has only the load that
     // it names. Set them to test changes of members and keys under traffic. The gain was not
     // measured, and no journal entry covers it.
-    pub rates: [f64; 4],
+    pub join: f64,
+    /// Leaves, likewise.
+    pub leave: f64,
+    /// Removals, likewise.
+    pub remove: f64,
+    /// Rotations, likewise.
+    pub rotate: f64,
     /// Mean online period; 0 for no such changes.
     // This tests reconnecting and catching up under traffic. It is off so that a workload has only
     // the load that it names. Set it to model phones that come and go. The gain was not measured,
@@ -208,14 +265,25 @@ pub struct Churn {
     pub online_s: f64,
 }
 
+impl Churn {
+    /// The rates, in the order of [`ChangeKind::ALL`].
+    pub fn rates(&self) -> [f64; 4] {
+        [self.join, self.leave, self.remove, self.rotate]
+    }
+}
+
 /// Something that devices do at a set time.
-#[derive(Clone, Debug, PartialEq)]
+#[serde_inline_default]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct EventEntry {
     /// When it starts.
     pub at_s: f64,
     /// The span over which it is spread.
+    #[serde(default)]
     pub over_s: f64,
     /// What is done.
+    #[serde(deserialize_with = "event_kind")]
     pub kind: EventKind,
     /// How many times over.
     pub count: u32,
@@ -224,14 +292,19 @@ pub struct EventEntry {
     /// Only devices of this region.
     pub region: Option<Region>,
     /// Subjects per request.
+    #[serde_inline_default(1)]
     pub batch: u32,
     /// How many epochs behind a returning device is.
+    #[serde(default)]
     pub epochs: u32,
     /// How long a drop or stall lasts.
+    #[serde(default)]
     pub for_s: f64,
     /// How many times the entry happens.
+    #[serde_inline_default(1)]
     pub times: u32,
     /// How far apart.
+    #[serde(default)]
     pub every_s: f64,
 }
 
@@ -251,11 +324,14 @@ pub enum EventKind {
 }
 
 /// Something that befalls the relay.
-#[derive(Clone, Debug, PartialEq)]
+#[serde_inline_default]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct FaultEntry {
     /// When.
     pub at_s: f64,
     /// What.
+    #[serde(deserialize_with = "fault_kind")]
     pub kind: FaultKind,
     /// To which nodes. A group is an index into [`Workload::groups`].
     pub target: Target<usize>,
@@ -267,15 +343,19 @@ pub struct FaultEntry {
     // measured, and no journal entry covers it.
     pub mid_commit: Option<usize>,
     /// The age of a restored disk.
+    #[serde(default)]
     pub age_s: f64,
     /// Whether a partition loses only what its targets send.
     // This tests nodes that hear their peers and are not heard. It is off so that a partition cuts
     // both ways. Set it to test elections on such links. The gain was not measured, and no journal
     // entry covers it.
+    #[serde(default)]
     pub one_way: bool,
     /// How many times the entry happens.
+    #[serde_inline_default(1)]
     pub times: u32,
     /// How far apart.
+    #[serde(default)]
     pub every_s: f64,
 }
 
@@ -345,7 +425,8 @@ impl FaultKind {
 }
 
 /// The nodes that a fault strikes. `G` names a group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Target<G> {
     /// One node under no fault.
     Any,
@@ -355,4 +436,26 @@ pub enum Target<G> {
     Region(Region),
     /// The node that orders a group's commits.
     Orderer(G),
+}
+
+fn any_integer<'de, D: Deserializer<'de>>(value: D) -> Result<u64, D::Error> {
+    i64::deserialize(value).map(i64::cast_unsigned)
+}
+
+fn event_kind<'de, D: Deserializer<'de>>(value: D) -> Result<EventKind, D::Error> {
+    use EventKind::{Change, Drop, Return, Send, Stall};
+    let others = [("send", Send), ("return", Return), ("drop", Drop), ("stall", Stall)];
+    one_of(value, &[others, ChangeKind::ALL.map(|kind| (kind.name(), Change(kind)))].concat())
+}
+
+fn fault_kind<'de, D: Deserializer<'de>>(value: D) -> Result<FaultKind, D::Error> {
+    one_of(value, &FaultKind::ALL.map(|kind| (kind.name(), kind)))
+}
+
+fn one_of<'de, D: Deserializer<'de>, T: Copy>(value: D, all: &[(&str, T)]) -> Result<T, D::Error> {
+    let name = String::deserialize(value)?;
+    all.iter().find(|it| it.0 == name).map(|it| it.1).ok_or_else(|| {
+        let names = Vec::from_iter(all.iter().map(|it| it.0)).join(", ");
+        D::Error::custom(format!("unknown kind `{name}`, expected one of {names}"))
+    })
 }

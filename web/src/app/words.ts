@@ -43,8 +43,13 @@ export function opening(text: string): string {
 export const gist = ({ text, file }: Message) =>
   (text && tamed(opening(text))) || (file && (isPhoto(file) ? "Photo" : file.name));
 
-export const title = ({ name, unverifiedName }: Summary) =>
-  name || (unverifiedName ? `Name not verified: ${unverifiedName}` : "New group");
+export const title = ({ name, unverifiedName, direct }: Summary) =>
+  name ||
+  (unverifiedName
+    ? `Name not verified: ${unverifiedName}`
+    : direct
+      ? "New conversation"
+      : "New group");
 
 export const sentence = (text: string) => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 
@@ -86,15 +91,17 @@ const was = (people: People) => (people.count > 1 ? "were" : "was");
 export function notice(row: Notice): string {
   switch (row.kind) {
     case "founded":
-      return "You made this group";
+      return row.direct ? "You started this conversation" : "You made this group";
     case "added":
-      return "You were added. Earlier messages are not shared";
+      return row.direct
+        ? "This conversation starts here on this device"
+        : "You were added. Earlier messages are not shared";
     case "rejoined":
       return "You have new keys, and can read on from here";
     case "unconfirmed":
       return "You came back to a group that nobody you knew had vouched for";
     case "removed":
-      return "You are no longer in this group";
+      return row.direct ? "This conversation has ended" : "You are no longer in this group";
     case "change":
       return [
         row.joined.count > 0 && `${names(row.joined)} joined`,
@@ -136,3 +143,6 @@ export function preview(row: Row): string {
   const text = gist(row)?.slice(0, 200) ?? (row.deleted ? "Deleted a message" : "Sent something");
   return `${row.mine ? "You" : row.from}: ${text}`;
 }
+
+/** The service worker runs a new build only once no tab has the old one. */
+export const HOW_TO_UPDATE = "To try again, close all of this app’s tabs and reopen it.";

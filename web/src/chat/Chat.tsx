@@ -10,6 +10,7 @@ import {
 import { useEffect, useState } from "react";
 import { call } from "../app/device";
 import { hasKeyboard, useArrival } from "../app/focus";
+import { usePeerName } from "../app/names";
 import { useClearing } from "../app/notifications";
 import { isAdmin, isIn, isLeaveQueued, may } from "../app/rights";
 import { count, LEAVING, title } from "../app/words";
@@ -17,9 +18,11 @@ import type { Group, Message, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { FailedRemoval, Underway } from "../parts/Changes";
 import { Connection } from "../parts/Connection";
+import { Given } from "../parts/Name";
 import { attempt } from "../parts/Toasts";
 import { Actions } from "./Actions";
 import { Composer, Leftover } from "./Composer";
+import { DirectEnd, DirectWait } from "./Direct";
 import { findMessage, type Intent, intents } from "./intents";
 import { Messages } from "./Messages";
 import { Request } from "./Request";
@@ -37,7 +40,16 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
   const [chosen, setChosen] = useState<Message | null>(null);
   const [sent, setSent] = useState(0);
   useClearing(group.id);
+  const given = usePeerName(group);
   const posting = may(me, group, "post") && !me.rejection;
+  // A topic never stands alone, as it could make a group pass for a direct conversation.
+  const about = group.topic ? (
+    <>
+      Group: <span>{group.topic}</span>
+    </>
+  ) : (
+    count(group.people, "person", "people")
+  );
   // This is a copy, which must go when its message does.
   useEffect(() => {
     if (!chosen) return;
@@ -55,12 +67,18 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           <ChevronLeft />
         </a>
         <a className="title" href={`#/group/${group.id}/details`} title="Group details">
-          <Avatar name={group.name} kind="group small" />
+          <Avatar name={group.name} kind={group.direct ? "group direct small" : "group small"} />
           <span className="lines">
-            <h1 {...useArrival(!hasKeyboard || !posting)}>{title(group)}</h1>
-            <small>
-              {STATUS[group.status] ?? (group.topic || count(group.people, "person", "people"))}
-            </small>
+            <h1 {...useArrival(!hasKeyboard || !posting)}>
+              {title(group)}
+              {given && (
+                <>
+                  {" "}
+                  <Given name={given} />
+                </>
+              )}
+            </h1>
+            <small>{group.direct ? "Direct conversation" : (STATUS[group.status] ?? about)}</small>
           </span>
         </a>
         <a className="icon" href={`#/group/${group.id}/search`} aria-label="Search this group">
@@ -81,6 +99,7 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
         </p>
       )}
       <Request group={group} />
+      <DirectWait group={group} />
       <FailedRemoval group={group} />
       {!me.relay && <Underway group={group} />}
       {group.trouble && (
@@ -109,7 +128,9 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
         </p>
       )}
       <Messages {...{ group, at, sent, posting }} onChoose={setChosen} />
-      {isLeaveQueued(group) ? (
+      {group.direct === "ended" && !isLeaveQueued(group) ? (
+        <DirectEnd me={me} group={group} />
+      ) : isLeaveQueued(group) ? (
         <p className="closed" role="status">
           <UserX /> {LEAVING}
         </p>

@@ -17,7 +17,7 @@ import { intents } from "./intents";
 
 const MENTION = /(?<![\p{Cased}\p{N}/._-])[@＠]([^\s@＠]*)$/u;
 /** How many people are suggested, and how many have their names fetched so that typing finds them. */
-const [SUGGESTED, NAMED] = [6, 50];
+const [SUGGESTED, NAMED] = [6, 250];
 let turn = Promise.resolve(true);
 
 /** What is sent next must not overtake a file that is still being read. */
@@ -164,11 +164,18 @@ async function post(words: Args<"send">, files: Attached[]) {
 
 function Suggestions(props: { group: Group; filter: string; onPick: (person: string) => void }) {
   const { group, filter, onPick } = props;
-  const list = useQuery("members", { group: group.id, filter, limit: NAMED }, group.epoch);
+  // The directory is not searched, as that would give the relays words of the message.
+  const first = useQuery("members", { group: group.id, filter: "", limit: NAMED }, group.epoch);
+  const known = useNames(first?.people.map((it) => it.person));
+  const list = useQuery(
+    "members",
+    { group: group.id, filter, limit: SUGGESTED },
+    `${group.epoch} ${known.size}`,
+  );
   const names = useNames(list?.people.map((it) => it.person));
   return (
     <div className="suggestions" role="group" aria-label="Mention">
-      {list?.people.slice(0, SUGGESTED).map(({ person }) => (
+      {list?.people.map(({ person }) => (
         <button key={person} onClick={() => onPick(person)}>
           <Avatar name={person} kind="small" /> <Name person={person} name={names.get(person)} />
         </button>

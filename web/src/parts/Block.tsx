@@ -19,7 +19,7 @@ export function Block({
     <Confirm
       className="quiet danger"
       title={`Block ${person}?`}
-      text="All your devices decline their requests, and any group that they add you to. You still see what they write in the groups that you are in."
+      text="All your devices decline their requests, and any group that they add you to. Your direct conversation ends. You still see what they write in the groups that you are in."
       verb="Block them"
       onConfirm={block}
     >

@@ -146,7 +146,7 @@ function Other({ device, groups, revoking, name, enrolledMs }: OwnDevice & { gro
         className="quiet danger"
         title={`Revoke ${label}?`}
         disabled={revoking}
-        text={`It joined on ${moment(enrolledMs)}. It can never connect again, and is removed from all its groups. To get back a group that none of your other devices is in, you must be added again or get a new invitation. The one that you are using is in ${count(groups, "group")}.`}
+        text={`It joined on ${moment(enrolledMs)}. It can never connect again, and is removed from all its groups. Its messages stay on it, and are not copied to your other devices. To get back a group that none of your other devices is in, you must be added again or get a new invitation. The one that you are using is in ${count(groups, "group")}.`}
         verb="Revoke for good"
         onConfirm={() => attempt(call("revoke", { device }))}
       >
@@ -196,7 +196,8 @@ function Offer({
     <Sheet title="Link a device" onClose={onClose}>
       <p>
         Scan this with the other device within ten minutes, type the passcode there, and keep Hawser
-        open here. Whoever has both can be you.
+        open here. Whoever has both can be you. Earlier messages stay on this device: the new one
+        gets only what is sent once it has joined.
       </p>
       <Qr text={link} label="Invitation for your other device" />
       <p>

@@ -3,6 +3,7 @@ import {
   BellOff,
   Clock,
   HardDrive,
+  MessageCirclePlus,
   ShieldAlert,
   SquarePen,
   TriangleAlert,
@@ -13,6 +14,7 @@ import { useEffect, useState } from "react";
 import { useQuery } from "../app/device";
 import { drafts } from "../app/drafts";
 import { useArrival } from "../app/focus";
+import { peers, useNames } from "../app/names";
 import { useSearch } from "../app/search";
 import { useSignal } from "../app/signal";
 import { isSafariTab, persist, useEvictable } from "../app/storage";
@@ -22,6 +24,7 @@ import { trays } from "../files/trays";
 import type { Overview, Summary } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Connection } from "../parts/Connection";
+import { Given } from "../parts/Name";
 import { NotificationOffer } from "../parts/Notifications";
 import { SearchBox } from "../parts/Page";
 import { Empty } from "../parts/Splash";
@@ -43,6 +46,7 @@ interface Props {
 export function Groups({ me, current, alone, searching }: Props) {
   const [words, setWords] = useState("");
   useEffect(() => void (searching && setWords("")), [searching]);
+  const names = useNames(peers(me.groups));
   return (
     <nav aria-label="Groups">
       <header className="bar">
@@ -50,6 +54,9 @@ export function Groups({ me, current, alone, searching }: Props) {
           <Avatar name={me.person} kind="small" />
         </a>
         <h1 {...useArrival(alone)}>{me.federation}</h1>
+        <a className="icon" href="#/write" aria-label="Write to someone">
+          <MessageCirclePlus />
+        </a>
         <a className="icon" href="#/new" aria-label="New group">
           <SquarePen />
         </a>
@@ -60,10 +67,10 @@ export function Groups({ me, current, alone, searching }: Props) {
       <SearchBox label="Search" value={words} onChange={setWords} />
       <div className="scroll">
         {words.trim() ? (
-          <Results me={me} words={words.trim()} shown={alone || WIDE.matches} />
+          <Results me={me} names={names} words={words.trim()} shown={alone || WIDE.matches} />
         ) : me.groups.length > 0 ? (
           me.groups.map((group) => (
-            <Line key={group.id} group={group} current={group.id === current} />
+            <Line key={group.id} group={group} names={names} current={group.id === current} />
           ))
         ) : (
           <Empty
@@ -120,21 +127,33 @@ function useDraft(group: string) {
   return tamed(opening(typed)) || (files.length > 0 && count(files.length, "file"));
 }
 
-function Line({ group, current }: { group: Summary; current?: boolean }) {
+type Names = ReturnType<typeof useNames>;
+
+function Line({ group, names, current }: { group: Summary; names: Names; current?: boolean }) {
   const { id, name, last, unread, muted, request } = group;
   const warning = request?.paused && `Paused: accept, or lose messages after ${request.days} days`;
   const draft = useDraft(id);
+  const given = group.peer && names.get(name);
   const percent = group.keys ? ` ${Math.floor((100 * group.keys[0]) / group.keys[1])}%` : "";
   const isNew = ["creating", "joining"].includes(group.status);
   const empty = isNew ? `Getting ready…${percent}` : "No messages";
   return (
     <a className="item line" href={`#/group/${id}`} aria-current={current ? "page" : undefined}>
-      <Avatar name={name} kind="group" />
+      <Avatar name={name} kind={group.direct ? "group direct" : "group"} />
       <span className="lines">
         <span>
           <strong>
             {request?.paused && !last ? `Request from ${request.from}` : title(group)}
+            {given && (
+              <>
+                {" "}
+                <Given name={given} />
+              </>
+            )}
           </strong>
+          {group.direct && (
+            <span className="tag">{group.direct === "ended" ? "Ended" : "Direct"}</span>
+          )}
           {group.status === "unconfirmed" && (
             <ShieldAlert size={15} className="danger" role="img" aria-label="Not confirmed" />
           )}
@@ -175,14 +194,15 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
   );
 }
 
-function Results({ me, words, shown }: { me: Overview; words: string; shown: boolean }) {
+function Results(props: { me: Overview; names: Names; words: string; shown: boolean }) {
+  const { me, names, words, shown } = props;
   const found = useSearch(me, words, shown);
   const named = useQuery("groupsNamed", { words });
   const groups = me.groups.filter(({ id }) => named?.includes(id));
   return (
     <>
       {groups.map((group) => (
-        <Line key={group.id} group={group} />
+        <Line key={group.id} group={group} names={names} />
       ))}
       {(groups.length === 0 || Boolean(found.hits?.length)) && <Hits me={me} {...found} />}
     </>

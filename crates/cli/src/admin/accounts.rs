@@ -11,7 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use hawser_protocol::LockedInvitation;
 use hawser_protocol::wire::Invitation;
 use hawser_protocol::wire::amendment::Action;
-use hawser_protocol::{AccountId, Authority, DeviceId, Ending, InvitationState, Terms, handle};
+use hawser_protocol::{
+    Account, AccountId, Authority, DeviceId, Ending, InvitationState, Terms, handle,
+};
 use hawser_relay::admin::{AccountQuery, AccountReport, DeviceReport, InvitationReport, Order};
 use hawser_relay::federation::{Member, load_authority};
 use serde_json::{Value, json};
@@ -59,18 +61,43 @@ impl Accounts {
         Self { console, node }
     }
 
-    /// Cancels a clerk's open invitations, and shows the valid devices that it has enrolled.
+    /// Shows the valid devices that a clerk has enrolled, and then cancels its open invitations. A
+    /// thief may have made any number of those, which are already worthless.
     pub(super) fn review_clerk(&self, key: &[u8]) -> Result<()> {
         let after = |last: &AccountReport| AccountQuery::After(Some(last.handle.clone()));
         self.each(AccountQuery::After(None), after, |account| {
-            for it in open_invitations(account).filter(|it| it.clerk.as_deref() == Some(key)) {
-                self.cancel_key(account.account, it.key.clone())?;
-            }
             let enrolled = account.devices.iter().filter(|it| it.clerk.as_deref() == Some(key));
             enrolled
                 .filter(|it| it.ended.is_none())
                 .try_for_each(|it| self.show_device(account, it.device))
+        })?;
+        self.each_open_invitation(|account, it| match it.clerk.as_deref() == Some(key) {
+            true => self.cancel_key(account.account, it.key.clone()),
+            false => Ok(()),
         })
+    }
+
+    /// Ends what a backup shows as ended, in an account that it could not replace. Returns whether
+    /// the cluster has that account.
+    pub(super) fn repeat_endings(&self, saved: &Account) -> Result<bool> {
+        let Some(ours) = self.find(&AccountQuery::Id(saved.id()))? else { return Ok(false) };
+        if saved.is_closed() && !ours.is_closed {
+            return self.close(saved.id(), Action::Close(<_>::default())).map(|()| true);
+        }
+        let is_spent = |key: &[u8]| {
+            let mut all = saved.invitations(0);
+            saved.invited_by(key).is_some()
+                || all.any(|(it, state)| it.key == key && state == InvitationState::Cancelled)
+        };
+        for it in open_invitations(&ours).filter(|it| is_spent(&it.key)) {
+            self.cancel_key(ours.account, it.key.clone())?;
+        }
+        let is_dead = |it: &&DeviceReport| match saved.device(it.device) {
+            Some(listed) => matches!(listed.ended, Some((Ending::Revoked, _))),
+            None => is_spent(&it.invitation),
+        };
+        let valid = ours.devices.iter().filter(|it| it.ended.is_none());
+        valid.filter(is_dead).try_for_each(|it| self.revoke(it.device)).map(|()| true)
     }
 
     /// Makes an invitation, and returns it only once the directory has recorded it.

@@ -152,6 +152,9 @@ impl Survey {
             (status.ready, node.listed, status.list_version, status.spare_nodes, applied)
         });
         best.ok_or_else(|| {
+            if self.0.iter().any(|(_, it)| matches!(it, Err(OrderError::Revoked))) {
+                return Stop::OperatorRevoked.into();
+            }
             let why = self
                 .0
                 .iter()

@@ -16,7 +16,7 @@ use serde_json::json;
 use super::console::{Console, Survey, member};
 use super::disks::remedy_for_absence;
 use super::forecast::{Estimate, exposed_bytes};
-use super::{holdings, returning};
+use super::{holdings, returning, upgrade};
 use crate::exit::usage;
 
 pub(super) const PAUSE: Duration = Duration::from_millis(300);
@@ -78,6 +78,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     let goals = goals.into_iter().map(find).collect::<Result<Vec<_>>>()?;
     check(&survey, &goals)?;
     for (node, _) in goals.iter().filter(|(_, goal)| *goal == Goal::Active) {
+        upgrade::check_can_join(&survey, view, &node.name)?;
         returning::check_can_link(&console, &survey, node)?;
     }
     check_drain(&survey, &goals)?;

@@ -214,6 +214,7 @@ fn verdict(view: &Status, unreadable: bool) -> String {
         (None, spare) => format!("Writes   go on if {spare} more of the nodes are lost.\n"),
     };
     text += &super::disks::describe(view);
+    text += &super::upgrade::describe(view);
     text += &format!("Messages are kept for {}.\n", super::retention::describe(view));
     text += &match view.history() {
         _ if unreadable => {
@@ -249,17 +250,15 @@ fn verdict(view: &Status, unreadable: bool) -> String {
 mod tests {
     use super::*;
 
+    /// It starts from release 0.1.0's status, which `relay --check` must read during an upgrade.
     fn view(settled: bool, age_ms: u64) -> Status {
-        let shard = json!({
-            "shard": 0, "home": "", "term": 1, "voter": true, "first_index": 1, "applied": 1, "lag": 0,
-            "history": { "spare_nodes": 1, "settled": settled, "allows_change": settled, "readability": "readable" },
-            "history_age_ms": age_ms,
+        let mut status: serde_json::Value =
+            include_str!("../../../../fixtures/0.1.0/status.json").parse().unwrap();
+        (status["spare_nodes"], status["nodes"]) = (json!(1), json!([]));
+        status["shards"][0]["history"] = json!({
+            "spare_nodes": 1, "settled": settled, "allows_change": settled, "readability": "readable",
         });
-        let status = json!({
-            "name": "", "uid": "0000000000000000", "federation": "", "version": "", "time_ms": 0, "ready": true, "awaited": [],
-            "spare_nodes": 1, "connections": 0, "certificate_expires_s": 0, "nodes_per_leader": 1,
-            "nodes": [], "shards": [shard],
-        });
+        status["shards"][0]["history_age_ms"] = json!(age_ms);
         serde_json::from_value(status).unwrap()
     }
 

@@ -7,7 +7,7 @@ use hawser_relay::admin::{NodeStatus, Status};
 use hawser_relay::federation::{Federation, Member};
 
 use super::console::{Console, Survey};
-use super::reconcile;
+use super::{reconcile, upgrade};
 
 /// No relay can monitor the operator's certificate, so the command warns this long before it expires.
 const NOTICE: Duration = Duration::from_secs(30 * 86_400);
@@ -18,6 +18,7 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     let mut warnings = Vec::from_iter(reconcile::conflict(federation, view));
     warnings.extend(answers().filter_map(|(node, _)| other_address(node, view)));
     warnings.extend(answers().filter_map(|(_, status)| other_layout(federation, status)));
+    warnings.extend(upgrade::left_on_first_release(survey));
     warnings.extend(mixed_nodes_per_leader(answers().map(|(_, status)| status)));
     warnings.extend(answers().filter_map(|(_, status)| web_certificate(status)));
     warnings.extend(view.nodes.iter().filter_map(unwritable_archive));

@@ -44,7 +44,7 @@ pub(super) async fn unblock(Person { person }: Person, session: &Session) -> Res
 
 pub(super) async fn list(session: &Session) -> Result<()> {
     let mut rows = Vec::new();
-    for Block { account, handle, group } in current(session).await? {
+    for Block { account, handle, group, .. } in current(session).await? {
         let (account, id) = (account.to_string(), group.map(|it| it.to_string()));
         session.say(json!({ "person": handle, "account": account, "group": id }), "")?;
         rows.push([

@@ -16,6 +16,7 @@ use crate::exit::{Stop, in_part, is_queued, usage};
 
 /// After this, a revoked device's removal is left to whoever sends next.
 const SEEING_OUT: Duration = Duration::from_secs(10);
+const HISTORY_STAYS: &str = "Its messages stay on it, and are not copied to your other devices.";
 /// A device is listed a moment before its key packages arrive.
 const GLANCE: Duration = Duration::from_secs(1);
 const TRIES: usize = 5;
@@ -32,6 +33,8 @@ enum Command {
     /// List them, as `hawser devices` alone does
     List,
     /// Print an invitation for another device of yours, wait for it, and add it to your groups
+    ///
+    /// It gets no earlier messages.
     Link {
         /// How soon the invitation must be used
         #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
@@ -56,11 +59,15 @@ enum Command {
         device: String,
     },
     /// End a lost device for good, and have it removed from all its groups
+    ///
+    /// Its messages stay on it, and are not copied to your other devices.
     Revoke {
         /// The start of its id
         device: String,
     },
     /// Revoke this device for good, so that it leaves its groups. Do this before you delete it
+    ///
+    /// Its messages stay on it, and are not copied to your other devices.
     RevokeThis,
 }
 
@@ -91,7 +98,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             session.queue_and_finish(session.client.revoke(device)).await?;
             see_out(device, session).await?;
             let text = format!(
-                "Revoked {}. It cannot connect, and is being removed from its groups.",
+                "Revoked {}. It cannot connect, and is being removed from its groups. {HISTORY_STAYS}",
                 short(device)
             );
             session.say(json!({ "revoked": device.to_string() }), text)
@@ -105,7 +112,9 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                 }
             };
             session.queue_and_finish(revocation).await?;
-            let text = "This device is revoked, and is being removed from its groups.";
+            let text = format!(
+                "This device is revoked, and is being removed from its groups. {HISTORY_STAYS}"
+            );
             session.say(json!({ "revoked": me.device.to_string() }), text)
         }
     }
@@ -168,6 +177,9 @@ async fn link(
     let key = invitation.key().clone();
     let how = if app.is_some() { "open" } else { "run `hawser enrol` and paste" };
     eprintln!("On the new device, {how} this. Whoever has it can be you.");
+    eprintln!(
+        "Earlier messages stay on this device: the new one gets only what is sent once it has joined."
+    );
     let (object, text) = crate::invite::present(&invitation, app.as_deref());
     session.say(object, text)?;
     let finish = "`hawser devices share DEVICE`, with the id that the new device prints";

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use hawser_client::native::CatchUp;
 use hawser_client::preferences::Unread;
-use hawser_client::{Device, GroupView, Intent, Status};
+use hawser_client::{Device, DirectState, GroupView, Intent, Status};
 use hawser_protocol::text::fold;
 use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{DeviceId, GroupId};
 use serde_json::json;
 
+use super::direct;
 use super::json as shape;
 use super::session::{POLL, Session};
 use super::text::{self, BOLD, count, line, names, short, table};
@@ -18,7 +19,7 @@ use crate::exit::{in_part, usage};
 
 #[derive(clap::Args)]
 pub(crate) struct Which {
-    /// The group's name, or the start of its id
+    /// The group's name, the start of its id, or @PERSON for a direct conversation
     pub(super) group: String,
 }
 
@@ -26,6 +27,9 @@ impl Which {
     /// Anyone can give a group any name, so a name that fits two groups picks neither.
     /// From here on, the session waits for no other group.
     pub(super) async fn find(&self, session: &Session) -> Result<GroupId> {
+        if let Some(person) = direct::person_in(&self.group, session).await? {
+            return direct::find(person, session).await;
+        }
         let search = || {
             let wanted = fold(&self.group);
             session.client.inspect(move |device| matching(device, &wanted))
@@ -63,6 +67,14 @@ impl Which {
     /// queued, may have been added again, so it asks the relays before the command is refused.
     pub(super) async fn find_seat(&self, session: &Session) -> Result<GroupId> {
         self.find_fresh(session, |group, me| group.is_leaving(me)).await
+    }
+
+    /// The same, for a command that writes there, and so starts a direct conversation if need be.
+    pub(super) async fn find_or_start(&self, session: &Session) -> Result<GroupId> {
+        match direct::person_in(&self.group, session).await? {
+            Some(person) => direct::open(person, session).await,
+            None => self.find_seat(session).await,
+        }
     }
 
     /// The same, for a removal or a leave. A queued leave refuses neither, and must not go first.
@@ -107,10 +119,18 @@ fn matching(device: &Device, wanted: &str) -> Vec<GroupId> {
         return device.group(id).iter().map(GroupView::id).collect();
     }
     let fits = |group: &GroupView| {
-        (!wanted.is_empty() && fold(group.latest_name()) == wanted)
+        (!wanted.is_empty() && !group.id().is_direct() && fold(group.latest_name()) == wanted)
             || (wanted.len() >= 6 && group.id().to_string().starts_with(wanted))
     };
-    device.groups().filter(fits).map(|group| group.id()).collect()
+    let mut found = Vec::from_iter(device.groups().filter(fits));
+    // The ids of two people's conversations begin alike, and the open one is meant.
+    found.sort_by_key(|it| (*it.id().generations().start(), has_ended(it)));
+    found.dedup_by_key(|it| it.id().generations());
+    found.iter().map(GroupView::id).collect()
+}
+
+fn has_ended(group: &GroupView) -> bool {
+    group.direct_state() == Some(DirectState::Ended)
 }
 
 /// Make a group, with you as its admin
@@ -158,10 +178,13 @@ pub(super) async fn list(session: &Session) -> Result<()> {
         let status = match (group.request(), group.trouble()) {
             (Some(_), _) => "request",
             (None, Some(_)) => "in trouble",
+            (None, None) if has_ended(&group) => "ended",
+            (None, None) if group.id().is_direct() => "direct",
             (None, None) => group.status().name(),
         };
         let (status, devices) = (status.into(), group.member_count());
-        let row = [text::title(group), short(group.id()), status, devices.to_string(), epoch];
+        let id = if has_ended(&group) { group.id().to_string() } else { short(group.id()) };
+        let row = [text::title(group), id, status, devices.to_string(), epoch];
         (row, group.id(), shape::group(group))
     };
     let mut groups: Vec<_> =
@@ -221,7 +244,11 @@ pub(super) fn describe(group: GroupView) -> String {
         "{title}\nEpoch {epoch}, with {} on {}.\nRules: {}.\n\n{}",
         count(people.len(), "member"),
         count(group.member_count(), "device"),
-        text::policy(policy, &admins),
+        if group.id().is_direct() {
+            "it is for these two people only".into()
+        } else {
+            text::policy(policy, &admins)
+        },
         table(["PERSON", "ROLE", "DEVICES"], &rows),
     )
 }

@@ -168,7 +168,9 @@ pub(super) async fn delete(target: Target, session: &Session) -> Result<()> {
         return post(group, Payload::deletion(number), session).await;
     }
     let me = session.client.inspect(Device::account).await?;
-    if !session.view(group, move |it| it.policy().is_some_and(|it| it.is_admin(me))).await? {
+    if group.is_direct()
+        || !session.view(group, move |it| it.policy().is_some_and(|it| it.is_admin(me))).await?
+    {
         return Err(usage(format!("message #{number} is not yours, and you are not an admin")));
     }
     post(group, Payload::admin_deletion(number), session).await

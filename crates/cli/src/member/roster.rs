@@ -68,7 +68,9 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
     session.catch_up().await?;
     // What an interrupted run left queued comes first, so that nothing is planned twice.
     for ticket in client.inspect(queued).await? {
-        if !matches!(ticket.operation, Operation::Message(_)) {
+        let is_lost =
+            move |it: &Device| it.group(ticket.group).is_some_and(|it| it.is_rolled_back());
+        if !matches!(ticket.operation, Operation::Message(_)) && !client.inspect(is_lost).await? {
             session
                 .ask(async { problem(client.outcome(ticket).await) })
                 .await

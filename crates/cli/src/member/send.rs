@@ -72,7 +72,10 @@ impl Manner {
         if self.no_wait {
             return Ok(());
         }
-        let outcome = session.finish(session.outcome(ticket)).await;
+        let outcome = tokio::select! {
+            outcome = session.finish(session.outcome(ticket)) => outcome,
+            Ok(()) = super::direct::until_held(ticket.group, session), if ticket.group.is_direct() => Err(Stop::Held.into()),
+        };
         let (record, epoch) = match outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?.kind {
             Kind::Message(message) => (message.record, message.epoch),
             Kind::Disappeared { record, epoch } => (record, epoch),
@@ -84,7 +87,7 @@ impl Manner {
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
-    let (group, client) = (args.which.find_seat(session).await?, &session.client);
+    let (group, client) = (args.which.find_or_start(session).await?, &session.client);
     let (mut lines, mut tickets) = (lines(args.text), Vec::new());
     let blank = args.manner.blank(group, session).await?;
     let payload = |body| Text { body, ..blank.clone() }.into();

@@ -165,6 +165,7 @@ impl Session {
     /// Tells the user why a message will not go at once, if it waits for an earlier change.
     pub(super) async fn explain_hold(&self, ticket: Ticket) -> Result<()> {
         if let Operation::Message(id) = ticket.operation
+            && !ticket.group.is_direct()
             && let Some(hold) = self.view(ticket.group, move |group| group.hold(id)).await?
         {
             eprintln!("hawser: the message is queued; {}", super::text::hold(hold));
@@ -225,7 +226,12 @@ impl Session {
         let named = self.named.get();
         let is_own = move |group| named.is_none_or(|named| named == group);
         for ticket in self.client.inspect(queued).await?.into_iter().filter(|it| is_own(it.group)) {
-            if self.view(ticket.group, |it| it.is_rolled_back() || it.is_set_aside()).await? {
+            if self
+                .view(ticket.group, |it| {
+                    it.is_rolled_back() || it.is_set_aside() || it.awaits_other_device()
+                })
+                .await?
+            {
                 continue;
             }
             match self.wait(SHORT_TIMEOUT, self.client.outcome(ticket)).await {
@@ -238,11 +244,14 @@ impl Session {
         }
         // What the device sends of its own accord has no ticket.
         let is_posting = move |it: GroupView| {
-            is_own(it.id()) && it.status() == Status::Member && it.is_posting()
+            is_own(it.id())
+                && it.status() == Status::Member
+                && it.is_posting()
+                && !it.awaits_other_device()
         };
         self.stay_while(SHORT_TIMEOUT, is_posting).await?;
         let has_work = move |it: GroupView| match it.status() {
-            _ if is_own(it.id()) => false,
+            _ if is_own(it.id()) && !it.awaits_other_device() => false,
             Status::Unconfirmed => false,
             Status::Creating | Status::Rejoining => it.request().is_none(),
             _ => it.is_posting() || it.intents().next().is_some(),

@@ -124,7 +124,12 @@ fn is_given_a_proof(fleet: &Fleet, credentials: [PathBuf; 2], node: &str) -> boo
         Member::at(fleet, &person).spawn(&["enrol", &invitation.to_code(), "--region=r0"]);
 
     let config = server_config(credentials);
-    let challenge = Challenge { version: VERSION, node: node.into(), nonce: vec![7; 32].into() };
+    let challenge = Challenge {
+        version: VERSION,
+        oldest_version: VERSION,
+        node: node.into(),
+        nonce: vec![7; 32].into(),
+    };
     let frame = RelayFrame { notices: vec![challenge.into()] }.encode_to_vec();
     // A device's first connection may only time the relays.
     listener.incoming().take(4).any(|tcp| {
@@ -160,8 +165,12 @@ fn a_message_that_meets_a_relay_of_another_version_is_reported_as_queued() {
 
     let listener = TcpListener::bind(fleet.address(1)).unwrap();
     let config = server_config(pair(&fleet, 0));
-    let challenge =
-        Challenge { version: VERSION + 1, node: "n0".into(), nonce: vec![7; 32].into() };
+    let challenge = Challenge {
+        version: VERSION + 1,
+        oldest_version: VERSION + 1,
+        node: "n0".into(),
+        nonce: vec![7; 32].into(),
+    };
     let mut refusal = Refusal::default();
     refusal.set_reason(Reason::UnsupportedVersion);
     refusal.set_subject(Subject::Hello);

@@ -75,6 +75,8 @@ fn an_enrolment_that_races_a_clerks_revocation_is_refused_or_listed() {
         assert_eq!(listed.contains(&format!("for p{number}.")), !is_enrolled, "{listed}");
     }
 
+    assert!(listed.rfind("Device ") < listed.find("Cancelled "), "{listed}");
+
     fleet.end(0, "KILL");
     for person in ["q0", "q1", "q2", "q3"] {
         hr.fails(&["clerk", &key, "invite", person], 3, "has been revoked");

@@ -159,7 +159,12 @@ fn hear(line: &mut Line) -> Kind {
     loop {
         match line.wait().expect("the line stays open") {
             Kind::Refusal(refusal) => panic!("{refusal:?}"),
-            Kind::Retry(_) => {}
+            // A busy relay may say any of these at any time.
+            Kind::Retry(_)
+            | Kind::Busy(_)
+            | Kind::Referral(_)
+            | Kind::Stalled(_)
+            | Kind::Resumed(_) => {}
             notice => return notice,
         }
     }

@@ -124,8 +124,15 @@ impl Phone {
     /// Why a request is refused, passing over a node that is only between leaders.
     pub(crate) fn refusal(&mut self, request: impl Into<Request>) -> Reason {
         let request = request.into();
-        let subject = request.about().subject;
+        let about = request.about();
+        let subject = about.subject;
         self.ask(request, |notice| match notice {
+            // An earlier Post is refused twice if a slow answer had it sent twice.
+            Kind::Refusal(it)
+                if subject == hawser_protocol::wire::Subject::Post && it.number != about.number =>
+            {
+                None
+            }
             Kind::Refusal(it) if it.subject() == subject && it.reason() != Reason::Unavailable => {
                 Some(it.reason())
             }

@@ -87,9 +87,11 @@ fn the_command_line_uses_quic_and_leaves_no_connection_behind() {
     let fleet = Fleet::start(1, "");
     let ada = Member::enrol(&fleet, "ada", 0);
     // On a busy machine the relay may be too slow for QUIC's head start.
+    let mut tries = 0;
     eventually("a command to use QUIC", || {
         let before = fleet.metric(0, "quic_sent_packets_total");
-        ada.ok(&["create", "quay"]);
+        tries += 1;
+        ada.ok(&["create", &format!("quay {tries}")]);
         (fleet.metric(0, "quic_sent_packets_total") > before + 4).then_some(())
     });
     eventually("no connection", || (fleet.metric(0, "quic_connections") == 0).then_some(()));

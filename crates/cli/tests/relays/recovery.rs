@@ -46,3 +46,21 @@ fn the_only_admin_gets_her_groups_and_role_back_with_a_recovery_code() {
     bram.sees("Yard", "status", "removed");
     Member::at(&fleet, "thief").fails(&["enrol", code.trim()], 3, "has used this invitation");
 }
+
+#[test]
+fn linking_and_revoking_say_that_history_stays_behind() {
+    let fleet = Fleet::start(1, "");
+    let (ada, tablet) = (Member::enrol(&fleet, "ada", 0), Member::at(&fleet, "tablet"));
+    let run = |args: &[&str]| {
+        let output = ada.plain(args).output().unwrap();
+        [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap())
+    };
+    let [code, warning] = run(&["devices", "link", "--no-wait"]);
+    assert!(warning.contains("Earlier messages stay on this device"), "{warning}");
+    let enrolled = tablet.ok(&["enrol", code.trim()]);
+    let device = enrolled[0]["device"].as_str().unwrap();
+    for command in [&["devices", "revoke", device][..], &["devices", "revoke-this"]] {
+        let said = run(command).concat();
+        assert!(said.contains("not copied to your other devices"), "{said}");
+    }
+}

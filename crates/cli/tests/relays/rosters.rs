@@ -89,3 +89,15 @@ fn a_killed_roster_loses_no_invitation_and_only_a_new_run_undoes_a_removal() {
     let is_open = |it: &Invitation| open.contains(&hex::encode(&it.grant.key[..8]));
     assert!(saved.len() == 80 && saved.iter().all(is_open));
 }
+
+#[test]
+fn a_roster_reports_someone_whose_invitation_ended_with_its_clerk() {
+    let fleet = Fleet::start(1, "");
+    let (hr, file) = (Member::enrol(&fleet, "hr", 0), write(&fleet, "crew.csv", "handle\nana\n"));
+    let [old, new] = ["old", "new"].map(|name| appoint(&fleet, name, &["--prefix="]));
+    hr.ok(&["roster", "apply", &file, &old]);
+    fleet.admin(&["revoke-clerk", "old"]);
+    hr.fails(&["roster", "apply", &file, &new], 3, "a problem in 1 row");
+    hr.ok(&["clerk", &new, "invite", "ana", "--another-device"]);
+    hr.ok(&["roster", "apply", &file, &new]);
+}

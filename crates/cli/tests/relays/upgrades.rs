@@ -181,6 +181,11 @@ fn a_released_federation_opens_whole_and_goes_on_talking() {
     finn.ok(&["enrol", read(&fleet, "invitation").trim()]);
     ada.ok(&["add", &quay, "finn"]);
     assert!(operator.plain(&["invite", "gita"]).output().unwrap().status.success());
+    let released = hawser_relay::federation::Directory::open(fleet.dir.path()).unwrap();
+    let released = released.operator_files().map(|it| (std::fs::read(&it).unwrap(), it));
+    operator.ok(&["admin", "revoke-operator", "--all"]);
+    released.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    operator.fails(&["admin", "status"], 3, "has been revoked");
     // The disks now hold both releases' formats.
     (0..NODES).for_each(|node| _ = fleet.end(node, "KILL"));
     let _fleet = fleet.launched();
@@ -280,24 +285,6 @@ fn a_released_device_opens_whole_after_a_kill_at_any_write() {
     let fleet = fleet.launched();
     assert!((1..).step_by(7).take_while(|write| is_killed_at(*write, &["status"])).count() > 3);
     assert_queued_work_is_done(&fleet);
-}
-
-#[test]
-fn a_later_releases_data_is_refused_by_a_check_and_by_a_start() {
-    let mut fleet = Fleet::start(1, "");
-    fleet.end(0, "KILL");
-    let path = fleet.path(0, "data/formats");
-    let ours = fs::read_to_string(&path).unwrap();
-    let line = ours.lines().next().unwrap().replace("sequencer ", "sequencer 9");
-    let checksum = u32::from_be_bytes(*hawser_mls::hash(&[line.as_bytes()]).first_chunk().unwrap());
-    let later = format!("{line}\n{checksum:08x}\n");
-    fs::write(&path, &later).unwrap();
-    for flags in [&["--check"][..], &[]] {
-        let output = fleet.hawser(&[&["relay", "--config=nodes/n0/relay.toml"], flags].concat());
-        let is_explained = String::from_utf8_lossy(&output.stderr).contains("`sequencer 9");
-        assert!(output.status.code() == Some(1) && is_explained, "{output:?}");
-    }
-    assert_eq!(fs::read_to_string(path).unwrap(), later);
 }
 
 #[test]

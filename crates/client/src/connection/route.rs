@@ -2,6 +2,7 @@
 //!
 //! The device's own region comes first, then each other region, then its own again; a relay that
 //! failed lately comes after all that did not, and a retired one after all that are in service.
+//! A region with several silent relays has probably failed whole, so it comes after the others.
 //! Once all have been tried they come round again in the same order, so none is long passed over.
 //!
 //! The list of those in service may be false and long, so a search that goes on gives every few
@@ -51,12 +52,13 @@ impl Routes {
         self.failed.iter().any(|&(other, at_ms)| other == relay && now_ms < at_ms + SHUN_MS)
     }
 
-    /// The best of `candidates`, given the relays that this search has `tried`.
+    /// The best of `candidates`, given the relays that this search has `tried`, and those that were `silent`.
     pub(super) fn choose(
         &self,
         relays: &[Relay],
         candidates: impl Iterator<Item = usize>,
         tried: &[usize],
+        silent: &[usize],
         rng: &mut DeviceRng,
         now_ms: u64,
     ) -> Option<usize> {
@@ -69,7 +71,9 @@ impl Routes {
             let rank = 2 * in_region.count() + if self.is_home(relay) { 0 } else { 3 };
             let last_try = tried.iter().rposition(|&other| other == index);
             let is_put_back = relay.retired != wants_retired;
-            (last_try, self.is_shunned(index, now_ms), is_put_back, rank, rng.number())
+            let silences = silent.iter().filter(|&&other| relays[other].region == relay.region);
+            let doubt = silences.count().saturating_sub(1);
+            (last_try, self.is_shunned(index, now_ms), is_put_back, doubt, rank, rng.number())
         })
     }
 }

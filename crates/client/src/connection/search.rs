@@ -1,5 +1,7 @@
 //! When to dial next, while looking for a relay.
 
+use std::collections::BTreeSet;
+
 /// How many dials, at least, follow each other at a steady pace before the search backs off.
 const BRISK_DIALS: usize = 6;
 /// The head start of each dial while the user waits, and while nobody does. An idle device is
@@ -56,6 +58,8 @@ pub(super) struct Conditions {
 pub(super) struct Search {
     /// The relays dialled, or found silent.
     pub(super) tried: Vec<usize>,
+    /// Those whose dials were given up for later ones, with no answer.
+    pub(super) silent: BTreeSet<usize>,
     /// When the first dial began, and how long after it the last did.
     began_ms: Option<u64>,
     searched_ms: u64,
@@ -76,6 +80,10 @@ pub(super) struct Search {
 impl Search {
     pub(super) fn starting_by(idle_until_ms: u64) -> Self {
         Self { idle_until_ms, ..Self::default() }
+    }
+
+    pub(super) fn start_now(&mut self) {
+        self.idle_until_ms = 0;
     }
 
     pub(super) fn most_dials(&self, conditions: Conditions) -> usize {

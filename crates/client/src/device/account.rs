@@ -14,6 +14,12 @@ impl Device {
         self.rejection.as_ref()
     }
 
+    /// The [rejection](Self::rejection), if it is only for want of a common version of the protocol.
+    /// Whatever is queued then goes out once the older side has been updated.
+    pub fn version_mismatch(&self) -> Option<&Denial> {
+        self.rejection().filter(|it| it.reason == Reason::UnsupportedVersion)
+    }
+
     /// Fails if it has been told that it is revoked or has expired, so that nothing which it
     /// queued would ever go. Messages, intents and new groups are turned down by this.
     pub fn check_valid(&self) -> Result<(), CommandError> {

@@ -23,6 +23,9 @@ impl ChunkReceiver {
     pub(super) fn restart(&mut self, most_bytes: u64, round_trip_ms: u64) -> u32 {
         self.reassembly.interrupt();
         self.window = ChunkWindow::new(most_bytes, round_trip_ms);
+        if self.reassembly.has_restored() {
+            self.window.begin_small();
+        }
         self.window.first_bytes
     }
 
@@ -48,6 +51,18 @@ impl ChunkReceiver {
 }
 
 impl Device {
+    /// Takes the unfinished downloads of a device that is about to be dropped.
+    #[cfg(feature = "native")]
+    pub(crate) fn save_downloads(&mut self) -> Vec<reassembly::SavedDownload> {
+        self.chunks.reassembly.save()
+    }
+
+    /// Gives them to its next run.
+    #[cfg(feature = "native")]
+    pub(crate) fn restore_downloads(&mut self, saved: Vec<reassembly::SavedDownload>) {
+        self.chunks.reassembly.restore(saved);
+    }
+
     pub(super) fn handle_chunk(&mut self, link: LinkId, chunk: Chunk) {
         let Some(step) = self.chunks.reassembly.take(&chunk) else {
             return self.abandon_unreadable(link);

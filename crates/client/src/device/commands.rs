@@ -49,10 +49,21 @@ impl Device {
         let Label { name, topic } = Label::parse(name);
         let texts = salt_label(Some(name), Some(topic), cx);
         let extensions = LabelDigests::default().with(&texts).to_extensions(&policy);
+        self.create_with(id, extensions, &texts, now_ms)
+    }
+
+    pub(super) fn create_with(
+        &mut self,
+        id: GroupId,
+        extensions: hawser_mls::Extensions,
+        texts: &LabelTexts,
+        now_ms: u64,
+    ) -> Result<GroupId, CommandError> {
+        let cx = &mut self.cx;
         let me = cx.identity.mls();
         let keys =
             hawser_mls::Group::create(&id.to_bytes(), extensions, &me, &cx.trust, cx.rng.rng());
-        self.take_group(&texts, keys.map_err(Denial::from)?, true, now_ms)
+        self.take_group(texts, keys.map_err(Denial::from)?, true, now_ms)
     }
 
     /// Puts on the relay a group whose keys were made elsewhere, with whatever members it has.
@@ -90,6 +101,9 @@ impl Device {
     ) -> Result<IntentId, CommandError> {
         check_length(name.len(), NAME_BYTES)?;
         Label::check_edit(name)?;
+        if group.is_direct() {
+            return Err(Denial::fixed_in_direct().into());
+        }
         self.write_in(group, now_ms, |group, cx| group.rename(name, cx))
     }
 
@@ -101,6 +115,7 @@ impl Device {
         intent: Intent,
         now_ms: u64,
     ) -> Result<IntentId, CommandError> {
+        self.check_direct_intent(group, &intent)?;
         match &intent {
             Intent::SetPolicy(policy) => drop(Policy::of(&policy.to_extensions())?),
             Intent::Remove(devices) if devices.contains(&self.cx.id) => {
@@ -376,6 +391,9 @@ impl Device {
         run: impl FnOnce(&mut Group, &mut Scope) -> Result<T, CommandError>,
     ) -> Result<T, CommandError> {
         self.check_valid()?;
+        if self.groups.get(&id).is_some_and(|it| it.consent.is_given() && !it.is_over()) {
+            self.blocks.keep(id, &mut self.cx);
+        }
         self.command(id, now_ms, run).inspect(|_| self.give_consent(id))
     }
 

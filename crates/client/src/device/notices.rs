@@ -13,7 +13,7 @@ use hawser_protocol::{Denial, GroupId, relays_digest};
 use super::Device;
 use super::requests::Cursors;
 use super::window::ReceiveWindow;
-use crate::connection::LinkId;
+use crate::connection::{LinkId, Wait};
 use crate::context::Scope;
 use crate::event::{Event, Trouble};
 use crate::group::Group;
@@ -124,7 +124,10 @@ impl Device {
                 }
             }
             Kind::BlockList(list) => self.handle_block_list(list),
-            Kind::DeviceList(list) => self.account.handle_list(&list, &mut self.cx),
+            Kind::DeviceList(list) => {
+                self.account.handle_list(&list, &mut self.cx);
+                self.note_siblings();
+            }
             Kind::Found(found) if self.account.is_asking(found.id) => {
                 self.account.handle_found(&found, &mut self.cx);
             }
@@ -265,6 +268,7 @@ impl Device {
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.push.handle_ready(&ready.push_key);
         self.account.handle_ready(&ready.list, &mut self.cx);
+        self.note_siblings();
         ready.block_list.into_iter().for_each(|list| self.handle_block_list(list));
         self.stirred.extend(self.groups.keys());
     }
@@ -294,9 +298,17 @@ impl Device {
             let denial = self.rejection.insert(reason.because(&refusal.detail));
             self.cx.output.event(Event::Rejected(denial.clone()));
         } else {
+            let is_evicted = reason == Reason::Unavailable
+                && refusal.retry_after_ms > 0
+                && self.connection.is_current(link)
+                && self.wait() == Wait::Nothing;
             // One node's being cut off is no reason to keep away from the others.
             let wait_ms = if reason == Reason::Overloaded { refusal.retry_after_ms } else { 0 };
             self.connection.rebuffed(link, wait_ms.into(), &mut self.cx.rng, self.cx.now_ms);
+            if is_evicted {
+                let wait_ms = refusal.retry_after_ms.into();
+                self.connection.evicted(wait_ms, &mut self.cx.rng, self.cx.now_ms);
+            }
         }
     }
 
@@ -314,6 +326,11 @@ impl Device {
             Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),
             Subject::Lookup if self.account.is_asking(refusal.number) => {
                 return self.account.handle_refusal(refusal, &mut self.cx);
+            }
+            Subject::Create if self.awaits_end_in_vain(refusal) => {
+                let (reason, detail) =
+                    (Reason::Invalid.into(), "you two have another conversation already".into());
+                return self.handle_refusal(&Refusal { reason, detail, ..refusal.clone() });
             }
             Subject::Claim | Subject::Lookup => self.asker(refusal.number),
             _ => Some(refusal.group),

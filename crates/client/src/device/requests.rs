@@ -3,10 +3,9 @@
 use std::cmp::Reverse;
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Block, Entry, Follow, Offered, Offers, Seat};
+use hawser_protocol::wire::{Entry, Follow, Offered, Offers, Seat};
 
 use super::Device;
-use crate::blocks::BlockEdit;
 use crate::consent::Consent;
 use crate::error::CommandError;
 use crate::inbox::Inbox;
@@ -42,11 +41,7 @@ impl Device {
     /// The user's other devices decline that request too, and all decline it again if a stranger
     /// repeats it, until its sender is [unblocked](Self::unblock).
     pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
-        if let Some(request) = self.group(group).and_then(|it| it.request()) {
-            let Peer { account, person: handle, .. } = request.adder;
-            self.blocks
-                .edit(BlockEdit::Add(Block { account, handle, group: Some(group) }), &mut self.cx);
-        }
+        self.remember_decline(group);
         self.command(group, now_ms, |group, cx| {
             group.decline(cx);
             Ok(())
@@ -58,6 +53,7 @@ impl Device {
 
     pub(super) fn give_consent(&mut self, id: GroupId) {
         if self.stir(id).is_some_and(|(group, mut cx)| group.accept(&mut cx)) {
+            self.blocks.keep(id, &mut self.cx);
             self.promote_requests();
             self.hurry();
         }
@@ -98,11 +94,14 @@ impl Device {
             return self.inbox.backlog.note_exists();
         }
         // Any member may seat a replacement, even one who is blocked.
-        let consent = group.needs_consent_for(&seat).then(|| match seat.is_replacement {
+        let takes_over = seat.is_replacement && !self.blocks.list().has_declined(id);
+        let consent = group.needs_consent_for(&seat).then(|| match takes_over {
+            _ if self.is_with_blocked(id) => Consent::pending(Peer::adder(&seat), None),
             true => Inbox::classify_offer(&seat, &self.groups, &self.cx),
             false => self.classify(id, Peer::adder(&seat), false),
         });
-        self.tell(id, |group, _| {
+        self.tell(id, |group, cx| {
+            group.yield_creation(&seat, cx);
             consent.into_iter().for_each(|consent| group.consent = consent);
             group.handle_seat(&seat);
         });
@@ -112,7 +111,10 @@ impl Device {
     /// Enters a group, and decides its consent again now that a signature shows who the adder was.
     pub(super) fn handle_entry(&mut self, entry: &Entry) {
         let (id, mut adder) = (entry.group, None);
-        self.tell_with_shelf(id, |group, shelf, cx| adder = group.handle_entry(entry, shelf, cx));
+        self.tell_with_shelf(id, |group, shelf, cx| {
+            adder = group.handle_entry(entry, shelf, cx);
+            group.learn_peer(cx);
+        });
         let Some(adder) = adder else { return };
         self.inbox.backlog.note_room();
         let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
@@ -129,6 +131,9 @@ impl Device {
             (consent, Consent::Pending(new)) => *consent = Consent::pending(new.adder, bytes),
             (consent, verdict) => *consent = verdict,
         });
+        if self.groups[&id].consent.request().is_none() {
+            self.blocks.keep(id, &mut self.cx);
+        }
         self.decline_if_unwanted(id);
     }
 

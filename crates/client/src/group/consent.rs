@@ -5,6 +5,7 @@ use hawser_mls::{Extensions, Proposal};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Ask, Follow, Message, Seat, Turn, notice::Kind};
 
+use super::targets::sign_removal;
 use super::{Group, Membership};
 use crate::consent::Consent;
 use crate::context::{Context, Scope};
@@ -228,7 +229,7 @@ impl Group {
 
 fn ask_to_leave(epoch: u64, cx: &mut Scope) {
     if cx.device.connected {
-        let removals = vec![cx.device.identity.removal(cx.group, epoch, vec![cx.device.id])];
+        let removals = Vec::from_iter(sign_removal(&[cx.device.id].into(), &[].into(), epoch, cx));
         cx.device.output.request(Ask { group: cx.group, removals, ..Ask::default() }.into());
     }
 }

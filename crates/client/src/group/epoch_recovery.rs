@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hawser_mls::wire::LeafSource;
 use hawser_mls::{SecretBytes, SignatureCache, UpdateSecret};
 use hawser_protocol::wire::{MessageBody, Post, Reason, Record, record::Body};
-use hawser_protocol::{DeviceId, Purpose, planted};
+use hawser_protocol::{DeviceId, Purpose};
 
 use super::content::Content;
 use super::delayed::Opened;
@@ -18,7 +18,7 @@ use super::outbox::AHEAD;
 use super::want::{AWAITED, Answer};
 use super::{Group, Membership, parting};
 use crate::context::Scope;
-use crate::event::{GroupEvent, Received, RelayMisbehaviour};
+use crate::event::{GroupEvent, RelayMisbehaviour};
 use crate::roster::{Verdict, peer};
 use crate::shelf::Shelf;
 
@@ -163,7 +163,7 @@ impl Group {
     /// An unread message rests on the relay's word, so a later record that has its number, or a lower
     /// one, takes its place. A pending message may have been encrypted twice, and the relay has
     /// both.
-    fn disown_from(&mut self, at: &Heading, cx: &mut Scope) {
+    pub(super) fn disown_from(&mut self, at: &Heading, cx: &mut Scope) {
         let (sender, sequence) = (at.author.device, at.sequence);
         let clashes =
             |it: &Heading| it.sequence >= sequence && !self.senders.has_outlived(sender, it.epoch);
@@ -172,23 +172,9 @@ impl Group {
         }
     }
 
-    /// Acts on an authentic message that has just been read from the log.
-    pub(super) fn take_content(&mut self, at: Heading, content: Content, cx: &mut Scope) {
-        let sender = at.author.device;
-        self.disown_from(&at, cx);
-        match content {
-            Content::Payload(payload) => match self.delayed.pass(&at, payload, cx) {
-                Some(payload) => self.show(at, payload, Vec::new(), cx),
-                None => self.release([sender], false, cx),
-            },
-            Content::Answer(answer) => self.take_answer(&answer, sender, cx),
-            content => self.take_notice(&at, content, None, cx),
-        }
-    }
-
     /// Acts on what is not for the user to read, and so waits for nothing. If it was delayed,
     /// `could_rename` says whether its sender could name the group then.
-    fn take_notice(
+    pub(super) fn take_notice(
         &mut self,
         at: &Heading,
         content: Content,
@@ -210,7 +196,7 @@ impl Group {
         }
     }
 
-    fn take_answer(&mut self, answer: &Answer, supplier: DeviceId, cx: &mut Scope) {
+    pub(super) fn take_answer(&mut self, answer: &Answer, supplier: DeviceId, cx: &mut Scope) {
         let Some(roster) = self.roster().cloned() else { return };
         if answer.asker != cx.device.id {
             return self.escrow.hear_answer(answer, supplier, &roster, cx);
@@ -288,7 +274,12 @@ impl Group {
     }
 
     /// Shows what [need wait no longer](super::delayed::Delayed::release).
-    fn release(&mut self, senders: impl IntoIterator<Item = DeviceId>, all: bool, cx: &mut Scope) {
+    pub(super) fn release(
+        &mut self,
+        senders: impl IntoIterator<Item = DeviceId>,
+        all: bool,
+        cx: &mut Scope,
+    ) {
         let suppliers = self.few_suppliers(cx);
         let gone = self.delayed.release(senders, all, suppliers.as_deref(), cx);
         for Held { at, state, amendments } in gone {
@@ -301,27 +292,6 @@ impl Group {
                 }),
             }
         }
-    }
-
-    fn show(
-        &mut self,
-        at: Heading,
-        payload: Bytes,
-        amendments: Vec<(Heading, Bytes)>,
-        cx: &mut Scope,
-    ) {
-        let record = at.record;
-        if planted("loss") && record == 20 {
-            return;
-        }
-        self.accept_if_own(at.author.device, cx);
-        self.delayed.note_shown(&at, &payload, cx);
-        let overtaken_by = amendments.into_iter().map(|(at, it)| received(at, it)).collect();
-        let received = Received { overtaken_by, ..received(at, payload) };
-        if planted("duplicate") && record == 20 {
-            cx.event(GroupEvent::Received(received.clone()));
-        }
-        cx.event(GroupEvent::Received(received));
     }
 
     /// The log breaks off here, so the device can neither ask nor tell any longer who may.
@@ -373,10 +343,4 @@ impl Group {
             None => self.speak_for_epoch_recovery(cx),
         }
     }
-}
-
-fn received(at: Heading, payload: Bytes) -> Received {
-    let Heading { record, time_ms, author, sequence, epoch } = at;
-    let (sender, overtaken_by) = (author.device, Vec::new());
-    Received { record, time_ms, sender, author, sequence, epoch, payload, overtaken_by }
 }

@@ -545,8 +545,7 @@ impl PendingMessage {
     ) -> Option<Bytes> {
         let epoch = roster.epoch();
         if self.epoch() != Some(epoch) {
-            if self.content.needs_admin() && !roster.policy().is_admin(cx.device.identity.account())
-            {
+            if self.content.needs_admin() && !roster.may_moderate(cx.device.identity.account()) {
                 self.refused =
                     Some(Reason::Forbidden.because("only admins may delete others' messages"));
             }

@@ -96,6 +96,11 @@ impl Group {
         if has_expired(&package, cx) {
             return Err(Reason::Expired.because("its key packages have expired"));
         }
+        let is_third =
+            |it: &Roster| cx.group.is_direct() && !it.policy().is_admin(certificate.account());
+        if self.roster().is_some_and(is_third) {
+            return Err(Denial::third_in_direct());
+        }
         let allowed = |roster: &Roster| {
             roster.policy().may_add(cx.device.identity.account(), certificate.account())
         };
@@ -145,7 +150,9 @@ impl Group {
         {
             return self.intents.end_leaves(cx);
         }
-        if !matches!(denial.reason, Reason::Queued | Reason::WrongEpoch | Reason::Full) {
+        if !matches!(denial.reason, Reason::Queued | Reason::WrongEpoch | Reason::Full)
+            && !self.awaits_other_device()
+        {
             self.note_refusal(refusal);
         }
         self.turns.must_leave_without_keys |=
@@ -219,6 +226,11 @@ impl Group {
             {
                 cx.event(GroupEvent::NotCreated(denial));
                 self.close(0, &Failure::Moot, cx);
+            }
+            (subject, _) if self.is_starting_direct() => {
+                let is_taken = (subject, denial.reason) == (Subject::Create, Reason::GroupExists);
+                self.direct.iter_mut().for_each(|it| it.is_taken |= is_taken);
+                cx.device.put_off(refusal, &mut self.feed.repeat);
             }
             (Subject::Enter, &Membership::Lost { epoch }) if denied => {
                 self.unseat(epoch + 1, None, cx)

@@ -321,13 +321,18 @@ impl Leavers {
 }
 
 /// The Removal of these devices and accounts, if there are any. A device never strikes its own account.
+/// One that leaves a direct conversation takes its owner's other devices with it.
 pub(super) fn sign_removal(
     devices: &BTreeSet<DeviceId>,
     accounts: &BTreeSet<AccountId>,
     epoch: u64,
     cx: &Scope,
 ) -> Option<Removal> {
-    let (identity, devices) = (&cx.device.identity, Vec::from_iter(devices.iter().copied()));
+    let (identity, mut devices) = (&cx.device.identity, devices.clone());
+    if cx.group.is_direct() && devices.contains(&cx.device.id) {
+        devices.extend(&cx.device.siblings);
+    }
+    let devices = Vec::from_iter(devices);
     let accounts = Vec::from_iter(accounts.iter().copied().filter(|it| *it != identity.account()));
     let is_needed = !(devices.is_empty() && accounts.is_empty());
     is_needed.then(|| identity.removal_of_people(cx.group, epoch, devices, accounts))

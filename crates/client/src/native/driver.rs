@@ -141,9 +141,18 @@ impl Driver {
                     Input::Read(read) => read(&self.store),
                     Input::Command(command) => self.waiting.push(command),
                     Input::Bell => {}
-                    Input::Stop => return Ok(()),
+                    Input::Stop => {
+                        self.end_session();
+                        return Ok(());
+                    }
                 }
             }
+        }
+    }
+
+    fn end_session(&mut self) {
+        if let Some(session) = self.session.take() {
+            session.end(&self.store);
         }
     }
 
@@ -169,7 +178,7 @@ impl Driver {
         }
         session.turn(&mut self.store, state, listens)?;
         if session.may_end() && self.lock.is_wanted()? {
-            self.session = None;
+            self.end_session();
             *state = State {
                 failure: state.failure.take(),
                 clock_skew_ms: state.clock_skew_ms,

@@ -13,7 +13,7 @@ use super::catch_up::{Backlogs, CatchUp};
 use super::clock::BootClock;
 use super::links::{Bell, Links};
 use super::seal::random;
-use super::store::{Notes, OPERATIONS, Store};
+use super::store::{DOWNLOADS, Notes, OPERATIONS, Store};
 use super::{Error, State};
 use crate::conversation::Clock;
 use crate::store::{decode, encode};
@@ -113,7 +113,11 @@ impl DeviceSession {
         let saved = pairs.extract_if(.., |(key, _)| key == OPERATIONS).next();
         let operations: Operations =
             saved.map(|(_, it)| decode(&it)).transpose()?.unwrap_or_default();
-        let device = load(pairs, config, random())?;
+        let downloads = pairs.extract_if(.., |(key, _)| key == DOWNLOADS).next();
+        let mut device = load(pairs, config, random())?;
+        if let Some((_, downloads)) = downloads {
+            device.restore_downloads(decode(&downloads)?);
+        }
         let mut session = Self {
             saved_operations: operations.clone(),
             operations,
@@ -132,6 +136,16 @@ impl DeviceSession {
         };
         session.device.go_online(session.now_ms());
         Ok(session)
+    }
+
+    /// Leaves unfinished downloads to the next process. If that fails, they only begin again.
+    pub(super) fn end(mut self, store: &Store) {
+        let downloads = self.device.save_downloads();
+        if !downloads.is_empty() {
+            drop(store.set_value(DOWNLOADS, Some(encode(&downloads))));
+        } else if self.device.is_settled() && matches!(store.value(DOWNLOADS), Ok(Some(_))) {
+            drop(store.set_value(DOWNLOADS, None));
+        }
     }
 
     pub(super) fn now_ms(&self) -> u64 {

@@ -49,8 +49,10 @@ const HISTORY_BYTES: &str = "history bytes";
 const ROW_BYTES: i64 = 110;
 /// How many entries are read at once.
 const PAGE: usize = 1000;
-/// The one pair that is not the device's. Notes will not do, as they are not sealed.
+/// One of two pairs that are not the device's. Notes will not do, as they are not sealed.
 pub(super) const OPERATIONS: &[u8] = b"errands";
+/// The other: the parts of trees and large commits that the last process had received.
+pub(super) const DOWNLOADS: &[u8] = b"downloads";
 /// How long to wait for another process's transaction.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -166,6 +168,20 @@ impl Store {
         Ok(self.pairs_where("key = ?", key)?.pop().map(|(_, value)| value))
     }
 
+    /// Writes a pair that is not the device's, so it does not make the store the latest copy.
+    pub(super) fn set_value(&self, key: &[u8], value: Option<Vec<u8>>) -> Result<(), Error> {
+        let tx = self.transaction()?;
+        self.change(&tx, key, value)?;
+        Ok(tx.commit()?)
+    }
+
+    fn change(&self, tx: &Transaction, key: &[u8], value: Option<Vec<u8>>) -> Result<(), Error> {
+        match value.map(Zeroizing::new) {
+            Some(value) => put(tx, key, self.seal.seal(key, &value)),
+            None => delete(tx, key),
+        }
+    }
+
     fn pairs_where(&self, condition: &str, term: &[u8]) -> Result<Pairs, Error> {
         let mut select = self.db.prepare(&format!(
             "SELECT key, seed, sealed FROM pairs JOIN seeds USING (slot) WHERE {condition}"
@@ -191,10 +207,7 @@ impl Store {
             self.note(LASTING_MARK)? != Some(self.freshness.read_lasting()) && !self.is_empty()?;
         let tx = self.transaction()?;
         for (key, value) in changes {
-            match value.map(Zeroizing::new) {
-                Some(value) => put(&tx, &key, self.seal.seal(&key, &value))?,
-                None => delete(&tx, &key)?,
-            }
+            self.change(&tx, &key, value)?;
         }
         if let Some(first @ 1..) = self.note(UNINDEXED)? {
             self.index_released(first, me)?;

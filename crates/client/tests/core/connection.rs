@@ -1,6 +1,8 @@
 //! No fault stalls a send for more than three seconds, and no slowness causes a storm of dials.
 
-use hawser_client::{Action, Config, Device, Event, GroupEvent};
+mod crowds;
+
+use hawser_client::{Event, GroupEvent};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Busy, Policy, Referral, Subject, notice::Kind};
 
@@ -533,36 +535,6 @@ fn a_relay_that_claims_to_be_busy_for_ever_is_still_left() {
     world.send(0, group, "hello");
     world.run(20_000);
     assert_eq!(world.view(0, group).unsent().count(), 0);
-}
-
-/// How many dials a device makes in 30 s if none is ever completed.
-fn dials_into_queues(is_urgent: bool, are_answered: bool) -> usize {
-    let mut world = World::new(1);
-    let invitation = world.invite("ana");
-    let config = Config { persistent: false, ..Config::default() };
-    let mut device = Device::enrol(&invitation, config, world.seed()).unwrap();
-    device.go_online(0);
-    if is_urgent {
-        device.expect_news(0);
-    }
-    let mut dials = 0;
-    for now_ms in (0..30_000).step_by(50) {
-        device.handle_timeout(now_ms);
-        while let Some(action) = device.poll_action() {
-            let Action::Dial { link, .. } = action else { continue };
-            dials += 1;
-            if are_answered {
-                device.handle_activity(link, now_ms);
-            }
-        }
-    }
-    dials
-}
-
-#[test]
-fn a_dial_that_is_queued_at_a_running_relay_is_rarely_raced() {
-    assert!(dials_into_queues(false, true) <= 2 && dials_into_queues(true, true) <= 4);
-    assert!(dials_into_queues(false, false) > 8 && dials_into_queues(true, false) > 16);
 }
 
 #[test]

@@ -209,8 +209,9 @@ fn catching_up_writes_once_for_many_records_and_reports_progress() {
     let (writes, shown) = (world.phones[2].writes, world.phones[2].shown.len());
     world.verify(group);
     assert_eq!(world.phones[2].heard(group).len(), 500);
-    // The commits are first saved, in four pages.
-    assert!(world.phones[2].writes - writes <= 4 + 12, "{}", world.phones[2].writes - writes);
+    // The commits must be on disk before the backlog is read, and fill four pages.
+    let (writes, pages) = (world.phones[2].writes - writes, world.phones[2].page_writes);
+    assert!(pages <= 4 && writes - pages <= 12, "{writes} writes, {pages} of them of commits");
     let progress = world.phones[2].shown[shown..].iter().filter_map(|(_, event)| match event {
         hawser_client::Event::Group(_, GroupEvent::Progress { done, total }) => {
             Some((*done, *total))

@@ -8,7 +8,7 @@ use super::Cluster;
 use super::stall::FORSAKEN;
 use crate::context::Context;
 use crate::event::Event;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, ShardId};
 use crate::lane::Lane;
 use crate::membership::majority;
 use crate::node_list::NodeState;
@@ -29,6 +29,7 @@ impl Cluster {
         self.review_introductions();
         self.choose_links();
         self.give_up_silent_quorum();
+        let others_serve = self.others_serve();
         let context = &mut self.context;
         let timing = context.config.timing;
         for (&node, peer) in &mut context.peers {
@@ -42,7 +43,7 @@ impl Cluster {
             context.peers.iter().filter(|(id, it)| it.live && context.node_list.votes(**id));
         let degrees =
             Vec::from_iter(voters.filter_map(|(_, it)| Some(it.node_heartbeat()?.degree)));
-        context.connectivity.review(&degrees, context.awake);
+        context.connectivity.review(&degrees, others_serve, context.awake);
         let writing_for = self.writing_since.map_or(Duration::ZERO, |since| context.awake - since);
         if writing_for > DISK_TIMEOUT {
             return self.halt(DiskError::Failed(format!("a write has taken {writing_for:.0?}")));
@@ -252,6 +253,13 @@ impl Cluster {
     /// Whether the application's [lag](Self::set_application_lag) alone keeps this node from serving.
     pub fn is_application_stuck(&self) -> bool {
         self.context.application_lag > GRACE_TIMEOUTS * self.context.config.timing.election_timeout
+    }
+
+    /// Whether the application may lack an entry that the shard committed five election timeouts ago.
+    pub fn is_stale(&self, shard: ShardId) -> bool {
+        let grace = GRACE_TIMEOUTS * self.context.config.timing.election_timeout;
+        let since = (self.context.now + self.context.application_lag).checked_sub(grace);
+        !self.shards[usize::from(shard.0)].is_fresh(since)
     }
 
     pub(super) fn judge_self(&mut self) {

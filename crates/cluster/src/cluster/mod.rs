@@ -7,6 +7,7 @@ mod beat;
 mod introductions;
 mod io;
 mod stall;
+mod upgrade;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -471,12 +472,14 @@ impl Cluster {
                 Some(peer) => peer.is_current(),
                 None => node.id == self.id() && self.is_current(),
             },
+            newest_version: context.newest_version(node.id),
             slow_disk: context.has_slow_disk(node.id),
             change_aborted: context.node_list.aborted.contains(&node.id),
             votes: self.shards.iter().filter(|shard| shard.has_voter_on(node.id)).count(),
         });
         Status {
             serving: context.serving,
+            cluster_version: self.version(),
             list_version: context.node_list.version,
             called_off_in: context.node_list.called_off_in,
             completion_delay: context.expiry.completion_delay(&context.node_list),

@@ -1,12 +1,13 @@
 //! The data directory, and the three threads that work on it.
 //!
 //! ```text
-//! log/identity     whose log this is
-//! log/entries/     raft-engine's files
-//! log/mark         how far they had got
-//! log/rewritten    likewise, for those to which it copies old records
+//! log/identity       whose log this is
+//! log/entries/       raft-engine's files
+//! log/mark           how far they had got
+//! log/rewritten      likewise, for those to which it copies old records
 //! log/snapshots/
-//! damaged/         the last log that was set aside, for the operator to examine and delete
+//! cluster-version-N  the version that these files may need, unless it is the first
+//! damaged/           the last log that was set aside, for the operator to examine and delete
 //! ```
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,6 +23,7 @@ use super::generation::Generation;
 use super::restart_marker::RestartMarkerFile;
 use super::snapshots::{SnapshotFiles, sync_dir};
 use super::space::RetryingFiles;
+use super::version_marker::VersionMarker;
 use super::{identity, parallel};
 use crate::cluster::{Cluster, StartError};
 use crate::config::Config;
@@ -138,9 +140,12 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
     Ok((Store { writer, snapshots, restart_marker: None }, recovered))
 }
 
+/// A write, and the cluster version when it was made.
+type VersionedWrite = (Write, u16);
+
 pub(super) struct Disk {
     /// Dropping these ends the threads.
-    queues: Option<(Sender<Write>, Sender<Read>, Sender<Job>)>,
+    queues: Option<(Sender<VersionedWrite>, Sender<Read>, Sender<Job>)>,
     done: Receiver<Done>,
     files: RetryingFiles,
     restart_marker: Option<Arc<RestartMarkerFile>>,
@@ -151,6 +156,7 @@ impl Disk {
     /// `wake` is called whenever there is something to [`poll`](Self::poll).
     pub(super) fn start(
         store: Store,
+        marker: VersionMarker,
         wake: impl Fn() + Clone + Send + 'static,
     ) -> io::Result<Self> {
         let Store { writer, snapshots, restart_marker } = store;
@@ -169,7 +175,7 @@ impl Disk {
         let read = move || read_queue.iter().for_each(|read| answer_read(read.perform(&*reader)));
         let log = move || {
             if let Err(error) =
-                write_log(writer, also_restart_marker.as_deref(), &write_queue, &answer)
+                write_log(writer, marker, also_restart_marker.as_deref(), &write_queue, &answer)
             {
                 also_restart_marker.inspect(|file| file.destroy());
                 answer(Done::Failed(error));
@@ -189,10 +195,10 @@ impl Disk {
     }
 
     /// A thread that has ended has already reported why.
-    pub(super) fn submit(&self, job: Job) {
+    pub(super) fn submit(&self, job: Job, cluster_version: u16) {
         let Some((writes, reads, jobs)) = &self.queues else { return };
         match job {
-            Job::Write(write) => drop(writes.send(write)),
+            Job::Write(write) => drop(writes.send((write, cluster_version))),
             Job::Read(read) => drop(reads.send(read)),
             job => drop(jobs.send(job)),
         }
@@ -225,13 +231,14 @@ impl Drop for Disk {
 
 fn write_log(
     mut writer: EngineWriter,
+    mut marker: VersionMarker,
     restart_marker: Option<&RestartMarkerFile>,
-    queue: &Receiver<Write>,
+    queue: &Receiver<VersionedWrite>,
     answer: &impl Fn(Done),
 ) -> Result<(), DiskError> {
     let mut marked = Instant::now();
     loop {
-        let mut write = match queue.recv_timeout(MARK_INTERVAL) {
+        let (mut write, cluster_version) = match queue.recv_timeout(MARK_INTERVAL) {
             Ok(write) => write,
             // The last writes before a pause must not stay unmarked for as long as it lasts.
             Err(_) => {
@@ -241,6 +248,7 @@ fn write_log(
             }
         };
         let ids = std::mem::take(&mut write.ids);
+        marker.raise(cluster_version);
         writer.write(write)?;
         if let Some(file) = restart_marker {
             file.set(&RestartMarker { stamp: writer.stamps.last, ids }).map_err(failed)?;

@@ -1,6 +1,7 @@
 //! The first frame that each side of a connection sends: who it is, and what it expects.
 //!
 //! A caller that only introduces its list of nodes puts that after its hello, and gets no answer.
+//! Every later release must keep this layout, so that any two can say why they do not link.
 
 use bytes::Bytes;
 
@@ -9,6 +10,7 @@ use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::Lane;
 use crate::node_list::{Node, NodeList};
+use crate::version::{Outdated, VersionRange};
 use crate::wire::VERSION;
 
 #[derive(Clone)]
@@ -21,8 +23,10 @@ pub(crate) struct Hello {
     pub(super) shards: u16,
     /// See [`Config::homes_checksum`].
     pub(super) homes: u32,
-    /// See [`Site::formats`](super::Site::formats).
-    pub(super) formats: String,
+    /// The cluster versions that the sender supports.
+    pub(super) versions: VersionRange,
+    /// The highest that it knows to be committed, or zero.
+    pub(super) cluster_version: u16,
 }
 
 /// Why a peer that holds a certificate from our authority is turned away.
@@ -30,8 +34,14 @@ pub(crate) struct Hello {
 pub(crate) enum Refusal {
     #[error("it speaks version {0} of the peer protocol, and this node version {VERSION}")]
     Version(u8),
-    #[error("it is of another release: its formats are [{theirs}], and this node's [{ours}]")]
-    Formats { theirs: String, ours: String },
+    #[error("its release supports cluster {theirs}, and this node's {ours}: upgrade the older")]
+    Versions { theirs: VersionRange, ours: VersionRange },
+    #[error(
+        "the cluster is at version {version}, and its release supports only {theirs}: upgrade it"
+    )]
+    PeerOutdated { version: u16, theirs: VersionRange },
+    #[error(transparent)]
+    Outdated(#[from] Outdated),
     #[error("it has {theirs} shards, and this node {ours}")]
     Shards { theirs: u16, ours: u16 },
     #[error("its list of regions differs from this node's, in their names or their order")]
@@ -49,8 +59,8 @@ pub(crate) enum Refusal {
 }
 
 impl Hello {
-    /// What a node says of itself. `to` and `lane` are to be filled in for each connection.
-    pub(super) fn new(config: &Config, formats: String) -> Self {
+    /// What a node says of itself. Each connection fills in `to`, `lane` and `cluster_version`.
+    pub(super) fn new(config: &Config, versions: VersionRange) -> Self {
         Self {
             from: config.id,
             to: config.id,
@@ -58,18 +68,15 @@ impl Hello {
             uid: config.uid(),
             shards: config.homes.len() as u16,
             homes: config.homes_checksum(),
-            formats,
+            versions,
+            cluster_version: 0,
         }
     }
 
-    /// Checks that a peer is the node that the list names, with the same formats and shards.
+    /// Checks that a peer is the node that the list names, with the same shards.
     pub(super) fn check(&self, peer: &Self, listed: &Node) -> Result<(), Refusal> {
         if peer.uid != listed.uid {
             return Err(Refusal::Namesake(listed.id));
-        }
-        if peer.formats != self.formats {
-            let (theirs, ours) = (peer.formats.clone(), self.formats.clone());
-            return Err(Refusal::Formats { theirs, ours });
         }
         if peer.shards != self.shards {
             return Err(Refusal::Shards { theirs: peer.shards, ours: self.shards });
@@ -78,6 +85,14 @@ impl Hello {
             return Err(Refusal::Regions);
         }
         Ok(())
+    }
+
+    /// Checks that each side can read what the other writes. Ours is written at `version`.
+    pub(super) fn check_versions(&self, peer: &Self, version: u16) -> Result<(), Refusal> {
+        let (theirs, ours) = (peer.versions, self.versions);
+        ours.check_reads(peer.cluster_version)?;
+        theirs.check_reads(version).map_err(|_| Refusal::PeerOutdated { version, theirs })?;
+        if ours.overlaps(theirs) { Ok(()) } else { Err(Refusal::Versions { theirs, ours }) }
     }
 
     pub(super) fn encode(&self, introduction: Option<&NodeList>) -> Bytes {
@@ -89,7 +104,9 @@ impl Hello {
         out.varint(self.uid);
         out.varint(self.shards.into());
         out.varint(self.homes.into());
-        out.text(&self.formats);
+        for version in [self.versions.oldest, self.versions.newest, self.cluster_version] {
+            out.varint(version.into());
+        }
         introduction.inspect(|node_list| node_list.encode(&mut out));
         out.finish()
     }
@@ -105,8 +122,9 @@ impl Hello {
         let lane = *lanes.get(usize::from(input.byte()?)).ok_or(Malformed("lane"))?;
         let (uid, shards) = (input.varint()?, input.short()?);
         let homes = input.varint()?.try_into().map_err(|_| Malformed("checksum"))?;
-        let formats = input.text()?;
+        let versions = VersionRange { oldest: input.short()?, newest: input.short()? };
+        let cluster_version = input.short()?;
         let introduction = (!input.is_empty()).then(|| NodeList::decode(&mut input)).transpose()?;
-        Ok((Self { from, to, lane, uid, shards, homes, formats }, introduction))
+        Ok((Self { from, to, lane, uid, shards, homes, versions, cluster_version }, introduction))
     }
 }

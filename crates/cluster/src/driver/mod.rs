@@ -18,6 +18,7 @@ mod restart_marker;
 mod snapshots;
 mod space;
 mod tls;
+mod version_marker;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -30,10 +31,12 @@ pub use self::direct::{DirectLinks, DirectSender};
 use self::disk::Disk;
 use self::generation::Generation;
 use self::network::Network;
-pub use self::tls::Tls;
+pub use self::tls::{OPERATOR_NAME, Tls};
+use self::version_marker::VersionMarker;
 use crate::cluster::Cluster;
 use crate::config::{Config, ConfigError};
 use crate::storage::DiskError;
+use crate::version::{Outdated, VersionRange};
 
 /// Where a node runs.
 #[derive(Debug)]
@@ -52,9 +55,8 @@ pub struct Site {
     pub dial: BTreeMap<String, String>,
     /// How to prove who this node is, and to check its peers.
     pub tls: Tls,
-    /// Names the formats of the application's entries, snapshots and datagrams. A peer that names
-    /// any others is refused.
-    pub formats: String,
+    /// The [cluster versions](Cluster::version) that this program supports.
+    pub versions: VersionRange,
 }
 
 /// Runs a [`Cluster`]'s I/O. Dropping it closes the links, and waits for the disk's threads unless
@@ -87,6 +89,9 @@ pub enum DriverError {
     /// The disk is failing, or is not this node's. The process should exit.
     #[error(transparent)]
     Disk(#[from] DiskError),
+    /// This program is too old for the cluster. The process should exit.
+    #[error(transparent)]
+    Outdated(#[from] Outdated),
     /// The certificates or the key cannot be used.
     #[error("cannot use this node's certificate: {0}")]
     Tls(#[from] rustls::Error),
@@ -104,6 +109,7 @@ impl Driver {
     /// hook that ends the process must be installed only afterwards.
     pub fn open(config: Config, site: Site) -> Result<(Self, Cluster), DriverError> {
         config.validate()?;
+        let marker = read_version_marker(&site.data_dir, site.versions)?;
         // This comes before the seed, so that no two machines go on with the same ids.
         let generation = Generation::open(site.vmclock.as_deref());
         let poll = mio::Poll::new()?;
@@ -114,18 +120,25 @@ impl Driver {
             .map_err(|error| DriverError::Listen(site.listen, error))?;
         listener.set_nonblocking(true)?;
         let listener = mio::net::TcpListener::from_std(listener);
-        let network = Network::new(poll, listener, tls, &config, site.dial, site.formats)?;
-        let (store, cluster) =
+        let network = Network::new(poll, listener, tls, &config, site.dial, site.versions)?;
+        let (store, mut cluster) =
             disk::recover(&site.data_dir, site.run_dir.as_deref(), &generation, &config, seed)?;
+        cluster.handle_newest_version(config.id, site.versions.newest);
+        network.check_version(&cluster)?;
         let wake = waker.clone();
-        let disk = Disk::start(store, move || wake.wake())?;
+        let disk = Disk::start(store, marker, move || wake.wake())?;
         Ok((Self { network, disk, generation, waker }, cluster))
     }
 
-    /// Checks that a configuration makes sense, and that `data_dir` is not another node's or another
-    /// cluster's. It changes nothing, and is safe while the node runs.
-    pub fn check(config: &Config, data_dir: &Path) -> Result<(), DriverError> {
+    /// Checks that a configuration makes sense, and that `data_dir` is not another node's, another
+    /// cluster's or a later release's. It changes nothing, and is safe while the node runs.
+    pub fn check(
+        config: &Config,
+        data_dir: &Path,
+        versions: VersionRange,
+    ) -> Result<(), DriverError> {
         config.validate()?;
+        read_version_marker(data_dir, versions)?;
         Ok(disk::check(data_dir, config)?)
     }
 
@@ -145,7 +158,7 @@ impl Driver {
         while let Some(job) = cluster.poll_job(now)
             && !self.halt_if_resumed(cluster)
         {
-            self.disk.submit(job);
+            self.disk.submit(job, cluster.version());
         }
         self.send(cluster, now);
     }
@@ -192,7 +205,9 @@ impl Driver {
             self.send(cluster, now);
         }
         self.halt_if_resumed(cluster);
-        let Some(failure) = cluster.failure() else { return Ok(()) };
+        let Some(failure) = cluster.failure() else {
+            return Ok(self.network.check_version(cluster)?);
+        };
         self.disk.abandon();
         Err(failure.clone().into())
     }
@@ -219,4 +234,14 @@ impl Driver {
         self.network.renew(tls::Authenticator::new(tls)?);
         Ok(())
     }
+}
+
+/// Fails if `data_dir` may hold formats that this program cannot read.
+fn read_version_marker(
+    data_dir: &Path,
+    versions: VersionRange,
+) -> Result<VersionMarker, DriverError> {
+    let marker = VersionMarker::read(data_dir).map_err(engine::failed)?;
+    versions.check_reads(marker.version())?;
+    Ok(marker)
 }

@@ -27,6 +27,7 @@ use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::{Lane, LinkState};
 use crate::node_list::{Node, NodeList, NodeState};
+use crate::version::{Outdated, VersionRange};
 
 pub(super) const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
@@ -42,6 +43,8 @@ pub(super) struct Network {
     listener: TcpListener,
     tls: Authenticator,
     hello: Hello,
+    /// The highest cluster version that any member's hello has called committed.
+    heard_version: u16,
 
     /// Tokens are never reused, so the lowest is the oldest.
     links: BTreeMap<Token, Link>,
@@ -78,7 +81,7 @@ impl Network {
         tls: Authenticator,
         config: &Config,
         overrides: BTreeMap<String, String>,
-        formats: String,
+        versions: VersionRange,
     ) -> io::Result<Self> {
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
@@ -86,7 +89,8 @@ impl Network {
             events: Events::with_capacity(1024),
             listener,
             tls,
-            hello: Hello::new(config, formats),
+            hello: Hello::new(config, versions),
+            heard_version: 0,
 
             links: BTreeMap::new(),
             last_token: LISTENER,
@@ -105,6 +109,15 @@ impl Network {
 
     pub(super) fn renew(&mut self, tls: Authenticator) {
         self.tls = tls;
+    }
+
+    /// Fails if this node or a peer knows the cluster to be at a version that this program lacks.
+    pub(super) fn check_version(&self, cluster: &Cluster) -> Result<(), Outdated> {
+        self.hello.versions.check_reads(cluster.version().max(self.heard_version))
+    }
+
+    fn hello(&self, to: NodeId, lane: Lane, cluster: &Cluster) -> Hello {
+        Hello { to, lane, cluster_version: cluster.version(), ..self.hello.clone() }
     }
 
     pub(super) fn send(&mut self, frame: &Frame, cluster: &mut Cluster, now: Instant) {
@@ -206,6 +219,7 @@ impl Network {
         if let Some(node_list) = introduction {
             return self.hear_introduction(token, &hello, node_list, cluster);
         }
+        let answer = self.hello(from, lane, cluster);
         let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
         let node = cluster.links().iter().find(|node| node.id == from);
         let node = node.ok_or(Refusal::Stranger(from))?;
@@ -217,10 +231,12 @@ impl Network {
         if link.route.is_none() {
             // This goes out even to a peer that is then refused, so that both log the reason.
             // A failure to write shows again when the link is next flushed.
-            let _ =
-                link.connection.send(&Hello { to: from, lane, ..self.hello.clone() }.encode(None));
+            let _ = link.connection.send(&answer.encode(None));
         }
         self.hello.check(&hello, node)?;
+        self.heard_version = self.heard_version.max(hello.cluster_version);
+        self.hello.check_versions(&hello, cluster.version())?;
+        cluster.handle_newest_version(from, hello.versions.newest);
         (link.route, link.up, link.heard) = (Some((from, lane)), true, now);
         if let Some(&old) = self.routes.get(&(from, lane)).filter(|old| **old != token) {
             self.close(old, &io::Error::other("the peer has dialled again"), cluster, now);
@@ -360,7 +376,8 @@ impl Network {
             for lane in [Lane::Log, Lane::Bulk, Lane::Direct] {
                 if self.lacks_link(node.id, lane)
                     && let Some(socket) = self.dialer.poll(node, lane, cluster.link_timeout(), now)
-                    && let Err(error) = socket.and_then(|it| self.connect(node, lane, it, now))
+                    && let Err(error) =
+                        socket.and_then(|it| self.connect(node, lane, it, cluster, now))
                 {
                     self.dialer.failed(node.id, lane, &error);
                 }
@@ -390,7 +407,7 @@ impl Network {
                 && let Some(Ok(socket)) = self.introducer.poll(node, Lane::Log, timeout, now)
             {
                 let hello =
-                    Hello { to: node.id, ..self.hello.clone() }.encode(Some(cluster.node_list()));
+                    self.hello(node.id, Lane::Log, cluster).encode(Some(cluster.node_list()));
                 if let Ok(token) = self.call(node, socket, &hello, None, now) {
                     self.introductions.insert(node.id, token);
                 }
@@ -398,8 +415,15 @@ impl Network {
         }
     }
 
-    fn connect(&mut self, node: &Node, lane: Lane, to: TcpStream, now: Instant) -> io::Result<()> {
-        let hello = Hello { to: node.id, lane, ..self.hello.clone() }.encode(None);
+    fn connect(
+        &mut self,
+        node: &Node,
+        lane: Lane,
+        to: TcpStream,
+        cluster: &Cluster,
+        now: Instant,
+    ) -> io::Result<()> {
+        let hello = self.hello(node.id, lane, cluster).encode(None);
         let token = self.call(node, to, &hello, Some((node.id, lane)), now)?;
         self.routes.insert((node.id, lane), token);
         Ok(())

@@ -14,6 +14,9 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, ClientConnection, Connection, Error, RootCertStore};
 use rustls::{ServerConfig, ServerConnection};
 
+/// The name in an operator's certificate. No peer may have it, whatever a list of nodes says.
+pub const OPERATOR_NAME: &str = "operator.invalid";
+
 /// A node's certificate and key, and the authority that it trusts.
 #[derive(Debug)]
 pub struct Tls {
@@ -82,5 +85,18 @@ impl Authenticator {
 
 fn server_name(name: &str) -> Result<ServerName<'static>, Error> {
     ServerName::try_from(name.to_owned())
-        .map_err(|_| Error::General(format!("`{name}` is not a valid node name")))
+        .ok()
+        .filter(|_| !name.trim_end_matches('.').eq_ignore_ascii_case(OPERATOR_NAME))
+        .ok_or_else(|| Error::General(format!("`{name}` is not a valid node name")))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_operators_certificate_is_never_a_peers() {
+        for name in ["operator.invalid", "Operator.INVALID", "operator.invalid."] {
+            assert!(super::server_name(name).is_err(), "{name}");
+        }
+        assert!(super::server_name("operator").is_ok());
+    }
 }

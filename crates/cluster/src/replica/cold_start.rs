@@ -30,6 +30,7 @@ use crate::lane::Lane;
 use crate::membership::{Membership, majority};
 use crate::node_list::NodeState;
 use crate::status::ColdStart;
+use crate::version::FIRST_VERSION;
 use crate::wire::{Envelope, Item, Report, ShardItem};
 
 /// A shard that looks able to elect a leader, and has not in this many timeouts, starts cold.
@@ -319,6 +320,8 @@ impl Replica {
             // Only shard 0 makes versions of the list. The others will take up its first.
             if self.shard.0 == 0 && node_list.version == 0 {
                 (node_list.version, node_list.lineage) = (1, lineage);
+                let announced = node_list.members().map(|node| context.announced.get(node.id));
+                node_list.cluster_version = announced.min().unwrap_or(FIRST_VERSION);
                 context.expiry.renew(&mut node_list);
             }
         }

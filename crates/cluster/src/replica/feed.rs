@@ -144,9 +144,9 @@ impl Feed {
             && let Some(node) = self.catch_up.choose(need, context)
             && let Some(max_bytes) = context.fetch_windows.room(node)
         {
-            context.fetch_windows.note_request(node, self.shard, context.now);
+            let number = context.fetch_windows.note_request(node, self.shard, context.now);
             let request =
-                FetchRequest { first, last, max_bytes, resume: self.download.resume(node) };
+                FetchRequest { number, first, last, max_bytes, resume: self.download.resume(node) };
             let request = ShardItem::Fetch(self.leader, FetchItem::Request(request));
             // The answer is timed, so the request must not wait behind this node's own answers.
             if let Some(outbox) = context.outbox(node, Lane::Log) {

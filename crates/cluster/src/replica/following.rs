@@ -16,8 +16,8 @@ use crate::ids::{NodeId, ReplicaId};
 use crate::log::FOLLOWER_CACHE_BYTES;
 use crate::log::wire_bytes;
 use crate::payload::{Leader, Payload, PayloadId, Reference};
-use crate::storage::{DiskError, Job, Read};
-use crate::wire::fetch::{FetchItem, FetchRequest};
+use crate::storage::{Asker, DiskError, Job, Read};
+use crate::wire::fetch::{FetchAnswer, FetchItem, FetchRequest};
 use crate::wire::{Position, ShardItem};
 
 impl Replica {
@@ -138,10 +138,6 @@ impl Replica {
         item: FetchItem,
         context: &mut Context,
     ) {
-        let shard = self.shard;
-        if let FetchItem::Entries(..) | FetchItem::SnapshotPart(_) = item {
-            self.feed.iter_mut().for_each(|feed| feed.catch_up.note_progress(context.now));
-        }
         match item {
             FetchItem::Holding(holding) => {
                 if let Some((feed, raft)) = self.feed_from(leader) {
@@ -149,23 +145,39 @@ impl Replica {
                 }
             }
             FetchItem::Request(request) => self.answer_fetch(from, leader, request, context),
-            FetchItem::Entries(previous, entries) => {
-                context.note_fetched(from, shard, size(&entries));
+            FetchItem::Answer(number, it) => self.receive_answer(from, leader, number, it, context),
+        }
+    }
+
+    fn receive_answer(
+        &mut self,
+        from: NodeId,
+        leader: Leader,
+        number: u64,
+        answer: FetchAnswer,
+        context: &mut Context,
+    ) {
+        if !matches!(answer, FetchAnswer::Refusal) {
+            self.feed.iter_mut().for_each(|feed| feed.catch_up.note_progress(context.now));
+        }
+        match answer {
+            FetchAnswer::Entries(previous, entries) => {
+                context.note_fetched(from, number, size(&entries));
                 if let Some((feed, raft)) = self.feed_from(leader) {
                     feed.reassembly.verify(previous, raft);
                     entries.into_iter().for_each(|entry| feed.reassembly.insert(entry));
                 }
             }
-            FetchItem::SnapshotPart(part) => {
-                context.note_fetched(from, shard, part.data.len());
+            FetchAnswer::SnapshotPart(part) => {
+                context.note_fetched(from, number, part.data.len());
                 if let Some((feed, _)) = self.feed_from(leader)
                     && let Some((meta, data)) = feed.download.push(from, part)
                 {
                     self.receive_snapshot(leader, meta, data, context);
                 }
             }
-            FetchItem::Refusal => {
-                context.note_fetched(from, shard, 0);
+            FetchAnswer::Refusal => {
+                context.note_fetched(from, number, 0);
                 self.feed.iter_mut().for_each(|feed| feed.catch_up.forget(from));
             }
         }
@@ -183,22 +195,27 @@ impl Replica {
         request.max_bytes = request.max_bytes.clamp(1, MAX_FETCH_BYTES);
         let (range, max_bytes) =
             (request.first..request.last.min(matched) + 1, request.max_bytes as usize);
+        let asker = Asker { node: to, leader, number: request.number, end: range.end };
         if range.is_empty() {
-            context.send(to, self.shard, ShardItem::Fetch(leader, FetchItem::Refusal));
+            self.send_answer(asker, FetchAnswer::Refusal, context);
         } else if range.start <= self.log().base() {
             self.send_snapshot(to, leader, request, context);
         } else if let Some(evicted) = self.log().evicted(range.clone()) {
-            let asker = Some((to, leader, range.end));
-            let (shard, range) = (self.shard, evicted);
+            let (shard, range, asker) = (self.shard, evicted, Some(asker));
             context.jobs.push_back(Job::Read(Read { shard, range, max_bytes, asker }));
         } else {
-            self.send_entries(to, leader, self.log().cached_range(range, max_bytes), context);
+            self.send_entries(asker, self.log().cached_range(range, max_bytes), context);
         }
     }
 
-    fn send_entries(&self, to: NodeId, leader: Leader, entries: Vec<Entry>, context: &mut Context) {
-        let answer = FetchItem::Entries(self.node.position(entries[0].index - 1), entries);
-        context.send(to, self.shard, ShardItem::Fetch(leader, answer));
+    fn send_entries(&self, to: Asker, entries: Vec<Entry>, context: &mut Context) {
+        let answer = FetchAnswer::Entries(self.node.position(entries[0].index - 1), entries);
+        self.send_answer(to, answer, context);
+    }
+
+    fn send_answer(&self, to: Asker, answer: FetchAnswer, context: &mut Context) {
+        let item = ShardItem::Fetch(to.leader, FetchItem::Answer(to.number, answer));
+        context.send(to.node, self.shard, item);
     }
 
     /// Takes the disk's answer. Entries that have left the cache are committed, so they cannot have
@@ -211,19 +228,19 @@ impl Replica {
     ) {
         let is_trimmed = read.range.start <= self.log().base();
         match (read.asker, entries) {
-            (Some((to, leader, _)), _) if is_trimmed || self.feed_from(leader).is_none() => {
-                context.send(to, self.shard, ShardItem::Fetch(leader, FetchItem::Refusal));
+            (Some(asker), _) if is_trimmed || self.feed_from(asker.leader).is_none() => {
+                self.send_answer(asker, FetchAnswer::Refusal, context);
             }
             (_, Err(error)) if !is_trimmed => self.halt(error, context),
-            (Some((to, leader, end)), entries) => {
+            (Some(asker), entries) => {
                 let mut entries = entries.unwrap_or_default();
                 // Otherwise the asker would never get past the oldest entry in the cache.
                 let (next, left) = (
                     read.range.start + entries.len() as u64,
                     read.max_bytes.saturating_sub(size(&entries)),
                 );
-                entries.extend(self.log().cached_range(next..end, left));
-                self.send_entries(to, leader, entries, context);
+                entries.extend(self.log().cached_range(next..asker.end, left));
+                self.send_entries(asker, entries, context);
             }
             (None, entries) => {
                 self.read_ahead.push(entries.unwrap_or_default());

@@ -1,5 +1,6 @@
 //! How up to date a replica is, and what it can tell an operator.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::Replica;
@@ -7,6 +8,10 @@ use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::node_list::NodeList;
 use crate::status::ShardStatus;
+
+/// A replica notes a commit index this often, and keeps this many that it has yet to reach.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const SAMPLES: usize = 256;
 
 /// Measures lag in time: the latest moment as of which everything committed has been applied.
 #[derive(Default)]
@@ -17,6 +22,9 @@ pub(super) struct Freshness {
     /// How long the last goal took to reach.
     took: Duration,
     highest_commit: u64,
+    /// Like `goal` and `as_of`, but finer. With one goal at a time, `as_of` ages to twice the lag.
+    samples: VecDeque<(u64, Instant)>,
+    sampled_as_of: Option<Instant>,
 }
 
 impl Freshness {
@@ -31,11 +39,20 @@ impl Freshness {
     pub(super) fn aim(&mut self, commit: u64, now: Instant) {
         self.goal.get_or_insert((commit, now));
         self.highest_commit = self.highest_commit.max(commit);
+        if self.samples.back().is_none_or(|(_, at)| now >= *at + SAMPLE_INTERVAL) {
+            if self.samples.len() == SAMPLES {
+                self.samples.pop_front();
+            }
+            self.samples.push_back((commit, now));
+        }
     }
 
     pub(super) fn reach(&mut self, applied: u64, now: Instant) {
         if let Some((_, at)) = self.goal.take_if(|(commit, _)| *commit <= applied) {
             (self.as_of, self.took) = (Some(at), now - at);
+        }
+        while let Some((_, at)) = self.samples.pop_front_if(|(commit, _)| *commit <= applied) {
+            self.sampled_as_of = Some(at);
         }
     }
 }
@@ -46,6 +63,11 @@ impl Replica {
         let id = self.id();
         let sole = self.membership.replicas().all(|other| other == id || other.node() != id.node());
         sole && self.membership.voters.contains(&id) && self.freshness.as_of > since
+    }
+
+    /// Whether it has applied all that was committed at some moment after `since`.
+    pub(crate) fn is_fresh(&self, since: Option<Instant>) -> bool {
+        self.freshness.sampled_as_of > since
     }
 
     /// How long after the rest of its shard this replica delivers entries. An election delays them all
@@ -123,6 +145,23 @@ impl Replica {
                 .highest_commit
                 .max(self.state.commit)
                 .saturating_sub(self.delivered),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_steady_lag_of_two_seconds_never_looks_like_three() {
+        let (start, mut freshness) = (Instant::now(), Freshness::default());
+        for step in 0..1000_u64 {
+            let now = start + Duration::from_millis(10 * step);
+            freshness.aim(step + 1, now);
+            freshness.reach((step + 1).saturating_sub(200), now);
+            let age = now - freshness.sampled_as_of.unwrap_or(start);
+            assert!(step < 200 || (2000..=2100).contains(&age.as_millis()), "{age:?}");
         }
     }
 }

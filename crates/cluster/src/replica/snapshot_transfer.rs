@@ -9,7 +9,7 @@ use crate::ids::{NodeId, ShardId};
 use crate::payload::Leader;
 use crate::storage::{Job, SnapshotMeta};
 use crate::wire::ShardItem;
-use crate::wire::fetch::{FetchItem, FetchRequest, SnapshotPart};
+use crate::wire::fetch::{FetchAnswer, FetchItem, FetchRequest, SnapshotPart};
 
 /// How many election timeouts a peer gets to install a snapshot, once it has asked for the last part.
 const INSTALL_TIMEOUTS: u32 = 5;
@@ -108,14 +108,21 @@ impl Upload {
             data.truncate(request.max_bytes as usize);
             let part =
                 SnapshotPart { id: self.id, meta: self.meta.clone(), total_bytes, offset, data };
-            context.send(to, self.shard, ShardItem::Fetch(leader, FetchItem::SnapshotPart(part)));
+            let answer = FetchItem::Answer(request.number, FetchAnswer::SnapshotPart(part));
+            context.send(to, self.shard, ShardItem::Fetch(leader, answer));
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use super::*;
+    use crate::ids::ReplicaId;
+    use crate::lane::{Inbox, LinkState, Outbox};
+    use crate::membership::Membership;
+    use crate::wire::{Item, Route};
 
     fn part(id: u64, offset: u64, data: &Bytes, total_bytes: u64) -> SnapshotPart {
         SnapshotPart { id, meta: SnapshotMeta::default(), total_bytes, offset, data: data.clone() }
@@ -124,7 +131,22 @@ mod tests {
     #[test]
     fn a_snapshot_of_over_a_gibibyte_arrives() {
         let (mut download, data) = (Download::default(), Bytes::from(vec![0; 8 << 20]));
-        let push = |at: u64| download.push(NodeId(1), part(7, at << 23, &data, 129 << 23));
+        let route = Route { from: NodeId(1), to: NodeId(0) };
+        let leader = Leader { id: ReplicaId::placeholder(route.from), term: 1 };
+        let membership = Membership { voters: [leader.id].into(), ..Membership::default() }.into();
+        let meta = SnapshotMeta { index: 1, term: 1, membership };
+        let (mut outbox, mut inbox) = (Outbox::new(1), Inbox::default());
+        outbox.set_state(LinkState::Ready);
+        let push = |at: u64| {
+            let sent = SnapshotPart { meta: meta.clone(), ..part(7, at << 23, &data, 129 << 23) };
+            let answer = FetchItem::Answer(at, FetchAnswer::SnapshotPart(sent));
+            outbox.offer(&Item::Replica(ShardId(0), ShardItem::Fetch(leader, answer))).unwrap();
+            let frames = std::iter::from_fn(|| outbox.frame(Instant::now()));
+            let item = frames.flat_map(|frame| inbox.open(frame, route).unwrap()).last();
+            let Some(Item::Replica(_, ShardItem::Fetch(_, answer))) = item else { panic!() };
+            let FetchItem::Answer(_, FetchAnswer::SnapshotPart(part)) = answer else { panic!() };
+            download.push(route.from, part)
+        };
         assert_eq!((0..129).find_map(push).unwrap().1.len(), 129 << 23);
     }
 

@@ -12,6 +12,11 @@ pub(crate) enum FetchItem {
     /// Sent to every peer on every heartbeat by a replica that is fetching, and in answer to that.
     Holding(Holding),
     Request(FetchRequest),
+    /// With the [number](FetchRequest::number) of its request.
+    Answer(u64, FetchAnswer),
+}
+
+pub(crate) enum FetchAnswer {
     /// The entries that follow a position, of which there is at least one.
     Entries(Position, Vec<Entry>),
     SnapshotPart(SnapshotPart),
@@ -33,6 +38,8 @@ pub(crate) struct Holding {
 /// Asks for entries, or for a snapshot if the first of them has been trimmed.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct FetchRequest {
+    /// Tells its answer from a late one to a request that was given up.
+    pub(crate) number: u64,
     pub(crate) first: u64,
     pub(crate) last: u64,
     pub(crate) max_bytes: u32,
@@ -57,24 +64,17 @@ impl FetchItem {
                 [*base, *last].into_iter().for_each(|it| out.varint(it));
                 [*is_fetching, *can_import].into_iter().for_each(|it| out.byte(it.into()));
             }
-            &Self::Request(FetchRequest { first, last, max_bytes, resume: (id, offset) }) => {
+            &Self::Request(FetchRequest { number, first, last, max_bytes, resume }) => {
                 out.byte(1);
-                let fields = [first, last, max_bytes.into(), id, offset];
+                out.varint(number);
+                let fields = [first, last, max_bytes.into(), resume.0, resume.1];
                 fields.into_iter().for_each(|it| out.varint(it));
             }
-            Self::Entries(previous, entries) => {
+            Self::Answer(number, answer) => {
                 out.byte(2);
-                previous.encode(out);
-                out.varint(entries.len() as u64);
-                encode_entries(entries, out);
+                out.varint(*number);
+                answer.encode(out);
             }
-            Self::SnapshotPart(SnapshotPart { id, meta, total_bytes, offset, data }) => {
-                out.byte(3);
-                meta.encode(out);
-                [*id, *total_bytes, *offset].into_iter().for_each(|it| out.varint(it));
-                out.bytes(data);
-            }
-            Self::Refusal => out.byte(4),
         }
     }
 
@@ -87,23 +87,51 @@ impl FetchItem {
                 can_import: input.flag()?,
             }),
             1 => Self::Request(FetchRequest {
+                number: input.varint()?,
                 first: input.varint()?,
                 last: input.varint()?,
                 max_bytes: input.varint()?.try_into().map_err(|_| Malformed("fetch"))?,
                 resume: (input.varint()?, input.varint()?),
             }),
-            2 => {
+            2 => Self::Answer(input.varint()?, FetchAnswer::decode(input)?),
+            _ => return Err(Malformed("fetch")),
+        })
+    }
+}
+
+impl FetchAnswer {
+    fn encode(&self, out: &mut Writer) {
+        match self {
+            Self::Entries(previous, entries) => {
+                out.byte(0);
+                previous.encode(out);
+                out.varint(entries.len() as u64);
+                encode_entries(entries, out);
+            }
+            Self::SnapshotPart(SnapshotPart { id, meta, total_bytes, offset, data }) => {
+                out.byte(1);
+                meta.encode(out);
+                [*id, *total_bytes, *offset].into_iter().for_each(|it| out.varint(it));
+                out.bytes(data);
+            }
+            Self::Refusal => out.byte(2),
+        }
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        Ok(match input.byte()? {
+            0 => {
                 let (previous, count) = (Position::decode(input)?, input.varint()?);
                 Self::Entries(previous, decode_entries(input, previous.index, count)?)
             }
-            3 => Self::SnapshotPart(SnapshotPart {
+            1 => Self::SnapshotPart(SnapshotPart {
                 meta: SnapshotMeta::decode(input)?,
                 id: input.varint()?,
                 total_bytes: input.varint()?,
                 offset: input.varint()?,
                 data: input.bytes()?,
             }),
-            4 => Self::Refusal,
+            2 => Self::Refusal,
             _ => return Err(Malformed("fetch")),
         })
     }

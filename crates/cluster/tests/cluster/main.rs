@@ -10,4 +10,5 @@ mod rack;
 mod relay_load;
 mod restart_markers;
 mod scenarios;
+mod versions;
 mod world;

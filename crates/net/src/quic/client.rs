@@ -43,7 +43,12 @@ impl Dialer {
             SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
-        let udp = UdpSocket::bind((any, 0))?;
+        self.dial_from(any, address, name)
+    }
+
+    /// The same from one of this machine's addresses. Each connection takes one of its ports.
+    pub fn dial_from(&self, source: IpAddr, address: SocketAddr, name: &str) -> io::Result<Client> {
+        let udp = UdpSocket::bind((source, 0))?;
         udp.connect(address)?;
         let (socket, now) = (Socket::new(udp, FROM_RELAY_BYTES as usize)?, Instant::now());
         let mut endpoint = Endpoint::new(self.endpoint.clone(), None, false, None);

@@ -20,6 +20,7 @@ use super::socket::{self, SendQueue, Socket};
 use super::stream::Stream;
 use super::timers::Timers;
 use super::waiting::QUEUED;
+use crate::prefetch;
 
 /// What it asks of the kernel, for each direction. That holds about 10,000 small packets.
 const BUFFER_BYTES: usize = 4 << 20;
@@ -217,6 +218,15 @@ impl Listener {
         Ok(len)
     }
 
+    /// Loads these connections into the processor's cache, ahead of a write to each.
+    pub fn prefetch<'a>(&mut self, keys: impl Iterator<Item = &'a Key> + Clone) {
+        for key in keys.clone() {
+            prefetch(self.peers.get(key));
+            self.peers.timers.prefetch(key.0);
+        }
+        keys.for_each(|key| self.peers.get(key).stream.prefetch());
+    }
+
     /// Counts a write of live records, and returns whether the connection has many of those.
     pub fn count_live_write(&mut self, key: &Key, now: Instant) -> bool {
         self.peers.get(key).rate.count(now)
@@ -288,6 +298,7 @@ impl Peers {
             None
         });
         let Some((index, event)) = routed else { return };
+        self.all[index].as_deref().into_iter().for_each(prefetch);
         let Some(Peer { stream, probe, .. }) = self.all[index].as_deref_mut() else { return };
         stream.connection.handle_event(event);
         *probe = probe.map(|it| it.restarted(now, stream.connection.rtt()));
@@ -336,7 +347,10 @@ impl Peers {
             _ if has_more => self.timers.set(now, index, now),
             Some(at) => self.timers.set(now, index, probe.map_or(at, |it| it.due.min(at))),
             // Nothing is in flight.
-            None => *probe = None,
+            None => {
+                *probe = None;
+                self.timers.cancel(index);
+            }
         }
     }
 }

@@ -59,6 +59,12 @@ impl Stream {
         is_readable
     }
 
+    /// Loads what a write needs of the library's separate allocations, as far as it shows them.
+    pub(super) fn prefetch(&mut self) {
+        crate::prefetch(self.connection.congestion_state());
+        std::hint::black_box(self.id.map(|id| self.connection.send_stream(id).priority()));
+    }
+
     pub(super) fn is_closed_by_peer(&self) -> bool {
         matches!(self.failure, Some(ConnectionError::ApplicationClosed(_)))
     }

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use hawser_net::{Route, explain};
 use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use rustls::sign::SingleCertAndKey;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::de::DeserializeOwned;
 
 use super::{Order, PATH, pass};
-use crate::credentials::{Credentials, roots};
-use crate::federation::{Directory, Member, OPERATOR};
+use crate::credentials::{Credentials, describe_operator, roots};
+use crate::federation::{Directory, Member, OPERATOR, OperatorCertificate};
 use crate::file::FileError;
 
 /// How long to wait for a connection, and then for each read.
@@ -27,7 +29,7 @@ const ANSWER_BYTES: u64 = 16 << 20;
 pub struct Operator {
     tls: Arc<ClientConfig>,
     pass: Vec<u8>,
-    expires_s: u64,
+    certificate: OperatorCertificate,
 }
 
 /// Why an order got no useful answer.
@@ -39,26 +41,37 @@ pub enum OrderError {
     /// The node will not do it, for this reason.
     #[error("{0}")]
     Refused(String),
+    /// The node obeys this certificate no more.
+    #[error("this operator's certificate has been revoked")]
+    Revoked,
 }
 
 impl Operator {
     /// The operator whose certificate and key are in this directory.
     pub fn load(directory: &Directory) -> Result<Self, FileError> {
         let (federation, [certificate, key]) = (&directory.federation, directory.operator_files());
-        let Credentials { certified, expires_s, .. } =
+        let Credentials { certified, .. } =
             Credentials::load(federation, OPERATOR, &certificate, &key)?;
         let pass = pass::encode(&certified.cert[0]);
+        let certificate =
+            describe_operator(federation, &certified.cert[0]).expect("it has been verified");
         let tls = ClientConfig::builder_with_provider(default_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .with_root_certificates(roots(federation))
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified)));
-        Ok(Self { tls: tls.into(), pass, expires_s })
+        Ok(Self { tls: tls.into(), pass, certificate })
     }
 
     /// When the operator's certificate expires, in seconds since 1970.
     pub fn expires_s(&self) -> u64 {
-        self.expires_s
+        self.certificate.expires_s
+    }
+
+    /// The operator's certificate in this directory, even if it has expired or its key is gone.
+    pub fn certificate_in(directory: &Directory) -> Option<OperatorCertificate> {
+        let leaf = CertificateDer::from_pem_file(&directory.operator_files()[0]).ok()?;
+        describe_operator(&directory.federation, &leaf)
     }
 
     /// Gives one node an order, and returns its answer.
@@ -71,6 +84,7 @@ impl Operator {
         let (head, body) = response.split_once("\r\n\r\n").unwrap_or_default();
         match head.split(' ').nth(1) {
             Some("200") => Ok(serde_json::from_str(body).map_err(io::Error::other)?),
+            Some("401") => Err(OrderError::Revoked),
             Some("503") | None => Err(io::Error::other(body.trim()).into()),
             Some(_) => Err(OrderError::Refused(body.trim().into())),
         }
@@ -128,7 +142,7 @@ mod tests {
             std::thread::scope(|scope| {
                 scope.spawn(|| operator.dial(&own.nodes[0]).is_ok());
                 let mut socket = port.accept().unwrap().0;
-                assert_eq!(pass::read(&mut socket, federation).unwrap(), is_taken);
+                assert_eq!(pass::read(&mut socket, federation).unwrap().is_some(), is_taken);
             });
         }
     }

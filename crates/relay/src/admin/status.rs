@@ -23,8 +23,10 @@ pub struct Status {
     pub federation: String,
     /// The release that it runs.
     pub version: String,
-    /// The addresses on which it listens.
+    /// The cluster version, which decides the formats that it writes. Zero until it has learned that.
     #[serde(default)]
+    pub cluster_version: u16,
+    /// The addresses on which it listens.
     pub listening: Vec<std::net::SocketAddr>,
     /// The time on which the nodes' clocks agree, since 1970.
     pub time_ms: u64,
@@ -40,21 +42,16 @@ pub struct Status {
     pub spare_nodes: i32,
     /// Whether restarting this node would stop the cluster, until those that are down are back or
     /// are declared dead.
-    #[serde(default)]
     pub restart_would_stop_cluster: bool,
     /// What the cluster refuses for want of room on its disks.
-    #[serde(default)]
     pub space: SpaceLevel,
     /// What is stored, and what a change of the nodes has to work with.
-    #[serde(default)]
     pub archive: ArchiveStatus,
     /// How long records are kept.
-    #[serde(default)]
     pub retention: Retention,
     /// Devices' connections to this node.
     pub connections: u64,
     /// The halted groups among those that this node leads.
-    #[serde(default)]
     pub halts: HaltCounts,
     /// When its certificate expires, in seconds since 1970.
     pub certificate_expires_s: u64,
@@ -64,7 +61,6 @@ pub struct Status {
     /// Its `cluster.nodes_per_leader`, which should be the same on every node.
     pub nodes_per_leader: u8,
     /// The version of its list of nodes, which rises with every change.
-    #[serde(default)]
     pub list_version: u64,
     /// The last version of that list that called changes off, or zero.
     #[serde(default)]
@@ -104,7 +100,6 @@ pub struct ArchiveStatus {
     /// How many fragments this node should hold, and has found that it does not.
     pub lacking_fragments: u64,
     /// Whether it has looked for all that it knows it should hold.
-    #[serde(default)]
     pub audited: bool,
     /// How many of those that it lacks cannot be rebuilt.
     pub lost_fragments: u64,
@@ -136,6 +131,9 @@ pub struct NodeStatus {
     /// Whether it says that a write to its disk was overdue in the last ten seconds.
     #[serde(default)]
     pub slow_disk: bool,
+    /// The newest cluster version that it supports, if it is live.
+    #[serde(default)]
+    pub newest_version: Option<u16>,
     /// In how many shards it has a vote.
     pub votes: usize,
     /// Whether the cluster called off its joining or leaving, and the operator has yet to answer that.
@@ -174,30 +172,23 @@ pub struct ShardStatus {
     /// The first entry still in the log.
     pub first_index: u64,
     /// The last entry in the log, which may not be committed.
-    #[serde(default)]
     pub last_index: u64,
     /// For each number of fragments, the last entry applied that stored history which needs so many.
     /// Zero stands for the last that gave new nodes their shares of all.
-    #[serde(default)]
     pub stored_at: BTreeMap<u16, u64>,
     /// How its history is spread, by the nodes' numbers.
-    #[serde(default)]
     pub spreads: hawser_archive::Spreads,
     /// The nodes that its leader last counted on for history, and that the node asked does not hear.
-    #[serde(default)]
     pub unheard_holders: Vec<u32>,
     /// How many fragments each segment needs of which the node lacks its own, unless those are many.
-    #[serde(default)]
     pub lacking_needs: Option<Vec<u16>>,
     /// The last entry applied.
     pub applied: u64,
     /// Entries known to be committed, and not applied here.
     pub lag: u64,
     /// Whether so much of it waits to be stored as fragments that its leader refuses requests.
-    #[serde(default)]
     pub archiving_stalled: bool,
     /// The serial of the [`Status::retention`] that it goes by.
-    #[serde(default)]
     pub retention_serial: u64,
     /// How safe its history is, if its leader has said lately.
     pub history: Option<Health>,

@@ -111,6 +111,7 @@ pub(super) struct ShardView {
     pub(super) saved_snapshots: Option<u64>,
     /// Whether its entries are being left in the log until the node has room.
     pub(super) lacks_credit: bool,
+    pub(super) is_stale: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -122,6 +123,7 @@ pub(super) struct LinkView {
 
 /// What changes only with an event or a heartbeat, and is dear to copy.
 pub(super) struct Peers {
+    pub(super) cluster_version: u16,
     pub(super) members: BTreeMap<NodeId, Member>,
     /// By shard, as is the next.
     pub(super) leaders: Vec<Option<NodeId>>,
@@ -151,6 +153,7 @@ impl Peers {
             distance: cluster.distance_to(node.id),
         };
         Self {
+            cluster_version: cluster.version(),
             members: cluster.members().map(|node| (node.id, member(node))).collect(),
             leaders: cluster.shards().map(|shard| cluster.leader(shard)).collect(),
             cold_starts: cluster.shards().map(|shard| cluster.last_cold_start(shard)).collect(),

@@ -319,6 +319,10 @@ impl Handle {
         self.view.peers.cold_starts[usize::from(shard.0)]
     }
 
+    pub fn version(&self) -> u16 {
+        self.view.peers.cluster_version
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.view.peers.round_trip
     }
@@ -366,6 +370,10 @@ impl Handle {
 
     pub fn is_nearly_current(&self) -> bool {
         self.view.health.is_nearly_current
+    }
+
+    pub fn is_stale(&self, shard: ShardId) -> bool {
+        self.view.shards[usize::from(shard.0)].is_stale
     }
 
     pub fn is_disk_full(&self) -> bool {

@@ -8,6 +8,8 @@ use rcgen::{
 };
 
 pub(super) const YEAR: Duration = Duration::from_secs(365 * 86_400);
+/// Certificates are backdated, since a phone's clock may be well out.
+pub(crate) const BACKDATING: Duration = YEAR;
 
 /// A certificate and its key, in PEM.
 pub(super) struct Pem {
@@ -54,7 +56,6 @@ fn root_params(federation: &str) -> Result<CertificateParams, Error> {
     Ok(params)
 }
 
-/// Certificates are backdated by a year, since a phone's clock may be well out.
 fn params(
     subject: &str,
     names: Vec<String>,
@@ -63,7 +64,7 @@ fn params(
     let now = date_time_ymd(1970, 1, 1) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
-    params.not_before = now - YEAR;
+    params.not_before = now - BACKDATING;
     params.not_after = now + lifetime.min(100 * YEAR);
     Ok(params)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::certificates::{Pem, Root, YEAR};
 use super::node_plan::NodePlan;
-use super::{FILE, Federation, Member, OPERATOR, load_authority, split_address};
+use super::{FILE, Federation, Member, OPERATOR, RevokedOperators, load_authority, split_address};
 use crate::file::{self, FileError};
 use crate::push::{KEY_FILE, VapidKey};
 
@@ -150,6 +150,32 @@ impl Directory {
     pub fn renew_operator(&self, lifetime: Duration) -> Result<(), DirectoryError> {
         let _lock = lock(&self.path)?;
         self.issue_operator(lifetime)
+    }
+
+    /// The folder in which each further operator has a directory of their own.
+    pub fn operators(&self) -> PathBuf {
+        self.path.join("operators")
+    }
+
+    /// Makes such a directory, with a new key and certificate.
+    pub fn certify_operator(&self, name: &str, lifetime: Duration) -> Result<Self, DirectoryError> {
+        let _lock = lock(&self.path)?;
+        let mut theirs = Self::new(&self.operators().join(name), self.federation.clone());
+        if theirs.operator_files()[0].exists() {
+            let problem = format!("there has been an operator {name}; choose another name");
+            return Err(DirectoryError::Plan(problem));
+        }
+        write_pair(&theirs.operator_files(), &self.root()?.certify(OPERATOR, None, lifetime)?)?;
+        theirs.publish().map(|()| theirs)
+    }
+
+    /// Adds revocations of operators' certificates to the public file.
+    pub fn revoke_operators(&mut self, revoked: &RevokedOperators) -> Result<(), DirectoryError> {
+        let _lock = self.lock_and_merge()?;
+        let (before, trust) = (self.federation.revoked_operators.clone(), self.federation.trust());
+        let merged = self.federation.revoked_operators.merge(revoked, &trust);
+        merged.map_err(|error| DirectoryError::Plan(error.to_string()))?;
+        if self.federation.revoked_operators == before { Ok(()) } else { self.publish() }
     }
 
     /// Makes the federation's key for Web Push unless it has one, and puts it in each node's folder.

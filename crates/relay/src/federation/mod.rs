@@ -4,6 +4,7 @@
 //! federation.toml        public: who the relays are, and whom to trust
 //! authority/             secret, and needed only to invite devices and certify nodes
 //! operator/              secret, and needed to give the nodes orders
+//! operators/NAME/        the same for another operator, with a copy of the public file
 //! push.key               secret, and copied to every node, which signs pushes with it
 //! nodes/NAME/            all that one node needs: relay.toml, its key and its certificate
 //! ```
@@ -12,6 +13,7 @@ mod certificates;
 mod directory;
 mod found;
 mod node_plan;
+mod revoked_operators;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -23,16 +25,18 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, DnsName};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::certificates::BACKDATING;
 pub use self::directory::{Directory, DirectoryError};
 pub(crate) use self::directory::{PUBLIC, write};
 pub use self::found::{Founded, Plan, found};
 pub use self::node_plan::NodePlan;
+pub use self::revoked_operators::{OperatorCertificate, OperatorId, RevokedOperators};
 use crate::file::{self, FileError};
 
 /// The public file's name, in the federation's directory and in each node's.
 pub const FILE: &str = "federation.toml";
 /// The name in an operator's certificate, which no node may have.
-pub(crate) const OPERATOR: &str = "operator.invalid";
+pub(crate) const OPERATOR: &str = hawser_cluster::OPERATOR_NAME;
 const FORMAT: u32 = 1;
 const AUTHORITY_KEY: &str = "authority/authority.key";
 
@@ -57,6 +61,9 @@ pub struct Federation {
     /// devices to dial when all the relays that they know are gone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fallback_address: Option<String>,
+    /// The revocations of operators' certificates, for nodes that have no peer to learn them from.
+    #[serde(default, skip_serializing_if = "RevokedOperators::is_empty")]
+    pub revoked_operators: RevokedOperators,
     /// Every node that was ever certified.
     #[serde(rename = "node")]
     pub nodes: Vec<Member>,
@@ -200,6 +207,11 @@ impl Federation {
         }
     }
 
+    /// Checks that the file could list just these nodes.
+    pub(crate) fn check_nodes(&self, nodes: Vec<Member>) -> Result<(), String> {
+        Self { nodes, ..self.clone() }.check()
+    }
+
     /// Says what is wrong, naming the key.
     fn check(&self) -> Result<(), String> {
         let ensure = |holds: bool, problem: String| if holds { Ok(()) } else { Err(problem) };
@@ -215,6 +227,8 @@ impl Federation {
         ensure(!self.root().is_empty(), "`tls_root` must be a certificate in PEM".into())?;
         let is_sound = self.fallback_address.iter().all(|it| split_address(it).is_some());
         ensure(is_sound, "`fallback_address` must be host:port".into())?;
+        let signed = RevokedOperators::default().merge(&self.revoked_operators, &self.trust());
+        ensure(signed.is_ok(), "`revoked_operators` must be signed by the authority".into())?;
         ensure(!self.nodes.is_empty(), "there must be at least one `node`".into())?;
         let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::from([OPERATOR.to_owned()]));
         let mut uids = BTreeSet::new();

@@ -11,8 +11,9 @@ use std::time::Duration;
 const COST: f64 = 5.0;
 /// The least that one overflow leaves of the rate at which it began.
 const LEAST: f64 = 0.75;
-/// An overflow is over after this many reviews.
+/// An overflow is over after this many reviews, and the retransmissions that it causes after so many.
 const EPISODE: u32 = 10;
+const ECHO: u32 = 30;
 /// The growth in a review, and how many reviews without an overflow pass before it quickens.
 const GROWTH: f64 = 0.0005;
 const PATIENCE: f64 = 600.0;
@@ -30,27 +31,28 @@ pub(super) struct Ceiling {
 
 impl Default for Ceiling {
     fn default() -> Self {
-        Self { rate: f64::INFINITY, least: 0.0, age: 2 * EPISODE }
+        Self { rate: f64::INFINITY, least: 0.0, age: ECHO }
     }
 }
 
 impl Ceiling {
-    /// Whether an overflow began in the last two seconds.
+    /// Whether an overflow began in the last three seconds.
     pub(super) fn is_recent(&self) -> bool {
-        self.age < 2 * EPISODE
+        self.age < ECHO
     }
 
-    /// Takes the recent rate of writes, and the drops and the longest wait since the last review.
-    pub(super) fn review(&mut self, rate: f64, dropped: u64, lag: Duration) -> f64 {
+    /// Takes the recent rate of writes, and the drops, excess retransmissions and longest wait
+    /// since the last review.
+    pub(super) fn review(&mut self, rate: f64, dropped: u64, resent: u64, lag: Duration) -> f64 {
         self.age = self.age.saturating_add(1);
-        if dropped > 0 && self.age > EPISODE {
+        if dropped > 0 && self.age > EPISODE || resent > 0 && self.age > ECHO {
             // A burst can overflow the queue at a low rate, and pacing it is then enough.
             self.rate = self.rate.min(rate / LEAST);
             (self.least, self.age) = (LEAST * self.rate.min(rate), 0);
         }
         let urgency = lag.div_duration_f64(TOLERABLE.0).clamp(1.0, TOLERABLE.1);
         let growth = GROWTH * (f64::from(self.age) / PATIENCE).powi(3).max(urgency);
-        self.rate = self.least.max(self.rate * (1.0 + growth) - COST * dropped as f64);
+        self.rate = self.least.max(self.rate * (1.0 + growth) - COST * (dropped + resent) as f64);
         self.rate
     }
 }
@@ -66,8 +68,9 @@ pub(super) struct Retransmissions {
 }
 
 impl Retransmissions {
-    /// What is allowed besides twice the usual share, as a share and as a count.
-    const MARGIN: (f64, f64) = (0.003, 10.0);
+    /// What is allowed besides twice the usual share, as a share and at least as a count. Dials to
+    /// a minority of dead peers resend up to 57 segments at once.
+    const MARGIN: (f64, f64) = (0.004, 60.0);
     /// How much of the way the usual share moves in a review: down, and up.
     const LEARNING: (f64, f64) = (0.05, 0.003);
 
@@ -75,9 +78,22 @@ impl Retransmissions {
     pub(super) fn excess(&mut self, sent: u64, again: u64) -> u64 {
         let (sent, again) = (sent.max(1) as f64, again as f64);
         let usual = self.usual.get_or_insert(again / sent);
-        let excess = again - (2.0 * *usual + Self::MARGIN.0) * sent - Self::MARGIN.1;
+        let excess = again - 2.0 * *usual * sent - Self::MARGIN.1.max(Self::MARGIN.0 * sent);
         let error = again / sent - *usual;
         *usual += error * if error < 0.0 { Self::LEARNING.0 } else { Self::LEARNING.1 };
         excess as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The counts are those of a relay that had lost 19 of its 39 peers.
+    #[test]
+    fn dials_to_dead_peers_are_no_excess() {
+        let mut retransmissions = Retransmissions::default();
+        let again = |review| if review % 10 == 9 { 42 } else { 0 };
+        assert!((0..600).all(|review| retransmissions.excess(3300, again(review)) == 0));
     }
 }

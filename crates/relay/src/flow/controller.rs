@@ -1,8 +1,9 @@
 //! Delay-based congestion control, in the manner of LEDBAT (RFC 6817).
 //!
-//! The signal is the queueing delay of the node's heartbeats. There is no limit until a queue
-//! stands. From then on the limit grows while the delay is below a target, and shrinks in proportion
-//! to any excess. So the *mean* delay settles at the target, and one late heartbeat costs little.
+//! The signal is the queueing delay of the node's heartbeats, and of its pings to devices.
+//! There is no limit until a queue stands. From then on the limit grows while the delay is below a
+//! target, and shrinks in proportion to any excess. So the *mean* delay settles at the target, and
+//! one late heartbeat costs little.
 //!
 //! A starved processor or a longer route delays heartbeats too. So the limit falls below a floor
 //! only if the queue also loses packets. Packets that the machine itself drops cut the limit at once,
@@ -11,16 +12,21 @@
 use std::time::{Duration, Instant};
 
 use super::ceiling::{Ceiling, Retransmissions};
+use super::probe::UsualDelay;
 
 /// The mean delays to aim at. They leave room for the log's own bursts.
 const EGRESS_TARGET: Duration = Duration::from_millis(6);
 const REGIONAL_TARGET: Duration = Duration::from_millis(50);
+const DEVICE_TARGET: Duration = Duration::from_millis(30);
 /// How often the limit is reconsidered, which is as often as heartbeats are sent.
 const REVIEW: Duration = Duration::from_millis(100);
 /// Delay alone leaves each connection this many writes a second, and the node that many.
 const FLOOR: (f64, f64) = (0.5, 10_000.0);
 /// The same once packets are lost. Each connection is then still written to every few seconds.
 const OVERFLOW_FLOOR: (f64, f64) = (0.25, 300.0);
+/// A link that has carried more than the floor for this many reviews keeps that floor for so many
+/// more. TCP goes on resending for two seconds after a pause, which is no sign of a thin link.
+const PROVEN: (u32, u32) = (20, 50);
 /// A queue is standing once this many reviews in a row have found it.
 const STANDING: u32 = 3;
 /// A standing queue is overflowing if this share of segments is retransmitted, and at least so many.
@@ -46,6 +52,8 @@ pub struct Signals {
     pub egress_delay: Duration,
     /// That of round trips inside its region, which carry most of the log.
     pub regional_delay: Duration,
+    /// That of round trips to its devices.
+    pub device_delay: Duration,
     /// The node is out of touch with its peers, so that delay is unknown.
     pub is_stalled: bool,
     /// All that the gateways' budgets have ever spent.
@@ -91,6 +99,11 @@ pub struct Controller {
     counters: Option<PacketCounters>,
     ceiling: Ceiling,
     retransmissions: Retransmissions,
+    usual_delay: UsualDelay,
+    /// How many reviews have found no overflow since writes rose above the floor.
+    carried: u32,
+    /// For how many more the link counts as able to carry the floor.
+    proven: u32,
     /// The longest wait since the last review.
     lag: Duration,
     /// Whether loss has taken the limit below the floor, and it is still there.
@@ -119,12 +132,13 @@ impl Controller {
         self.last = Some((now, signals.spent));
         let rate = (signals.spent - before) as f64 / (now - then).as_secs_f64();
         self.rate += (rate - self.rate) * if rate > self.rate { 0.5 } else { 0.1 };
-        let delay = f64::max(
-            signals.egress_delay.div_duration_f64(EGRESS_TARGET),
-            signals.regional_delay.div_duration_f64(REGIONAL_TARGET),
-        );
-        let has_queue = delay > 1.0;
         let floor = |(each, all): (f64, f64)| all.max(each * signals.connections as f64);
+        let is_brisk = self.rate > 1.05 * floor(FLOOR);
+        let device_delay = self.usual_delay.excess(signals.device_delay, is_brisk);
+        let delay = (signals.egress_delay.div_duration_f64(EGRESS_TARGET))
+            .max(signals.regional_delay.div_duration_f64(REGIONAL_TARGET))
+            .max(device_delay.div_duration_f64(DEVICE_TARGET));
+        let has_queue = delay > 1.0;
         let counters = (has_queue || self.rate > floor(FLOOR)).then(read_counters);
         let readings = std::mem::replace(&mut self.counters, counters).zip(counters);
         let dropped = readings.map_or(0, |(old, new)| new.dropped.saturating_sub(old.dropped));
@@ -138,15 +152,22 @@ impl Controller {
         }
         self.queued = if has_queue { self.queued.saturating_add(1) } else { 0 };
         let is_standing = self.queued >= STANDING;
-        self.clear = if is_standing { 0 } else { self.clear.saturating_add(1) };
+        // That queue grows by seconds when it is overrun, so it is approached without haste.
+        let is_near = is_standing || device_delay > DEVICE_TARGET / 2;
+        self.clear = if is_near { 0 } else { self.clear.saturating_add(1) };
         self.empty = if delay <= EMPTY.1 { self.empty.saturating_add(1) } else { 0 };
         let loss = readings.filter(|_| is_standing).map_or(0.0, overflow);
+        self.carried = if is_brisk { self.carried.saturating_add((loss == 0.0).into()) } else { 0 };
+        self.proven =
+            if self.carried >= PROVEN.0 { PROVEN.1 } else { self.proven.saturating_sub(1) };
 
         let demand = self.rate.max(floor(FLOOR));
-        let ceiling = self.ceiling.review(demand, dropped + resent, std::mem::take(&mut self.lag));
+        let ceiling = self.ceiling.review(demand, dropped, resent, std::mem::take(&mut self.lag));
         // Retransmissions go on for a while after the drops that the ceiling has already answered.
-        let is_recovering = self.ceiling.is_recent() && ceiling > 2.0 * floor(FLOOR);
-        let loss = if is_recovering { 0.0 } else { loss };
+        let is_recent = self.ceiling.is_recent();
+        let keeps_floor = self.proven > 0 || is_recent && ceiling > 2.0 * floor(FLOOR);
+        let is_recovering = is_recent && keeps_floor;
+        let loss = if keeps_floor { 0.0 } else { loss };
         let shed = dropped as f64 / (demand * (now - then).as_secs_f64());
         let from = match is_standing {
             // To cut a limit that does not bind would change nothing.
@@ -335,6 +356,54 @@ mod tests {
             limit
         }));
         assert!(least(&limits) > 15_000.0 && least(&limits[30..]) > 33_000.0, "{limits:.0?}");
+    }
+
+    /// The figures are a VM's, with 15,000 WebSockets. Its limit fell to 3,800, and stayed low for 12 s.
+    #[test]
+    fn two_seconds_of_resending_after_a_pause_leave_a_proven_link_its_floor() {
+        let (mut controller, start) = (Controller::default(), Instant::now());
+        let (mut limit, mut counters) = (f64::INFINITY, PacketCounters::default());
+        let limits = Vec::from_iter((0..100).map(|review| {
+            counters.sent += limit.min(24_000.0) as u64 / 10;
+            counters.dropped += if review == 40 { 1100 } else { 0 };
+            counters.retransmitted += if (41..61).contains(&review) { 1100 } else { 0 };
+            let egress_delay = Duration::from_millis(match review {
+                15..19 | 30..34 => 7,
+                40..60 => 60,
+                _ => 3,
+            });
+            let signals = Signals {
+                egress_delay,
+                spent: counters.sent,
+                connections: 15_000,
+                ..<_>::default()
+            };
+            let now = start + REVIEW * review;
+            limit = controller.review(now, signals, || counters).unwrap_or(f64::INFINITY);
+            limit
+        }));
+        assert!(least(&limits) >= FLOOR.1 && least(&limits[70..]) > 17_000.0, "{limits:.0?}");
+    }
+
+    #[test]
+    fn a_queue_to_devices_limits_writes_and_their_own_jitter_does_so_only_until_it_is_known() {
+        let last_limit = |delay_ms: fn(f64) -> f64| {
+            let (mut controller, start) = (Controller::default(), Instant::now());
+            let (mut limit, mut spent) = (f64::INFINITY, 0);
+            for review in 0..600 {
+                let rate = limit.min(60_000.0);
+                spent += rate as u64 / 10;
+                let device_delay = Duration::from_secs_f64(delay_ms(rate) / 1e3);
+                let signals = Signals { device_delay, spent, ..<_>::default() };
+                let now = start + REVIEW * review;
+                limit = controller.review(now, signals, <_>::default).unwrap_or(f64::INFINITY);
+            }
+            limit
+        };
+        assert!(
+            (27_000.0..33_000.0).contains(&last_limit(|rate| (rate - 20_000.0).max(0.0) * 0.003))
+        );
+        assert!(last_limit(|_| 120.0) >= 60_000.0);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use hawser_protocol::{About, GroupId};
 
 use super::followed::FollowedGroups;
 use super::pages::{Demand, Pages, Place};
-use super::session::{Progress, Session, Subscription};
+use super::session::{Progress, SHORT_READS, Session, Subscription};
 use super::stats::Stats;
 use crate::link::{Access, Position, Publication};
 
@@ -93,6 +93,7 @@ impl Feed {
             next,
             end: u64::MAX,
             progress: Progress::Locating,
+            is_mid_page: false,
             alias: cursor.alias.try_into().unwrap_or(0),
             backlog_limit,
         };
@@ -144,6 +145,8 @@ impl Feed {
         let asked = |it: &&mut Subscription| it.progress == Progress::Locating && it.next == next;
         let Some(subscription) = session.subscription(group).filter(asked) else { return };
         let about = About { subject: Subject::Follow, group, number: 0 };
+        // Anyone can work out a direct conversation's id, and must not learn how long its log is.
+        let is_hidden = access == Access::None && group.is_direct();
         (subscription.progress, subscription.end) = match access {
             Access::RolledBack => {
                 let denial = Reason::RolledBack.because("the log has lost records that were read");
@@ -151,9 +154,9 @@ impl Feed {
                 return self.unsubscribe(session, group);
             }
             // Seats may begin or end before this node reaches the cursor, so ask again then.
-            _ if next > head => (Progress::Ahead, u64::MAX),
+            _ if next > head && !is_hidden => (Progress::Ahead, u64::MAX),
             // Its creator follows a group before it exists.
-            Access::None if head == 0 => (Progress::Ahead, u64::MAX),
+            Access::None if head == 0 && !is_hidden => (Progress::Ahead, u64::MAX),
             Access::Open if next == head => (Progress::Live, u64::MAX),
             Access::Open => (Progress::Behind, u64::MAX),
             Access::Until(end) if next < end => (Progress::Behind, end),
@@ -217,10 +220,16 @@ impl Feed {
             let place = (group, subscription.next);
             if self.pages.get(place).is_empty() {
                 subscription.progress = Progress::Reading;
+                let has_lost_page = std::mem::take(&mut subscription.is_mid_page);
                 let records =
                     self.channels[&group].head.min(subscription.end).saturating_sub(place.1);
                 session.reading += 1;
-                let demand = Demand { records, credit_bytes: session.credit_bytes() };
+                session.short_reads =
+                    if has_lost_page { SHORT_READS } else { session.short_reads.saturating_sub(1) };
+                let demand = match session.short_reads {
+                    0 => Demand { records, credit_bytes: session.credit_bytes() },
+                    _ => Demand::LEAST,
+                };
                 self.pages.want(place, session.id, demand);
             } else {
                 let head = self.channels[&group].head;
@@ -339,5 +348,7 @@ fn queue(
         session.subscriptions[index].next += 1;
         stats.history_deliveries += 1;
     }
+    let subscription = &mut session.subscriptions[index];
+    subscription.is_mid_page = subscription.next < head.min(next + records.len() as u64);
     true
 }

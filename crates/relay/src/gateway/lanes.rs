@@ -47,6 +47,10 @@ impl Lanes {
         Some(slot)
     }
 
+    pub(super) fn iter(&self, lane: Lane) -> impl Iterator<Item = usize> + Clone {
+        self.queues[lane as usize].iter().map(|slot| *slot as usize)
+    }
+
     pub(super) fn len(&self, lane: Lane) -> usize {
         self.queues[lane as usize].len()
     }

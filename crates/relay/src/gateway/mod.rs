@@ -1,6 +1,7 @@
 //! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
 
 mod chunks;
+mod eviction;
 mod feed;
 mod followed;
 mod frame;
@@ -9,6 +10,7 @@ mod limits;
 mod outbox;
 mod pages;
 mod pins;
+mod prefetch;
 mod referrer;
 mod requests;
 mod seats;
@@ -17,6 +19,7 @@ mod session;
 mod session_memory;
 mod stats;
 mod updates;
+mod usage;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -30,6 +33,7 @@ use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
+use self::eviction::Evictor;
 use self::feed::Feed;
 pub(crate) use self::followed::FollowedGroups;
 pub use self::lanes::Lane;
@@ -39,7 +43,7 @@ use self::limits::RequestLimiter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
 use self::referrer::Referrer;
 pub use self::service::Occupancy;
-use self::service::Service;
+use self::service::{Service, StaleShards};
 use self::session::{Phase, Sessions};
 use self::session_memory::{Holder, SessionMemory};
 pub use self::stats::Stats;
@@ -93,6 +97,7 @@ pub struct Gateway {
     settings: Settings,
     rng: ChaCha12Rng,
     service: Service,
+    stale: StaleShards,
     congested: bool,
     /// How much longer than usual devices should wait for anything.
     busy_ms: u32,
@@ -120,6 +125,7 @@ pub struct Gateway {
     /// The same for the cursors in its Hellos.
     hello_limiters: HashMap<DeviceId, RequestLimiter>,
     referrer: Referrer,
+    evictor: Evictor,
     /// When a leader last told one of its devices to hold messages back.
     held_back_at: Option<Instant>,
     feed: Feed,
@@ -139,6 +145,7 @@ impl Gateway {
             referrer: Referrer::new(rng.random()),
             rng,
             service: Service::Closed,
+            stale: StaleShards::default(),
             congested: false,
             busy_ms: 0,
             relays: Default::default(),
@@ -155,6 +162,7 @@ impl Gateway {
             limiters: HashMap::default(),
             file_limiters: HashMap::default(),
             hello_limiters: HashMap::default(),
+            evictor: Evictor::new(now.instant),
             held_back_at: None,
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),
@@ -181,7 +189,7 @@ impl Gateway {
         let nonce = Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>());
         let id = self.sessions.insert(self.settings.index, now.instant, nonce.clone()).id;
         // A device gives up the link that it has at a Challenge, so it must not get one in vain.
-        match self.objection() {
+        match self.objection(now) {
             Some((denial, referral)) => self.turn_away(now, id, denial, referral),
             None => self.tell(now, id, requests::challenge(&self.settings.node, nonce).into()),
         }
@@ -264,9 +272,11 @@ impl Gateway {
     /// The same, with a charge if a device asked for it. Keep that until the node has taken it.
     pub fn poll_charged(&mut self, now: Now) -> Option<(Command, Option<Charge>)> {
         self.commands.pop_front().or_else(|| {
-            let ((group, from), ahead_bytes) = self.feed.pages.poll_read(now.instant)?;
+            let ((group, from), demand) = self.feed.pages.poll_read(now.instant)?;
             self.stats.reads += 1;
-            Some((Command::Read { gateway: self.settings.index, group, from, ahead_bytes }, None))
+            let (gateway, bytes, ahead_bytes) =
+                (self.settings.index, demand.most_bytes(), demand.ahead_bytes());
+            Some((Command::Read { gateway, group, from, bytes, ahead_bytes }, None))
         })
     }
 
@@ -290,7 +300,10 @@ impl Gateway {
             if self.service.is_stalled() && matches!(session.phase, Phase::Challenged(_)) {
                 continue;
             }
-            if lane == Lane::Backlog && !self.service.is_stalled() {
+            if lane == Lane::Backlog
+                && !self.service.is_stalled()
+                && !session.device.is_some_and(|device| self.stale.holds(device))
+            {
                 self.feed.refill(session, &mut self.stats);
             }
             self.feed.queue_chunks(session);
@@ -386,6 +399,7 @@ impl Gateway {
                 Reason::Unavailable.because(format!("idle for {idle_s} s; send a Ping sooner"))
             }
             Phase::Open => {
+                session.usage.sweep(now.instant);
                 session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));
                 self.consider_referring(now, id);
                 return None;

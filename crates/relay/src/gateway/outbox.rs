@@ -70,6 +70,10 @@ impl Outbox {
         self.pieces.is_empty()
     }
 
+    pub(super) fn prefetch(&self) {
+        self.pieces.front().into_iter().for_each(hawser_net::prefetch);
+    }
+
     /// Whether the device has left more unread than any honest one would.
     pub(super) fn is_overflowing(&self) -> bool {
         self.pieces.len() > 1 << 15 || self.bytes > 2 * FRAME_BYTES

@@ -3,7 +3,8 @@
 //! Sessions that want the same record wait on one read. The bytes being read are bounded. Beyond
 //! that, the reads that end a backlog take turns with the rest, so a short absence is not queued
 //! behind long ones. Pages are kept briefly for those who come after.
-//! Losing any of this costs only another read.
+//! Losing any of this costs only another read. A session that has lost a page reads no more than it
+//! takes at once, so a crowd that overflows the cache does not multiply the reads.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -30,13 +31,24 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 const PAGE_LIFETIME: Duration = Duration::from_secs(20);
 
 /// What a session could use, from the record that it wants on.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) struct Demand {
     pub(super) records: u64,
     pub(super) credit_bytes: u64,
 }
 
 impl Demand {
+    /// The shortest read, which a session takes whole. Nothing is read ahead of it.
+    pub(super) const LEAST: Self = Self { records: 0, credit_bytes: 0 };
+
+    pub(super) fn ahead_bytes(self) -> usize {
+        (self.credit_bytes as usize).saturating_sub(PAGE_BYTES).min(AHEAD_BYTES)
+    }
+
+    pub(super) fn most_bytes(self) -> usize {
+        if self == Self::LEAST { LEAST_READ_BYTES } else { PAGE_BYTES }
+    }
+
     fn page_bytes(self) -> usize {
         (self.records as usize).saturating_mul(RECORD_BYTES).clamp(LEAST_READ_BYTES, PAGE_BYTES)
     }
@@ -100,8 +112,8 @@ impl Pages {
         }
     }
 
-    /// The next read to start, and how much to read ahead of it.
-    pub(super) fn poll_read(&mut self, now: Instant) -> Option<(Place, usize)> {
+    /// The next read to start.
+    pub(super) fn poll_read(&mut self, now: Instant) -> Option<(Place, Demand)> {
         while self.reading_bytes < BYTES_AT_ONCE {
             let (place, demand) = (0..2).find_map(|_| {
                 self.turn ^= 1;
@@ -112,10 +124,7 @@ impl Pages {
             } else if let Entry::Vacant(reading) = self.reading.entry(place) {
                 reading.insert((now + READ_TIMEOUT, demand));
                 self.reading_bytes += demand.page_bytes();
-                return Some((
-                    place,
-                    (demand.credit_bytes as usize).saturating_sub(PAGE_BYTES).min(AHEAD_BYTES),
-                ));
+                return Some((place, demand));
             }
         }
         None
@@ -185,7 +194,7 @@ mod tests {
         let demand = |records| Demand { records, credit_bytes: 1 << 20 };
         (0..1000).for_each(|at| pages.want((group, at), SessionId(at), demand(50_000)));
         let started = Vec::from_iter(std::iter::from_fn(|| pages.poll_read(now)));
-        assert_eq!((started.len(), started[0].1), (256, (1 << 20) - PAGE_BYTES));
+        assert_eq!((started.len(), started[0].1.ahead_bytes()), (256, (1 << 20) - PAGE_BYTES));
 
         pages.want((group, 5000), SessionId(5000), demand(10));
         (0..2).for_each(|at| drop(pages.finish((group, at), at + 1)));

@@ -8,7 +8,7 @@ use hawser_protocol::limits::LIST_EVENT_BYTES;
 use hawser_protocol::wire::{
     Challenge, Follow, Hello, Message, Offers, Pong, Reason, Request, Subject, request::Kind,
 };
-use hawser_protocol::{About, Denial, VERSION};
+use hawser_protocol::{About, Denial, Versions};
 use hawser_sequencer::Now;
 
 use super::Gateway;
@@ -16,9 +16,10 @@ use super::chunks::Chunker;
 use super::frame::next_request;
 use super::limits::RequestLimiter;
 use super::seats::SeatLimit;
-use super::service::full;
+use super::service::{full, is_answered_locally};
 use super::session::Phase;
 use super::session_memory::Holder;
+use crate::formats;
 use crate::link::{Command, SessionId};
 use crate::overload::{Overload, is_removal};
 use crate::queue_quota::{Payer, Pool, footprint};
@@ -117,6 +118,7 @@ impl Gateway {
                 self.command(payer, Command::Offers(caller, asked.clone()));
             }
             (Some(kind), Phase::Open, Some((caller, payer))) => {
+                session.usage.mark();
                 session.owes_sleep |= matches!(kind, Kind::PushReport(it) if it.awake);
                 let over_rate = |wait| (Overload::DeviceRate, wait);
                 let admitted = match self.congested && !is_removal(&request, caller.device) {
@@ -142,7 +144,10 @@ impl Gateway {
                     }
                 };
                 match (admitted, kind) {
-                    (Ok(()), _) if self.service.withholds(kind) => {
+                    (Ok(()), _)
+                        if is_answered_locally(kind)
+                            && (self.service.is_stalled() || self.stale.holds(caller.device)) =>
+                    {
                         let denial = Reason::Unavailable.because("this node is out of touch");
                         self.tell(now, id, request.about().refuse(denial));
                     }
@@ -170,11 +175,18 @@ impl Gateway {
         hello: &Hello,
         challenge: &Challenge,
     ) -> Result<(), Denial> {
-        if hello.version != VERSION {
-            let detail = format!("this relay speaks version {VERSION}, not {}", hello.version);
-            return Err(Reason::UnsupportedVersion.because(detail));
-        }
-        if self.is_full() {
+        let version = formats::device_versions().negotiate(hello).inspect_err(|_| {
+            self.stats.version_refusals += 1;
+            // Anyone can send these, so few are logged.
+            if self.stats.version_refusals.is_power_of_two() {
+                tracing::warn!(
+                    device_version = hello.version,
+                    relay_speaks = %formats::device_versions(),
+                    "refused a device that has no version of the protocol in common with this relay"
+                );
+            }
+        })?;
+        if !self.has_place(now) {
             return Err(full());
         }
         let certificate = self.settings.trust.verify(hello.certificate.clone())?;
@@ -198,7 +210,7 @@ impl Gateway {
         session.candidate.home = hello.home;
         session.seats = SeatLimit::new(certificate.account());
         session.holder = Holder::Claimant(certificate.account());
-        session.phase = Phase::Greeting(Box::new(hello.clone()));
+        session.phase = Phase::Greeting(Box::new(Hello { version, ..hello.clone() }));
         self.devices.entry(device).or_default().push(id);
         self.proven += 1;
         self.greet(id);
@@ -282,5 +294,6 @@ fn flooding() -> Denial {
 }
 
 pub(super) fn challenge(node: &str, nonce: Bytes) -> Challenge {
-    Challenge { version: VERSION, node: node.to_owned(), nonce }
+    let Versions { oldest: oldest_version, newest: version } = formats::device_versions();
+    Challenge { version, oldest_version, node: node.to_owned(), nonce }
 }

@@ -4,13 +4,20 @@
 //! of them, or a revocation. So it accepts no Hello, tells nobody where a log ends or who has a seat
 //! or a device, and serves no history and no files. Devices that were connecting wait for the stall
 //! to end, unless another relay would be better.
+//!
+//! A node that lags on some shards withholds the same from just the devices of those shards' accounts.
+
+use std::sync::Arc;
 
 use hawser_protocol::wire::{Reason, Referral, Resumed, Stalled, Subject, request::Kind};
-use hawser_protocol::{About, Denial};
-use hawser_sequencer::Now;
+use hawser_protocol::{About, Denial, DeviceId};
+use hawser_sequencer::{Layout, Now};
 
 use super::Gateway;
 use crate::link::{ALL_STALLED, SessionId};
+
+/// While no relay has room, each keeps one part in this many of its connections free for handshakes.
+const SPARE: usize = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Service {
@@ -27,19 +34,26 @@ impl Service {
     pub(super) fn is_stalled(self) -> bool {
         matches!(self, Self::Stalled { .. })
     }
+}
 
-    /// Whether this node would answer a request itself, from what may be out of date.
-    pub(super) fn withholds(self, request: &Kind) -> bool {
-        self.is_stalled()
-            && matches!(
-                request,
-                Kind::Follow(_)
-                    | Kind::Enter(_)
-                    | Kind::Lookup(_)
-                    | Kind::Fetch(_)
-                    | Kind::ReadRange(_)
-            )
+/// The shards in which the node may have missed a revocation.
+#[derive(Debug, Default)]
+pub(super) struct StaleShards(Option<(Layout, Arc<[u16]>)>);
+
+impl StaleShards {
+    pub(super) fn holds(&self, device: DeviceId) -> bool {
+        self.0
+            .as_ref()
+            .is_some_and(|(layout, shards)| shards.contains(&layout.device_shard(device)))
     }
+}
+
+/// Whether the node would answer a request itself, from what may be out of date.
+pub(super) fn is_answered_locally(request: &Kind) -> bool {
+    matches!(
+        request,
+        Kind::Follow(_) | Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_) | Kind::ReadRange(_)
+    )
 }
 
 /// How much of a node's limit on connections some of its gateways are using.
@@ -63,15 +77,42 @@ impl Gateway {
         self.others = others;
     }
 
-    pub(super) fn is_full(&self) -> bool {
+    /// Whether the node has as many devices as it may.
+    pub fn is_full(&self) -> bool {
         self.proven + self.others.proven >= self.settings.connections
     }
 
+    /// Whether one more device can be taken, if need be in place of another.
+    pub(super) fn has_place(&mut self, now: Now) -> bool {
+        (self.proven + self.others.proven).checked_sub(self.settings.connections).is_none_or(
+            |over| {
+                !self.referrer.has_room_elsewhere()
+                    && over < self.evictor.available(now.instant, &mut self.sessions)
+            },
+        )
+    }
+
+    /// Evicts an idle session for one that has just been greeted, if there is no other room.
+    pub(super) fn make_room(&mut self, now: Now) {
+        let limit = self.settings.connections;
+        let spare = if self.referrer.has_room_elsewhere() { 0 } else { limit / SPARE };
+        if self.proven + self.others.proven > limit - spare
+            && let Some((id, wait)) = self.evictor.pop(now.instant, &mut self.sessions)
+        {
+            self.stats.evictions += 1;
+            self.sessions.get(id).into_iter().for_each(|session| session.hasten());
+            let why = Reason::Unavailable.because("every node is full, so idle devices take turns");
+            let mut refusal = About::subject(Subject::Connection).refusal(why);
+            refusal.retry_after_ms = wait.as_millis() as u32;
+            self.dismiss(now, id, refusal);
+        }
+    }
+
     /// Why a newcomer is not taken, if it is not, and where it should go instead.
-    pub(super) fn objection(&mut self) -> Option<(Denial, Option<Referral>)> {
+    pub(super) fn objection(&mut self, now: Now) -> Option<(Denial, Option<Referral>)> {
         if self.service != Service::Open {
             Some((unavailable(), self.referrer.alternative()))
-        } else if self.is_full() {
+        } else if !self.has_place(now) {
             Some((full(), self.referrer.alternative()))
         } else {
             let referral = self.referrer.redirect()?;
@@ -116,6 +157,19 @@ impl Gateway {
                 _ => self.schedule(now, id),
             }
             self.greet(id);
+        }
+    }
+
+    /// Takes a new list of stale shards, and resumes the devices that it no longer covers.
+    pub(super) fn set_stale(&mut self, now: Now, layout: Layout, shards: Arc<[u16]>) {
+        let stale = StaleShards((!shards.is_empty()).then_some((layout, shards)));
+        let previous = std::mem::replace(&mut self.stale, stale);
+        for (id, _) in self.everyone() {
+            let device = self.sessions.get(id).and_then(|it| it.device);
+            if device.is_some_and(|it| previous.holds(it) && !self.stale.holds(it)) {
+                self.schedule(now, id);
+                self.greet(id);
+            }
         }
     }
 

@@ -14,6 +14,7 @@ use super::outbox::Outbox;
 use super::referrer::Candidate;
 use super::seats::SeatLimit;
 use super::session_memory::{Held, Holder, SessionMemory};
+use super::usage::Usage;
 use crate::link::{Caller, SessionId};
 use crate::queue_quota::{Payer, Pool};
 
@@ -28,6 +29,8 @@ const BACKED_UP_BYTES: usize = 1 << 20;
 const HISTORY_BYTES: usize = 48 << 10;
 /// How many of a session's groups may be waiting for history at once.
 const READS_AT_ONCE: usize = 4;
+/// After it has lost a page, so many of its reads are short, and made one at a time.
+pub(super) const SHORT_READS: u8 = 128;
 /// The memory for a subscription, if it is the only one to its group.
 const SUBSCRIPTION_BYTES: usize = 128;
 
@@ -68,6 +71,8 @@ pub(super) struct Subscription {
     /// The first record that the seat does not hold, once a removal has been published.
     pub(super) end: u64,
     pub(super) progress: Progress,
+    /// The record at the cursor has been read already, as part of a page.
+    pub(super) is_mid_page: bool,
     /// What the device calls the group, or 0 if it takes no packed messages.
     pub(super) alias: u16,
     /// The Follow's limit on [`Session::backlog_bytes`], until the cursor has reached the head.
@@ -91,6 +96,7 @@ pub(super) struct Session {
     pub(super) noise: RequestLimiter,
     pub(super) seats: SeatLimit,
     pub(super) candidate: Candidate,
+    pub(super) usage: Usage,
     pub(super) outbox: Outbox,
     /// Its handshake has not been admitted yet.
     pub(super) is_queued: bool,
@@ -110,6 +116,8 @@ pub(super) struct Session {
     pub(super) behind: VecDeque<GroupId>,
     /// How many subscriptions are [`Progress::Reading`].
     pub(super) reading: usize,
+    /// What is left of [`SHORT_READS`].
+    pub(super) short_reads: u8,
     /// How much history has been queued for subscriptions with a limit.
     pub(super) backlog_bytes: u64,
     credit: i64,
@@ -139,6 +147,7 @@ impl Session {
             noise: RequestLimiter::new(now),
             seats: SeatLimit::default(),
             candidate: Candidate::new(now),
+            usage: Usage::new(now),
             outbox: Outbox::default(),
             is_queued: false,
             is_put_off: false,
@@ -149,6 +158,7 @@ impl Session {
             subscriptions: Vec::new(),
             behind: VecDeque::new(),
             reading: 0,
+            short_reads: 0,
             backlog_bytes: 0,
             credit: 0,
             busy_ms: 0,
@@ -238,7 +248,8 @@ impl Session {
     }
 
     pub(super) fn wants_history(&self) -> bool {
-        !self.behind.is_empty() && self.reading < READS_AT_ONCE && self.takes_history()
+        let most = if self.short_reads > 0 { 1 } else { READS_AT_ONCE };
+        !self.behind.is_empty() && self.reading < most && self.takes_history()
     }
 
     pub(super) fn push_notice(&mut self, notice: impl Into<Notice>) {
@@ -303,11 +314,13 @@ impl Session {
         let is_last = chunk.offset as usize + chunk.bytes.len() == chunk.size as usize;
         let ended = (is_last && chunk.rest.is_none()).then_some(chunk.group);
         self.push_notice(chunk);
+        self.usage.mark();
         Some(ended)
     }
 
     pub(super) fn push_live(&mut self, record: &Bytes, alias: u16) {
         self.fresh = true;
+        self.usage.mark();
         let before = self.outbox.weight();
         self.credit -= self.outbox.push_record(record.clone(), alias) as i64;
         if record.len() <= GATHERED_BYTES.0 {
@@ -317,6 +330,7 @@ impl Session {
 
     pub(super) fn push_history(&mut self, record: &Bytes, alias: u16) {
         self.fresh &= !self.outbox.is_empty();
+        self.usage.mark();
         self.credit -= self.outbox.push_record(record.clone(), alias) as i64;
     }
 
@@ -331,6 +345,11 @@ impl Session {
     /// which would cost far more than a write.
     pub(super) fn reassure(&mut self, delay_ms: u32) {
         self.is_urgent |= self.busy_ms < delay_ms;
+    }
+
+    /// Its next write must not be held.
+    pub(super) fn hasten(&mut self) {
+        self.is_urgent = true;
     }
 
     pub(super) fn lend(&mut self) {
@@ -398,6 +417,11 @@ impl Sessions {
 
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Session> {
         self.slots.iter_mut().flatten()
+    }
+
+    /// Unlike [`at`](Self::at), this reads nothing of the session.
+    pub(super) fn slot(&self, slot: usize) -> Option<&Option<Session>> {
+        self.slots.get(slot)
     }
 
     pub(super) fn at(&mut self, slot: usize) -> Option<&mut Session> {

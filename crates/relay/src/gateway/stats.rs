@@ -11,6 +11,8 @@ pub struct Stats {
     pub cached_bytes: u64,
     /// Counter: Hellos accepted.
     pub greetings: u64,
+    /// Counter: Hellos refused for having no version in common with the relay.
+    pub version_refusals: u64,
     /// Counter: requests received.
     pub requests: u64,
     /// Counter: those of them that were Pings.
@@ -21,6 +23,8 @@ pub struct Stats {
     pub refusals: crate::Refusals,
     /// Counter: connections that the gateway ended.
     pub dismissals: u64,
+    /// Counter: those of them that were idle, and gave way to another device.
+    pub evictions: u64,
     /// Counter: devices advised to move to another relay.
     pub referrals: u64,
     /// Counter: records queued as they were published.

@@ -19,6 +19,7 @@ use super::requests::reconnecting;
 use super::service::Service;
 use super::session::{Phase, Progress};
 use super::session_memory::Holder;
+use super::usage::Usage;
 use crate::link::{
     Caller, Command, Content, Page, Publication, STUCK, Seating, SessionId, Update, has_entered,
 };
@@ -46,8 +47,8 @@ impl Gateway {
             }
             Update::Page(_, page) => self.supply(now, page),
             Update::PresenceQuery { .. } if self.service.is_stalled() => {}
-            Update::PresenceQuery { asker, group, count } => {
-                self.presence_query(asker, group, count)
+            Update::PresenceQuery { asker, group, count, is_repeat } => {
+                self.presence_query(asker, group, count, is_repeat)
             }
             Update::Push(device, notice) => {
                 for id in self.sessions_of(device) {
@@ -75,10 +76,15 @@ impl Gateway {
             }
             Update::Advice(advice) => self.referrer.follow(advice),
             Update::Stuck if self.service == Service::Closed => {}
-            Update::Stuck => self.stall(now, Some(STUCK)),
+            Update::Stuck => {
+                // The advice is as old as the hang, and may name relays that have hung too.
+                self.referrer.follow(Default::default());
+                self.stall(now, Some(STUCK));
+            }
             Update::Parting => self.service = Service::Closed,
             Update::Stalled(notice) => self.stall(now, notice),
             Update::Resumed => self.resume(now),
+            Update::Stale(layout, shards) => self.set_stale(now, layout, shards),
             Update::Serving(true) => self.service = Service::Open,
             Update::Serving(false) => self.shed(now),
         }
@@ -194,7 +200,11 @@ impl Gateway {
             || !self.session_memory.takes_large_answers(session.holder);
         let about = match (&notice.kind, &session.phase) {
             // The Hello is put to the node again when the stall is over.
-            (Some(Kind::Ready(_)), _) if self.service.is_stalled() => return,
+            (Some(Kind::Ready(_)), _)
+                if self.service.is_stalled() || self.stale.holds(caller.device) =>
+            {
+                return;
+            }
             (Some(Kind::Ready(_)), Phase::Greeting(_)) => return self.welcome(now, caller, notice),
             (Some(Kind::Retry(_)), Phase::Greeting(_)) => return self.greet(id),
             (Some(Kind::Refusal(refusal)), _) if refusal.subject() == Subject::Hello => {
@@ -245,6 +255,7 @@ impl Gateway {
         };
         (session.holder, session.is_put_off) = (Holder::Person(payer.person), false);
         session.touch(now.instant);
+        session.usage = Usage::new(now.instant);
         self.stats.greetings += 1;
         // It is added here, or a change could fall between the node's answer and the session's opening.
         if let Some(Kind::Ready(ready)) = &mut ready.kind {
@@ -271,6 +282,7 @@ impl Gateway {
             let denial = Reason::Overloaded.because("this device has too many connections");
             self.refuse(now, oldest, denial);
         }
+        self.make_room(now);
     }
 
     fn supply(&mut self, now: Now, page: Page) {
@@ -305,14 +317,14 @@ impl Gateway {
         }
     }
 
-    fn presence_query(&mut self, asker: u32, group: GroupId, count: usize) {
+    fn presence_query(&mut self, asker: u32, group: GroupId, count: usize, is_repeat: bool) {
         let mut slow = Vec::new();
         let ready = self.feed.followers(group).iter().filter_map(|follower| {
             let session = self.sessions.at(follower.slot as usize)?;
             let live = session.subscription(group)?.progress == Progress::Live;
             let caller = session.caller().filter(|_| live && !session.held && session.takes_live());
             slow.extend(caller.filter(|_| session.is_slow));
-            caller.filter(|_| !session.is_slow)
+            caller.filter(|_| is_repeat || !session.is_slow)
         });
         let mut callers = ready.sample(&mut self.rng, count);
         if callers.is_empty() {

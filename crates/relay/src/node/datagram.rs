@@ -1,6 +1,6 @@
 //! What nodes send each other outside the logs. Losing any of it costs only a retry.
 //!
-//! Their version is in `formats.rs`, and peers compare it in their handshake.
+//! A changed one needs a new kind, which is sent only from a new cluster version on: see `formats.rs`.
 
 use bytes::{Buf, BufMut, Bytes};
 use hawser_archive::DiskSpace;
@@ -10,6 +10,7 @@ use hawser_protocol::wire::{Message, Notice, Request, Retention, request::Kind};
 use hawser_protocol::{DeviceId, GroupId};
 
 use super::balance::Report;
+use crate::federation::RevokedOperators;
 use crate::link::{Caller, SessionId};
 
 #[derive(Debug, Clone, PartialEq)]
@@ -20,7 +21,10 @@ pub(crate) enum Datagram {
     /// For a device on the receiving node.
     Notice(Caller, Notice),
     /// Who there is following this group, and is up to date?
-    PresenceQuery(GroupId),
+    PresenceQuery {
+        group: GroupId,
+        is_repeat: bool,
+    },
     Present(GroupId, Vec<Caller>),
     Archive(Bytes),
     /// To a shard's leader: put this number in the log.
@@ -28,6 +32,8 @@ pub(crate) enum Datagram {
         shard: u16,
         mark: u64,
     },
+    /// To every node: all that the sender knows of.
+    RevokedOperators(RevokedOperators),
     /// To every node: the sender's load.
     Report(Report),
     /// To every node: the sender's disk.
@@ -52,14 +58,19 @@ impl Datagram {
                 request.encode_raw(&mut out);
             }
             Self::Notice(caller, notice) => put_addressed(2, caller, notice, &mut out),
-            Self::PresenceQuery(group) => {
+            Self::PresenceQuery { group, is_repeat } => {
                 out.put_u8(3);
                 out.put_slice(&group.to_bytes());
+                out.put_u8((*is_repeat).into());
             }
             Self::Present(group, callers) => {
                 out.put_u8(4);
                 out.put_slice(&group.to_bytes());
                 callers.iter().for_each(|caller| put_caller(caller, &mut out));
+            }
+            Self::RevokedOperators(revoked) => {
+                out.put_u8(20);
+                revoked.encode(&mut out);
             }
             Self::Mark { shard, mark } => {
                 out.put_u8(6);
@@ -101,7 +112,10 @@ impl Datagram {
                 get_message(&bytes)?,
             ),
             2 => Self::Notice(get_caller(&mut bytes)?, get_message(&bytes)?),
-            3 => Self::PresenceQuery(GroupId::from_bytes(get_id(&mut bytes)?)),
+            3 => Self::PresenceQuery {
+                group: GroupId::from_bytes(get_id(&mut bytes)?),
+                is_repeat: bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
+            },
             4 => {
                 let group = GroupId::from_bytes(get_id(&mut bytes)?);
                 let callers =
@@ -128,6 +142,7 @@ impl Datagram {
                 unwritable: bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
             }),
             9 => Self::Retain(get_message(&bytes)?),
+            20 => Self::RevokedOperators(RevokedOperators::decode(&bytes).ok_or(Unreadable)?),
             _ => return Err(Unreadable),
         })
     }
@@ -172,7 +187,7 @@ mod tests {
         for datagram in [
             Datagram::Request(caller, 7, Claim { id: 4, device }.into()),
             Datagram::Notice(caller, Retry {}.into()),
-            Datagram::PresenceQuery(group),
+            Datagram::PresenceQuery { group, is_repeat: true },
             Datagram::Report(Report { devices: 9, delay_ms: 4, room: 7, intake: 2 }),
             Datagram::Space(DiskSpace {
                 capacity_bytes: 9,

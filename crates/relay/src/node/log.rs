@@ -21,6 +21,7 @@ use super::job::{Job, Work};
 use super::reads::archived;
 use super::service::Service;
 use super::{Node, NodeError};
+use crate::formats;
 use crate::latency::Stage;
 use crate::link::{Publication, Seating, Update};
 use crate::overload::Overload;
@@ -42,6 +43,7 @@ impl Node {
     }
 
     pub(super) fn apply(&mut self, shard: u16, index: u64, entry: Bytes) -> Result<(), NodeError> {
+        let entry = formats::decode(entry);
         self.stats.log_bytes += entry.len() as u64;
         self.shards[usize::from(shard)].traffic.window.note_applied(entry.len());
         match entry.first() {
@@ -191,11 +193,11 @@ impl Node {
                     self.stats.sequencing_jobs += 1;
                     self.jobs.push_back(Job(Work::Sequencer(job)));
                 }
-                Output::PresenceQuery(group) => {
+                Output::PresenceQuery { group, is_repeat } => {
                     let nodes: Vec<NodeId> = self.cluster.members().map(|node| node.id).collect();
-                    nodes
-                        .into_iter()
-                        .for_each(|to| _ = self.send(to, Datagram::PresenceQuery(group)));
+                    nodes.into_iter().for_each(|to| {
+                        _ = self.send(to, Datagram::PresenceQuery { group, is_repeat })
+                    });
                 }
                 Output::Expire { shard, before_ms } => {
                     // Devices must know of a shorter period before they are told of its gaps.
@@ -251,6 +253,7 @@ impl Node {
         }
         state.appended_at.push_back(self.now.instant);
         let (batch, fences) = (state.batch.take(), std::mem::take(&mut state.fences));
+        let batch = formats::encode_for(self.cluster.version(), batch);
         if let Err(error) = self.cluster.propose_fenced(ShardId(shard), batch, fences) {
             tracing::info!(shard, %error, "a proposal was not taken");
             (state.leading, state.interrupted) = (false, true);

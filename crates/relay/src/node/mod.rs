@@ -19,6 +19,7 @@ mod reads;
 mod referrals;
 mod restores;
 mod retention;
+mod revoked_operators;
 mod routing;
 mod service;
 mod settings;
@@ -51,6 +52,7 @@ use self::links::Links;
 use self::lookups::Lookups;
 use self::offers::OfferQueue;
 use self::reads::Reads;
+pub use self::revoked_operators::OperatorGossip;
 pub use self::service::PARTING;
 use self::service::Service;
 pub use self::settings::Settings;
@@ -114,7 +116,11 @@ pub struct Node {
     links: Links,
     lookups: Lookups,
     offers: OfferQueue,
+    /// `None` if it has no administrative port, as in the simulator.
+    operators: Option<OperatorGossip>,
     service: Service,
+    /// The shards that the gateways were last told are stale.
+    stale_shards: Vec<u16>,
     /// How many times the consensus thread is known to have stalled the gateways.
     alarms: u64,
     change_timeout: members::ChangeTimeout,
@@ -160,7 +166,9 @@ impl Node {
             links: Links::default(),
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
+            operators: None,
             service: Service::Closed,
+            stale_shards: Vec::new(),
             alarms: 0,
             change_timeout: members::ChangeTimeout::default(),
             space: space::Space::default(),
@@ -277,8 +285,8 @@ impl Node {
             Command::Request(caller, request) => self.submit(caller, request),
             Command::Locate { caller, cursors } => self.locate(caller, &cursors),
             Command::Offers(caller, asked) => self.offer_seats(caller, &asked),
-            Command::Read { gateway, group, from, ahead_bytes } => {
-                self.read_page(gateway, group, from, ahead_bytes);
+            Command::Read { gateway, group, from, bytes, ahead_bytes } => {
+                self.read_page(gateway, group, from, bytes, ahead_bytes);
             }
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
@@ -405,7 +413,7 @@ impl Node {
                 }
             }
             Event::Restore { shard, index, snapshot } => {
-                self.begin_restore(shard.0, index, snapshot);
+                self.begin_restore(shard.0, index, crate::formats::decode(snapshot));
             }
             Event::Leading(ShardId(shard)) if self.may_lead() => self.lead(shard),
             Event::Leading(ShardId(shard)) => self.shards[usize::from(shard)].interrupted = true,
@@ -479,18 +487,22 @@ impl Node {
                 self.defer(Deferred { origin, request, is_admitted: false });
             }
             Ok(Datagram::Notice(caller, notice)) => self.tell(caller, notice),
-            Ok(Datagram::PresenceQuery(group)) => {
+            Ok(Datagram::PresenceQuery { group, is_repeat }) => {
                 let count = PRESENCE_QUERY_SAMPLE.div_ceil(self.settings.gateways);
                 self.updates.push_back(Update::PresenceQuery {
                     asker: from.0.into(),
                     group,
                     count,
+                    is_repeat,
                 });
             }
             Ok(Datagram::Present(group, callers)) => {
                 let origins: Vec<_> =
                     callers.into_iter().map(|caller| self.origin(from, caller)).collect();
                 self.sequencer.handle_present(self.now, group, &origins);
+            }
+            Ok(Datagram::RevokedOperators(revoked)) => {
+                self.operators.iter_mut().for_each(|it| it.hear(from, &revoked));
             }
             Ok(Datagram::Mark { shard, mark }) => self.log_mark(shard, mark),
             Ok(Datagram::Report(report)) => self.balance.hear(self.now.instant, from, report),
@@ -517,6 +529,7 @@ impl Node {
             self.hasten_snapshot(shard);
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
+        self.operators.iter_mut().for_each(|it| it.tick(self.now.instant, &mut self.cluster));
         self.review_traffic();
         self.forget_idle_transfers();
         self.reads.range_limit.forget_idle(self.now.instant);

@@ -1,13 +1,13 @@
 //! What an operator can ask of a node, besides changes to the cluster.
 
 use hawser_cluster::ShardId;
-use hawser_protocol::wire::{ClerkRevocation, Request};
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::wire::{ClerkRevocation, DirectoryPage, Request};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 use hawser_sequencer::{
-    AccountQuery, AccountReport, GroupReport, HaltCounts, HaltReport, Rollback,
+    AccountQuery, AccountReport, GroupReport, HaltCounts, HaltReport, Restore, Rollback,
 };
 
-use super::Node;
+use super::{Node, OperatorGossip};
 use crate::consensus::Leadership;
 use crate::link::{Caller, SessionId};
 
@@ -53,6 +53,28 @@ impl Node {
         let is_saved = self.sequencer.revoke_clerk(self.now, &revocation.key);
         self.drain_sequencer();
         is_saved
+    }
+
+    /// The node's part in spreading the revocations of operators' certificates, once it is given one.
+    pub fn operators(&mut self) -> &mut Option<OperatorGossip> {
+        &mut self.operators
+    }
+
+    /// A shard's next accounts, for a backup. `None` while a snapshot is being read.
+    pub fn directory_page(&self, shard: u16, after: Option<AccountId>) -> Option<DirectoryPage> {
+        self.sequencer.directory_page(shard, after).filter(|_| !self.is_restoring())
+    }
+
+    /// Logs a page of a backup, if this node leads its shard, and returns whether it does.
+    pub fn propose_restore(&mut self, restore: &Restore) -> bool {
+        let is_leading = self.sequencer.propose_restore(self.now, restore);
+        self.drain_sequencer();
+        is_leading
+    }
+
+    /// The accounts of that page that cannot be restored, once the rest has been.
+    pub fn restore_conflicts(&self, restore: &Restore) -> Option<Vec<AccountId>> {
+        self.sequencer.restore_conflicts(restore)
     }
 
     /// Describes accounts.

@@ -83,10 +83,17 @@ impl Node {
         }
     }
 
-    pub(super) fn read_page(&mut self, gateway: u8, group: GroupId, from: u64, ahead_bytes: usize) {
+    pub(super) fn read_page(
+        &mut self,
+        gateway: u8,
+        group: GroupId,
+        from: u64,
+        bytes: usize,
+        ahead_bytes: usize,
+    ) {
         let shard = ShardId(self.settings.layout.group_shard(group));
         let stream = archived(Stream::Records(group));
-        let mut prepared = self.archive.prepare_read(shard, stream, from..=u64::MAX, PAGE_BYTES);
+        let mut prepared = self.archive.prepare_read(shard, stream, from..=u64::MAX, bytes);
         if let Some(page) = prepared.take_unsealed() {
             let page = link::Page { group, from, content: content(from, page) };
             return self.updates.push_back(Update::Page(gateway, page));

@@ -1,6 +1,8 @@
 //! Telling the other nodes how this one is doing, and the gateways where the
 //! [balance](super::balance) says that devices should go.
 
+use hawser_cluster::Stall;
+
 use super::Node;
 use super::balance::{Load, Site};
 use super::datagram::Datagram;
@@ -25,9 +27,12 @@ impl Node {
         }
     }
 
-    /// The relays that this node can still reach are probably cut off with it.
-    pub(super) fn advise_cut_off(&mut self) {
-        self.advise(self.balance.advise_cut_off(self.now.instant, &self.sites(false)));
+    /// If this node has lost most relays, even one way, those that it has kept are probably no better off.
+    pub(super) fn advise_if_in_minority(&mut self) {
+        let lost = self.sites(false);
+        if self.cluster.stall() == Some(Stall::CutOff) || lost.len() > self.sites(true).len() + 1 {
+            self.advise(self.balance.advise_cut_off(self.now.instant, &lost));
+        }
     }
 
     fn advise(&mut self, mut advice: Advice) {

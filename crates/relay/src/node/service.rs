@@ -6,7 +6,8 @@
 //! If it is cut off, it does so at once. Otherwise it first waits for as long as
 //! [moving them would take](super::balance::Balance::evacuation_time), which is no time unless they
 //! are many or links are full. That is the break-even rule of ski rental.
-//! A node that only lags on some shards goes on serving meanwhile.
+//! A node that only lags on some shards goes on serving meanwhile, but for the devices whose accounts
+//! are in a [stale](hawser_cluster::Cluster::is_stale) shard, as those may have been revoked.
 //!
 //! One that is shutting down tells its devices of a list without it, and serves them while they
 //! connect elsewhere. A drained or leaving node gives them that list too, but never turns one away:
@@ -15,7 +16,7 @@
 use std::time::{Duration, Instant};
 
 use hawser_archive::Share;
-use hawser_cluster::{Completeness, Stall};
+use hawser_cluster::{Completeness, ShardId, Stall};
 use hawser_protocol::wire::Stalled;
 
 use super::Node;
@@ -63,6 +64,9 @@ impl Node {
         });
         self.follow_alarms();
         let next = self.due_service();
+        if next.is_open() {
+            self.announce_stale_shards();
+        }
         let previous = std::mem::replace(&mut self.service, next);
         if previous == next || (previous.is_open() && next.is_open()) {
             return;
@@ -72,9 +76,7 @@ impl Node {
             Service::Stalled(_, notice) => {
                 tracing::info!(stall = ?self.cluster.stall(), "stalled");
                 self.stats.stalls += u64::from(!was_stalled);
-                if self.cluster.stall() == Some(Stall::CutOff) {
-                    self.advise_cut_off();
-                }
+                self.advise_if_in_minority();
                 self.updates.push_back(Update::Stalled(notice));
             }
             Service::Open | Service::Lagging(_) if was_stalled => {
@@ -92,6 +94,15 @@ impl Node {
             }
         }
         self.list_nodes();
+    }
+
+    fn announce_stale_shards(&mut self) {
+        let layout = self.settings.layout;
+        let stale = (0..layout.shards()).filter(|shard| self.cluster.is_stale(ShardId(*shard)));
+        if !stale.clone().eq(self.stale_shards.iter().copied()) {
+            self.stale_shards = stale.collect();
+            self.updates.push_back(Update::Stale(layout, self.stale_shards[..].into()));
+        }
     }
 
     /// Takes over a stall that began with [`Update::Stuck`]. It is announced again, as updates of

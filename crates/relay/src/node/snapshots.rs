@@ -136,6 +136,7 @@ impl Node {
         (schedule.encoding, schedule.snapshot_bytes) = (false, bytes.len());
         self.stats.snapshots += 1;
         tracing::debug!(shard, index, bytes = bytes.len(), "saving a snapshot");
+        let bytes = crate::formats::encode_for(self.cluster.version(), bytes);
         self.cluster.save_snapshot(hawser_cluster::ShardId(shard), index, bytes);
     }
 

@@ -11,7 +11,7 @@ const RECORD_BYTES: u32 = 4096;
 const PADDED_BYTES: usize = 384;
 
 /// A push's body, or `None` if the subscription's key is not a point on the curve.
-pub(super) fn encrypt(to: &PushSubscription, plaintext: Vec<u8>) -> Option<Vec<u8>> {
+pub(crate) fn encrypt(to: &PushSubscription, plaintext: Vec<u8>) -> Option<Vec<u8>> {
     let key = PrivateKey::generate(&ECDH_P256).ok()?;
     encrypt_with(to, plaintext, PADDED_BYTES + to.app_url.len(), &key, rand::random()).ok()
 }

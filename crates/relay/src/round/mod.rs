@@ -64,6 +64,8 @@ pub struct GatewayLoad {
     pub usual_lag: Duration,
     /// The longest that a record has waited in any of them since the last round.
     pub worst_lag: Duration,
+    /// The queueing delay of round trips to their devices.
+    pub device_delay: Duration,
     /// Whether one has stopped running. It would still be given its share of new devices.
     pub is_any_stuck: bool,
 }
@@ -139,7 +141,7 @@ impl Round {
         &mut self,
         now: Instant,
         node: &mut Node,
-        GatewayLoad { connections, spent, worst_lag, is_any_stuck, .. }: GatewayLoad,
+        GatewayLoad { connections, spent, worst_lag, device_delay, is_any_stuck, .. }: GatewayLoad,
         backpressure: &Backpressure,
         machine: &mut impl Machine,
     ) {
@@ -151,6 +153,7 @@ impl Round {
             is_stalled,
             egress_delay,
             regional_delay,
+            device_delay,
             spent,
             connections,
             lag: worst_lag,

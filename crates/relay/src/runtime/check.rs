@@ -1,7 +1,7 @@
 //! Finding out whether a relay could start, without disturbing one that is running.
 
-use std::io::{self, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use super::devices::Site;
 use super::error::RelayError;
 use super::space::is_too_full_to_start;
 use super::tls::Certificate;
-use crate::admin::Status;
+use crate::admin::{Status, read_page};
 use crate::config::Config;
 use crate::federation::split_address;
 use crate::formats;
@@ -48,13 +48,12 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     let archive = file.data_dir.join("archive");
     check_writable(&file.data_dir)
         .and_then(|()| check_writable(&archive))
-        .and_then(|()| formats::check(&file.data_dir))
         .and_then(|()| FileDisk::check(&archive))
         .map_err(|error| RelayError::Data(file.data_dir.clone(), error))?;
     // A start opens none of the archive's fragments, which are too many to look at.
     check_contents(&archive, 1)?;
     check_contents(&config.log_dir(), LOG_DEPTH)?;
-    Driver::check(&config.cluster(), &config.log_dir())?;
+    Driver::check(&config.cluster(), &config.log_dir(), formats::cluster_versions())?;
     if is_too_full_to_start(&file.data_dir) {
         warnings
             .push("the disk that holds `data_dir` is full, so a start may wait for room".into());
@@ -124,12 +123,7 @@ fn running_status(mut admin: SocketAddr) -> Option<Status> {
         // Either wildcard takes IPv4, and the machine may have no IPv6.
         admin.set_ip(Ipv4Addr::LOCALHOST.into());
     }
-    let (mut socket, mut answer) =
-        (TcpStream::connect_timeout(&admin, TIMEOUT).ok()?, String::new());
-    socket.set_read_timeout(Some(TIMEOUT)).ok()?;
-    socket.write_all(b"GET /status HTTP/1.1\r\n\r\n").ok()?;
-    socket.read_to_string(&mut answer).ok()?;
-    serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
+    serde_json::from_str(&read_page(admin, "/status", TIMEOUT)?).ok()
 }
 
 /// Checks that this user could write in a directory, or could make it.

@@ -1,10 +1,7 @@
 //! Batches between threads, with one wake-up however many batches are waiting.
 
-use std::io;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
-
-use rustix::event::{PollFd, PollFlags};
 
 use crate::consensus::Merge;
 
@@ -90,22 +87,16 @@ impl<T: Merge> Slot<T> {
 }
 
 /// How a collector that has no sockets waits for its mail.
-pub(super) struct Sleeper(mio::Poll, mio::Events);
+pub(super) struct Sleeper(mpsc::Receiver<()>);
 
 impl Sleeper {
-    pub(super) fn new<T>() -> io::Result<(Self, Mailbox<T>)> {
-        let poll = mio::Poll::new()?;
-        let waker = mio::Waker::new(poll.registry(), mio::Token(0))?;
-        Ok((Self(poll, mio::Events::with_capacity(1)), Mailbox::new(move || drop(waker.wake()))))
+    pub(super) fn new<T>() -> (Self, Mailbox<T>) {
+        let (waker, woken) = mpsc::sync_channel(1);
+        (Self(woken), Mailbox::new(move || _ = waker.try_send(())))
     }
 
-    /// `Poll` would round the wait up to whole milliseconds. An interruption just ends it early.
-    pub(super) fn sleep(&mut self, most: Duration) -> io::Result<()> {
-        let woken = PollFd::new(self.0.registry(), PollFlags::IN);
-        match rustix::event::poll(&mut [woken], most.try_into().ok().as_ref()) {
-            Ok(1..) => self.0.poll(&mut self.1, Some(Duration::ZERO)),
-            _ => Ok(()),
-        }
+    pub(super) fn sleep(&self, most: Duration) {
+        let _ = self.0.recv_timeout(most);
     }
 }
 
@@ -115,7 +106,7 @@ mod tests {
 
     #[test]
     fn mail_that_is_not_worth_a_wake_up_keeps_its_order_and_keeps_the_collector_awake() {
-        let (sender, wake_ups) = std::sync::mpsc::channel();
+        let (sender, wake_ups) = mpsc::channel();
         let (mailbox, mut mail) = (Mailbox::new(move || sender.send(()).unwrap()), Vec::new());
         let post_quietly = |item| {
             mailbox.post_with(|items| {

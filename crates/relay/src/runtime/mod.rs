@@ -110,12 +110,10 @@ impl Relay {
             listen: listen.peers,
             dial,
             tls: peers_tls,
-            formats: formats::for_peers(),
+            versions: formats::cluster_versions(),
         };
-        formats::check(data_dir).map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         let (mut driver, cluster) = Driver::open(config.cluster(), site)?;
-        let mut disk = formats::record(data_dir)
-            .and_then(|()| FileDisk::open(data_dir.join("archive")))
+        let mut disk = FileDisk::open(data_dir.join("archive"))
             .and_then(|disk| crate::file::sync_above(data_dir).map(|()| disk))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         if config.file.disk.reserve_mib > 0 {
@@ -147,7 +145,7 @@ impl Relay {
             )?);
         }
         let (waker, restart_marker) = (driver.waker(), driver.restart_marker().map(PathBuf::from));
-        let (sleeper, node_mailbox) = Sleeper::new()?;
+        let (sleeper, node_mailbox) = Sleeper::new();
         let consensus_mailbox = Mailbox::new(move || waker.wake());
         let mut threads = Threads::new(Shared::new(node_mailbox, consensus_mailbox, posts));
 
@@ -155,7 +153,9 @@ impl Relay {
         let vapid = vapid_key.map(|key| Vapid::new(key, config.push_contact()));
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
         let (consensus, handle) = Consensus::new(now(), cluster);
-        let node = Node::new(now(), config.node(directory_key), handle, rand::random());
+        let mut node = Node::new(now(), config.node(directory_key), handle, rand::random());
+        let operators = admin::Operators::load(&config);
+        *node.operators() = Some(operators.gossip());
         let (history, links) = (node.history(rand::random()), driver.open_direct_lane()?);
         let orders = history::start(history, links, &disk, &mut threads)?;
         threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
@@ -180,7 +180,7 @@ impl Relay {
         })?;
         let (name, gateways) = (&config.file.name, config.gateways());
         tracing::info!(name, devices = %listen.devices, admin = %listen.admin, gateways, "started");
-        let port = admin::Port::new(config, certificate.clone());
+        let port = admin::Port::new(config, certificate.clone(), operators);
         threads.spawn("admin", move |shared| {
             port.serve(admin, shared);
             Ok(())

@@ -39,7 +39,7 @@ impl Machine for Host {
 /// Rounds begin a [`Rest`] apart, of at most `longest_rest`, unless the node itself has something due.
 pub(super) fn run(
     mut node: Node,
-    mut sleeper: Sleeper,
+    sleeper: Sleeper,
     (workers, pushes, history): (Workers, UnboundedSender<Push>, Sender<Input>),
     longest_rest: Duration,
     balanced: Option<usize>,
@@ -55,8 +55,8 @@ pub(super) fn run(
         let deadline = node.deadline();
         std::thread::sleep((deadline.min(began + rest) - Instant::now()).min(rest));
         if !round.has_backlog() && shared.node.may_sleep() {
-            // The limit wakes the node even if the clock has gone back.
-            sleeper.sleep((deadline - Instant::now()).min(deadline - began))?;
+            // The limit wakes the node even if the clock has gone back since the round began.
+            sleeper.sleep((deadline - Instant::now()).min(deadline - began));
         }
 
         shared.node.collect(&mut mail);

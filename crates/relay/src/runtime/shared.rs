@@ -77,6 +77,8 @@ pub(super) struct GatewayPost {
     lag_us: AtomicU64,
     /// The longest that a record has waited there, for its budget too, since the node looked.
     pub(super) worst_lag_us: AtomicU64,
+    /// The queueing delay of round trips to its devices.
+    pub(super) device_delay_us: AtomicU64,
     /// When its latest round began.
     round_began: Mutex<Option<Instant>>,
     figures: Mutex<Figures>,
@@ -112,6 +114,7 @@ impl Shared {
             overloaded: false.into(),
             lag_us: 0.into(),
             worst_lag_us: 0.into(),
+            device_delay_us: 0.into(),
             round_began: Mutex::default(),
             figures: Mutex::default(),
         };
@@ -163,6 +166,8 @@ impl Shared {
             load.connections += post.connections.load(Ordering::Relaxed);
             load.spent += post.spent.load(Ordering::Relaxed);
             load.usual_lag = load.usual_lag.max(usual_lag);
+            let device_delay = Duration::from_micros(post.device_delay_us.load(Ordering::Relaxed));
+            load.device_delay += device_delay / self.gateways.len() as u32;
             let silence = post.silence();
             load.worst_lag = load.worst_lag.max(worst_lag).max(silence.saturating_sub(ROUND_GAP));
             load.is_any_stuck |= silence > TIMEOUT;

@@ -133,6 +133,7 @@ fn costliest(
         }
         Kind::BlockList(_) => {
             let entry = Block {
+                id: u64::MAX,
                 account: me.account(),
                 handle: "h".repeat(HANDLE_BYTES),
                 group: Some(group),

@@ -40,6 +40,42 @@ fn a_returning_device_is_told_the_head_and_then_reads_on_into_live_records() {
     assert_eq!(rig.gateway.stats().live_deliveries, 10);
 }
 
+/// Bug N650. Each takes a third of a page at a turn, and the cache has room for a tenth of them.
+#[test]
+fn a_crowd_that_overflows_the_page_cache_does_not_multiply_the_reads() {
+    let mut rig = Rig::new(Limits { page_cache_mib: 1, ..Limits::default() }, 1);
+    let mut sessions = Vec::new();
+    for device in 0..20 {
+        let (who, groups) = (rig.identity(), [0, 1, 2, 3].map(|it| [4 * device + it; 16]));
+        let groups = groups.map(GroupId::from_bytes);
+        for group in groups {
+            rig.publish(group, 0, &[who.device()], &[]);
+            (1..1000).for_each(|_| rig.publish(group, 1000, &[], &[]));
+        }
+        sessions.push((who, groups.map(|group| Follow { group, ..Follow::default() })));
+    }
+    rig.settle();
+    for (who, cursors) in sessions {
+        rig.dial(&who, cursors.into(), PLENTY);
+    }
+    let mut read = 0;
+    while rig.gateway.stats().history_deliveries < 80_000 {
+        rig.serve();
+        for (group, from) in std::mem::take(&mut rig.reads) {
+            let rest = rig.logs[&group].records[from as usize..].iter().cloned();
+            let records = Vec::from_iter(rest.take(rig.read_bytes[&(group, from)] / 1000));
+            read += records.len();
+            let content = Content::Records(records);
+            rig.updates.push_back(Update::Page(0, Page { group, from, content }));
+        }
+        rig.deliver(usize::MAX);
+        for lane in Lane::ALL {
+            rig.write(lane, rig.gateway.waiting(lane));
+        }
+    }
+    assert!(read < 96_000, "{read} records were read for 80,000");
+}
+
 #[test]
 fn a_backlog_over_the_follows_limit_is_suspended_and_live_records_never_are() {
     let (mut rig, members) = group_of(1);
@@ -155,6 +191,27 @@ fn a_cursor_with_no_seat_is_refused_even_at_the_end_of_a_log_that_never_grows() 
 }
 
 #[test]
+fn an_outsider_cannot_tell_by_following_a_direct_conversation_whether_it_exists_or_how_long_it_is()
+{
+    let (mut rig, _) = group_of(1);
+    let group = GroupId::direct(["bo", "cy"].map(|it| AccountId::from_seed(it, &[])), 0);
+    for length in 0..3 {
+        for next in 0..4 {
+            let outsider = rig.identity();
+            let id = rig.dial(&outsider, vec![Follow { group, next, ..Follow::default() }], PLENTY);
+            rig.settle();
+            assert_eq!(
+                rig.refusals(id),
+                [(Subject::Follow, Reason::NotAMember)],
+                "{next} of {length}"
+            );
+        }
+        rig.publish(group, 10, &[], &[]);
+        rig.settle();
+    }
+}
+
+#[test]
 fn a_connected_device_is_told_of_a_new_seat_and_sent_none_of_it_unasked() {
     let (mut rig, members) = group_of(1);
     let id = rig.follow(&members[0], 1, PLENTY);
@@ -265,6 +322,7 @@ fn a_presence_query_names_only_followers_that_are_up_to_date() {
         asker: 2,
         group: GROUP,
         count,
+        is_repeat: false,
     }));
     rig.settle();
     assert_eq!(rig.passed_on.len(), 2);

@@ -322,7 +322,7 @@ fn one_persons_unanswered_messages_have_nobody_elses_refused() {
     };
     eve.iter().for_each(|it| _ = post(&mut rig, *it, 8));
     rig.wait(std::time::Duration::from_secs(1));
-    post(&mut rig, eve[0], 20);
+    assert_eq!(post(&mut rig, eve[0], 20), 0, "unanswered messages use up something here");
     assert_eq!(post(&mut rig, ana, 256), 0, "so many messages were refused");
 }
 

@@ -46,6 +46,8 @@ pub(crate) struct Rig {
     pub(crate) updates: VecDeque<Update>,
     /// Reads that the node has not answered.
     pub(crate) reads: Vec<(GroupId, u64)>,
+    /// The size of the latest read of each place.
+    pub(crate) read_bytes: BTreeMap<(GroupId, u64), usize>,
     /// Commands that the pretend node does nothing about.
     pub(crate) passed_on: Vec<Command>,
     /// Sessions that the gateway has finished with.
@@ -64,9 +66,23 @@ impl Rig {
         let settings = Settings { index: 0, node: "one".into(), trust, connections, limits };
         let mut gateway = Gateway::new(now, settings, [0; 32]);
         gateway.handle_update(now, Update::Serving(true));
-        let (logs, updates, reads, passed_on, ended, adder, phones) = Default::default();
+        let (logs, updates, reads, read_bytes, passed_on, ended, adder, phones) =
+            Default::default();
         let rng = ChaCha12Rng::seed_from_u64(seed);
-        Self { gateway, now, rng, logs, updates, reads, passed_on, ended, authority, adder, phones }
+        Self {
+            gateway,
+            now,
+            rng,
+            logs,
+            updates,
+            reads,
+            read_bytes,
+            passed_on,
+            ended,
+            authority,
+            adder,
+            phones,
+        }
     }
 
     pub(crate) fn identity(&mut self) -> Identity {
@@ -172,7 +188,10 @@ impl Rig {
                         self.updates.push_back(Update::Position(caller.session, position));
                     }
                 }
-                Command::Read { group, from, .. } => self.reads.push((group, from)),
+                Command::Read { group, from, bytes, .. } => {
+                    self.reads.push((group, from));
+                    self.read_bytes.insert((group, from), bytes);
+                }
                 Command::Offers(..) => {}
                 other => self.passed_on.push(other),
             }

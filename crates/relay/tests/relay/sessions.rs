@@ -62,7 +62,11 @@ fn a_hello_must_prove_a_certified_key_for_this_very_challenge() {
     type Attempt<'a> = (&'a dyn Fn(&Challenge) -> Hello, Reason);
     let attempts: [Attempt; 6] = [
         (
-            &|it| Hello { version: hawser_protocol::VERSION + 1, ..hello(&ana, it) },
+            &|it| Hello {
+                version: hawser_protocol::VERSION + 1,
+                oldest_version: 0,
+                ..hello(&ana, it)
+            },
             UnsupportedVersion,
         ),
         (&|it| Hello { certificate: "junk".into(), ..hello(&ana, it) }, BadCredential),
@@ -300,6 +304,31 @@ fn a_stalled_node_keeps_its_devices_and_gives_them_only_new_records() {
     greeted(&mut rig);
 }
 
+#[test]
+fn a_stale_shard_holds_up_its_own_devices_and_no_others() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let layout = hawser_sequencer::Layout { regions: 1, shards_per_region: u16::MAX };
+    let (ana, ben) = (rig.device_of("ana"), rig.device_of("ben"));
+    rig.publish(GROUP, 10, &[ana.device(), ben.device()], &[]);
+    let (stale, fresh) = (rig.follow(&ana, 0, 0), rig.follow(&ben, 0, 0));
+    rig.updates.push_back(Update::Stale(layout, [layout.device_shard(ana.device())].into()));
+    rig.settle();
+
+    let (greeting, challenge) = rig.open();
+    rig.send(greeting, hello(&ana, &challenge));
+    rig.send(stale, Lookup::default());
+    assert_eq!(rig.refusals(stale), [(Subject::Lookup, Unavailable)]);
+    [stale, fresh].into_iter().for_each(|id| rig.send(id, Credit { bytes: PLENTY }));
+    rig.settle();
+    assert_eq!([rig.take(stale), rig.take(greeting)], [[], []]);
+    assert_eq!(rig.numbers(fresh), [0]);
+
+    rig.updates.push_back(Update::Stale(layout, [].into()));
+    rig.settle();
+    assert_eq!(rig.numbers(stale), [0]);
+    assert!(matches!(rig.take(greeting)[0].kind, Some(Kind::Ready(_))));
+}
+
 /// The stall is one that all nodes share, so no other is a better place for these devices.
 #[test]
 fn a_stall_that_goes_unmentioned_keeps_the_queue_of_handshakes() {
@@ -361,7 +390,8 @@ fn a_pong_passes_the_held_writes_only_if_its_device_does_not_know_of_the_hold() 
 /// Advises the gateway of one other relay, and returns the notice that names it.
 fn advise(rig: &mut Rig, is_slow: bool, to: Destination) -> Notice {
     let destinations = vec![Destination { relay: "two".into(), ..to }];
-    rig.updates.push_back(Update::Advice(Advice { is_slow, destinations, delay_ms: 0 }.into()));
+    let advice = Advice { is_slow, destinations, delay_ms: 0, has_room_elsewhere: true };
+    rig.updates.push_back(Update::Advice(advice.into()));
     rig.settle();
     Referral { relay: "two".into(), gain_ms: 0 }.into()
 }

@@ -10,7 +10,7 @@ pub(crate) enum Move {
     /// Ask these devices for their proposals.
     Collect(Vec<Origin>),
     /// Ask the nodes who is online.
-    PresenceQuery { until: Instant },
+    PresenceQuery { until: Instant, is_repeat: bool },
     /// Give this device a turn.
     Invite(Origin, Task),
 }

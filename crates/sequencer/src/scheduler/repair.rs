@@ -91,7 +91,7 @@ impl Repair {
         let Some(queried_at) = self.queried_at.filter(|at| now < *at + FRESH) else {
             self.present.clear();
             self.queried_at = Some(now);
-            return Move::PresenceQuery { until: now + PRESENCE_QUERY };
+            return Move::PresenceQuery { until: now + PRESENCE_QUERY, is_repeat: false };
         };
         if now < queried_at + PRESENCE_QUERY {
             return Move::Wait(Some(queried_at + PRESENCE_QUERY));

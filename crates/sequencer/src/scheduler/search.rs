@@ -27,7 +27,7 @@ impl Search {
         }
         let longest = if now - *began < span { gap } else { LONGEST_GAP };
         *next = now + ((now - *began) / 4).clamp(ANSWER, longest);
-        Move::PresenceQuery { until: *next }
+        Move::PresenceQuery { until: *next, is_repeat: now > *began }
     }
 
     pub(super) fn is_unanswered(&self, now: Instant) -> bool {

@@ -8,7 +8,7 @@ use hawser_protocol::handle::may_select;
 use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, TYPED_HANDLE_BYTES};
 use hawser_protocol::text::{fold_handle, search_key};
 use hawser_protocol::wire::{DeviceList, Found, Lookup, Reason};
-use hawser_protocol::{AccountId, Denial};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 use crate::state::State;
 
@@ -16,7 +16,7 @@ use crate::state::State;
 /// every answer. It can still be found by its whole handle.
 const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
 
-pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
+pub(super) fn look_up(state: &State, lookup: &Lookup, asker: DeviceId) -> Result<Found, Denial> {
     let mut found = Found { id: lookup.id, ..Found::default() };
     if lookup.handle.len() > TYPED_HANDLE_BYTES {
         return Ok(found);
@@ -52,6 +52,10 @@ pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
             continue;
         }
         found.lists.push(list_from(id, entries, 0));
+    }
+    if let (false, [list], Some(asker)) = (lookup.prefix, &found.lists[..], state.person(asker)) {
+        let first = GroupId::direct([asker, list.account], 0);
+        found.direct_generation = crate::direct::current_generation(state, first);
     }
     Ok(found)
 }

@@ -35,7 +35,7 @@ impl Sequencer {
         self.set_alarm(group, retry.max(Some(now + RETRY)));
         if presence_query {
             self.out.extend((!had_begun).then_some(Output::TreeUnreadable(group)));
-            self.out.push_back(Output::PresenceQuery(group));
+            self.out.push_back(Output::PresenceQuery { group, is_repeat: true });
         }
         self.log_overdue_removals(group);
     }

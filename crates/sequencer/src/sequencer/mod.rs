@@ -1,6 +1,7 @@
 //! The sequencer itself: its inputs, and which part handles each.
 
 mod additions;
+mod backups;
 mod blocks;
 mod clerks;
 mod commits;
@@ -41,6 +42,7 @@ use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Notice, PushSaved, Reason, Refusal, Request, Subject, request::Kind};
 use hawser_protocol::{About, Denial, DeviceId, GroupId};
 
+pub use self::backups::Restore;
 use self::expulsions::Revokers;
 pub use self::halts::{
     DepartureReport, FailedTurns, HaltCause, HaltCounts, HaltReport, NamedDevice,
@@ -251,7 +253,7 @@ impl Sequencer {
                 Ok(())
             }
             Some(Kind::Lookup(lookup)) => {
-                self.notify(origin, lookups::look_up(&self.state, &lookup)?);
+                self.notify(origin, lookups::look_up(&self.state, &lookup, origin.device)?);
                 Ok(())
             }
             Some(
@@ -304,6 +306,7 @@ impl Sequencer {
             Applied::Checkpoint | Applied::Retention => self.note_refreshed(shard),
             Applied::Listed(Ok(Some(appended))) => self.listed(appended),
             Applied::Listed(_) => {}
+            Applied::Restored(lists) => lists.into_iter().for_each(|it| self.listed(it)),
             Applied::EndingsAcknowledged => self.endings_acknowledged(shard),
             Applied::PushReported(device) => {
                 if let Some((to, id)) = self.push.note_reported(device, now.instant) {

@@ -170,6 +170,12 @@ impl Sequencer {
 
     fn offer_to(&self, device: DeviceId, group: GroupId, record: u64, epoch: u64) -> Seat {
         let is_replacement = self.is_replacement(device, group);
+        let block =
+            || self.state.block_on(self.state.person(device)?, self.place_of(device, group)?);
+        if is_replacement && let Some(block) = block() {
+            let (account, handle) = (block.account, block.handle.clone());
+            return Seat { group, record, epoch, account, handle, ..Seat::default() };
+        }
         Seat { is_replacement, ..self.offer_by(self.adder(device, group), group, record, epoch) }
     }
 

@@ -188,11 +188,7 @@ impl Sequencer {
         tip.apply(&record, transition.as_deref())?;
         let action = match (alert, transition) {
             (Some(alert), _) => Action::AlertingMessage(encoded.into(), alert),
-            (None, Some(mut transition)) if !transition.places.is_empty() => {
-                let places = std::mem::take(&mut transition.places);
-                Action::RollCommit(encoded.into(), transition, places)
-            }
-            (None, transition) => Action::Record(encoded.into(), transition),
+            (None, transition) => Action::record(encoded.into(), transition),
         };
         self.propose_behind(fence, shard, action);
         Ok(())

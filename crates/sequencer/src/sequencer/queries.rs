@@ -34,6 +34,13 @@ impl Sequencer {
         self.state.group(group).map(|group| group.next_record)
     }
 
+    /// Whether to tell a device that this node has yet to reach its cursor. An outsider is never told so
+    /// of a direct conversation, as that would give away its length.
+    pub fn is_behind(&self, device: DeviceId, group: GroupId, cursor: u64) -> bool {
+        self.head(group).unwrap_or(0) < cursor
+            && (!group.is_direct() || self.seat_as_of(device, group, u64::MAX).is_some())
+    }
+
     /// A group's current epoch, if this node knows of the group.
     pub fn epoch(&self, group: GroupId) -> Option<u64> {
         self.state.group(group).map(|group| group.epoch())

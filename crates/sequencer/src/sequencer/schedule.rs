@@ -89,6 +89,9 @@ impl Sequencer {
         let need = if outcome.is_ok() { need } else { Need::Nothing };
         scheduler.turns.set_slow(origin.device, ask.slow);
         scheduler.turns.ask(member, need, now);
+        if volunteers && group.is_direct() {
+            scheduler.seatings.note_present(&[origin]);
+        }
         match (ask.removals.is_empty(), need) {
             (true, _) if volunteers && scheduler.tip.has_departure() => {
                 // A device that has read the departure holds its message back, and says so thus.
@@ -195,7 +198,10 @@ impl Sequencer {
         if removal.asker != asker {
             return Err(forged());
         }
-        check_targets(&removal, &scheduler.tip)?;
+        // Whoever declines a direct conversation names all her devices, unseen.
+        if !id.is_direct() {
+            check_targets(&removal, &scheduler.tip)?;
+        }
         check_removal(&removal, &scheduler.tip, state)?;
         if !removal.is_signed_by(id, &state.certificate(state.vouched(asker)?)) {
             return Err(forged());
@@ -280,8 +286,8 @@ impl Sequencer {
                 crowd.into_iter().for_each(|to| self.notify(to, Collect { group, epoch }));
                 self.schedule(group);
             }
-            Move::PresenceQuery { until } => {
-                self.out.push_back(Output::PresenceQuery(group));
+            Move::PresenceQuery { until, is_repeat } => {
+                self.out.push_back(Output::PresenceQuery { group, is_repeat });
                 self.set_alarm(group, Some(until));
             }
             Move::Invite(holder, task) => {

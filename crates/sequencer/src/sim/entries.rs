@@ -51,7 +51,8 @@ impl Entries {
 
     /// Record 0 of a group that begins at epoch 0.
     pub fn create(self, group: GroupId, founders: Vec<DeviceId>) -> Entry {
-        let body = Body::Creation(CreationBody { creator: founders[0], epoch: 0 });
+        let body =
+            Body::Creation(CreationBody { creator: founders[0], epoch: 0, ..<_>::default() });
         let (policy, checkpoint) = (Some(Policy::open()), Some(Bytes::new()));
         self.record(
             group,
@@ -76,8 +77,13 @@ impl Entries {
         body: CommitBody,
         members: impl Iterator<Item = (AccountId, DeviceId)>,
     ) -> Entry {
-        let place =
-            |device| Place { since: 0, next_serial: 2, devices: [device].into(), adder: None };
+        let place = |device| Place {
+            since: 0,
+            next_serial: 2,
+            devices: [device].into(),
+            adder: None,
+            block: None,
+        };
         let places = members.map(|(account, device)| (account, Some(place(device)))).collect();
         let (time_ms, body) = (self.time_ms, Some(Body::Commit(body)));
         let record = Record { group, number, time_ms, body, ..<_>::default() }.encode_to_vec();

@@ -28,6 +28,8 @@ pub(crate) enum Applied {
     Checkpoint,
     /// A device list has taken an entry, or had it already, or has refused it.
     Listed(Result<Option<Appended>, Denial>),
+    /// These lists have been taken from a backup.
+    Restored(Vec<Appended>),
     Swept(Swept),
     /// Retention may have changed.
     Retention,
@@ -164,6 +166,16 @@ impl StateMachine {
                 return Ok(Applied::EndingsAcknowledged);
             }
             Action::RevokeClerk(key) => state.revoked_clerks.insert(&key),
+            Action::Restore(accounts) => {
+                state.continuity.note_restore();
+                let mut taken = Vec::new();
+                for account in accounts.iter() {
+                    taken.extend(state.directory.restore(account, time_ms));
+                    account.blocks.iter().for_each(|it| _ = self.blocks.replace(account.id, it));
+                }
+                taken.iter().for_each(|it| state.roll_index.note_listed(it));
+                return Ok(Applied::Restored(taken));
+            }
             Action::Barrier => {}
             Action::Lead(key) => state.continuity.note_leader(key, previous_ms, time_ms),
             Action::Rollback { lost_ms } => state.continuity.note_lost(lost_ms),

@@ -3,6 +3,8 @@
 //! An account, all its devices and every handle that looks like its own are in one shard, so one
 //! log orders every change to them, and no rule here depends on another shard.
 
+mod restore;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,6 +15,7 @@ use hawser_protocol::wire::{Certificate, DeviceList, ListEntry, Message, Reason,
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, ListedDevice};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub(crate) use self::restore::Merge;
 use super::device::Device;
 use crate::ending_mark::EndingMark;
 use crate::paged_map::PagedMap;
@@ -178,6 +181,11 @@ impl Directory {
         (search_key(&self.handle(id).unwrap_or_default()).into(), id)
     }
 
+    /// Every account, from this one on.
+    pub(crate) fn ids_from(&self, id: AccountId) -> impl Iterator<Item = AccountId> {
+        self.lists.iter_from(&id).map(|(id, _)| *id)
+    }
+
     /// The accounts that may have an open invitation, from this one on.
     pub(crate) fn inviting_from(&self, id: AccountId) -> impl Iterator<Item = AccountId> {
         self.inviting.iter_from(&id).map(|(id, ())| *id)
@@ -217,20 +225,7 @@ impl Directory {
             return Ok(None);
         }
         if_new?;
-        self.lists.insert(id, account.entries().into());
-        if account.display_name() != old_name {
-            name_entries(&old_name, id).for_each(|it| _ = self.name_index.remove(&it));
-            name_entries(account.display_name(), id)
-                .for_each(|it| _ = self.name_index.insert(it, ()));
-        }
-        if position == 0 {
-            self.handles.insert(skeleton.into(), id);
-            self.search_index.insert(self.search_entry(id), ());
-        }
-        match account.invitations(time_ms).find(|(_, state)| *state == InvitationState::Open) {
-            Some(_) => self.inviting.insert(id, ()),
-            None => self.inviting.remove(&id),
-        };
+        self.store(&account, &old_name, skeleton, time_ms);
         let ends_here = |device: &&ListedDevice| device.ended.is_some_and(|(_, at)| at == position);
         let ended = || account.devices().iter().filter(ends_here);
         if ended().next().is_some() {
@@ -239,16 +234,32 @@ impl Directory {
         account.valid_devices().chain(ended()).for_each(|device| self.index(id, device));
         let audience = account.valid_devices().filter(|device| device.position < position);
         let entries = account.entries()[position as usize..].into();
-        let serial = |device: &ListedDevice| device.certificate.grant.serial;
-        let latest = account.valid_devices().map(serial).max().unwrap_or(0);
-        let superseded = account.valid_devices().filter(|device| serial(device) < latest);
         Ok(Some(Appended {
             news: DeviceList { account: id, from: position, entries },
             audience: audience.map(|device| device.id).collect(),
             ended: ended().map(|device| device.id).collect(),
-            superseded: superseded.map(|device| device.id).collect(),
+            superseded: superseded(&account),
             is_closed: account.is_closed(),
         }))
+    }
+
+    /// Keeps an account's list, and indexes its handle, name and invitations.
+    fn store(&mut self, account: &Account, old_name: &str, skeleton: &str, time_ms: u64) {
+        let id = account.id();
+        let is_new = self.lists.insert(id, account.entries().into()).is_none();
+        if account.display_name() != old_name {
+            name_entries(old_name, id).for_each(|it| _ = self.name_index.remove(&it));
+            name_entries(account.display_name(), id)
+                .for_each(|it| _ = self.name_index.insert(it, ()));
+        }
+        if is_new {
+            self.handles.insert(skeleton.into(), id);
+            self.search_index.insert(self.search_entry(id), ());
+        }
+        match account.invitations(time_ms).find(|(_, state)| *state == InvitationState::Open) {
+            Some(_) => self.inviting.insert(id, ()),
+            None => self.inviting.remove(&id),
+        };
     }
 
     /// Brings a device's record, and its place among the terms, in line with the list.
@@ -258,6 +269,7 @@ impl Directory {
             self.devices.insert(id, Arc::new(Device::new(account, position)));
         }
         let device = self.device_mut(id).expect("it was just inserted");
+        device.position = position;
         let old_until_ms = std::mem::replace(&mut device.valid_until_ms, valid_until_ms);
         if let Some((ending, position)) = ended {
             device.end(ending, position);
@@ -268,4 +280,11 @@ impl Directory {
             self.terms.insert((valid_until_ms, id), ());
         }
     }
+}
+
+fn superseded(account: &Account) -> Vec<DeviceId> {
+    let serial = |device: &ListedDevice| device.certificate.grant.serial;
+    let latest = account.valid_devices().map(serial).max().unwrap_or(0);
+    let superseded = account.valid_devices().filter(|device| serial(device) < latest);
+    superseded.map(|device| device.id).collect()
 }

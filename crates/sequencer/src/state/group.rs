@@ -82,6 +82,8 @@ impl Group {
         let seat = Seat::new(0, creation.epoch, creation.creator);
         let mut checkpoints = Checkpoints::default();
         checkpoints.add(creation.epoch, checkpoint.len(), record.time_ms);
+        let mut places = Places::default();
+        places.apply(&transition.places);
         Ok(Self {
             creator: creation.creator,
             next_record: 1,
@@ -91,7 +93,7 @@ impl Group {
             epoch_digest: epoch_digest(record, transition),
             window: Window::new(creation.epoch),
             reseats: None,
-            places: Places::default(),
+            places,
             maker: transition.maker,
             seats: transition.founders.iter().map(|device| (*device, seat)).collect(),
         })

@@ -30,7 +30,7 @@ pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
 use self::clerks::RevokedClerks;
 pub(crate) use self::device::Device;
-pub(crate) use self::directory::{Appended, Directory};
+pub(crate) use self::directory::{Appended, Directory, Merge};
 use self::endings::KnownEndings;
 pub(crate) use self::group::{Group, stranger};
 use self::memberships::Memberships;

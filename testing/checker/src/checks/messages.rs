@@ -75,7 +75,7 @@ impl Messages {
             {
                 message.ended_well(scope, seat, pressed);
                 message.is_not_stale(scope, chain, pressed);
-                message.measure(scope, pressed);
+                message.measure(scope, seat, pressed);
                 message.measure_availability(scope, seat, pressed);
             }
         }
@@ -211,7 +211,7 @@ impl Message {
         }
     }
 
-    fn measure(&self, scope: &mut Scope<'_>, pressed: Time) {
+    fn measure(&self, scope: &mut Scope<'_>, seat: &Seat<'_>, pressed: Time) {
         let (at, measured) = (self.stamp.at, scope.measured(self.stamp.at));
         let measures = &mut scope.findings.measures;
         let counts = &mut measures.counts;
@@ -238,12 +238,16 @@ impl Message {
             Outcome::Moot(_) => return,
         };
         let faults = scope.setting.faults;
-        for (fault, stall) in faults.iter().zip(&mut measures.stalls) {
+        for (index, fault) in faults.iter().enumerate() {
             let next = faults.iter().map(|next| next.at).find(|&next| next > fault.at);
             if (fault.at - Duration::from_secs(1)..next.unwrap_or(Time::NEVER)).contains(&at)
                 && scope.plan.online(self.sender, at, answered.min(scope.plan.limit()))
             {
-                *stall = Wait::between(self.due, answered).max(*stall);
+                let wait = Wait::between(self.due, answered);
+                measures.stalls[index] = wait.max(measures.stalls[index]);
+                if seat.next_seat(pressed).is_none() {
+                    measures.member_stalls[index] = wait.max(measures.member_stalls[index]);
+                }
             }
         }
     }

@@ -105,6 +105,10 @@ pub(super) fn table(days: &[Day]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
+    use hawser_workload::{FaultKind, Plan, Workload};
+
     use super::*;
 
     /// Thirty-five days, in which every cost levels off until `change` is made to each day.
@@ -147,11 +151,14 @@ mod tests {
         named(|it| it.wait_p99_ms += if it.day > 10 { 21.0 } else { 0.0 }, "latency");
     }
 
-    /// N147. `month.toml` kills a region on day 3, and on the first and third of each later five.
+    /// N147: the first and the last five days of `month.toml` must have the same restarts.
     #[test]
-    #[should_panic(expected = "p99 latency has risen")]
     fn days_that_only_repeat_one_recovery_are_no_rise() {
-        let is_kill = |day: &usize| *day > 1 && matches!(day % 5, 1 | 3);
+        let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/month.toml");
+        let plan = Plan::new(Workload::load(&file, &[]).unwrap());
+        let kills = plan.faults().iter().filter(|it| it.kind == FaultKind::Kill);
+        let kill_days = Vec::from_iter(kills.map(|it| it.at.as_secs() as usize / 20 + 1));
+        let is_kill = |day: &usize| kill_days.contains(day);
         let recovering = |it: &mut Day| {
             let last_kill = (1..=it.day).rfind(is_kill);
             it.wait_p99_ms = last_kill.map_or(400.0, |kill| [1560.0, 688.0, 541.0][it.day - kill]);

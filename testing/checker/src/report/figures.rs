@@ -36,6 +36,7 @@ pub(super) struct Figures {
     pub(super) offline: [(&'static str, Spread); 2],
     /// Each fault's stall, in milliseconds.
     stalls: Vec<f64>,
+    pub(super) member_stalls: Vec<f64>,
     pub(super) moments: Vec<Moment>,
     /// Empty unless time was accelerated.
     pub(super) days: Vec<Day>,
@@ -125,6 +126,7 @@ impl Figures {
                 ("change", measures.offline_in_change.spread()),
             ],
             stalls: measures.stalls.iter().map(|stall| stall.ms()).collect(),
+            member_stalls: measures.member_stalls.iter().map(|stall| stall.ms()).collect(),
             moments: moments.collect(),
             growing: days::growing(&days),
             push: None,

@@ -32,14 +32,16 @@ pub(super) fn render(figures: &Figures) -> Value {
         });
         (name, commits.collect::<Value>())
     });
-    let faults = figures.faults().map(|(fault, stall_ms)| {
-        json!({
-            "at_s": fault.at.as_secs(),
-            "kind": fault.kind.name(),
-            "nodes": fault.nodes,
-            "stall_ms": stall_ms,
-        })
-    });
+    let faults =
+        figures.faults().zip(&figures.member_stalls).map(|((fault, stall_ms), member_stall_ms)| {
+            json!({
+                "at_s": fault.at.as_secs(),
+                "kind": fault.kind.name(),
+                "nodes": fault.nodes,
+                "stall_ms": stall_ms,
+                "member_stall_ms": member_stall_ms,
+            })
+        });
     let moments = figures.moments.iter().map(|moment| {
         json!({
             "at_s": moment.at_s,

@@ -252,6 +252,7 @@ fn added_only_the_second_time(first_ends: Ending) -> [f64; 3] {
     run.observations.faults.push(fault);
     let report = run.whole().json();
     let figure = |path| report.pointer(path).unwrap().as_f64().unwrap();
+    assert!(figure("/faults/0/member_stall_ms") < figure("/faults/0/stall_ms"));
     [figure("/clients/held_ms/max"), figure("/faults/0/stall_ms"), ms(sent.at, again)]
 }
 
@@ -288,6 +289,7 @@ fn a_stall_is_laid_at_the_right_fault() {
     for report in [run.whole().json(), run.in_parts().json()] {
         let stall = |fault: usize| report["faults"][fault]["stall_ms"].as_f64().unwrap();
         assert!((1400.0..=1500.0).contains(&stall(0)) && stall(1) < 400.0, "{}", report["faults"]);
+        assert_eq!(report["faults"][0]["member_stall_ms"], stall(0));
     }
 }
 

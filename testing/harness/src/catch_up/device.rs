@@ -84,8 +84,8 @@ impl Device {
         for kind in RelayFrame::decode(frame)?.notices.into_iter().filter_map(|it| it.kind) {
             match kind {
                 Kind::Challenge(challenge) => {
-                    let (version, hello) = (challenge.version, self.identity.hello(&challenge));
-                    self.outbox.push(Hello { version, credit: WINDOW_BYTES, ..hello }.into());
+                    let hello = self.identity.hello(&challenge);
+                    self.outbox.push(Hello { credit: WINDOW_BYTES, ..hello }.into());
                 }
                 Kind::Ready(_) => {
                     self.is_greeted = true;

@@ -82,7 +82,7 @@ impl Poster {
     }
 
     pub(super) fn hello(&self, challenge: &Challenge, credit: u64) -> Request {
-        Hello { version: challenge.version, credit, ..self.identity.hello(challenge) }.into()
+        Hello { credit, ..self.identity.hello(challenge) }.into()
     }
 
     pub(super) fn has_created_all(&self) -> bool {

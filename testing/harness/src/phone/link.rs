@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
@@ -55,6 +55,24 @@ fn resolve(relay: &Relay) -> io::Result<SocketAddr> {
     first.ok_or_else(|| io::Error::other(format!("{} has no address", relay.name)))
 }
 
+/// A UDP socket takes a whole port of its source address, where TCP shares one among destinations.
+/// So each relay on loopback is dialled from an address of its own, named after its port.
+fn dial_quic(dialer: &quic::Dialer, relay: SocketAddr, name: &str) -> io::Result<quic::Client> {
+    let dialled = match relay.ip() {
+        IpAddr::V4(ip) if ip.is_loopback() => {
+            let [high, low] = relay.port().to_be_bytes();
+            dialer.dial_from(Ipv4Addr::new(127, 1, high, low).into(), relay, name)
+        }
+        _ => dialer.dial(relay, name),
+    };
+    dialled.map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => io::Error::other(
+            "the phones have taken every UDP port: widen net.ipv4.ip_local_port_range",
+        ),
+        _ => error,
+    })
+}
+
 /// The connection is over.
 pub(crate) struct Broken;
 
@@ -103,7 +121,7 @@ impl Link {
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
-        let client = match directory.quic.dial(directory.address(relay)?, &relay.name) {
+        let client = match dial_quic(&directory.quic, directory.address(relay)?, &relay.name) {
             Err(error) if is_passing(&error) => return Ok(Self::Down),
             client => client?,
         };
@@ -201,4 +219,27 @@ fn is_passing(error: &io::Error) -> bool {
         return true;
     }
     matches!(error.kind(), ConnectionRefused | HostUnreachable | NetworkUnreachable)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+
+    /// Bug N437.
+    #[test]
+    fn a_dial_to_one_relay_on_loopback_takes_no_port_from_dials_to_another() {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls =
+            ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let tls = tls.unwrap().with_root_certificates(rustls::RootCertStore::empty());
+        let dialer = quic::Dialer::new(tls.with_no_client_auth()).unwrap();
+        let relays = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let [first, second] = relays.each_ref().map(|relay| {
+            let _client = dial_quic(&dialer, relay.local_addr().unwrap(), "relay").unwrap();
+            relay.recv_from(&mut [0]).unwrap().1
+        });
+        assert_ne!(first.ip(), second.ip(), "each source address has its own ports");
+    }
 }

@@ -1,9 +1,9 @@
 //! Asks a relay's administration port what any operator could.
 
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use hawser_relay::admin::read_page;
 use serde::Deserialize;
 
 const TIMEOUT: Duration = Duration::from_millis(300);
@@ -32,19 +32,9 @@ impl Status {
 }
 
 pub(super) fn metrics(admin: SocketAddr) -> Option<String> {
-    get_within(METRICS_TIMEOUT, admin, "/metrics").filter(|page| page.starts_with('#'))
+    read_page(admin, "/metrics", METRICS_TIMEOUT)
 }
 
 pub(super) fn get(admin: SocketAddr, path: &str) -> Option<String> {
-    get_within(TIMEOUT, admin, path)
-}
-
-fn get_within(timeout: Duration, admin: SocketAddr, path: &str) -> Option<String> {
-    let mut stream = TcpStream::connect_timeout(&admin, timeout).ok()?;
-    stream.set_read_timeout(Some(timeout)).ok()?;
-    let request = format!("GET {path} HTTP/1.1\r\nHost: {admin}\r\nConnection: close\r\n\r\n");
-    stream.write_all(request.as_bytes()).ok()?;
-    let mut response = String::new();
-    stream.read_to_string(&mut response).ok()?;
-    Some(response.split_once("\r\n\r\n")?.1.to_owned())
+    read_page(admin, path, TIMEOUT)
 }

@@ -5,6 +5,8 @@ mod brief_connections;
 mod hung_threads;
 mod roll;
 mod slow_disks;
+mod slow_history;
+mod slow_members;
 mod thin_links;
 
 use std::ops::Range;

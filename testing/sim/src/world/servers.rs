@@ -359,7 +359,16 @@ impl World {
     pub(crate) fn read_history(&mut self, server: usize, group: GroupId, from: u64) {
         self.command(
             server,
-            (Command::Read { gateway: AUDITOR, group, from, ahead_bytes: 0 }, None),
+            (
+                Command::Read {
+                    gateway: AUDITOR,
+                    group,
+                    from,
+                    bytes: hawser_relay::link::PAGE_BYTES,
+                    ahead_bytes: 0,
+                },
+                None,
+            ),
         );
     }
 

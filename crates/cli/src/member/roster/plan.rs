@@ -42,10 +42,13 @@ pub(super) type KnownGroups = BTreeMap<String, Result<(GroupId, HandleSet), &'st
 /// Anybody can put the user in a group of any name, so only those that she administers count.
 pub(super) fn known_groups(device: &Device) -> KnownGroups {
     let mut known = KnownGroups::new();
-    for group in device.groups() {
+    for group in device.groups().filter(|it| !it.id().is_direct()) {
         let is_admin = group.policy().is_some_and(|it| it.is_admin(device.account()));
         let usable = match group.status() {
             Status::Removed => continue,
+            _ if group.is_rolled_back() => {
+                Err("the relays have lost the group of that name, so a new one needs another")
+            }
             _ if is_admin && group.request().is_none() => Ok((group.id(), group.handles())),
             _ if is_admin => {
                 Err("the group of that name is a request, which you have not accepted")
@@ -81,6 +84,14 @@ impl PersonPlan {
             return Err(format!("a name has at most {DISPLAY_NAME_BYTES} bytes"));
         }
         (self.is_invited, self.is_named) = (is_new && may_act.is_ok(), is_named);
+        let is_shut_out = |it: &Account| {
+            it.devices().is_empty()
+                && it.invitations(now_ms).all(|(_, state)| state != InvitationState::Open)
+        };
+        if !self.is_invited && self.account.as_ref().is_some_and(is_shut_out) {
+            let why = "this person has never enrolled and has no open invitation";
+            self.problems.push(format!("{why}; see `hawser clerk invite --another-device`"));
+        }
         Ok(())
     }
 

@@ -17,7 +17,13 @@ struct Partial {
     slot: Option<u32>,
     size: u32,
     bytes: Vec<u8>,
+    /// It is from an earlier run of the device, and no relay has begun to send it again.
+    is_restored: bool,
 }
+
+/// An unfinished download's group, its size, and its bytes so far.
+#[cfg(any(test, feature = "native"))]
+pub(crate) type SavedDownload = (GroupId, u32, Vec<u8>);
 
 impl Partial {
     fn transfer(&self) -> Transfer {
@@ -55,14 +61,19 @@ impl Reassembly {
         self.partials.iter().any(|it| it.slot.is_some())
     }
 
+    pub(super) fn has_restored(&self) -> bool {
+        self.partials.iter().any(|it| it.is_restored)
+    }
+
     /// The connection has ended.
     pub(super) fn interrupt(&mut self) {
         self.partials.iter_mut().for_each(|it| it.slot = None);
     }
 
-    /// Drops the interrupted downloads of groups that have done without them.
+    /// Drops the interrupted downloads of groups that have done without them. A restored one stays,
+    /// as its group may not have been offered yet.
     pub(super) fn retain(&mut self, is_waiting: impl Fn(GroupId) -> bool) {
-        self.partials.retain(|it| it.slot.is_some() || is_waiting(it.group));
+        self.partials.retain(|it| it.slot.is_some() || it.is_restored || is_waiting(it.group));
     }
 
     /// `None` if no relay should have sent it.
@@ -119,7 +130,23 @@ impl Reassembly {
             slot: Some(slot),
             size,
             bytes: bytes.unwrap_or_default(),
+            is_restored: false,
         });
+    }
+}
+
+#[cfg(any(test, feature = "native"))]
+impl Reassembly {
+    /// Takes the unfinished downloads that a relay has sent some of in this run.
+    pub(super) fn save(&mut self) -> Vec<SavedDownload> {
+        let live = self.partials.drain(..).filter(|it| !it.is_restored);
+        live.map(|it| (it.group, it.size, it.bytes)).collect()
+    }
+
+    pub(super) fn restore(&mut self, saved: Vec<SavedDownload>) {
+        for (group, size, bytes) in saved {
+            self.partials.push(Partial { group, slot: None, size, bytes, is_restored: true });
+        }
     }
 }
 
@@ -153,6 +180,16 @@ mod tests {
     fn an_interrupted_download_goes_on_from_where_it_stopped() {
         let end = take(&mut resumed(), "abcdefgh", 6, 8);
         assert!(matches!(end, Some(Step::Finished(bytes)) if bytes == "abcdefgh"));
+    }
+
+    #[test]
+    fn a_saved_download_waits_for_its_groups_offer_and_then_resumes() {
+        let mut next_run = Reassembly::default();
+        next_run.restore(resumed().save());
+        next_run.retain(|_| false);
+        let step = take(&mut next_run, "abcdefgh", 0, 2);
+        assert!(matches!(step, Some(Step::Resume(Resume { offset: 6, .. }))));
+        assert_eq!(next_run.save(), [(GroupId::default(), 8, b"abcdef".to_vec())]);
     }
 
     #[test]

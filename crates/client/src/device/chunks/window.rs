@@ -51,6 +51,12 @@ impl ChunkWindow {
         }
     }
 
+    /// Begins with one chunk, as a relay repeats all of the first credit before it hears what the device has.
+    pub(super) fn begin_small(&mut self) {
+        self.size_bytes = self.size_bytes.min(LEAST_BYTES);
+        (self.first_bytes, self.open_bytes) = (self.size_bytes as u32, self.size_bytes);
+    }
+
     /// Some bytes have come, which `are_last` if they end a tree or a record.
     pub(super) fn charge(&mut self, bytes: usize, are_last: bool, now_ms: u64) {
         self.open_bytes = self.open_bytes.saturating_sub(bytes as u64);

@@ -172,7 +172,7 @@ impl Follower {
         }
         let (opened, purpose) = (opened.accept(), Purpose::of(&message.ciphertext));
         let author = peer(&opened.sender);
-        let is_admin = || roster.policy().is_admin(author.account);
+        let is_admin = || roster.may_moderate(author.account);
         let (content, _) = Content::from_plaintext(opened.plaintext.into(), purpose, is_admin);
         Ok(Some((author, content)))
     }

@@ -135,19 +135,94 @@ fn edits_from_two_devices_all_count_through_lost_requests_and_a_crash() {
     assert_eq!(world.phones[FRIEND].device.blocks(), []);
 }
 
+/// Replaces all the victim's devices, with her recovery code of this number.
+fn recover(world: &mut World, number: u64) -> usize {
+    let code = numbered(world, "p1", 1024 * number, true);
+    let new = world.unbox(code);
+    world.go_online(new);
+    world.run(10_000);
+    new
+}
+
 /// Bug N490.
 #[test]
-#[should_panic(expected = "the new phone shows it")]
 fn a_replacement_does_not_show_a_group_that_a_blocked_person_added_its_predecessor_to() {
     let (mut world, real) = scene(1);
     block(&mut world, VICTIM, "stranger0");
     world.settle();
     world.go_offline(VICTIM);
     let group = add_to_new(&mut world, PEST, 1)[0];
-    let code = numbered(&mut world, "p1", 1024, true);
-    let new = world.unbox(code);
-    world.go_online(new);
-    world.run(10_000);
+    let new = recover(&mut world, 1);
     assert!(lists(&world, new, real));
-    assert!(!lists(&world, new, group), "the new phone shows it");
+    assert!(!has_ever_shown(&world, new, group), "the new phone shows it");
+    assert!(!world.view(PEST, group).handles().contains("p1"));
+}
+
+#[test]
+fn a_blocked_persons_addition_stays_his_whoever_seats_the_replacement() {
+    let (mut world, _) = scene(1);
+    let tablet = world.enrol_sibling(VICTIM);
+    block(&mut world, VICTIM, "stranger0");
+    world.settle();
+    world.go_offline(VICTIM);
+    let group = add_to_new(&mut world, PEST, 1)[0];
+    world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
+    accept(&mut world, FRIEND, group);
+    world.grant(PEST, group, Intent::Leave);
+    block(&mut world, tablet, "stranger0");
+    world.settle();
+    world.relay.fail_over();
+    let new = recover(&mut world, 1);
+    assert!(!has_ever_shown(&world, new, group));
+    assert!(!world.view(FRIEND, group).handles().contains("p1"));
+}
+
+#[test]
+fn a_replacement_keeps_the_groups_that_its_owner_joined_while_their_adder_was_not_blocked() {
+    let (mut world, real) = scene(1);
+    let tablet = world.enrol_sibling(VICTIM);
+    block(&mut world, tablet, "stranger0");
+    world.go_offline(VICTIM);
+    world.settle();
+    let group = add_to_new(&mut world, PEST, 1)[0];
+    world.phones[tablet].device.unblock(account("stranger0"), world.now_ms).unwrap();
+    world.settle();
+    world.go_online(VICTIM);
+    world.settle();
+    accept(&mut world, VICTIM, group);
+    ["p0", "stranger0"].into_iter().for_each(|person| block(&mut world, VICTIM, person));
+    world.settle();
+    let new = recover(&mut world, 1);
+    assert_eq!([real, group].map(|it| world.view(new, it).status()), [Status::Member; 2]);
+}
+
+#[test]
+fn a_replacement_does_not_show_a_request_that_was_turned_down_while_its_predecessor_was_lost() {
+    let (mut world, _) = scene(2);
+    let lost = world.enrol_sibling(VICTIM);
+    world.go_offline(lost);
+    let [blocked, declined] = [PEST, 3].map(|stranger| {
+        let group = create(&mut world, stranger, Policy::open());
+        add_victim(&mut world, stranger, group);
+        group
+    });
+    block(&mut world, VICTIM, "stranger0");
+    decline(&mut world, declined);
+    world.run(10_000);
+    let new = recover(&mut world, 1);
+    assert_eq!([blocked, declined].map(|it| has_ever_shown(&world, new, it)), [false; 2]);
+    assert!(!world.view(3, declined).handles().contains("p1"));
+}
+
+#[test]
+fn a_replacement_keeps_a_group_that_was_declined_once_and_then_joined() {
+    let (mut world, _) = scene(1);
+    let group = add_to_new(&mut world, PEST, 1)[0];
+    world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
+    decline(&mut world, group);
+    world.run(10_000);
+    accept(&mut world, FRIEND, group);
+    add_victim(&mut world, FRIEND, group);
+    let new = recover(&mut world, 1);
+    assert_eq!(world.view(new, group).status(), Status::Member);
 }

@@ -158,6 +158,9 @@ impl World {
         let (batch, commands) = phone.writing.take().unwrap();
         let crash = phone.crash_at.take_if(|(write, _)| *write == phone.writes).map(|at| at.1);
         phone.writes += 1;
+        let mut saved = batch.changes.iter().filter(|(_, value)| value.is_some());
+        phone.page_writes +=
+            usize::from(saved.any(|(key, _)| key[0] == hawser_client::page_key_prefix()));
         if matches!(crash, None | Some(Crash::After)) {
             phone.write(batch, commands);
         }

@@ -24,6 +24,8 @@ pub(crate) struct Phone {
     /// How long a write takes.
     pub(crate) disk_ms: u64,
     pub(crate) writes: usize,
+    /// Those of them that saved a page of prefetched commits.
+    pub(crate) page_writes: usize,
     pub(crate) crash_at: Option<(usize, Crash)>,
     pub(crate) crashes: u32,
     pub(crate) online: bool,
@@ -53,6 +55,7 @@ impl Phone {
             disk,
             disk_ms,
             writes,
+            page_writes: 0,
             crash_at,
             crashes,
             online: false,

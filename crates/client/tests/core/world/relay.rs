@@ -65,7 +65,7 @@ impl Relay {
 
     pub(super) fn open(&mut self, id: u64, node: &str) {
         let nonce = id.to_be_bytes().to_vec().into();
-        let challenge = Challenge { version: 1, node: node.into(), nonce };
+        let challenge = Challenge { version: 1, oldest_version: 1, node: node.into(), nonce };
         self.tell(id, challenge.clone());
         self.sessions.insert(id, Session { challenge, ..Session::default() });
     }

@@ -45,7 +45,6 @@ fn a_leader_that_leaves_out_others_gives_way_although_it_serves() {
 
 /// Bug N380. Nodes 1, 2 and 4 have only one link fewer than most of their peers.
 #[test]
-#[should_panic(expected = "bug N380")]
 fn most_nodes_serve_although_six_of_fifteen_are_cut_from_their_regions() {
     let mut world = World::serving(40, 15, 6);
     for one in [0, 1, 2, 3, 4, 6] {
@@ -56,7 +55,31 @@ fn most_nodes_serve_although_six_of_fifteen_are_cut_from_their_regions() {
     world.run(secs(22));
     for second in 22..90 {
         let serving = ids(0..15).into_iter().filter(|id| world.cluster(*id).serving());
-        assert!(serving.count() > 7, "bug N380, after {second} s");
+        assert!(serving.count() > 7, "after {second} s");
         world.run(secs(1));
     }
+}
+
+#[test]
+fn leaders_give_way_within_seconds_if_no_node_serves() {
+    let mut world = World::serving(40, 9, 3);
+    for one in 0..3 {
+        for other in (0..9).filter(|it| *it != one && (*it < 3 || it % 3 == one)) {
+            cut(&mut world, one, other);
+        }
+    }
+    world.run(secs(7));
+    assert!(ids(3..9).into_iter().all(|id| world.cluster(id).serving()));
+}
+
+/// Bug N380. No node is better connected than another, so no leader gives way.
+#[test]
+#[should_panic(expected = "bug N380")]
+fn some_node_serves_although_each_has_lost_half_of_its_links() {
+    let mut world = World::serving(40, 9, 3);
+    for one in 0..9 {
+        [1, 3].into_iter().for_each(|step| cut(&mut world, one, (one + step) % 9));
+    }
+    world.run(secs(40));
+    assert!(ids(0..9).into_iter().any(|id| world.cluster(id).serving()), "bug N380");
 }

@@ -86,7 +86,7 @@ fn a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_the_l
         assert_votes_are_regained(
             seed,
             |world| narrow_the_ways_out(world, 2 * OFFERED_BYTES_PER_S * 7 / 10),
-            |_| {},
+            |cluster| assert!(!cluster.serving(), "the links are too wide"),
         );
     }
 }

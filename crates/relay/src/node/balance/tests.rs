@@ -151,6 +151,14 @@ fn among_relays_that_are_all_late_devices_move_one_way_and_then_no_more() {
     assert!(course[45] == course[299] && (5334..7000).contains(&course[45]), "{course:?}");
 }
 
+/// Bug N612.
+#[test]
+#[should_panic(expected = "devices still move")]
+fn among_relays_that_are_all_late_none_moves_after_twenty_seconds() {
+    let course = course(&[9000, 4000, 3000], &[1e3; 3]);
+    assert_eq!(course[20], course[299], "devices still move");
+}
+
 #[test]
 fn a_starved_relay_gives_up_its_devices_in_ten_seconds_and_has_them_back_once_it_recovers() {
     let mut model = Model::new(&[&[4000; 3], &[4000; 3], &[4000; 2]], 10_000);

@@ -5,6 +5,7 @@ use hawser_archive::{DiskSpace, SpaceLevel};
 use super::report::Report;
 use crate::admin::{NodeState, NodeStatus, ShardStatus};
 use crate::flow::Class;
+use crate::formats;
 use crate::latency::{BOUNDS_US, Stage};
 use crate::runtime::shared::Figures;
 
@@ -20,6 +21,10 @@ const NODE: &[Metric<Report>] = &[
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("led_shards", "Shards that this node leads.",
         |it| shards(it, |shard| shard.leader.as_ref() == Some(&it.status.name))),
+    ("cluster_version", "The version that decides which formats are written; 0 until the node has learned it.",
+        |it| it.status.cluster_version.into()),
+    ("newest_cluster_version", "The newest that this node's release supports.",
+        |_| formats::cluster_versions().newest.into()),
     ("nodes_per_leader", "The setting of that name, which should be the same on every node.",
         |it| it.status.nodes_per_leader.into()),
     ("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
@@ -147,7 +152,10 @@ const GATEWAYS: &[Metric<Figures>] = &[
     ("backlogged_connections", "Connections waiting their turn at history.", |it| it.gateway.backlogged),
     ("page_cache_bytes", "History kept for returning devices to share.", |it| it.gateway.cached_bytes),
     ("greetings_total", "Hellos accepted.", |it| it.gateway.greetings),
+    ("version_refusals_total", "Hellos refused as the device has no version of the protocol in common with the relay.",
+        |it| it.gateway.version_refusals),
     ("dismissals_total", "Connections that the relay ended.", |it| it.gateway.dismissals),
+    ("evictions_total", "Idle connections closed as every node was full.", |it| it.gateway.evictions),
     ("referrals_total", "Devices advised to move to another relay.", |it| it.gateway.referrals),
     ("requests_total", "Requests received.", |it| it.gateway.requests),
     ("throttled_total", "Requests that gateways refused, for their rate or for overload.", |it| it.gateway.throttled),

@@ -4,35 +4,37 @@
 //! |---|---|
 //! | Anyone | read `/healthz` and `/readyz` |
 //! | This machine, or anyone if `listen.open_metrics` | also read `/status` and `/metrics` |
-//! | The holder of the operator's certificate | also give [orders](crate::admin) |
+//! | The holder of an operator's certificate that is not revoked | also give [orders](crate::admin) |
 //!
 //! Every answer needs a visit to the consensus thread and to the node's, so a relay is not healthy
 //! if either is stuck. Nor is it if a gateway's is.
 
+mod backups;
 mod callers;
 pub(crate) mod http;
 mod metrics;
+mod operators;
 mod orders;
 mod report;
 
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{IpAddr, TcpStream};
 use std::sync::Arc;
 use std::thread;
 
-use rustls::pki_types::UnixTime;
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
 
 use self::callers::{Caller, Callers};
 use self::http::{Hurried, Request, Response};
+pub(super) use self::operators::Operators;
 use self::report::Report;
 use super::listener::Listener;
 use super::shared::Shared;
 use super::tls::Certificate;
-use crate::admin::{PATH, pass};
+use crate::admin::{OrderError, PATH, pass};
 use crate::config::Config;
 use crate::credentials;
-use crate::federation::OPERATOR;
+use crate::federation::OperatorCertificate;
 
 /// The first byte of a TLS handshake.
 const HANDSHAKE: u8 = 22;
@@ -41,24 +43,26 @@ const HANDSHAKE: u8 = 22;
 enum Rank {
     Stranger,
     Monitor,
-    Operator,
+    Operator(OperatorCertificate, IpAddr),
 }
 
 pub(super) struct Port {
     config: Config,
     certificate: Arc<Certificate>,
     tls: Arc<ServerConfig>,
+    operators: Operators,
 }
 
 impl Port {
-    pub(super) fn new(config: Config, certificate: Arc<Certificate>) -> Self {
-        Self { config, tls: certificate.for_operators(), certificate }
+    pub(super) fn new(config: Config, certificate: Arc<Certificate>, operators: Operators) -> Self {
+        Self { config, tls: certificate.for_operators(), certificate, operators }
     }
 
     /// Answers each caller on a thread of its own, until the relay stops.
     pub(super) fn serve(&self, mut listener: Listener, shared: &Shared) {
         let callers = &Callers::default();
         thread::scope(|scope| {
+            scope.spawn(|| self.operators.watch(shared));
             while !shared.is_stopped() {
                 let Some(socket) = listener.accept().map(Arc::new) else { continue };
                 let Ok(peer) = socket.peer_addr() else { continue };
@@ -83,32 +87,42 @@ impl Port {
         let mut bytes = [0; pass::MOST_BYTES];
         let peeked = socket.set_nonblocking(true).and_then(|()| socket.peek(&mut bytes));
         let peeked = socket.set_nonblocking(false).and(peeked);
-        let federation = &self.config.federation;
-        peeked.and_then(|len| pass::read(&mut &bytes[..len], federation)).unwrap_or(false)
+        peeked.and_then(|len| self.read_pass(&mut &bytes[..len])).unwrap_or(false)
+    }
+
+    fn read_pass(&self, stream: &mut impl Read) -> io::Result<bool> {
+        let certificate = pass::read(stream, &self.config.federation)?;
+        Ok(certificate.is_some_and(|it| !self.operators.was_revoked(&it)))
     }
 
     fn attend(&self, socket: &TcpStream, caller: &Caller<'_>, shared: &Shared) -> io::Result<()> {
-        let (local, mut socket) = (is_local(socket), Hurried::new(socket)?);
-        let open = local || self.config.file.listen.open_metrics;
+        let (address, mut socket) =
+            (socket.peer_addr()?.ip().to_canonical(), Hurried::new(socket)?);
+        let open = address.is_loopback() || self.config.file.listen.open_metrics;
         let rank = if open { Rank::Monitor } else { Rank::Stranger };
         let mut first = socket.peek()?;
         caller.note_first_byte();
         if first == pass::FIRST_BYTE {
-            if pass::read(&mut socket, &self.config.federation)? {
+            if self.read_pass(&mut socket)? {
                 caller.note_pass();
             }
             first = socket.peek()?;
         }
         if first != HANDSHAKE {
-            return self.converse(&mut socket, caller, rank, shared);
+            return self.converse(&mut socket, http::REQUEST_BYTES, caller, rank, shared);
         }
         let mut tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
         tls.complete_io(&mut socket)?;
         let chain = tls.peer_certificates().unwrap_or_default();
-        let proof = credentials::verify(&self.config.federation, OPERATOR, chain, UnixTime::now());
+        let proof = credentials::verify_operator(&self.config.federation, chain);
+        let mut most_bytes = http::REQUEST_BYTES;
+        if proof.is_some_and(|it| !self.operators.was_revoked(&it)) {
+            socket.allow_for_order();
+            most_bytes = http::ORDER_BYTES;
+        }
         let mut stream = StreamOwned::new(tls, socket);
-        let rank = if proof.is_ok() { Rank::Operator } else { rank };
-        self.converse(&mut stream, caller, rank, shared)?;
+        let rank = proof.map_or(rank, |certificate| Rank::Operator(certificate, address));
+        self.converse(&mut stream, most_bytes, caller, rank, shared)?;
         stream.conn.send_close_notify();
         stream.flush()
     }
@@ -116,18 +130,26 @@ impl Port {
     fn converse(
         &self,
         stream: &mut (impl Read + Write),
+        most_bytes: usize,
         caller: &Caller<'_>,
         rank: Rank,
         shared: &Shared,
     ) -> io::Result<()> {
-        let request = Request::read(stream)?;
-        caller.note_whole_request();
-        let stuck = || Response::text(503, "the node is not responding");
-        self.answer(&request, rank, shared).unwrap_or_else(stuck).write(stream)
+        http::serve(stream, most_bytes, |request| {
+            caller.note_whole_request();
+            let stuck = || Response::text(503, "the node is not responding");
+            self.answer(&request, rank, shared).unwrap_or_else(stuck)
+        })
     }
 
     fn answer(&self, request: &Request, rank: Rank, shared: &Shared) -> Option<Response> {
         let report = || Report::gather(&self.config, &self.certificate, shared);
+        // This follows the request's last byte, so a connection that was open gains nothing.
+        if let Rank::Operator(certificate, address) = rank
+            && !self.operators.admit(certificate, address, shared)?
+        {
+            return Some(Response::text(401, OrderError::Revoked));
+        }
         Some(match request.path.as_str() {
             "/healthz" if shared.is_any_gateway_stuck() => Response::text(503, report::STUCK),
             "/healthz" => {
@@ -144,18 +166,14 @@ impl Port {
             ),
             "/status" => Response::json(&report()?.status),
             "/metrics" => Response::metrics(metrics::render(&report()?)),
-            PATH if rank < Rank::Operator => {
+            PATH if rank <= Rank::Monitor => {
                 Response::text(403, "orders need the operator's certificate")
             }
-            PATH => orders::obey(&request.body, &self.config, report, shared)?,
+            PATH => orders::obey(&request.body, &self.config, &self.operators, report, shared)?,
             path if path.ends_with("/order") => {
                 Response::text(404, format!("this release takes orders only of the version {PATH}"))
             }
             _ => Response::text(404, "try /healthz, /readyz, /status or /metrics"),
         })
     }
-}
-
-fn is_local(socket: &TcpStream) -> bool {
-    socket.peer_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback())
 }

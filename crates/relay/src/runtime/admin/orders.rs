@@ -6,17 +6,20 @@ use hawser_cluster::{Change, Cluster, NodeId};
 use hawser_protocol::wire::Request;
 use hawser_protocol::wire::list_entry::Event;
 
+use super::backups;
 use super::http::Response;
+use super::operators::Operators;
 use super::report::Report;
 use crate::admin::{Order, Withdrawn};
 use crate::config::Config;
-use crate::federation::{Member, Uid};
+use crate::federation::{Federation, Member, Uid};
 use crate::runtime::shared::Shared;
 
 /// `None` if the node is stuck.
 pub(super) fn obey(
     body: &[u8],
     config: &Config,
+    operators: &Operators,
     report: impl FnOnce() -> Option<Report>,
     shared: &Shared,
 ) -> Option<Response> {
@@ -38,9 +41,9 @@ pub(super) fn obey(
         | Order::SkipWait(_)
         | Order::DeclareDead(_)
         | Order::Since(..) => {
-            let regions = config.federation.regions.clone();
+            let federation = config.federation.clone();
             shared.visit_consensus(move |it| {
-                match change_nodes(it.cluster_mut(), order, &regions) {
+                match change_nodes(it.cluster_mut(), order, &federation) {
                     Ok(is_recorded) => Response::json(&is_recorded),
                     Err(error) => Response::text(409, error),
                 }
@@ -49,6 +52,12 @@ pub(super) fn obey(
         Order::Resume => {
             tracing::info!("an operator let the cluster resume");
             Some(Response::json(&shared.visit_consensus(|it| it.cluster_mut().resume())?))
+        }
+        Order::RaiseVersion(version) => {
+            tracing::info!(version, "an operator asked to raise the cluster version");
+            Some(Response::json(
+                &shared.visit_consensus(move |it| it.cluster_mut().raise_version(version))?,
+            ))
         }
         Order::CallOff(since) => {
             tracing::info!(since, "an operator called off the changes of nodes");
@@ -88,6 +97,14 @@ pub(super) fn obey(
             }
             Err(error) => Some(Response::text(409, error)),
         },
+        Order::RevokeOperators(revoked) => Some(match operators.revoke(revoked, shared)? {
+            Ok(report) => Response::json(&report),
+            Err(error) => Response::text(409, error),
+        }),
+        Order::Backup { shard, after } => backups::page(shard, after, shared),
+        Order::Restore { page, signature } => {
+            backups::restore(page.0, &signature.0, &config.federation, shared)
+        }
         Order::Register(grant) => submit(Event::Invited(grant.clone()), grant.into()),
         Order::Amend(amendment) => {
             let (account, action) = (amendment.account, &amendment.action);
@@ -109,13 +126,13 @@ fn withdrawn(change: &Change) -> Withdrawn {
 fn change_nodes(
     cluster: &mut Cluster,
     order: Order,
-    regions: &[String],
+    federation: &Federation,
 ) -> Result<bool, Box<dyn Error>> {
     let is_recorded = if let Order::Since(since, orders) = &order {
-        let changes = orders.iter().map(|order| change(cluster, order, regions));
+        let changes = orders.iter().map(|order| change(cluster, order, federation));
         cluster.request_changes(*since, changes.collect::<Result<_, _>>()?)?
     } else {
-        let change = change(cluster, &order, regions)?;
+        let change = change(cluster, &order, federation)?;
         cluster.change_nodes(change.clone())?;
         cluster.shows(&change)?
     };
@@ -125,17 +142,19 @@ fn change_nodes(
     Ok(is_recorded)
 }
 
-fn change(cluster: &Cluster, order: &Order, regions: &[String]) -> Result<Change, String> {
+fn change(cluster: &Cluster, order: &Order, federation: &Federation) -> Result<Change, String> {
     let id = |uid: &Uid| {
         let found = cluster.find_node((*uid).into());
         found.map(|node| node.id).ok_or("the cluster has never had that node")
     };
+    // Every operator's `federation.toml` must be able to take up whatever the list holds.
+    let checked = |node: &Member| federation.check_nodes(vec![node.clone()]).map(|()| node.into());
     Ok(match order {
-        Order::Add(node) if !regions.contains(&node.region) => {
+        Order::Add(node) if !federation.regions.contains(&node.region) => {
             return Err(format!("there is no region {}", node.region));
         }
-        Order::Add(node) => Change::Add(node.into()),
-        Order::Move(node) => Change::Move(node.into()),
+        Order::Add(node) => Change::Add(checked(node)?),
+        Order::Move(node) => Change::Move(checked(node)?),
         Order::Drain(uid) => Change::Drain(id(uid)?),
         Order::Remove(uid) => Change::Remove(id(uid)?),
         Order::Acknowledge(uid) => Change::Acknowledge(id(uid)?),

@@ -102,6 +102,7 @@ impl Report {
             uid: config.member().uid,
             federation: config.federation.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
+            cluster_version: inside.cluster.cluster_version,
             listening: vec![listen.devices, listen.peers, listen.admin],
             time_ms: inside.time_ms,
             ready: waiting_for.is_none(),
@@ -261,6 +262,7 @@ impl Inside {
             serving: it.serving,
             current: it.current,
             slow_disk: it.slow_disk,
+            newest_version: it.newest_version,
             votes: it.votes,
             disk: *disk,
         });

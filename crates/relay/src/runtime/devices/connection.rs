@@ -1,8 +1,9 @@
 //! One device's connection, over either transport.
 
 use std::io;
+use std::time::{Duration, Instant};
 
-use hawser_net::quic::Listener;
+use hawser_net::quic::{Key, Listener};
 use hawser_sequencer::Now;
 
 use super::quic::{Quic, Write};
@@ -38,6 +39,17 @@ impl Connection {
 
     pub(super) fn is_quic(&self) -> bool {
         matches!(self.transport, Transport::Quic(_))
+    }
+
+    /// Prefetches all that a TCP connection holds itself. QUIC's state is the listener's.
+    pub(super) fn prefetch(&self) {
+        if let Transport::Tcp(tcp) = &self.transport {
+            hawser_net::prefetch::<Tcp>(tcp);
+        }
+    }
+
+    pub(super) fn quic_key(&self) -> Option<&Key> {
+        if let Transport::Quic(quic) = &self.transport { quic.key() } else { None }
     }
 
     /// Whether its handshake has yet to be admitted.
@@ -91,6 +103,14 @@ impl Connection {
         match &self.transport {
             Transport::Tcp(tcp) => tcp.is_blocked(),
             Transport::Quic(quic) => quic.is_blocked(),
+        }
+    }
+
+    /// The queueing delay to the device and back. QUIC acknowledges too seldom to need it.
+    pub(super) fn delay(&self, now: Instant) -> Option<Duration> {
+        match &self.transport {
+            Transport::Tcp(tcp) => tcp.delay(now),
+            Transport::Quic(_) => None,
         }
     }
 

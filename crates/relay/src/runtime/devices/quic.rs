@@ -46,6 +46,10 @@ impl Quic {
         matches!(self.stage, Stage::Waiting(_))
     }
 
+    pub(super) fn key(&self) -> Option<&Key> {
+        if let Stage::Open(key) = &self.stage { Some(key) } else { None }
+    }
+
     pub(super) fn postpone(&self, udp: &mut Listener) {
         if let Stage::Waiting(incoming) = &self.stage {
             udp.postpone(incoming);

@@ -4,6 +4,8 @@
 //! that can wait: large frames, catching up, and handshakes. So none of those, in any amount,
 //! delays a small message by more than a round.
 
+mod prefetch;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
@@ -25,7 +27,7 @@ use super::quic::{Quic, Write};
 use super::site::Site;
 use super::tcp::Tcp;
 use super::unread::{Intake, Unread};
-use crate::flow::{Budget, Class, LIMITED_BOUND_MS, Lag};
+use crate::flow::{Budget, Class, LIMITED_BOUND_MS, Lag, probe};
 use crate::gateway::{Gateway, Lane};
 use crate::latency::Stage;
 use crate::link::{Command, SessionId};
@@ -153,8 +155,11 @@ impl Server {
         self.budget.refill(now.instant, limit);
         self.gateway.set_others(shared.occupancy_without(self.index));
 
-        for event in events.iter().filter(|event| event.token() < UDP) {
-            self.handle_event(now, event);
+        let mut ready = events.iter().filter(|event| event.token() < UDP).peekable();
+        while ready.peek().is_some() {
+            let upcoming = ready.clone().map(|event| event.token().0);
+            prefetch::connections(upcoming, &self.slots, &self.gateway, &mut self.udp);
+            ready.by_ref().take(prefetch::GROUP).for_each(|event| self.handle_event(now, event));
         }
         let is_due = self.udp.deadline().is_some_and(|at| at <= began);
         if is_due || events.iter().any(|event| event.token() == UDP) {
@@ -215,6 +220,7 @@ impl Server {
         }
         if self.gateway.deadline() <= now.instant {
             self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
+            post.device_delay_us.store(self.device_delay(now).as_micros() as u64, Relaxed);
             self.figures.queued = self.arrivals.len() as u64;
             self.figures.quic = self.udp.counts();
             post.set_figures(Figures { gateway: self.gateway.stats(), ..self.figures });
@@ -223,6 +229,13 @@ impl Server {
         self.send_commands(now, shared);
         self.udp.flush();
         post.connections.fetch_sub(std::mem::take(&mut self.closed), Relaxed);
+    }
+
+    fn device_delay(&mut self, now: Now) -> Duration {
+        let probed = self.slots.iter().skip(probe::SAMPLE - 1).step_by(probe::SAMPLE).flatten();
+        let mut delays = Vec::from_iter(probed.filter_map(|it| it.connection.delay(now.instant)));
+        delays.iter().for_each(|delay| self.figures.latencies.record(Stage::Device, *delay));
+        probe::shared_delay(&mut delays)
     }
 
     /// Waits for work. If that has been coming quickly it first rests, to be woken less often.
@@ -290,9 +303,11 @@ impl Server {
         if self.is_unwelcome(id) { self.close(id.slot()) } else { self.queue_arrival(now, id) }
     }
 
-    /// A full link has no packets to spare for a handshake whose only use is to say why.
+    /// A full link has no packets to spare for a handshake whose only use is to say why. But most of
+    /// a full node's neighbours may be full too, so it says where there is room unless others are queued.
     fn is_unwelcome(&mut self, id: SessionId) -> bool {
-        self.budget.is_limited() && self.gateway.is_refused(id)
+        let is_worth_telling = self.gateway.is_full() && self.arrivals.len() <= self.untold;
+        self.budget.is_limited() && !is_worth_telling && self.gateway.is_refused(id)
     }
 
     fn insert(&mut self, id: SessionId, transport: Transport, place: Place) {
@@ -477,6 +492,10 @@ impl Server {
         while self.allows(lane)
             && let Some(id) = self.gateway.poll_session(lane)
         {
+            if lane == Lane::Live && writes.is_multiple_of(prefetch::GROUP) {
+                let upcoming = std::iter::once(id.slot()).chain(self.gateway.upcoming(lane));
+                prefetch::connections(upcoming, &self.slots, &self.gateway, &mut self.udp);
+            }
             let Some(Slot { connection, place, .. }) = self.slots[id.slot()].as_deref_mut() else {
                 continue;
             };

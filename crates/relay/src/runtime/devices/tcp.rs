@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_sequencer::Now;
@@ -12,6 +13,7 @@ use super::channel::Channel;
 use super::site::Site;
 use super::upgrade::{self, Verdict};
 use super::websocket::{self, Framing, Received};
+use crate::flow::probe::{Probe, SAMPLE};
 use crate::gateway::Gateway;
 use crate::link::SessionId;
 
@@ -46,6 +48,7 @@ pub(super) struct Tcp {
     channel: Channel,
     stage: Stage,
     framing: Framing,
+    probe: Option<Box<Probe>>,
 }
 
 impl Tcp {
@@ -53,7 +56,8 @@ impl Tcp {
         // The server bounds this itself: it adds nothing until all that came before has gone.
         tls.set_buffer_limit(None);
         let (channel, stage) = (Channel::Tls(tls), Stage::Waiting);
-        Self { sent_early: false, id, socket, channel, stage, framing: Framing::Whole }
+        let probe = (id.slot() % SAMPLE == SAMPLE - 1).then(Box::default);
+        Self { sent_early: false, probe, id, socket, channel, stage, framing: Framing::Whole }
     }
 
     pub(super) fn is_waiting(&self) -> bool {
@@ -88,6 +92,11 @@ impl Tcp {
     /// Whether the last flush left something unwritten.
     pub(super) fn is_blocked(&self) -> bool {
         self.channel.wants_write()
+    }
+
+    /// The queueing delay to the device and back, if that is being measured.
+    pub(super) fn delay(&self, now: Instant) -> Option<Duration> {
+        self.probe.as_ref()?.delay(now)
     }
 
     /// Whether fragments may be added now.
@@ -161,6 +170,9 @@ impl Tcp {
                     }
                     Ok(Some(Received::Ping(_))) if backed_up => {}
                     Ok(Some(Received::Ping(payload))) => reply.extend(websocket::pong(&payload)),
+                    Ok(Some(Received::Pong)) => {
+                        self.probe.iter_mut().for_each(|it| it.answered(now.instant))
+                    }
                     Ok(Some(Received::Close)) => {
                         reply.extend(websocket::CLOSE);
                         (ending, self.stage) = (true, Stage::Ending);
@@ -195,6 +207,9 @@ impl Tcp {
             let Some(fragment) = websocket::fragment(buffer, self.framing, fill) else { break };
             self.channel.seal(fragment)?;
             bytes += fragment.len();
+        }
+        if bytes > 0 && self.probe.as_mut().is_some_and(|it| it.should_ping(Instant::now())) {
+            self.channel.seal(&websocket::PING)?;
         }
         Ok(bytes)
     }

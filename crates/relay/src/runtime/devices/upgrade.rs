@@ -1,7 +1,7 @@
 //! The HTTP request with which a connection begins.
 
 use bytes::Bytes;
-use hawser_protocol::{PATH, VERSION};
+use hawser_protocol::PATH;
 use tungstenite::handshake::derive_accept_key;
 
 use super::site::Site;
@@ -62,8 +62,10 @@ pub(crate) fn judge(head: &[u8], site: &Site) -> Verdict {
 }
 
 fn respond(status: &str) -> Verdict {
-    let body =
-        format!("This is a Hawser relay. It speaks version {VERSION}, by WebSocket at {PATH}.\n");
+    let body = format!(
+        "This is a Hawser relay. It speaks {}, by WebSocket at {PATH}.\n",
+        crate::formats::device_versions()
+    );
     Verdict::Respond(format!(
         "HTTP/1.1 {status}\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\
          Connection: close\r\n\r\n{body}",

@@ -16,11 +16,14 @@ const CONTROL_BYTES: u64 = 125;
 
 /// A frame that closes the WebSocket normally.
 pub(super) const CLOSE: [u8; 4] = [0x88, 2, 0x03, 0xe8];
+/// A ping with no payload.
+pub(super) const PING: [u8; 2] = [0x89, 0];
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Received {
     Message(Vec<u8>),
     Ping(Vec<u8>),
+    Pong,
     Close,
 }
 
@@ -87,6 +90,7 @@ impl Reader {
                     return Ok(self.message.take().map(Received::Message));
                 }
                 OpCode::Control(Control::Ping) => return Ok(Some(Received::Ping(control))),
+                OpCode::Control(Control::Pong) => return Ok(Some(Received::Pong)),
                 OpCode::Control(Control::Close) => return Ok(Some(Received::Close)),
                 OpCode::Data(_) | OpCode::Control(_) => {}
             }
@@ -194,6 +198,7 @@ mod tests {
         let expected = [
             Received::Ping(b"abc".into()),
             Received::Message(long),
+            Received::Pong,
             Received::Message(Vec::new()),
             Received::Close,
         ];

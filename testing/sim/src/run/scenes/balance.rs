@@ -96,6 +96,27 @@ fn a_full_relay_names_one_with_room() {
     port.finish();
 }
 
+/// Bug N436. A hundred phones are left with 75 places.
+#[test]
+fn devices_take_turns_when_every_relay_is_full() {
+    let mut port = Port::new(1, 5, 25);
+    (3..5).for_each(|server| port.world.stop(server, End::Killed));
+    run_for(&mut port.world, 60_000);
+    let before = port.world.dials();
+    run_for(&mut port.world, 120_000);
+    let dials = port.world.dials() - before;
+    assert_eq!(port.devices(), [25, 25, 25, 0, 0]);
+    for _ in 0..20 {
+        let phone = port.world.phones.iter().position(|it| it.device.relay().is_none()).unwrap();
+        assert!(say(&mut port.world, phone, port.group, "hello", 2000), "after {dials} dials");
+        port.said += 1;
+    }
+    println!("{dials} dials");
+    assert!(dials <= 25 * 4, "{dials}");
+    run_for(&mut port.world, 100_000);
+    port.finish();
+}
+
 #[test]
 fn nobody_moves_while_every_link_is_full() {
     let mut port = Port::with_full_links(3);
@@ -153,6 +174,50 @@ fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() 
         assert!(if are_full { kept >= 17 } else { kept == 0 }, "{kept}");
         port.finish();
     }
+}
+
+/// Node 1 falls behind on one shard, where it could therefore miss a revocation.
+#[test]
+fn after_three_seconds_a_lagging_relay_answers_only_the_devices_of_its_other_shards() {
+    let mut port = Port::with_full_links(3);
+    port.world.hardware.narrow([(NodeId(2), NodeId(1))], 4000);
+    let policy = open_policy(&port.world, 2);
+    let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
+    port.talk(2000);
+    (0..20).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(7000), 0));
+    let shard = usize::from(port.world.shape.layout.group_shard(heavy));
+    let applied = |port: &Port, node: usize| {
+        port.world.servers[node].cluster().unwrap().status().shards[shard].applied
+    };
+    // Until it lacks an entry that its leader had 3 s ago.
+    let mut committed = vec![applied(&port, 2)];
+    while committed.iter().rev().nth(12).is_none_or(|it| *it <= applied(&port, 1)) {
+        assert!(committed.len() < 100, "it never fell behind");
+        port.talk(250);
+        committed.push(applied(&port, 2));
+    }
+    assert_eq!(port.stalls(1), 0);
+
+    let (layout, world) = (port.world.shape.layout, &mut port.world);
+    let is_there = |world: &World, phone: usize| world.phones[phone].device.relay() == Some(1);
+    let phones = Vec::from_iter((0..world.phones.len()).filter(|it| is_there(world, *it)));
+    let asked = Vec::from_iter(phones.into_iter().map(|phone| {
+        let before = world.phones[phone].diary.events.len();
+        world.with_device(phone, |it, now_ms| it.device.lookup("nobody", true, now_ms));
+        (phone, before)
+    }));
+    run_for(world, 1500);
+    let mut counts = [0, 0];
+    for (phone, before) in asked.into_iter().filter(|(phone, _)| is_there(world, *phone)) {
+        let phone = &world.phones[phone];
+        let is_answered =
+            phone.diary.events[before..].iter().any(|(_, it)| matches!(it, Event::Found { .. }));
+        let is_stale = layout.device_shard(phone.device.id()) == layout.group_shard(heavy);
+        assert_eq!(is_answered, !is_stale);
+        counts[usize::from(is_stale)] += 1;
+    }
+    assert!(counts[0] > 0 && counts[1] > 0, "{counts:?}");
+    port.finish();
 }
 
 #[test]

@@ -37,9 +37,13 @@ struct Bench {
 
 impl Bench {
     fn new() -> Self {
+        Self::with_room(1000)
+    }
+
+    fn with_room(connections: usize) -> Self {
         let (authority, now) = (Authority::new(SigningKey::from_seed(&[7; 32])), now());
         let (trust, limits) = (authority.trust(), Limits::default());
-        let settings = Settings { index: 0, node: "one".into(), trust, connections: 1000, limits };
+        let settings = Settings { index: 0, node: "one".into(), trust, connections, limits };
         let mut gateway = Gateway::new(now, settings, [0; 32]);
         gateway.handle_update(now, Update::Serving(true));
         let tls = ServerConfig::builder_with_provider(default_provider().into())
@@ -96,6 +100,7 @@ impl Bench {
             self.turn();
             match socket.read() {
                 Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => {}
+                Ok(frame) if frame.is_ping() => {}
                 frame => {
                     let frame = RelayFrame::decode(frame.unwrap().into_data()).unwrap();
                     return frame.notices.into_iter().next().unwrap().kind.unwrap();
@@ -175,6 +180,20 @@ fn a_storm_of_handshakes_on_a_full_link_takes_nothing_from_catching_up() {
     assert!(matches!(bench.read(&mut behind), Kind::Record(_)));
     assert_eq!(bench.server.figures.admitted, 1);
     assert!(!bench.server.budget.allows(Class::History), "the limit was in force");
+}
+
+#[test]
+fn a_full_node_on_a_full_link_explains_itself_unless_handshakes_are_queued() {
+    let mut bench = Bench::with_room(0);
+    bench.shared.backpressure.set_write_limit(Some(1000.0));
+    bench.turn();
+    let _first = bench.dial(&[TLS_HANDSHAKE]);
+    assert_eq!(bench.server.gateway.stats().sessions, 1);
+    while bench.server.arrivals.is_empty() {
+        bench.turn();
+    }
+    let _second = bench.dial(&[]);
+    assert_eq!(bench.server.gateway.stats().sessions, 1);
 }
 
 #[test]

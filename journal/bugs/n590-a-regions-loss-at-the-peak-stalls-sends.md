@@ -1,0 +1,28 @@
+# A region's loss at the peak stalls sends for too long
+
+Bug: N590
+
+Found by: `peak-loss.toml` on forty VMs.
+
+Open: At Harborline's peak on forty VMs, a region's power cut delayed the slowest sends by 10.7 s, where the goal is 5; nothing was seen to be lost.
+
+**What [the run](../runs/following-the-bottleneck.md#the-peaks-faults) kept.** Only each load VM's longest stall. For 48 of the 57 that was 5.1 to 8.9 s. The other nine were spread evenly from 10 to 20 s, so they are a few devices with a cause of their own.
+Handshakes queued only briefly, and the limiter shut nobody out. The generator's QUIC never falls back to WebSocket, so that played no part.
+
+**Where the time goes,** by reading the code against the relays' samples.
+
+| Cause | Change | Alone |
+|---|---|---|
+| Most relays had a write limit, so they announced a Busy of 1,024 ms though their delay was 22 ms. A device added that twice, and suspected its relay after 2.9 s and not 0.9. | A Busy is twice the delay already, so a timer is the larger of it and the usual time plus half of it. | 2.05 s |
+| A listener added it four times to its first ping. Greetings peaked 8 to 10 s after the cut. | It takes the larger of the two. | 5.1 s to suspect, from 7.6 |
+| Every third dial went back to the dead region, and cost an idle device 1.5 s. | A region with two silent relays comes after the others. | None does, until the rest have been tried |
+| A QUIC Retry counts as an answer, so one lost packet after it kept a waiting user from any other relay for 3 s. | 1.5 s, and four times that for each further dial | Still at most four dials in 30 s |
+| A full relay with a write limit closed dials without naming one with room. | It names one, unless handshakes are queued. | Not measured |
+
+The first two figures are arithmetic. On a virtual clock, a sender now leaves a silent region that had announced 1,024 ms within 3.2 s.
+
+**The nine long stalls are not explained.** We suspected joiners. The generator holds a send until its device has heard of the group, so that device is idle, pings after up to 20 s, and searches slowly.
+Nine real relays with 679 joins did not show it: their stall was 2.2 s. Reports now give `member_stall_ms` beside `stall_ms`.
+In [the next run](../runs/the-peak-at-0-2-0.md#c-the-peaks-faults), with the changes above, both were 10.7 s. So the stall that remains is not joiners'.
+
+**Tests.** `connection::crowds::`. None shows the stall itself, which took 97 machines.

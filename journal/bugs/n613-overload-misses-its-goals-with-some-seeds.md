@@ -1,0 +1,21 @@
+# Overload misses its goals with some seeds
+
+Bug: N613
+
+Found by: [restoring tests](../runs/the-suites-at-0-2-0.md) that had been cut to one seed, or to a lighter load.
+
+Open: On overloaded links, goodput can dip just under the goal of 85% for two seconds, and beside one person's flood 1% of others' messages can wait nearly 3 s, where the goal is 2; nothing is lost.
+
+These are seeds 1 to 19 of `hawser-sim overload links LOAD --seconds 5`, at `414cbc76`.
+
+| Load | Goal | Range | Seeds that miss it |
+|---|---|---|---|
+| 3 | Least goodput over 85% | 85 to 95% | 3 and 19 are at it, as rounded |
+| 10 | The same | 84 to 95% | 7 |
+| 0.6, with `--flooder` | p99 under 2 s | 0.76 to 2.39 s | 12 and 15 |
+
+A later build had 84% at a load of 3, and 2.66 s beside the flood.
+
+**Cause.** It was not traced. We guess that it is the [window's](../decisions/one-limiter-for-each-resource.md) probe, which empties the queue on purpose, and for the flood [the slow start](n330-goodput-dips-as-a-surge-begins.md).
+
+**Tests.** `at_three_and_ten_times_what_the_links_carry_goodput_never_dips_whatever_the_seed` and `a_flood_waits_behind_a_heavier_load_whatever_the_seed` are expected to fail.
