@@ -6,8 +6,9 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, payload};
 
 use super::handle::Handle;
+use super::store::preferences;
 use super::store::{Amendments, End, Messages, Store};
-use super::{Error, preferences, reader};
+use super::{Error, reader};
 use crate::conversation::{Conversation, amended_record, mentions};
 use crate::preferences::{Alert, GroupPreferences};
 use crate::timeline::{Entry, Position};

@@ -12,7 +12,7 @@ use super::Error;
 use super::store::{Notes, Store};
 use crate::timeline::{Entry, Kind, Position};
 use crate::{Device, GroupView, Status};
-pub(super) use overdue::OverdueWait;
+pub(super) use overdue::{OverdueWait, overdue_groups};
 
 /// With a group's id, the note that is 1 while the timeline has only part of its backlog.
 const BACKLOG: &str = "backlog/";

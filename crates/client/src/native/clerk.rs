@@ -11,7 +11,7 @@ use hawser_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::client::wall_ms;
+use super::wall_clock::wall_ms;
 use super::{Client, Error};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use hawser_protocol::wire::{Invitation, Payload, Policy};
 use hawser_protocol::{Account, AccountId, DeviceId, GroupId};
@@ -11,10 +11,10 @@ use tokio::sync::watch;
 use super::driver::Opening;
 use super::handle::Handle;
 use super::session::{DeviceSession, Question, REFUSED_NAME};
+use super::store::preferences;
 use super::store::{End, RESTORED, Store};
-use super::{
-    Alerts, CatchUp, Enrolment, Error, Mark, Preference, Reader, Secret, State, preferences, reader,
-};
+use super::wall_clock::wall_ms;
+use super::{Alerts, CatchUp, Enrolment, Error, Mark, Preference, Reader, Secret, State, reader};
 use crate::preferences::GroupPreferences;
 use crate::timeline::{Entry, Kind, Operation, Position};
 use crate::{Announcement, CommandError, Device, GroupView, Intent, Listing};
@@ -560,10 +560,6 @@ impl Client {
         });
         running.await
     }
-}
-
-pub(super) fn wall_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn queue(

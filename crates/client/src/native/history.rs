@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Reason;
 
-use super::client::{PAGE, wall_ms};
+use super::client::PAGE;
 use super::store::Store;
+use super::wall_clock::wall_ms;
 use super::{Client, Error};
 use crate::conversation::{Clock, Conversation, Item};
 use crate::preferences::Unread;

@@ -2,7 +2,8 @@
 
 use hawser_protocol::wire::PushSubscription;
 
-use super::{CatchUp, Client, Error, preferences};
+use super::store::preferences;
+use super::{CatchUp, Client, Error};
 use crate::{Device, PushStatus};
 
 impl Client {

@@ -10,6 +10,7 @@ mod index;
 mod limit;
 mod messages;
 mod migration;
+pub(super) mod preferences;
 #[cfg(test)]
 mod tests;
 mod timeline;

@@ -5,34 +5,13 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use hawser_protocol::GroupId;
-
 use super::{is_caught_up, progress};
-use crate::native::{Client, Error};
 use crate::{Device, GroupView, Status};
 
 /// Younger records may be left to the next connection.
 const OVERDUE_MS: u64 = 60 * 60 * 1000;
 /// How long catching up may stand still before it is left to the next connection too.
 const STALL: Duration = Duration::from_secs(5);
-
-impl Client {
-    /// The groups that the device has yet to join, or in which it may lack a record over an hour old.
-    pub async fn overdue(&self) -> Result<Vec<GroupId>, Error> {
-        self.inspect(|device| overdue(device).map(|it| it.id()).collect()).await
-    }
-
-    /// Waits until no group is [overdue](Self::overdue), or nothing has come for five seconds.
-    /// A client that is connected does so as it [closes](Self::close).
-    pub async fn catch_up_on_overdue(&self) -> Result<(), Error> {
-        self.handle.catch_up_on_overdue().await
-    }
-
-    /// [Closes](Self::close) without that wait.
-    pub async fn close_at_once(self) {
-        self.handle.stop_at_once().await;
-    }
-}
 
 /// The device's progress, and when that last moved. It outlasts handovers to other processes.
 #[derive(Clone, Default)]
@@ -44,11 +23,12 @@ impl OverdueWait {
             (self.0.lock().unwrap_or_else(PoisonError::into_inner), progress(device));
         last.take_if(|(before, _)| *before != now);
         let (_, moved) = last.get_or_insert_with(|| (now, Instant::now()));
-        moved.elapsed() > STALL || !(device.awaits_offers() || overdue(device).next().is_some())
+        moved.elapsed() > STALL
+            || !(device.awaits_offers() || overdue_groups(device).next().is_some())
     }
 }
 
-fn overdue(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
+pub(in crate::native) fn overdue_groups(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
     let is_old = |it: &GroupView| {
         it.status() == Status::Joining || device.unread_age_ms(it.id()) > Some(OVERDUE_MS)
     };

@@ -12,8 +12,8 @@ use super::timeline::TimelineEditor;
 use super::{End, PAGE, Store, operation};
 use crate::LoadError;
 use crate::native::Error;
-use crate::native::client::wall_ms;
 use crate::native::seal::Seed;
+use crate::native::wall_clock::wall_ms;
 use crate::timeline::{Entry, Kind, Position};
 
 impl Store {

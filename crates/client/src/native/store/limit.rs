@@ -11,10 +11,10 @@ use std::collections::{BTreeMap, VecDeque};
 use hawser_protocol::GroupId;
 use rusqlite::{ErrorCode, OptionalExtension, params};
 
-use super::timeline::TimelineEditor;
+use super::timeline::{TimelineEditor, is_spared};
 use super::{HISTORY_BYTES, PAGE, ROW_BYTES, Store};
 use crate::native::Error;
-use crate::storage::{Age, Storage, is_kept, trimmed_gap};
+use crate::storage::{Age, Storage, trimmed_gap};
 use crate::timeline::{Entry, Kind, Message, Operation, Position};
 
 /// The note that holds the limit, or 0.
@@ -185,11 +185,6 @@ impl Store {
         }
         Ok(())
     }
-}
-
-/// Whether an entry is never trimmed, and so does not count. A change's outcome may yet be asked for.
-pub(super) fn is_spared(entry: &Entry) -> bool {
-    is_kept(&entry.kind) || matches!(entry.ends, Some(Operation::Creation | Operation::Intent(_)))
 }
 
 fn is_logged(entry: &Entry) -> bool {

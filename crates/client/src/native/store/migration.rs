@@ -1,6 +1,6 @@
 //! Converting the databases of earlier releases.
 
-use super::limit::is_spared;
+use super::timeline::is_spared;
 use super::{PAGE, RELEASED_VERSION, ROW_BYTES, Store, UNINDEXED, VERSION, version};
 use crate::native::Error;
 

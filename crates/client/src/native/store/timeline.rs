@@ -11,13 +11,13 @@ use hawser_protocol::wire::{Payload, payload};
 use rusqlite::{Row, params};
 
 use super::index::{BlockId, Index, MessageSlot, Slot};
-use super::limit::is_spared;
 use super::messages::{Amendments, Messages};
-use super::{End, PAGE, ROW_BYTES, Store, code};
+use super::{End, PAGE, ROW_BYTES, Store, code, preferences};
 use crate::conversation::{BLANK, Clock, Conversation, Timer, amended_record};
-use crate::native::{Error, preferences};
+use crate::native::Error;
 use crate::preferences::GroupPreferences;
-use crate::timeline::{Entry, Kind, Position};
+use crate::storage::is_kept;
+use crate::timeline::{Entry, Kind, Operation, Position};
 
 /// How many blocks one transaction erases from or marks as shown.
 const BLOCKS_AT_ONCE: usize = 16;
@@ -344,4 +344,9 @@ fn trimmed_edit(edit: Entry) -> Entry {
         _ => BLANK,
     };
     Entry { kind, ..edit }
+}
+
+/// Whether an entry is never trimmed, and so does not count. A change's outcome may yet be asked for.
+pub(super) fn is_spared(entry: &Entry) -> bool {
+    is_kept(&entry.kind) || matches!(entry.ends, Some(Operation::Creation | Operation::Intent(_)))
 }

@@ -2,8 +2,8 @@
 
 use hawser_protocol::GroupId;
 
-use super::Error;
-use super::store::Store;
+use super::Store;
+use crate::native::Error;
 use crate::preferences::GroupPreferences;
 use crate::timeline::Position;
 
@@ -33,7 +33,7 @@ pub enum Mark {
 }
 
 impl Mark {
-    pub(super) fn note(self) -> &'static str {
+    pub(in crate::native) fn note(self) -> &'static str {
         match self {
             Self::Notified => "bookmark/notify",
             Self::Failures => "bookmark/failures",
@@ -41,7 +41,7 @@ impl Mark {
     }
 }
 
-pub(super) fn load(store: &Store, group: GroupId) -> Result<GroupPreferences, Error> {
+pub(in crate::native) fn load(store: &Store, group: GroupId) -> Result<GroupPreferences, Error> {
     let note = |name| store.note(&format!("{name}/{group}")).map(Option::unwrap_or_default);
     Ok(GroupPreferences {
         read: note(READ)?,
@@ -50,7 +50,11 @@ pub(super) fn load(store: &Store, group: GroupId) -> Result<GroupPreferences, Er
     })
 }
 
-pub(super) fn save(store: &Store, group: GroupId, preference: Preference) -> Result<(), Error> {
+pub(in crate::native) fn save(
+    store: &Store,
+    group: GroupId,
+    preference: Preference,
+) -> Result<(), Error> {
     let (name, number) = match preference {
         Preference::Read(position) if position <= load(store, group)?.read => return Ok(()),
         Preference::Read(position) => (READ, position),
