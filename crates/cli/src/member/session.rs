@@ -1,11 +1,13 @@
 //! An open device, and waiting for the relays on a person's behalf.
 
+mod leftovers;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_client::native::{CatchUp, Client, Error, Secret, State, Ticket};
+use hawser_client::native::{CatchUp, Client, Error, Mark, Secret, State, Ticket};
 use hawser_client::timeline::{Entry, Kind, Operation};
 use hawser_client::{Device, GroupView, HandleSet, Status};
 use hawser_protocol::GroupId;
@@ -19,15 +21,13 @@ use crate::exit::{Stop, is_queued};
 pub(super) const TIMEOUT: Duration = Duration::from_secs(30);
 /// How long to look for a relay when what the device already has would do.
 pub(super) const SHORT_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a command that names one group stays for what is queued in the others.
-const OTHER_GROUPS: Duration = Duration::from_secs(2);
+/// How long a change waits for a relay before it is queued.
+const CONNECTING: Duration = Duration::from_secs(2);
 /// Quicker work than this shows no spinner.
 const QUIET: Duration = Duration::from_millis(400);
 const SPIN: Duration = Duration::from_millis(100);
 /// How often the device is inspected for an answer that a removal is waiting for.
 pub(super) const POLL: Duration = Duration::from_millis(10);
-/// The bookmark of the last entry that was searched for failures.
-const FAILURES: &str = "failures";
 
 pub(super) struct Session {
     pub(super) client: Client,
@@ -38,6 +38,8 @@ pub(super) struct Session {
     pub(super) named: Cell<Option<GroupId>>,
     /// The groups in which the command may have done its work ahead of a backlog.
     ahead: RefCell<BTreeSet<GroupId>>,
+    /// Whether it has [flushed](Self::flush) every group.
+    has_flushed_all: Cell<bool>,
     /// How much of `--timeout` has gone since the relays last answered a request of the user's.
     waited: Cell<Duration>,
 }
@@ -50,8 +52,9 @@ impl Session {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
-        let (failed, named, ahead, waited) = Default::default();
-        let session = Self { client: client?, options, failed, named, ahead, waited };
+        let (failed, named, ahead, has_flushed_all, waited) = Default::default();
+        let session =
+            Self { client: client?, options, failed, named, ahead, has_flushed_all, waited };
         // Another process may have the device, and a person should see why nothing happens.
         if session.wait(TIMEOUT, session.client.inspect(|_| ())).await.transpose()?.is_none() {
             session.client.inspect(|_| ()).await?;
@@ -114,20 +117,9 @@ impl Session {
             .inspect_err(|_| _ = self.failed.borrow_mut().insert(ticket))
     }
 
-    /// Has the command [stay](Self::stay_for_backlogs) for this group's backlog, however it ends.
+    /// Has the command [stay](Self::stay_for_leftovers) for this group's backlog, however it ends.
     pub(super) fn goes_ahead_in(&self, group: GroupId) {
         self.ahead.borrow_mut().insert(group);
-    }
-
-    /// Nothing runs between commands, so a backlog that every one of them left would expire unread.
-    /// The command's own work is over by now, and a failure here does not change how it ends.
-    pub(super) async fn stay_for_backlogs(&self) {
-        for group in self.ahead.take() {
-            if let Ok(false) = self.view(group, |it| it.is_caught_up()).await {
-                self.named.set(Some(group));
-                drop(self.try_catch_up(CatchUp::Group(group)).await);
-            }
-        }
     }
 
     /// Waits for a change to a group, and says `done`, or `moot` if there was nothing to do.
@@ -173,11 +165,13 @@ impl Session {
     }
 
     /// Gives a relay a moment to answer. A change that is asked for before then may yield to an
-    /// earlier one that the device has not read.
+    /// earlier one that the device has not read. This ends at once if another process takes the device,
+    /// as that one may send what the change should have held back.
     pub(super) async fn connect(&self) {
-        let mut state = self.client.state();
-        let connected = state.wait_for(|it| it.relay.is_some() || it.failure.is_some());
-        drop(self.wait(SHORT_TIMEOUT, connected).await);
+        let (mut state, began) = (self.client.state(), Instant::now());
+        let ended = state.wait_for(|it| it.relay.is_some() || it.failure.is_some() || !it.running);
+        drop(timeout(self.time_left().unwrap_or(CONNECTING).min(CONNECTING), ended).await);
+        self.waited.update(|waited| waited + began.elapsed());
     }
 
     /// Catches up on the group that the command names, or else on all.
@@ -220,9 +214,10 @@ impl Session {
         self.named.get().map_or(CatchUp::All, CatchUp::Group)
     }
 
-    /// Gives what earlier commands left queued its chance to go out.
+    /// Gives what earlier commands left queued its chance to go out, in the named group or else in all.
     pub(super) async fn flush(&self) -> Result<()> {
         let named = self.named.get();
+        self.has_flushed_all.update(|it| it || named.is_none());
         let is_own = move |group| named.is_none_or(|named| named == group);
         for ticket in self.client.inspect(queued).await?.into_iter().filter(|it| is_own(it.group)) {
             if self.view(ticket.group, |it| it.is_rolled_back() || it.is_set_aside()).await? {
@@ -237,33 +232,12 @@ impl Session {
             self.goes_ahead_in(ticket.group);
         }
         // What the device sends of its own accord has no ticket.
-        let is_posting = move |it: GroupView| {
-            is_own(it.id()) && it.status() == Status::Member && it.is_posting()
+        let is_posting = move |device: &Device| {
+            able_groups(device)
+                .any(|it| is_own(it.id()) && it.status() == Status::Member && it.is_posting())
         };
-        self.stay_while(SHORT_TIMEOUT, is_posting).await?;
-        let has_work = move |it: GroupView| match it.status() {
-            _ if is_own(it.id()) => false,
-            Status::Unconfirmed => false,
-            Status::Creating | Status::Rejoining => it.request().is_none(),
-            _ => it.is_posting() || it.intents().next().is_some(),
-        };
-        self.stay_while(OTHER_GROUPS, has_work).await
-    }
-
-    /// Stays connected for up to this long, while a group that is able to go on passes this test.
-    async fn stay_while(
-        &self,
-        limit: Duration,
-        test: impl Fn(GroupView) -> bool + Copy + Send + 'static,
-    ) -> Result<()> {
-        let is_working = move |device: &Device| {
-            let can_go_on = |it: &GroupView| {
-                !it.is_rolled_back() && !it.is_set_aside() && !it.is_departing(device.id())
-            };
-            device.groups().filter(can_go_on).any(test)
-        };
-        let (began, left) = (Instant::now(), self.time_left().unwrap_or(limit));
-        while self.client.inspect(is_working).await? && began.elapsed() < limit.min(left) {
+        let (began, left) = (Instant::now(), self.time_left().unwrap_or(SHORT_TIMEOUT));
+        while self.client.inspect(is_posting).await? && began.elapsed() < SHORT_TIMEOUT.min(left) {
             sleep(SPIN).await;
         }
         self.waited.update(|waited| waited + began.elapsed());
@@ -281,7 +255,7 @@ impl Session {
         if self.client.take_refused_name().await? {
             eprintln!("hawser: the display name that was queued has been refused");
         }
-        let told = self.client.bookmark(FAILURES).await?;
+        let told = self.client.mark(Mark::Failures).await?;
         let (failures, after) = self.client.failures_after(told).await?;
         for Entry { group, ends, kind, .. } in failures {
             let (fate, reason) = match kind {
@@ -305,7 +279,7 @@ impl Session {
             }
         }
         if after > told {
-            self.client.set_bookmark(FAILURES, after).await?;
+            self.client.set_mark(Mark::Failures, after).await?;
         }
         Ok(())
     }
@@ -365,6 +339,13 @@ pub(super) fn queued(device: &Device) -> Vec<Ticket> {
         operations.map(move |operation| Ticket { group: view.id(), operation })
     });
     tickets.collect()
+}
+
+/// The groups in which queued work can go on.
+fn able_groups(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
+    device
+        .groups()
+        .filter(|it| !it.is_rolled_back() && !it.is_set_aside() && !it.is_departing(device.id()))
 }
 
 /// Names a group that has not caught up, unless that is for want of a relay.

@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Reason;
 
-use super::client::{PAGE, wall_ms};
+use super::client::PAGE;
 use super::store::Store;
+use super::wall_clock::wall_ms;
 use super::{Client, Error};
 use crate::conversation::{Clock, Conversation, Item};
 use crate::preferences::Unread;
@@ -137,7 +138,9 @@ impl Client {
         range: RangeInclusive<Position>,
     ) -> Result<Unread, Error> {
         let clock = self.clock(wall_ms());
-        self.handle.read(move |store| store.messages(|it| it.unread(group, range, clock))).await
+        self.handle
+            .read(move |store| store.messages(|it| it.unread(group, range.clone(), clock)))
+            .await
     }
 
     /// How much the history takes, and its limit.

@@ -17,6 +17,8 @@ pub struct State {
     pub running: bool,
     /// The name of the relay that serves this process. One that is stalled does not.
     pub relay: Option<String>,
+    /// Whether any relay has served this process.
+    pub has_connected: bool,
     /// Why each address could not be reached, since a relay last answered a dial.
     pub dial_failures: BTreeMap<String, String>,
     /// Whether something is waiting for room on the relays' disks.
