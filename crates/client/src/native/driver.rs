@@ -173,6 +173,7 @@ impl Driver {
             *state = State {
                 failure: state.failure.take(),
                 clock_skew_ms: state.clock_skew_ms,
+                has_connected: state.has_connected,
                 ..State::default()
             };
             self.lock.release()?;
