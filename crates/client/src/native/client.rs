@@ -331,7 +331,7 @@ impl Client {
             move |it: &Device| it.id() == device && it.own_revocation_obstacle().is_some();
         let obstacle = async {
             loop {
-                tokio::time::sleep(GLANCE).await;
+                super::handle::sleep(GLANCE).await;
                 if self.inspect(is_stuck).await?
                     && let Some(why) = self.run(|it, _| Ok(it.call_off_own_revocation())).await?
                 {
@@ -363,7 +363,7 @@ impl Client {
                 let ticket = |(group, id)| Ticket { group, operation: Operation::Intent(id) };
                 return Ok(additions.into_iter().map(ticket).collect());
             }
-            tokio::time::sleep(GLANCE).await;
+            super::handle::sleep(GLANCE).await;
         }
     }
 

@@ -138,3 +138,13 @@ impl Handle {
         state.borrow().failure.clone().unwrap_or(Error::Stopped)
     }
 }
+
+/// Waits on any executor. The bindings' callers have no Tokio runtime, and so no timers.
+pub(super) async fn sleep(duration: std::time::Duration) {
+    let (wake, woken) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        std::thread::sleep(duration);
+        _ = wake.send(());
+    });
+    _ = woken.await;
+}
