@@ -1,4 +1,4 @@
-.PHONY: demo web bindings test-bindings bench-bot test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit promises
+.PHONY: demo web bindings test-bindings bench-bot test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit promises bugs
 
 # Where scripts/setup puts Node.js, promtool and Rust, if it has to.
 export PATH := $(CURDIR)/target/tools/node_modules/.bin:$(CURDIR)/target/tools/bin:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -130,6 +130,11 @@ promises: $(if $(BIN),,setup)
 	$(if $(BIN),,cargo build --release --locked -p hawser-cli -p hawser-harness)
 	@scripts/setup alerts
 	audit/promises/all.sh $(or $(BIN),$(or $(CARGO_TARGET_DIR),target)/release)
+
+## bugs: the scripts that show particular bugs, as root (IDS=... picks some; see audit/README.md)
+bugs: web bindings
+	cargo build --release --locked -p hawser-cli -p hawser-harness
+	audit/bugs/run.py $(TARGET)/release $(IDS)
 
 SEEDS ?= 10000
 # Optimised, but with every assertion and overflow check on.

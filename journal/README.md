@@ -249,6 +249,7 @@ Measurements, soaks and independent checks.
 - [Changes behind a backlog were checked independently](runs/changes-behind-a-backlog-were-checked.md)
 - [The relay's redesigns were checked independently](runs/the-relays-redesigns-were-checked.md)
 - [Catching up was checked independently](runs/catching-up-was-checked.md)
+- [The first fixes after 414cbc76, and what is left of them](runs/the-first-fixes-after-414cbc76.md)
 
 ## Bugs
 
@@ -260,9 +261,98 @@ Each says whether a fix has been tried since `414cbc76`.
 
 - [A24: A deposed leader writes old-epoch messages after a removal](bugs/a24-a-deposed-leader-writes-old-epoch-messages.md) (not reached)
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (not reached)
+- [B2: After a rollback, a person's devices keep different block lists](bugs/b2-after-a-rollback-a-persons-devices-keep.md) (not reached)
+- [B3: `relay --check` does not try the UDP port](bugs/b3-relay-check-does-not-try-the-udp.md) (not reached)
+- [B4: A rename that was under way in 0.1.0 is reported as failed](bugs/b4-a-rename-that-was-under-way-in.md) (not reached)
+- [B7: Restoring a backup from before a restock of key packages loses unread messages](bugs/b7-restoring-a-backup-from-before-a-restock.md) (not reached)
+- [B8: A device that missed a rename under 0.1.0 never learns the name](bugs/b8-a-device-that-missed-a-rename-under.md) (not reached)
+- [B9: Two kinds of command that worked in 0.1.0 exit with 2](bugs/b9-two-kinds-of-command-that-worked-in.md) (not reached)
+- [B10: A leave that was queued long ago](bugs/b10-a-leave-that-was-queued-long-ago.md) (not reached)
+- [B11: After a cold start, an interrupted roster fails in every row](bugs/b11-after-a-cold-start-an-interrupted-roster.md) (not reached)
+- [B12: After a rollback, a stopped group looks healthy to every command but `read`](bugs/b12-after-a-rollback-a-stopped-group-looks.md) (not reached)
+- [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (not reached)
+- [B15, S17: In an older copy of the folder, `certify` omits the push key](bugs/b15-in-an-older-copy-of-the-folder.md) (not reached)
+- [B16: After a rollback, relays hand out spent key packages](bugs/b16-after-a-rollback-relays-hand-out-spent.md) (not reached)
+- [C1, F2: A relay that needed many snapshots fetched their first parts for ever](bugs/c1-snapshots-never-arrive.md) (tried)
+- [C2: A relay catches up only from its neighbour](bugs/c2-a-relay-catches-up-only-from-its.md) (not reached)
+- [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
+- [C5: A clean restart on a full disk costs a relay its votes](bugs/c5-a-clean-restart-on-a-full-disk.md) (not reached)
+- [C6: A starting relay does not treat truncated fragments or a damaged log as damage](bugs/c6-a-starting-relay-does-not-treat-truncated.md) (not reached)
+- [C7: A relay with a slow disk queues files in memory without bound](bugs/c7-a-relay-with-a-slow-disk-queues.md) (not reached)
+- [C8: A relay whose snapshot hangs stays ready](bugs/c8-a-relay-whose-snapshot-hangs-stays-ready.md) (not reached)
+- [C9: What a region missed in a long outage crosses to it several times](bugs/c9-what-a-region-missed-in-a-long.md) (not reached)
+- [CA1: `admin remove` from three nodes to two can return while only one holds history](bugs/ca1-admin-remove-from-three-nodes-to-two.md) (not reached)
+- [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md) (not reached)
+- [F6: A roster can add somebody whose handle only resembles the row's](bugs/f6-a-roster-can-add-somebody-whose-handle.md) (tried)
+- [F8: A relay whose history thread has stopped stays ready](bugs/f8-a-relay-whose-history-thread-has-stopped.md) (not reached)
+- [F9: One damaged snapshot and one emptied disk stop a cluster of three](bugs/f9-one-damaged-snapshot-and-one-emptied-disk.md) (not reached)
+- [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (not reached)
+- [F22: A restored device whose first command is refused does not rejoin](bugs/f22-a-restored-device-whose-first-command-is.md) (not reached)
+- [F23: A new colleague is taken for a stranger](bugs/f23-a-new-colleague-is-taken-for-a.md) (not reached)
+- [G2: `admin offboard --successor` can drop the successor in silence](bugs/g2-admin-offboard-successor-can-drop-the-successor.md) (not reached)
+- [G3: A roster that is applied from a clerk's other device makes every group again](bugs/g3-a-roster-that-is-applied-from-a.md) (not reached)
+- [G4: Anybody's group of the same name stops a roster](bugs/g4-anybodys-group-of-the-same-name-stops.md) (not reached)
+- [G5: A new group leaves out its founder's other devices](bugs/g5-a-new-group-leaves-out-its-founders.md) (not reached)
 - [G7: An unconfirmed group held a removal, and every roster](bugs/g7-an-unconfirmed-group-held-a-removal.md) (tried)
+- [G8: A clerk's roster can exit with 5, "nothing was done", after doing it](bugs/g8-a-clerks-roster-can-exit-with-5.md) (tried)
+- [G10: Of two new devices that are seated together, the first takes its owner's groups for requests](bugs/g10-of-two-new-devices-that-are-seated.md) (tried)
+- [G11: A roster fills a worker's own group if it has the right name](bugs/g11-a-roster-fills-a-workers-own-group.md) (tried)
+- [G16: A suspended admin can still remove people who have no device](bugs/g16-a-suspended-admin-can-still-remove-people.md) (not reached)
+- [G18: Linking skips an unconfirmed group](bugs/g18-linking-skips-an-unconfirmed-group-and-exits.md) (not reached)
+- [G19, F13: A roster says "nothing to do" of people who can never join](bugs/g19-a-roster-says-nothing-to-do-of.md) (not reached)
+- [G20: A new phone that a blocked person seats late leaves its owner's own group](bugs/g20-a-new-phone-that-a-blocked-person.md) (tried)
+- [G21: A blocked person can keep adding you to a group that you have left](bugs/g21-a-blocked-person-can-keep-adding-you.md) (not reached)
+- [G22: An interrupted roster leaves working invitations that nobody can list or cancel](bugs/g22-an-interrupted-roster-leaves-working-invitations-that.md) (not reached)
+- [G23: Where only admins post, a named successor's first message is refused](bugs/g23-where-only-admins-post-a-named-successors.md) (not reached)
+- [G24: `decline` exits with 0 before the leave is saved](bugs/g24-decline-exits-with-0-before-the-leave.md) (not reached)
+- [GA1: `devices revoke-this` ends your place in a group that the phone has been seated in but has not yet entered](bugs/ga1-devices-revoke-this-ends-your-place-in.md) (not reached)
+- [GA2: A queued `devices revoke-this` that would cost a group waits for good](bugs/ga2-a-queued-devices-revoke-this-that-would.md) (not reached)
+- [GA3: One message over the daily quota holds up `devices revoke-this`](bugs/ga3-one-message-over-the-daily-quota-holds.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
+- [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md) (not reached)
+- [I3: A reboot while another relay is regaining its vote delays a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md) (not reached)
+- [I4: `hawser-load` counts a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md) (not reached)
+- [I6: With round trips of over 0.75 s, catching up almost stops](bugs/i6-with-round-trips-of-over-0-75.md) (not reached)
+- [I7: A dead QUIC connection stays open while anything is written to it](bugs/i7-a-dead-quic-connection-stays-open-while.md) (not reached)
+- [J1, B5, WP1: Blocking somebody can leave a group that you share with them](bugs/j1-blocking-somebody-can-leave-a-group-that.md) (tried)
+- [J4, U3, B6, F5: A queued or restored `unblock` undoes a later `block`](bugs/j4-a-queued-or-restored-unblock-undoes-a.md) (not reached)
+- [J5: Blocking one person can discard the messages of a group that another added you to](bugs/j5-blocking-one-person-can-discard-the-messages.md) (tried)
+- [J6: Accepting a request does not lift its pause on your other devices](bugs/j6-accepting-a-request-does-not-lift-its.md) (not reached)
+- [J7, F17, F12: Clerks' commands and `enrol` can exit with 5 after the change was made](bugs/j7-clerks-commands-and-enrol-can-exit-with.md) (not reached)
+- [J8, F3, K6: A recovery code can be used up while the lost phone stays a member](bugs/j8-a-recovery-code-can-be-used-up.md) (not reached)
+- [J9, G13, F4: Two invitations for one person that are made at once share a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (not reached)
+- [J10, V19, F20: A group's name is resolved by stale names](bugs/j10-a-groups-name-is-resolved-by-stale.md) (tried)
+- [J11: Offline, `decline` exits with 0 although the device is still a member](bugs/j11-offline-decline-exits-with-0-although-the.md) (not reached)
+- [J13, V3: Two commands on one device can starve each other on a slow link](bugs/j13-two-commands-on-one-device-can-starve.md) (not reached)
+- [JA1: An admin who is over her quota cannot finish a removal](bugs/ja1-an-admin-who-is-over-her-quota.md) (not reached)
+- [JA2: A device that must rejoin while its owner is suspended or over quota loses the messages of that time](bugs/ja2-a-device-that-must-rejoin-while-its.md) (not reached)
+- [JA3: The last seated device's leave ends a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md) (not reached)
+- [JA4: On full disks or over quota, a recovery ends the old phone but says that it has not enrolled](bugs/ja4-on-full-disks-or-over-quota-a.md) (not reached)
+- [JA5: A device whose clock stood still accuses an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (not reached)
+- [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md) (not reached)
+- [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md) (not reached)
+- [K3: A revoked clerk's key can still reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md) (not reached)
+- [K4: `admin resume` from an old copy of the folder can fork a group](bugs/k4-admin-resume-from-an-old-copy-of.md) (not reached)
+- [K5: Somebody whose leave an operator's revocation overrode is seated again, unasked](bugs/k5-somebody-whose-leave-an-operators-revocation-overrode.md) (not reached)
+- [K7: Repeating a roster brings back people whom an admin has removed](bugs/k7-repeating-a-roster-brings-back-people-whom.md) (tried)
+- [K8: A stranger's groups can exceed the quota on downloads](bugs/k8-a-strangers-groups-can-exceed-the-quota.md) (not reached)
+- [K9: A device whose disk is put back from an image can lose messages unless it first runs `status`](bugs/k9-a-device-whose-disk-is-put-back.md) (not reached)
+- [K12: A device that sends ahead of its backlog can encrypt for a revoked phone, if its relay is captured](bugs/k12-a-device-that-sends-ahead-of-its.md) (not reached)
+- [K13: The block list is unsigned](bugs/k13-the-block-list-is-unsigned-so-a.md) (not reached)
+- [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (not reached)
+- [K15: Members who connect only briefly never seat a new phone](bugs/k15-members-who-connect-only-briefly-never-seat.md) (not reached)
+- [K17: A clerk's groups beyond 128](bugs/k17-a-clerks-groups-beyond-128-and-a.md) (not reached)
 - [K18: Disappearing messages went unseen, or stayed](bugs/k18-disappearing-messages-went-unseen-or-stayed.md) (tried)
+- [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
+- [K20: `call-off` through a cut-off node undoes a confirmed order](bugs/k20-call-off-through-a-cut-off-node.md) (not reached)
+- [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md) (not reached)
+- [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
+- [K23: Names and mentions that date from 0.1.0 can be wrong](bugs/k23-names-and-mentions-that-date-from-0.md) (not reached)
+- [K24: A failover delays a push by 12 s](bugs/k24-a-failover-delays-a-push-by-12.md) (not reached)
+- [K25: Behind a backlog, refusals come late, previews are printed twice](bugs/k25-behind-a-backlog-refusals-come-late-previews.md) (not reached)
+- [K26: An operator's key cannot be revoked, a captured relay can replay an old removal](bugs/k26-an-operators-key-cannot-be-revoked-a.md) (not reached)
+- [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
+- [K28: Some figures and verdicts in the guides are out of date](bugs/k28-some-figures-and-verdicts-in-the-guides.md) (not reached)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md) (not reached)
 - [M9: A device could be stranded for good](bugs/m9-a-device-could-be-stranded-for-good.md) (not reached)
 - [M17: A paused request loses messages](bugs/m17-a-paused-request-loses-messages.md) (not reached)
@@ -289,15 +379,141 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md) (not reached)
 - [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md) (not reached)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
+- [N550: The web app takes a relay of another version for a final rejection](bugs/n550-the-web-app-takes-a-relay-of.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
 - [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
 - [N613: Overload misses its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md) (not reached)
+- [N630: A large download begins again each time that another process takes over the device](bugs/n630-a-large-download-begins-again-each-time.md) (not reached)
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
+- [N660: A group that you have left stays on the list until another member comes online](bugs/n660-a-group-that-you-have-left-stays.md) (not reached)
+- [N661: `@` does not suggest people by display names that have not been on show](bugs/n661-does-not-suggest-people-by-display-names.md) (not reached)
+- [N663: A tap on the push for a new group says that there is no such group, until it has been joined](bugs/n663-a-tap-on-the-push-for-a.md) (not reached)
+- [N670: A group that a restore of the relays has lost cannot be left](bugs/n670-a-group-that-a-restore-of-the.md) (not reached)
+- [N671: The `send` of a member who has just been removed sometimes gives no advice](bugs/n671-the-send-of-a-member-who-has.md) (not reached)
+- [N672: `hawser-load follower` sometimes fails its set-up](bugs/n672-hawser-load-follower-sometimes-fails-its-set.md) (not reached)
+- [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md) (not reached)
+- [O1: `remove --from` skips rows](bugs/o1-remove-from-skips-rows-and-exits-with.md) (tried)
+- [O3: A Python program can abort as it exits](bugs/o3-a-python-program-can-abort-as-it.md) (not reached)
+- [O4: The Docker image does not build](bugs/o4-the-docker-image-does-not-build.md) (not reached)
+- [O5, F10: One filtered DNS answer](bugs/o5-one-filtered-dns-answer-or-one-nodes.md) (not reached)
+- [O6: One push service's way of throttling silences a group](bugs/o6-one-push-services-way-of-throttling-silences.md) (not reached)
+- [O7: A push that its service keeps only briefly silences a group](bugs/o7-a-push-that-its-service-keeps-only.md) (not reached)
+- [O8: Python's `multiprocessing` locks the device](bugs/o8-pythons-multiprocessing-locks-the-device-or-hangs.md) (not reached)
+- [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md) (not reached)
+- [O11: Any gateway reveals the reset token of another's QUIC connection](bugs/o11-any-gateway-reveals-the-reset-token-of.md) (not reached)
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md) (not reached)
 - [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (not reached)
+- [S1: `admin remove` counts nodes with full disks as up](bugs/s1-admin-remove-counts-nodes-with-full-disks.md) (not reached)
+- [S2: In an outage, a folder that has certified a spare node can neither `declare-dead` nor `forget`](bugs/s2-in-an-outage-a-folder-that-has.md) (not reached)
+- [S3: `declare-dead --skip-wait` never releases a cold start](bugs/s3-declare-dead-skip-wait-never-releases-a.md) (not reached)
+- [S4: `relay --check` counts a node with a full disk as spare](bugs/s4-relay-check-counts-a-node-with-a.md) (not reached)
+- [S5: Full disks keep a dead node from being replaced](bugs/s5-full-disks-keep-a-dead-node-from.md) (not reached)
+- [S6: An emptied node never rejoins if its peers have moved](bugs/s6-an-emptied-node-never-rejoins-if-its.md) (not reached)
+- [S7: Relays do not log invitations](bugs/s7-relays-do-not-log-invitations-even-those.md) (not reached)
+- [S8: After an interrupted `replace`, `admin` never asks the new nodes](bugs/s8-after-an-interrupted-replace-admin-never-asks.md) (not reached)
+- [S10: After a `move`, the browsers' certificate is checked against the old host](bugs/s10-after-a-move-the-browsers-certificate-is.md) (not reached)
+- [S11: After any history is lost, no node can be added until it expires](bugs/s11-after-any-history-is-lost-no-node.md) (not reached)
+- [S12: No change of nodes completes while the first shard's leader has a full disk](bugs/s12-no-change-of-nodes-completes-while-the.md) (not reached)
+- [S13: On full disks, `admin halted` blames honest members](bugs/s13-on-full-disks-admin-halted-blames-honest.md) (not reached)
+- [S14: Status, `wait` and `--check` count nodes whose certificates have expired](bugs/s14-status-wait-and-check-count-nodes-whose.md) (not reached)
+- [S15: With one link down, a node that the cluster needs is called spare](bugs/s15-with-one-link-down-a-node-that.md) (not reached)
+- [S16: A second operator's folder misses a `move`](bugs/s16-a-second-operators-folder-misses-a-move.md) (not reached)
+- [S18: With one link down, status says that writes have stopped](bugs/s18-with-one-link-down-status-says-that.md) (not reached)
+- [S19: `call-off` leaves a waiting `declare-dead`](bugs/s19-call-off-leaves-a-waiting-declare-dead.md) (not reached)
+- [S20: Five small answers of the operator's commands are wrong](bugs/s20-five-small-answers-of-the-operators-commands.md) (not reached)
+- [S22: An abandoned `replace` can later remove a sound node](bugs/s22-an-abandoned-replace-can-later-remove-a.md) (not reached)
+- [SA1: After a rollback, one relay that is restored from the lost period can lead](bugs/sa1-after-a-rollback-one-relay-that-is.md) (not reached)
+- [SA2: Putting newer disks back on only some relays leaves the rest forked](bugs/sa2-putting-newer-disks-back-on-only-some.md) (not reached)
+- [SA3: A named successor who recovers her phone before any member connects is passed over](bugs/sa3-a-named-successor-who-recovers-her-phone.md) (not reached)
+- [SA4: Repeating a change of nodes that a rollback lost can stop sends](bugs/sa4-repeating-a-change-of-nodes-that-a.md) (not reached)
+- [SA5: A suspended person who tries to link or add can then neither send nor leave](bugs/sa5-a-suspended-person-who-tries-to-link.md) (not reached)
+- [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md) (not reached)
+- [U4: Where TCP is dropped, one silent relay costs ten minutes offline](bugs/u4-where-tcp-is-dropped-one-silent-relay.md) (not reached)
+- [U5: After a mistyped code, the right one no longer works in that home](bugs/u5-after-a-mistyped-code-the-right-one.md) (not reached)
+- [U6: No push comes for a request that was accepted on another device](bugs/u6-no-push-comes-for-a-request-that.md) (not reached)
+- [U7: Some ordinary rosters are misread, with exit code 0](bugs/u7-some-ordinary-rosters-are-misread-with-exit.md) (not reached)
+- [U8: An entry of `push.allow_hosts` that can match nothing passes the check](bugs/u8-an-entry-of-push-allow-hosts-that.md) (not reached)
+- [U9: A later run of a roster strips the links from its invitations](bugs/u9-a-later-run-of-a-roster-strips.md) (not reached)
+- [U10: A recovery code is refused in the forms in which people keep it](bugs/u10-a-recovery-code-is-refused-in-the.md) (not reached)
+- [U11: One unfinished row stops a whole roster](bugs/u11-one-unfinished-row-stops-a-whole-roster.md) (not reached)
+- [U12: `relay --check` passes a `data_dir` that links to an unmounted volume](bugs/u12-relay-check-passes-a-data-dir-that.md) (not reached)
+- [V1: `read` into a pager takes the whole device off the network](bugs/v1-read-into-a-pager-takes-the-whole.md) (not reached)
+- [V2: Listeners wait in silence behind a suspended command](bugs/v2-listeners-wait-in-silence-behind-a-suspended.md) (not reached)
+- [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
+- [V5: On a thin link, `read` never gets past one long message](bugs/v5-on-a-thin-link-read-never-gets.md) (not reached)
+- [V10: `send --no-wait` can exit with 3 although earlier lines are sent](bugs/v10-send-no-wait-can-exit-with-3.md) (not reached)
+- [V11: A command panics if it cannot write to standard error](bugs/v11-a-command-panics-if-it-cannot-write.md) (not reached)
+- [V12: `fetch_file` returns the file of a message that has disappeared](bugs/v12-fetch-file-returns-the-file-of-a.md) (not reached)
 - [V13: A killed script had half a line sent, and its repeat called the whole line saved](bugs/v13-a-killed-script-sent-half-a-line.md) (tried)
+- [V17: `notify` misses a mention that an edit adds](bugs/v17-notify-misses-a-mention-that-an-edit.md) (not reached)
+- [V21: `attach` gives up on a file that another process is uploading](bugs/v21-attach-gives-up-on-a-file-that.md) (not reached)
+- [VA1: `chat` drops tabs and line feeds](bugs/va1-chat-drops-tabs-and-line-feeds-and.md) (not reached)
+- [VA2: `chat` stops in a paste of over 1 KiB](bugs/va2-chat-stops-in-a-paste-of-over.md) (not reached)
+- [VA3: `send`, `attach` and `edit` exit with 0 and send nothing if the words begin with `-h`](bugs/va3-send-attach-and-edit-exit-with-0.md) (not reached)
+- [VA4: In the web app, what is sent behind large files can lose its lifetime](bugs/va4-in-the-web-app-what-is-sent.md) (not reached)
+- [VA5: The web app does not warn that HEIC and MOV files may hold a location](bugs/va5-the-web-app-does-not-warn-that.md) (not reached)
+- [VA6: A mention that a dash follows alerts nobody](bugs/va6-a-mention-that-a-dash-follows-alerts.md) (not reached)
+- [VA7: A mention of a handle with spaces can alert the owner of a shorter one](bugs/va7-a-mention-of-a-handle-with-spaces.md) (not reached)
+- [VA8: The bindings ignore the device's `disappear` setting](bugs/va8-the-bindings-ignore-the-devices-disappear-setting.md) (not reached)
+- [VA9: Some Korean and Japanese links are cut short](bugs/va9-some-korean-and-japanese-links-are-cut.md) (not reached)
+- [VA10: The web app cannot send a file whose original has been deleted, until it is reloaded](bugs/va10-the-web-app-cannot-send-a-file.md) (not reached)
+- [VA11: A client that was opened on a relative path fails once the program changes directory](bugs/va11-a-client-that-was-opened-on-a.md) (not reached)
+- [VA12: A cancelled `open` in Kotlin can leave a client that nothing can stop](bugs/va12-a-cancelled-open-in-kotlin-can-leave.md) (not reached)
+- [VA13: A queued edit undoes a later one from another device](bugs/va13-a-queued-edit-undoes-a-later-one.md) (not reached)
+- [VA14: `chat` sends the line after a `/remove` that it turned down](bugs/va14-chat-sends-the-line-after-a-remove.md) (not reached)
+- [VA15: A list of people to remove that has your own handle in another case removes your other devices](bugs/va15-a-list-of-people-to-remove-that.md) (not reached)
+- [VA16: A reply becomes a plain message, without a word, if its target disappears](bugs/va16-a-reply-becomes-a-plain-message-without.md) (not reached)
+- [VA17: Search ignores queued edits](bugs/va17-search-ignores-queued-edits.md) (not reached)
+- [WA1: Rebuilding a damaged index can erase a disappearing message early](bugs/wa1-rebuilding-a-damaged-index-can-erase-a.md) (not reached)
+- [WA2: One damaged entry can undo an edit](bugs/wa2-one-damaged-entry-can-undo-an-edit.md) (not reached)
+- [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md) (not reached)
+- [WA4: A storage limit deletes the last copy of a newer file before older messages](bugs/wa4-a-storage-limit-deletes-the-last-copy.md) (not reached)
+- [WK4: The web app promises pushes although the relays refuse its push service](bugs/wk4-the-web-app-promises-pushes-although-the.md) (not reached)
+- [WK5: The web app promises pushes although the relays have no push key](bugs/wk5-the-web-app-promises-pushes-although-the.md) (not reached)
+- [WK7: A reply that is written in a backlog can fail out of its writer's sight](bugs/wk7-a-reply-that-is-written-in-a.md) (not reached)
+- [WK8: A file that is sent in a backlog holds up all later words](bugs/wk8-a-file-that-is-sent-in-a.md) (not reached)
+- [WK10: After a leave, the app says that the relays have yet to hear of it](bugs/wk10-after-a-leave-the-app-says-that.md) (not reached)
+- [WK11: A reply says that its message is not on this device](bugs/wk11-a-reply-says-that-its-message-is.md) (not reached)
+- [WK12: A message that is sent just as another tab takes over can be lost or left in the box](bugs/wk12-a-message-that-is-sent-just-as.md) (not reached)
+- [WK13: Several small displays about what is kept are wrong](bugs/wk13-several-small-displays-about-what-is-kept.md) (not reached)
+- [WP2: The web app says that linking succeeded](bugs/wp2-the-web-app-says-that-linking-succeeded.md) (not reached)
+- [WP3: Recovery turns a stranger's requests into ordinary groups](bugs/wp3-recovery-turns-a-strangers-requests-into-ordinary.md) (not reached)
+- [WP4: Linking in the web app leaves false failures in groups](bugs/wp4-linking-in-the-web-app-leaves-false.md) (not reached)
+- [WP5: A stranger's group cannot be got rid of once it has been answered](bugs/wp5-a-strangers-group-cannot-be-got-rid.md) (not reached)
+- [WP7: The web app says of people in your groups that they are in none](bugs/wp7-the-web-app-says-of-people-in.md) (not reached)
+- [WP8: What somebody sent while blocked shows after an unblock](bugs/wp8-what-somebody-sent-while-blocked-shows-after.md) (not reached)
+- [WP9: A revoked phone ignores a new invitation or recovery code](bugs/wp9-a-revoked-phone-ignores-a-new-invitation.md) (not reached)
+- [WP10: Somebody who has been removed is shown wrong details](bugs/wp10-somebody-who-has-been-removed-is-shown.md) (not reached)
+- [WP11: Two members are shown different lists of epochs](bugs/wp11-two-members-are-shown-different-lists-of.md) (not reached)
+- [WP12: Several small displays about people are wrong](bugs/wp12-several-small-displays-about-people-are-wrong.md) (not reached)
+- [WT2: A queued message that is corrected loses its place in the order](bugs/wt2-a-queued-message-that-is-corrected-loses.md) (not reached)
+- [WT8: A link that holds `/@handle` counts as a mention](bugs/wt8-a-link-that-holds-handle-counts-as.md) (not reached)
+- [WT9: "Correct" mixes a queued message with what is being typed](bugs/wt9-correct-mixes-a-queued-message-with-what.md) (not reached)
+- [WT10: "Correct" can make a disappearing message permanent](bugs/wt10-correct-can-make-a-disappearing-message-permanent.md) (not reached)
+- [WT12: The actions sheet and the reply bar show words from before an edit](bugs/wt12-the-actions-sheet-and-the-reply-bar.md) (not reached)
+- [WT14: Several small displays in a chat are wrong](bugs/wt14-several-small-displays-in-a-chat-are.md) (not reached)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
+- [Y1: A failover silences a group for an app that is opened during it](bugs/y1-a-failover-silences-a-group-for-an.md) (not reached)
+- [Y2: A clock that leaps forward erases disappearing messages that were never shown](bugs/y2-a-clock-that-leaps-forward-erases-disappearing.md) (not reached)
 - [Y3: A command dismissed an app's failed removal](bugs/y3-a-command-dismissed-an-apps-failed-removal.md) (tried)
+- [Y4: After a year, one unused device makes every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (not reached)
+- [Y5: One hung push service holds up the same person's other pushes](bugs/y5-one-hung-push-service-holds-up-the.md) (not reached)
+- [Y6: A blocked person can wake a sleeping phone every minute](bugs/y6-a-blocked-person-can-wake-a-sleeping.md) (not reached)
+- [Y7: After `decline`, a contact who adds you back cannot wake you](bugs/y7-after-decline-a-contact-who-adds-you.md) (not reached)
+- [Y8: Each change of leader renews an adder's allowance of pushes](bugs/y8-each-change-of-leader-renews-an-adders.md) (not reached)
+- [Y10: `connection` calls a device offline while another process runs it](bugs/y10-connection-calls-a-device-offline-while-another.md) (not reached)
+- [Y11: A delayed report of what to push undoes a later one](bugs/y11-a-delayed-report-of-what-to-push.md) (not reached)
+- [Y12: While a restock waits, a connected device says that no relay answers](bugs/y12-while-a-restock-waits-a-connected-device.md) (not reached)
+- [Y13: After `decline`, a leave's ticket succeeds unproved](bugs/y13-after-decline-a-leaves-ticket-succeeds-unproved.md) (not reached)
+- [Z3: A clerk can fill a person's device list for good](bugs/z3-a-clerk-can-fill-a-persons-device.md) (not reached)
+- [Z5: A QUIC connection with the largest idle timeout keeps a thread busy](bugs/z5-a-quic-connection-with-the-largest-idle.md) (not reached)
+- [Z7: A device's stale block lists can fill the links between relays](bugs/z7-a-devices-stale-block-lists-can-fill.md) (not reached)
+- [Z8: A clerk can grow every relay's memory for good](bugs/z8-a-clerk-can-grow-every-relays-memory.md) (not reached)
+- [Z9: Out-of-order QUIC data counts against no limit](bugs/z9-out-of-order-quic-data-counts-against.md) (not reached)
+- [Z11: A clerk can break `revoke-clerk` and `admin people` for good](bugs/z11-a-clerk-can-break-revoke-clerk-and.md) (not reached)
+- [Z12: One lookup visits every handle that differs only in accents](bugs/z12-one-lookup-visits-every-handle-that-differs.md) (not reached)
+- [Z13: A member can mark another person's open invitation or recovery code as spent](bugs/z13-a-member-can-mark-another-persons-open.md) (not reached)
+- [Z14: Some lists in requests are decoded before their size is checked](bugs/z14-some-lists-in-requests-are-decoded-before.md) (not reached)
 
 ### Fixed
 
@@ -327,7 +543,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B1: After an upgrade that kept the votes, a restore let revoked phones back in](bugs/b1-a-restore-after-a-warm-upgrade.md)
 - [B13: `enrol` deleted an enrolled device](bugs/b13-enrol-deleted-an-enrolled-device.md)
 - [B17: The lead encrypted under a commit that the relays had lost](bugs/b17-the-lead-sent-under-a-lost-commit.md)
-- [C1, F2: A relay that needed many snapshots fetched their first parts for ever](bugs/c1-snapshots-never-arrive.md)
 - [C3: A relay with no neighbour was never ready again while people kept writing](bugs/c3-a-lone-relay-never-draws-level.md)
 - [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-lagging-log-expires-messages-early.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)

@@ -1,6 +1,8 @@
 # A relay that needed many snapshots fetched their first parts for ever
 
 Bug: C1, F2
+
+Status: open
 Found by: the independent test of the core at `414cbc76`
 
 A relay needed 42 snapshots of 0.7 MB, over 10 Mbit/s. After 153 s it had none, and its peers had sent 169 MB.
@@ -16,3 +18,5 @@ A relay needed 42 snapshots of 0.7 MB, over 10 Mbit/s. After 153 s it had none, 
 **What is left.** The livelock has ended, but downloads still begin again. Of three relays, the one behind was ready after 92 and 95 s, and its peers sent about 100 MB for 29 MB.
 Of five, with one neighbour, it had 40 of 42 snapshots after 153 s and 245 MB, which fails the reproduction. The likely cause, which was read and not traced, is that
 `CatchUp::choose` leaves a source as soon as it is not among the best, and `Download::resume` then drops its parts. No test shows that yet.
+
+[Its script](../../audit/bugs/core/c1_snapshots_never_arrive.py) is expected to fail.

@@ -31,7 +31,7 @@ Figures in those entries that name a commit after `414cbc76` are of the unreleas
 
 - Hostile seed 186335903217776 fetches too much of strangers' groups (K8).
 - `removed_victim.sh` with seed 23728 missed 32 messages, as 0.1.0 does. It is taken for X3, and was not traced.
-- `talking.spec.ts` failed once (T2). While the fixture of `414cbc76` was written, a page that had been put offline by emulation, with its service worker blocked, never said "Offline", even with its relay stopped. With the relay stopped and no emulation, it did.
+- `talking.spec.ts` failed once (T2). Tests that go offline by emulation also fail in a network namespace that has only loopback, probably because the browser is offline there from the start.
 - Nine relays on one core logged a quarter less under overload than 0.1.0 did, in one pair of runs.
 - Enrolling two million devices makes relays report a stuck thread.
 - A cold start makes about fifty syncs in a row (T8).

@@ -1,0 +1,13 @@
+# Python's `multiprocessing` locks the device
+
+Bug: O8
+
+Found by: the independent test of what lies outside the product at `414cbc76`.
+
+Open: Python's `multiprocessing` locks the device, or hangs.
+
+**How it showed.** Python programs that use the bindings in ordinary ways.
+
+**Not reached.** No fix has been tried.
+
+**Test.** [`o3_o8_python_bots.py`](../../audit/bugs/outside/o3_o8_python_bots.py), expected to fail.

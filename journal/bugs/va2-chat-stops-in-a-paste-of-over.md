@@ -1,0 +1,13 @@
+# `chat` stops in a paste of over 1 KiB
+
+Bug: VA2
+
+Found by: the independent test of the clients at `414cbc76`.
+
+Open: `chat` stops in a paste of over 1 KiB.
+
+**How it showed.** `hawser chat` sends other words than were typed or pasted, and stops in the middle of a paste.
+
+**Not reached.** No fix has been tried.
+
+**Test.** [`va1_va2_chat_alters_or_holds_what_is_typed.py`](../../audit/bugs/clients/va1_va2_chat_alters_or_holds_what_is_typed.py), expected to fail.
