@@ -400,7 +400,11 @@ impl Device {
             while let Some(id) = self.stirred.pop() {
                 self.advance_group(id);
             }
-            self.stirred.extend(self.inbox.review(&mut self.groups, &mut self.cx));
+            self.stirred.extend(self.inbox.review(
+                &mut self.groups,
+                self.blocks.list(),
+                &mut self.cx,
+            ));
         }
         if self.cx.connected {
             self.advance_backlogs();

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
-use hawser_protocol::wire::Seat;
+use hawser_protocol::wire::{BlockList, Seat};
 use hawser_protocol::{AccountId, GroupId};
 
 use crate::consent::{Consent, Quota};
@@ -128,7 +128,12 @@ impl Inbox {
     }
 
     /// Decides which requests may fetch, if any has changed. Returns those that it started or stopped.
-    pub(crate) fn review(&mut self, groups: &mut Groups, cx: &mut Context) -> Vec<GroupId> {
+    pub(crate) fn review(
+        &mut self,
+        groups: &mut Groups,
+        blocks: &BlockList,
+        cx: &mut Context,
+    ) -> Vec<GroupId> {
         if !std::mem::take(&mut self.changed) {
             return Vec::new();
         }
@@ -142,7 +147,7 @@ impl Inbox {
         let mut changed = Vec::new();
         for id in &self.requests {
             let Some(group) = groups.get_mut(id) else { continue };
-            let needs_tree = group.is_fetching_tree();
+            let (needs_tree, is_hidden) = (group.is_fetching_tree(), group.awaits_proof(blocks));
             let Consent::Pending(pending) = &mut group.consent else { continue };
             let own = by_person.entry(pending.adder.account).or_default();
             let paused = is_spent(quota, *own, total, pending.bytes.is_some());
@@ -158,7 +163,7 @@ impl Inbox {
                 changed.push(*id);
             }
             // One that only waits for its turn to fetch a tree may yet find the quota spent.
-            let is_decided = paused || pending.bytes.is_some();
+            let is_decided = !is_hidden && (paused || pending.bytes.is_some());
             if is_decided && pending.paused.replace(paused) != Some(paused) {
                 let request = group.consent.request().map(GroupEvent::Requested);
                 request.into_iter().for_each(|event| cx.scope(*id).event(event));

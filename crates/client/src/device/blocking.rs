@@ -1,7 +1,10 @@
 //! Blocking people, and declining unseen what the [block list](crate::blocks) rules out.
+//!
+//! Only proof leaves a group or erases it: the user declined it, or its Entry shows that her place
+//! began during a block. Any other request may be a group that she has kept on another device.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
-use hawser_protocol::wire::{Block, BlockList, Reason};
+use hawser_protocol::wire::{Block, BlockList, Entry, Reason};
 use hawser_protocol::{AccountId, GroupId};
 
 use super::Device;
@@ -31,9 +34,20 @@ impl Device {
         if others.count() >= BLOCKS {
             return Err(Reason::TooLarge.because(format!("you can block {BLOCKS} people")).into());
         }
+        let requests = Vec::from_iter(self.inbox.requests().filter(|id| !self.awaits_proof(*id)));
         let block = Block { account, handle: handle.into(), group: None };
         self.blocks.edit(BlockEdit::Add(block), &mut self.cx);
-        self.decline_unwanted();
+        for id in requests {
+            let Some(request) = self.groups[&id].consent.request() else { continue };
+            let admins = self.admins(id);
+            let is_theirs =
+                admins.contains(&account) && admins.iter().all(|it| self.blocks.list().blocks(*it));
+            if is_theirs || request.adder.account == account {
+                let decline = Block { account, handle: handle.into(), group: Some(id) };
+                self.blocks.edit(BlockEdit::Add(decline), &mut self.cx);
+                self.decline_unseen(id);
+            }
+        }
         self.hurry();
         Ok(())
     }
@@ -47,14 +61,16 @@ impl Device {
         Ok(())
     }
 
-    /// The people who are blocked, and the requests that were declined, the oldest first.
+    /// The people who are blocked, and others' requests that were declined, the oldest first.
     pub fn blocks(&self) -> &[Block] {
-        &self.blocks.list().entries
+        self.blocks.shown()
     }
 
     pub(super) fn handle_block_list(&mut self, list: BlockList) {
         if self.blocks.handle_list(list, &mut self.cx) {
-            self.decline_unwanted();
+            Vec::from_iter(self.inbox.requests())
+                .into_iter()
+                .for_each(|id| self.decline_if_listed(id));
         }
     }
 
@@ -66,21 +82,48 @@ impl Device {
         }
     }
 
-    fn decline_unwanted(&mut self) {
-        Vec::from_iter(self.inbox.requests())
-            .into_iter()
-            .for_each(|id| self.decline_if_unwanted(id));
+    /// Whether only the relay's word says that this request is a blocked person's. It is not shown
+    /// until its Entry has been judged.
+    pub(super) fn awaits_proof(&self, id: GroupId) -> bool {
+        self.groups.get(&id).is_some_and(|group| group.awaits_proof(self.blocks.list()))
     }
 
-    /// Declines a request that was declined before, or that a blocked person made or alone administers.
-    pub(super) fn decline_if_unwanted(&mut self, id: GroupId) {
-        let Some(group) = self.group(id) else { return };
-        let Some(request) = group.request() else { return };
-        let (list, admins) = (self.blocks.list(), group.policy().map_or(&[][..], |it| &it.admins));
-        let is_theirs = !admins.is_empty() && admins.iter().all(|it| list.blocks(*it));
-        if is_theirs || list.blocks(request.adder.account) || list.has_declined(id) {
-            self.tell(id, |group, cx| group.decline(cx));
-            self.inbox.backlog.note_declined(self.cx.now_ms);
+    /// Declines a request that the user has declined before, on any device.
+    pub(super) fn decline_if_listed(&mut self, id: GroupId) {
+        let is_request = self.groups.get(&id).is_some_and(|it| it.consent.request().is_some());
+        if is_request && self.blocks.list().has_declined(id) {
+            self.decline_unseen(id);
         }
+    }
+
+    /// Declines a request whose Entry proves that it began while its sender, or every admin, was
+    /// blocked. Returns whether it did.
+    pub(super) fn decline_if_blocked(&mut self, entry: &Entry) -> bool {
+        let (id, blocks) = (entry.group, &self.blocks);
+        let was_blocked = |person: &AccountId| blocks.was_blocked_at(*person, entry.time_ms);
+        if !blocks.shown().iter().any(|it| was_blocked(&it.account)) {
+            return false;
+        }
+        let Some(group) = self.groups.get(&id) else { return false };
+        let Some((origin, admins)) = group.origin_of_place(entry, &mut self.cx.scope(id)) else {
+            return false;
+        };
+        let is_theirs = !admins.is_empty() && admins.iter().all(was_blocked);
+        if !is_theirs && !was_blocked(&origin.account) {
+            return false;
+        }
+        let consent @ Consent::Pending(_) = self.classify(id, origin, true) else { return false };
+        self.tell(id, |group, _| group.consent = consent);
+        self.decline_unseen(id);
+        true
+    }
+
+    fn decline_unseen(&mut self, id: GroupId) {
+        self.tell(id, |group, cx| group.decline(cx));
+        self.inbox.backlog.note_declined(self.cx.now_ms);
+    }
+
+    fn admins(&self, id: GroupId) -> Vec<AccountId> {
+        self.group(id).and_then(|it| Some(it.policy()?.admins.clone())).unwrap_or_default()
     }
 }

@@ -106,11 +106,14 @@ impl Device {
             consent.into_iter().for_each(|consent| group.consent = consent);
             group.handle_seat(&seat);
         });
-        self.decline_if_unwanted(id);
+        self.decline_if_listed(id);
     }
 
     /// Enters a group, and decides its consent again now that a signature shows who the adder was.
     pub(super) fn handle_entry(&mut self, entry: &Entry) {
+        if self.decline_if_blocked(entry) {
+            return;
+        }
         let (id, mut adder) = (entry.group, None);
         self.tell_with_shelf(id, |group, shelf, cx| adder = group.handle_entry(entry, shelf, cx));
         let Some(adder) = adder else { return };
@@ -129,7 +132,7 @@ impl Device {
             (consent, Consent::Pending(new)) => *consent = Consent::pending(new.adder, bytes),
             (consent, verdict) => *consent = verdict,
         });
-        self.decline_if_unwanted(id);
+        self.decline_if_listed(id);
     }
 
     /// Restarts every group for a new connection. Accepted groups come first, as a relay follows

@@ -2,8 +2,8 @@
 
 use hawser_mls::wire::{Content, PublicMessage};
 use hawser_mls::{Extensions, Proposal};
-use hawser_protocol::DeviceId;
-use hawser_protocol::wire::{Ask, Follow, Message, Seat, Turn, notice::Kind};
+use hawser_protocol::wire::{Ask, BlockList, Entry, Follow, Message, Seat, Turn, notice::Kind};
+use hawser_protocol::{AccountId, DeviceId};
 
 use super::{Group, Membership};
 use crate::consent::Consent;
@@ -51,6 +51,34 @@ impl Group {
             Some(None) if is_replacement => None,
             _ => Some(committer),
         }
+    }
+
+    /// Who gave the user her place, and who the admins were, if this Entry seats her first devices in
+    /// it. `None` for a place that she had before, or if a later seat is on offer, as leaving would
+    /// end that too.
+    pub(crate) fn origin_of_place(
+        &self,
+        entry: &Entry,
+        cx: &mut Scope,
+    ) -> Option<(Peer, Vec<AccountId>)> {
+        let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
+        let is_open = matches!(self.consent, Consent::Implied(_) | Consent::Pending(_));
+        if !is_outside || !is_open || !self.seats.iter().eq([(&entry.record, &entry.epoch)]) {
+            return None;
+        }
+        let roster = cx.import(entry).ok()?;
+        let place = roster.roll().place(cx.device.identity.account())?;
+        let origin = match place.since < roster.epoch() {
+            true => roster.peer(place.adder?),
+            false => roster.signer_of(&entry.group_info),
+        };
+        Some((origin?, roster.policy().admins.clone()))
+    }
+
+    /// Whether it is offered in a blocked person's name, and has not been entered.
+    pub(crate) fn awaits_proof(&self, list: &BlockList) -> bool {
+        (self.is_blank() || (self.roster().is_none() && self.has_seats()))
+            && matches!(&self.consent, Consent::Pending(it) if list.blocks(it.adder.account))
     }
 
     pub(crate) fn has_member(&self, device: DeviceId) -> bool {

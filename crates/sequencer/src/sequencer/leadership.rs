@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use hawser_protocol::{About, GroupId};
+use hawser_protocol::{About, AccountId, GroupId};
 
 use super::Sequencer;
 use super::expulsions::Expulsion;
@@ -49,6 +49,8 @@ pub(super) struct LeaderState {
     pub(super) claims: Buckets,
     /// And for block lists.
     pub(super) block_lists: Buckets,
+    /// The version of each block list that has been proposed, and has yet to be applied.
+    pub(super) proposed_block_lists: HashMap<AccountId, u64>,
     /// Whether an acknowledgement of endings has been proposed, and has yet to be applied.
     pub(super) is_acknowledging: bool,
     /// When the latest sweep began, or was proposed.
