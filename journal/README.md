@@ -281,6 +281,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C7: A relay with a slow disk queues files in memory without bound](bugs/c7-a-relay-with-a-slow-disk-queues.md) (not reached)
 - [C8: A relay whose snapshot hangs stays ready](bugs/c8-a-relay-whose-snapshot-hangs-stays-ready.md) (not reached)
 - [C9: What a region missed in a long outage crosses to it several times](bugs/c9-what-a-region-missed-in-a-long.md) (not reached)
+- [C20: A clock that missed an outage makes messages expire early](bugs/c20-a-clock-that-missed-an-outage-makes.md) (tried)
 - [CA1: `admin remove` from three nodes to two can return while only one holds history](bugs/ca1-admin-remove-from-three-nodes-to-two.md) (not reached)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md) (not reached)
 - [F6: A roster can add somebody whose handle only resembles the row's](bugs/f6-a-roster-can-add-somebody-whose-handle.md) (tried)
@@ -421,12 +422,14 @@ Each says whether a fix has been tried since `414cbc76`.
 - [S18: With one link down, status says that writes have stopped](bugs/s18-with-one-link-down-status-says-that.md) (not reached)
 - [S19: `call-off` leaves a waiting `declare-dead`](bugs/s19-call-off-leaves-a-waiting-declare-dead.md) (not reached)
 - [S20: Five small answers of the operator's commands are wrong](bugs/s20-five-small-answers-of-the-operators-commands.md) (not reached)
+- [S21: A slow clock makes a shorter retention take effect early](bugs/s21-a-slow-clock-makes-a-shorter-retention.md) (tried)
 - [S22: An abandoned `replace` can later remove a sound node](bugs/s22-an-abandoned-replace-can-later-remove-a.md) (not reached)
 - [SA1: After a rollback, one relay that is restored from the lost period can lead](bugs/sa1-after-a-rollback-one-relay-that-is.md) (not reached)
 - [SA2: Putting newer disks back on only some relays leaves the rest forked](bugs/sa2-putting-newer-disks-back-on-only-some.md) (not reached)
 - [SA3: A named successor who recovers her phone before any member connects is passed over](bugs/sa3-a-named-successor-who-recovers-her-phone.md) (not reached)
 - [SA4: Repeating a change of nodes that a rollback lost can stop sends](bugs/sa4-repeating-a-change-of-nodes-that-a.md) (not reached)
 - [SA5: A suspended person who tries to link or add can then neither send nor leave](bugs/sa5-a-suspended-person-who-tries-to-link.md) (not reached)
+- [T15: On a starved machine, a short connection can still leave another group's old messages to expire](bugs/t15-on-a-starved-machine-a-short-connection.md) (not reached)
 - [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md) (not reached)
 - [U4: Where TCP is dropped, one silent relay costs ten minutes offline](bugs/u4-where-tcp-is-dropped-one-silent-relay.md) (not reached)
 - [U5: After a mistyped code, the right one no longer works in that home](bugs/u5-after-a-mistyped-code-the-right-one.md) (not reached)
@@ -544,7 +547,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B13: `enrol` deleted an enrolled device](bugs/b13-enrol-deleted-an-enrolled-device.md)
 - [B17: The lead encrypted under a commit that the relays had lost](bugs/b17-the-lead-sent-under-a-lost-commit.md)
 - [C3: A relay with no neighbour was never ready again while people kept writing](bugs/c3-a-lone-relay-never-draws-level.md)
-- [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-lagging-log-expires-messages-early.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [F7: One flipped bit stopped every group](bugs/f7-one-flipped-bit-stopped-every-group.md)
 - [F19: Catching up ended after sixteen groups](bugs/f19-catching-up-ended-after-sixteen-groups.md)
@@ -834,7 +836,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [R19: `relay --check` did not read the directory key](bugs/r19-the-check-skipped-the-directory-key.md)
 - [R20: A replacement that was ordered in an outage could not be called off](bugs/r20-an-order-in-an-outage-could-not-be-called-off.md)
 - [S9: A new node was ready before it held any history](bugs/s9-a-new-node-is-ready-without-its-share.md)
-- [S21: One slow clock brought a shortening of retention forward](bugs/s21-a-slow-clock-brings-a-shortening-forward.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
 - [U1, O2: A limit on a nearly full disk stopped the device](bugs/u1-a-limit-on-a-full-disk-stopped-the-device.md)
 - [V6: A bookmark was the read mark](bugs/v6-a-bookmark-was-the-read-mark.md)

@@ -101,7 +101,6 @@ pub struct Sequencer {
     leaderships: Vec<Option<LeaderState>>,
     terms_begun: u64,
     time_in_doubt: bool,
-    clocks_agree: bool,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
     /// For a shard of which this node is the first leader.
@@ -131,7 +130,6 @@ impl Sequencer {
             leaderships: (0..layout.shards()).map(|_| None).collect(),
             terms_begun: 0,
             time_in_doubt: false,
-            clocks_agree: true,
             short_of_room: false,
             spare_stamp_key: StampKey::default(),
             alarms: BTreeSet::new(),

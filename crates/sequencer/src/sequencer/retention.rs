@@ -31,19 +31,6 @@ impl Sequencer {
         }
     }
 
-    /// Says whether a majority of clocks are near the time. What is logged while they are not is
-    /// kept longer, by as much as the time turns out to have been behind.
-    pub fn set_clocks_agree(&mut self, clocks_agree: bool) {
-        self.clocks_agree = clocks_agree;
-    }
-
-    /// Logs the beginning or end of a doubt about the time, in a shard that this node leads.
-    pub(super) fn log_clock_doubt(&mut self, shard: ShardId) {
-        if self.state.shard(shard).clock_doubts.is_open() == self.clocks_agree {
-            self.propose(shard, Action::DoubtClocks(!self.clocks_agree));
-        }
-    }
-
     /// Brings a shard that this node leads up to the latest change.
     pub(super) fn copy_retention(&mut self, shard: ShardId) {
         if self.shard_retention(shard).serial < self.retention().serial {
