@@ -163,7 +163,6 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Where anyone may remove, admins are spared, so the last has a successor](decisions/anyone-may-remove-spares-admins.md)
 - [Only the fixes of the unreleased work were kept](decisions/the-unreleased-work.md)
 - [A change of phones loses neither a group nor queued work](decisions/changing-phones.md)
-- [Time that was in doubt is logged, and expiry allows for its leaps](decisions/doubted-time-is-logged.md)
 - [Whatever connects reads every group's overdue records before it ends](decisions/every-connection-pays-the-oldest-debt.md)
 - [Only what can be seen counts, and a double tap acts once](decisions/only-what-is-seen-counts.md)
 
