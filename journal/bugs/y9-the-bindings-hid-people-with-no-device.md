@@ -10,4 +10,4 @@ Dan's phone was revoked. A program removed all of `members` who were not on its 
 
 **Fix.** `members` lists such a person with an empty `device`, and `remove` takes that. `Committed` has `staying`, `reserved` and `struck`. A separate call for these people would have left every existing program blind to them.
 
-**Test.** `test_a_person_with_no_device_is_listed_and_can_be_removed`, in the bindings' tests.
+**Test.** The one for Y9 in [the bindings' tests](../../crates/ffi/tests/test_bindings.py).

@@ -1,9 +1,8 @@
 //! When a device has caught up. Each group is judged by itself, up to the head of its log that
 //! the relay gave on connecting, so no flood can prolong a wait.
 
-mod overdue;
-
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use hawser_protocol::GroupId;
@@ -12,13 +11,16 @@ use super::Error;
 use super::store::{Notes, Store};
 use crate::timeline::{Entry, Kind, Position};
 use crate::{Device, GroupView, Status};
-pub(super) use overdue::OverdueWait;
 
 /// With a group's id, the note that is 1 while the timeline has only part of its backlog.
 const BACKLOG: &str = "backlog/";
 /// How long a backlog may stand still before readers get what has come, with a relay and without.
 const STALL: Duration = Duration::from_secs(30);
 const OFFLINE_STALL: Duration = Duration::from_secs(5);
+/// Younger records may be left to the next connection.
+const OVERDUE_MS: u64 = 60 * 60 * 1000;
+/// How long catching up may stand still before it is left to the next connection too.
+const OVERDUE_STALL: Duration = Duration::from_secs(5);
 
 /// What to [catch up on](super::Client::catch_up_on).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -92,6 +94,30 @@ fn is_caught_up(device: &Device, group: GroupView) -> bool {
     let awaits_rejoin = group.status() == Status::Rejoining && !is_kept_out(device, group);
     device.is_group_settled(group.id())
         || (is_read(group) && is_busy(device, group) && !awaits_rejoin)
+}
+
+/// The device's progress, and when that last moved. It outlasts handovers to other processes.
+#[derive(Clone, Default)]
+pub(super) struct OverdueWait(Arc<Mutex<Option<(u64, Instant)>>>);
+
+impl OverdueWait {
+    pub(super) fn is_over(&self, device: &Device) -> bool {
+        let (mut last, now) =
+            (self.0.lock().unwrap_or_else(PoisonError::into_inner), progress(device));
+        last.take_if(|(before, _)| *before != now);
+        let (_, moved) = last.get_or_insert_with(|| (now, Instant::now()));
+        moved.elapsed() > OVERDUE_STALL
+            || !(device.awaits_offers() || overdue(device).next().is_some())
+    }
+}
+
+/// The groups that a program reads before it ends, whichever it came for. Nothing runs between
+/// programs, so a backlog that each of them left would expire unread.
+pub(super) fn overdue(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
+    let is_old = |it: &GroupView| {
+        it.status() == Status::Joining || device.unread_age_ms(it.id()) > Some(OVERDUE_MS)
+    };
+    device.groups().filter(is_old).filter(|it| !is_caught_up(device, *it))
 }
 
 /// A number that changes as any backlog is read, but not with live messages.

@@ -1,12 +1,30 @@
-//! What is known of a group's newest messages while the timeline still lacks a long backlog.
+//! What is known of a group's newest messages while the timeline still lacks a long backlog,
+//! and fetching what has been left for too long.
 
 use hawser_protocol::GroupId;
 
+use super::catch_up::overdue;
 use super::{Client, Error, Ticket};
 use crate::Device;
 use crate::timeline::{Entry, Kind, Message, Operation};
 
 impl Client {
+    /// The groups that the device has yet to join, or in which it may lack a record over an hour old.
+    pub async fn overdue(&self) -> Result<Vec<GroupId>, Error> {
+        self.inspect(|device| overdue(device).map(|it| it.id()).collect()).await
+    }
+
+    /// Waits until no group is [overdue](Self::overdue), or nothing has come for five seconds.
+    /// A client that is connected does so as it [closes](Self::close).
+    pub async fn catch_up_on_overdue(&self) -> Result<(), Error> {
+        self.handle.catch_up_on_overdue().await
+    }
+
+    /// [Closes](Self::close) without that wait.
+    pub async fn close_at_once(self) {
+        self.handle.stop_at_once().await;
+    }
+
     /// The newest messages of a group, if they have been read ahead of the timeline on this connection.
     /// [`CatchUp::Newest`](super::CatchUp::Newest) waits for that. They begin after the last
     /// disappearing message, as only the timeline can time one.
