@@ -6,9 +6,10 @@ and left their queued messages unsent ([V15](../bugs/v15-send-left-other-groups-
 **The rule.** A group is *overdue* if the device has yet to join it, or may lack a record that is over an hour old. `Client::close` and the command line's one exit stay while any group is overdue and something is arriving.
 A command names the groups that it has had to leave so. Within a connection, the commits that are nearest to expiring are fetched first.
 
-An unread record is no older than the last that was read, by the log's time or the device's, whichever is later. Until a relay has shown a backlog, it is also no older than the last catching up, by the device's clock. Both were saved already.
+An unread record is no older than the last that was read, by the log's time. Until a relay has shown a backlog, it is also no older than the last catching up, by the device's clock. Both were saved already.
+At first the device's clock counted again while a suspended backlog waited for its second Head. A client whose clock was 20 days slow then closed with the backlog unread, in 10 of 39 runs. We first guessed that the log's time lagged, which was wrong.
 
-**Options.** Only the last of the rejected ones was built.
+**Options.** None of the rejected ones was built or measured.
 
 | Option | Why not |
 |---|---|
@@ -16,7 +17,6 @@ An unread record is no older than the last that was read, by the log's time or t
 | Stay once a group is some days behind | Those days would come off the time for which a device may then be away |
 | Only warn | A script's warnings go unread |
 | Go by the device's clock alone | A device whose clock starts afresh at each boot would never be overdue |
-| Go by the log's time alone | It lags just after an outage. The test's device then left a backlog of 20 days in 4 of 15 runs |
 
 **Cost.** A command may now wait for another group's backlog, after it has printed its own result. The age is only a bound, so a sudden flood in a group that had been quiet for an hour is waited for too.
 A record that a command leaves is under an hour old, and that hour comes off the time for which the device may then stay away.

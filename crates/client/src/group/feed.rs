@@ -63,6 +63,11 @@ impl Feed {
         self.head.is_some()
     }
 
+    /// The same, but this also holds while a suspended backlog is being followed again.
+    pub(super) fn has_had_head(&self) -> bool {
+        self.has_head() || self.takes_whole_backlog
+    }
+
     pub(super) fn head(&self) -> Option<u64> {
         self.head
     }

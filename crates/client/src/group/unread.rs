@@ -10,10 +10,9 @@ impl Group {
         if is_outside || self.feed.rolled_back || (cx.connected && self.is_caught_up()) {
             return None;
         }
-        // The log's time may lag, as it does just after an outage.
-        let since_read_ms = cx.log_ms().max(cx.now_ms).saturating_sub(self.read_ms);
-        // The device's own clock may be wrong, so it reassures only until a relay has shown a backlog.
-        let has_backlog = cx.connected && self.feed.has_head();
+        let since_read_ms = cx.log_ms().saturating_sub(self.read_ms);
+        // The device's own clock may be wrong, so it counts only until a relay has shown a backlog.
+        let has_backlog = cx.connected && self.feed.has_had_head();
         let since_current_ms = cx.now_ms.checked_sub(self.current_ms).filter(|_| !has_backlog);
         Some(since_read_ms.min(since_current_ms.unwrap_or(u64::MAX)))
     }

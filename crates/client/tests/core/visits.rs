@@ -5,7 +5,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Message, Notice, Policy, notice};
 
 use crate::epoch_recovery::{come_back, say};
-use crate::world::World;
+use crate::world::{DAY_MS, World};
 
 const VISITOR: usize = 1;
 
@@ -95,4 +95,21 @@ fn one_short_connection_shows_a_device_that_its_removal_has_expired_unread() {
         assert_eq!(world.view(VISITOR, group).status(), status);
         assert_eq!(world.phones[VISITOR].heard(group), heard);
     }
+}
+
+#[test]
+fn a_slow_clock_never_makes_a_backlog_look_new_once_a_relay_has_shown_it() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(VISITOR);
+    fall_behind(&mut world, group);
+    world.skip_days(20);
+    world.phones[VISITOR].behind_ms = 20 * DAY_MS;
+    world.crash(VISITOR);
+    world.go_online(VISITOR);
+    let mut are_old = Vec::from_iter((0..5000).map(|_| {
+        world.run(1);
+        world.phones[VISITOR].device.unread_age_ms(group).map(|age_ms| age_ms > DAY_MS)
+    }));
+    are_old.dedup();
+    assert_eq!(are_old, [Some(false), Some(true), None]);
 }
