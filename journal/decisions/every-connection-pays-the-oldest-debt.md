@@ -7,6 +7,7 @@ and left their queued messages unsent ([V15](../bugs/v15-send-left-other-groups-
 A command names the groups that it has had to leave so. Within a connection, the commits that are nearest to expiring are fetched first.
 
 An unread record is no older than the last that was read, by the log's time. Until a relay has shown a backlog, it is also no older than the last catching up, by the device's clock. Both were saved already.
+At first the device's clock counted again while a suspended backlog waited for its second Head. A client whose clock was 20 days slow then closed with the backlog unread, in 10 of 39 runs. We first guessed that the log's time lagged, which was wrong.
 
 **Options.** None of the rejected ones was built or measured.
 

@@ -12,7 +12,7 @@ impl Group {
         }
         let since_read_ms = cx.log_ms().saturating_sub(self.read_ms);
         // The device's own clock may be wrong, so it counts only until a relay has shown a backlog.
-        let has_backlog = cx.connected && self.feed.has_head();
+        let has_backlog = cx.connected && self.feed.has_had_head();
         let since_current_ms = cx.now_ms.checked_sub(self.current_ms).filter(|_| !has_backlog);
         Some(since_read_ms.min(since_current_ms.unwrap_or(u64::MAX)))
     }
