@@ -9,7 +9,7 @@ use bytes::Bytes;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::list_entry::Event as ListEvent;
 use hawser_protocol::wire::{
-    DeviceList, Found, ListEntry, Lookup, Message, Reason, Refusal, Renew,
+    DeviceList, Found, Hello, ListEntry, Lookup, Message, Reason, Recovery, Refusal, Renew,
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, ListedDevice};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,8 @@ pub(crate) struct OwnAccount {
     refused: Vec<(DeviceId, Denial)>,
     /// The revocations that have been confirmed on this connection. To repeat them here would gain nothing.
     confirmed: BTreeSet<DeviceId>,
+    /// This connection's Hello, while the device has yet to enrol with a recovery code.
+    recovering: Option<Box<Hello>>,
     pub(crate) repeat: RetryTimer,
     pub(crate) shares: Shares,
     /// Whether the device has asked for its own revocation, and must not send that yet.
@@ -82,6 +84,7 @@ impl OwnAccount {
             list: Account::new(id),
             saved,
             name_asked: None,
+            recovering: None,
             sent,
             is_renewal_refused,
             refresh,
@@ -199,6 +202,20 @@ impl OwnAccount {
         self.confirmed.clear();
         self.shares.repeat.reset();
         self.heirs_added.clear();
+    }
+
+    /// Completes a connection's first Hello.
+    pub(crate) fn greet(&mut self, mut hello: Hello, cx: &Context) -> Hello {
+        let is_recovering = cx.identity.certificate().grant.recovery && hello.link.is_none() && self.list.device(cx.id).is_none();
+        (hello.list_length, hello.recovery) = (self.list.head().length, is_recovering.then(Box::default));
+        self.recovering = is_recovering.then(|| hello.clone().into());
+        hello
+    }
+
+    /// The Hello again, now revoking the devices that its recovery code replaces.
+    pub(crate) fn handle_recovery(&self, wanted: Recovery, cx: &Context) -> Option<Hello> {
+        let hello = self.recovering.clone().filter(|_| wanted.check_form(cx.id).is_ok())?;
+        Some(Hello { recovery: Some(wanted.signed_by(&cx.identity).into()), ..*hello })
     }
 
     /// When the device should renew, by its own clock, if that is still to come.

@@ -8,6 +8,7 @@
 //! The relay and devices run these same rules. `SECURITY.md` has them as a table.
 
 mod clerks;
+mod recovery;
 mod reservation;
 mod rules;
 mod serials;
@@ -295,7 +296,7 @@ impl Account {
     }
 
     /// Whether the list begins with the entries that this head stands for.
-    fn begins_with(&self, head: &ListHead) -> bool {
+    pub fn begins_with(&self, head: &ListHead) -> bool {
         let prefix =
             usize::try_from(head.length).ok().and_then(|length| self.entries.get(..length));
         prefix.is_some_and(|prefix| hash_of(prefix.last()) == head.hash)

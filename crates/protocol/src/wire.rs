@@ -33,7 +33,7 @@ envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Po
     Claimed(Claimed), Found(Found), Revoked(Revoked), BlockList(BlockList), Retry(Retry), Refusal(Refusal),
     Relays(Relays), Stalled(Stalled), Resumed(Resumed), Queued(Queued), Receipt(Receipt), Slice(Slice),
     Referral(Referral), Busy(Busy), Retention(Retention), DeviceList(DeviceList), Range(Range),
-    PushSaved(PushSaved), Chunk(Chunk));
+    PushSaved(PushSaved), Chunk(Chunk), Recovery(Recovery));
 
 impl Request {
     /// The cursors from which it asks for records.

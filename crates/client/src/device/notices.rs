@@ -70,6 +70,9 @@ impl Device {
                 self.handle_rebuff(link, &refusal);
             }
             Kind::Ready(ready) if current && !self.cx.connected => self.handle_ready(ready),
+            Kind::Recovery(wanted) if current && !self.cx.connected => {
+                self.connection.send(self.account.handle_recovery(wanted, &self.cx).map(Into::into));
+            }
             Kind::Referral(referral) => self.connection.referred(link, &referral, self.cx.now_ms),
             Kind::Chunk(chunk) if current && self.cx.connected => self.handle_chunk(link, chunk),
             kind if current && self.cx.connected => {
@@ -166,7 +169,7 @@ impl Device {
                 self.chunks.note_ping(self.connection.round_trip_ms());
                 self.cx.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
             }
-            Kind::Challenge(_) | Kind::Ready(_) | Kind::Referral(_) => {}
+            Kind::Challenge(_) | Kind::Ready(_) | Kind::Recovery(_) | Kind::Referral(_) => {}
             Kind::PackedMessage(_) | Kind::Echo(_) | Kind::Chunk(_) => {}
         }
     }
@@ -246,10 +249,9 @@ impl Device {
                 .chunks
                 .restart(self.cx.config.credit_bytes, self.connection.round_trip_ms()),
             block_version: self.blocks.list().version,
-            list_length: self.account.list().head().length,
             ..self.cx.identity.hello(challenge)
         };
-        self.connection.send([hello.into()]);
+        self.connection.send([self.account.greet(hello, &self.cx).into()]);
     }
 
     fn handle_ready(&mut self, ready: Ready) {

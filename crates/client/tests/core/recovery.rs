@@ -1,7 +1,10 @@
 //! A recovery code replaces a lost phone, with no operator.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Invitation, ListEntry, Reason, amendment::Action, request};
+use hawser_protocol::wire::{Enrolment, Hello, Invitation, ListEntry, Reason, Recovery, amendment::Action, request};
 use hawser_protocol::{Account, Terms};
 
 use crate::world::{DAY_MS, World, account};
@@ -53,23 +56,76 @@ fn a_recovery_code_ends_every_earlier_device_and_invitation_and_works_once() {
 }
 
 #[test]
+fn wherever_the_new_phone_falls_silent_the_code_is_unused_or_the_lost_phone_is_out() {
+    for heard in 0..6 {
+        let (mut world, group) = World::with_group(3);
+        let (code, mut count) = (numbered(&mut world, "p1", 1024, true), 0);
+        world.tamper = Box::new(move |phone, notice| {
+            count += usize::from(phone == 3);
+            Vec::from_iter((phone != 3 || count <= heard).then_some(notice))
+        });
+        let new = switch_on(&mut world, code.clone());
+        world.go_offline(new);
+        world.send(0, group, "the new gate code");
+        world.run(10_000);
+        let reads_on = !world.phones[1].heard(group).is_empty();
+        assert_eq!(world.view(0, group).member(world.id(1)).is_some(), reads_on);
+        let other = switch_on(&mut world, code);
+        let expected = (!reads_on).then_some(Reason::InvitationUsed);
+        assert_eq!(rejection(&world, other), expected, "after {heard} notices");
+    }
+}
+
+#[test]
 fn a_thief_who_is_quicker_than_the_new_phone_can_neither_revoke_it_nor_link_another() {
     let (mut world, _) = World::with_group(2);
-    let (code, stolen) = (numbered(&mut world, "p1", 1024, true), world.id(1));
-    world.intercept = Box::new(move |request| match &request.kind {
-        Some(request::Kind::Amend(it)) if it.revoked() == Some(stolen) => Some(Vec::new()),
-        _ => None,
+    let code = numbered(&mut world, "p1", 1024, true);
+    // What the new phone first signs is held back, and arrives after the thief has linked another.
+    let stale = Rc::new(RefCell::new(None));
+    let (held, is_signed) = (stale.clone(), |it: &Recovery| !it.signatures.is_empty());
+    world.intercept = Box::new(move |request| {
+        let Some(request::Kind::Hello(hello)) = &mut request.kind else { return None };
+        held.replace(Some(hello.recovery.take_if(|it| is_signed(it))?));
+        Some(Vec::new())
     });
     let new = switch_on(&mut world, code);
     let (id, now_ms) = (world.id(new), world.now_ms);
     world.phones[1].device.revoke(id, now_ms);
-    let link = world.phones[1].device.sponsor(DAY_MS, now_ms);
-    let accomplice = switch_on(&mut world, link);
-    assert_eq!(rejection(&world, accomplice), Some(Reason::Forbidden));
+    let [early, late] = [(); 2].map(|()| world.phones[1].device.sponsor(DAY_MS, now_ms));
+    let early = switch_on(&mut world, early);
+    assert!(stale.borrow().is_some() && rejection(&world, early).is_none());
 
-    world.intercept = Box::new(|_| None);
-    world.run(60_000);
-    assert_eq!([1, new].map(|it| rejection(&world, it)), [Some(Reason::Revoked), None]);
+    world.intercept = Box::new(move |request| {
+        if let Some(request::Kind::Hello(Hello { recovery: Some(it), .. })) = &mut request.kind {
+            *it = stale.take()?;
+        }
+        None
+    });
+    world.go_offline(new);
+    world.go_online(new);
+    world.run(10_000);
+    let late = switch_on(&mut world, late);
+    assert_eq!([1, early, late].map(|it| rejection(&world, it)), [Some(Reason::Revoked); 3]);
+    assert!(world.phones[new].device.relay().is_some());
+}
+
+#[test]
+fn a_list_takes_no_recovery_that_leaves_an_earlier_device_valid() {
+    let (mut world, _) = World::with_group(2);
+    let code = numbered(&mut world, "p1", 1024, true);
+    let new = world.unbox(code);
+    let stale = world.phones[1].device.device_list().recovery();
+    world.enrol_sibling(1);
+    let mut list = world.phones[1].device.device_list().clone();
+    let identity = world.phones[new].device.identity();
+    let entry = |event| ListEntry { event: Some(event), ..ListEntry::default() };
+    let enrolment = Enrolment { certificate: identity.encoded().clone(), link: None };
+    for (wanted, is_whole, valid) in [(stale, false, 2), (list.recovery(), true, 1)] {
+        let signed = wanted.signed_by(identity);
+        let revocations = signed.amendments(identity.certificate()).map(Event::Amended).map(entry);
+        let verdict = list.recover(entry(Event::Enrolled(enrolment.clone())), revocations.collect(), world.now_ms);
+        assert_eq!((verdict.is_ok(), list.valid_devices().count()), (is_whole, valid));
+    }
 }
 
 #[test]

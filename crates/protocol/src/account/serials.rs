@@ -51,8 +51,9 @@ impl Account {
         self.serials.highest.saturating_add(RECOVERY_SERIAL_GAP)
     }
 
-    /// The valid devices that enrolled before a recovery code was used. The list takes nothing that
-    /// they sign, and any later device revokes them.
+    /// The valid devices that enrolled before a recovery code was used. [`Self::recover`] leaves
+    /// none, but a list from an earlier release may have some. It takes nothing that they sign, relays
+    /// turn them away, and any later device revokes them.
     pub fn replaced_devices(&self) -> impl Iterator<Item = &ListedDevice> {
         let earlier = self.devices.iter().take_while(|it| self.serials.has_replaced(it));
         earlier.filter(|it| it.ended.is_none())

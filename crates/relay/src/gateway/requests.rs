@@ -73,6 +73,15 @@ impl Gateway {
                 }
                 self.enforce_budgets(now, id);
             }
+            (Some(Kind::Hello(Hello { recovery: Some(signed), .. })), Phase::Greeting(_), Some((caller, _))) => {
+                session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
+                signed.check_form(caller.device)?;
+                if let Phase::Greeting(hello) = &mut session.phase {
+                    hello.recovery = Some(signed.clone());
+                }
+                self.greet(id);
+                self.enforce_budgets(now, id);
+            }
             (
                 Some(
                     kind @ (Kind::Credit(_)
@@ -189,6 +198,7 @@ impl Gateway {
             return Err(Reason::TooLarge.because("the certificate and its link are too large"));
         }
         let device = certificate.device();
+        hello.recovery.iter().try_for_each(|it| it.check_form(device))?;
         let weight = (hello.cursors.len() + hello.unfollowed.len()) * CURSOR_WEIGHT_BYTES;
         let limiter = self.hello_limiters.entry(device).or_insert(RequestLimiter::new(now.instant));
         limiter.charge(now.instant, weight, &self.settings.limits).map_err(|_| reconnecting())?;
@@ -223,6 +233,7 @@ impl Gateway {
                 link,
                 list_length,
                 block_version,
+                recovery: hello.recovery.clone(),
                 ..Hello::default()
             };
             self.command(payer, Command::Request(caller, hello.into()));

@@ -177,11 +177,12 @@ impl Session {
 
     /// Brings its entry in the holdings up to date. Returns whether it has a new one.
     pub(super) fn recount(&mut self, session_memory: &mut SessionMemory) -> bool {
-        let cursors = match &self.phase {
-            Phase::Greeting(hello) => hello.cursors.capacity() + hello.unfollowed.capacity(),
+        let hello_bytes = match &self.phase {
+            Phase::Greeting(hello) => (hello.cursors.capacity() + hello.unfollowed.capacity()) * size_of::<Follow>()
+                + hello.recovery.as_ref().map_or(0, |it| it.devices.len() + it.signatures.len()),
             _ => 0,
         };
-        let unread = self.outbox.notice_bytes() + cursors * size_of::<Follow>();
+        let unread = self.outbox.notice_bytes() + hello_bytes;
         let following = self.subscriptions.len() * SUBSCRIPTION_BYTES;
         let held = Held { unread, own: unread + following, entries: self.outbox.entry_bytes() };
         let counted = held.is_counted().then_some((self.holder, held));

@@ -214,7 +214,10 @@ impl Gateway {
                 }
                 return;
             }
-            (Some(Kind::Ready(_)), _) | (_, Phase::Greeting(_)) => return,
+            (Some(Kind::Recovery(_)), Phase::Greeting(_)) if session.outbox.is_empty() => {
+                return self.tell(now, id, notice);
+            }
+            (Some(Kind::Ready(_) | Kind::Recovery(_)), _) | (_, Phase::Greeting(_)) => return,
             // The device will notice the gap, and ask.
             (Some(Kind::DeviceList(_)), _) if backed_up => return,
             (Some(Kind::Entry(entry)), Phase::Open) => {

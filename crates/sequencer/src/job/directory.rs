@@ -4,7 +4,7 @@ use hawser_mls::KeyPackage;
 use hawser_protocol::limits::LIST_EVENT_BYTES;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Certificate, Claim, Grant, ListEntry, Message, Reason, Stock};
+use hawser_protocol::wire::{Certificate, Claim, Grant, ListEntry, Message, Reason, Recovery, Stock};
 use hawser_protocol::{AccountId, BadCredential, Denial, DeviceId, DirectoryKey, Trust, handle};
 
 use crate::entry::Action;
@@ -41,16 +41,19 @@ pub(crate) struct ListRequest {
     pub(crate) event: Event,
     /// For a Hello: how much of its list the device has.
     pub(crate) known: u64,
+    /// For a Hello with a recovery code: what the device has signed.
+    pub(crate) recovery: Option<Box<Recovery>>,
     /// Filled in by the check.
     pub(crate) account: AccountId,
     entry: ListEntry,
+    pub(crate) revocations: Vec<ListEntry>,
     pub(crate) skeleton: String,
 }
 
 impl DeviceRequest {
-    pub(crate) fn list(event: Event, known: u64) -> Self {
-        let (account, entry, skeleton) = Default::default();
-        Self::List(Box::new(ListRequest { event, known, account, entry, skeleton }))
+    pub(crate) fn list(event: Event, known: u64, recovery: Option<Box<Recovery>>) -> Self {
+        let (account, entry, revocations, skeleton) = Default::default();
+        Self::List(Box::new(ListRequest { event, known, recovery, account, entry, revocations, skeleton }))
     }
 
     pub(super) fn check(
@@ -92,6 +95,13 @@ impl ListRequest {
                 if certificate.device() != sender {
                     return Err(Reason::BadCredential.because("it is another device's certificate"));
                 }
+                for amendment in self.recovery.iter().flat_map(|it| it.amendments(&certificate)) {
+                    let event = Event::Amended(amendment.clone());
+                    keys.trust.verify_event(&event)?;
+                    let countersignature = Some(keys.key.countersign(&amendment));
+                    let entry = ListEntry { event: Some(event), countersignature, ..ListEntry::default() };
+                    self.revocations.push(entry);
+                }
                 self.take_turn_terms(&certificate.grant)
             }
             Event::Amended(amendment) => {
@@ -117,6 +127,10 @@ impl ListRequest {
     /// The entry for the log, once the request has been checked.
     pub(crate) fn action(&self) -> Action {
         let (entry, skeleton) = (self.entry.encode_to_vec().into(), self.skeleton.clone());
-        Action::List { account: self.account, entry, skeleton }
+        let (account, revocations) = (self.account, self.revocations.iter().map(|it| it.encode_to_vec().into()).collect());
+        match self.recovery {
+            Some(_) => Action::Recovery { account, entry, revocations, skeleton },
+            None => Action::List { account, entry, skeleton },
+        }
     }
 }

@@ -15,6 +15,7 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{About, Denial, DeviceId, Ending};
 
+use super::list_gate::Admission;
 use super::lookups::list_from;
 use super::{Sequencer, not_leading};
 use crate::entry::Action;
@@ -42,6 +43,10 @@ impl Sequencer {
             if directory.certificate(device) != hello.certificate {
                 return Err(Reason::BadCredential.because("this key has another certificate"));
             }
+            let shard = self.state.shard(self.state.layout.device_shard(id));
+            if shard.roll_index.superseded_owner(id).is_some() && directory.is_replaced(device) {
+                return Err(Reason::Revoked.because("a recovery code has replaced this device"));
+            }
             // The last entry that the device has is repeated, so that it can compare the two lists.
             let entries = directory.entries(device.account);
             let from = hello.list_length.min(entries.len() as u64).saturating_sub(1);
@@ -67,14 +72,17 @@ impl Sequencer {
         match self.greet(self.now, origin.device, &hello) {
             Some(answer) => self.notify(origin, answer?),
             None => {
-                let Hello { certificate, link, list_length, .. } = hello;
-                let payer = Payer::Newcomers(Certificate::parse(certificate.clone())?.account());
+                let Hello { certificate, link, list_length, recovery, .. } = hello;
+                let grant = Certificate::parse(certificate.clone())?.grant;
+                let outdated = || Reason::UnsupportedVersion.because("this program is too old to use a recovery code");
+                let recovery = (grant.recovery && link.is_none()).then(|| recovery.ok_or_else(outdated)).transpose()?;
+                let payer = Payer::Newcomers(grant.account);
                 if self.job_quota.is_spent(payer) {
                     return Err(Reason::Overloaded.because("too many devices are enrolling"));
                 }
                 let event = Event::Enrolled(Enrolment { certificate, link });
                 let (request, time_ms) =
-                    (DeviceRequest::list(event, list_length), self.now.wall_ms);
+                    (DeviceRequest::list(event, list_length, recovery), self.now.wall_ms);
                 let debt = Some((payer, origin.device, 0));
                 self.job_quota.lend(debt);
                 self.start_charged(Work::Check { origin, about, request, time_ms }, debt);
@@ -90,7 +98,7 @@ impl Sequencer {
         about: About,
         event: Event,
     ) -> Result<(), Denial> {
-        self.check(origin, about, DeviceRequest::list(event, 0));
+        self.check(origin, about, DeviceRequest::list(event, 0, None));
         Ok(())
     }
 
@@ -208,12 +216,18 @@ impl Sequencer {
                 let shard = layout.account_shard(request.account);
                 let leadership =
                     self.leaderships[usize::from(shard)].as_mut().ok_or_else(not_leading)?;
-                if !leadership.lists.admit(origin.device, &request, &self.state, self.now)? {
-                    self.answer_listed(origin, *request)?;
-                    self.answer_revokers();
-                    return Ok(());
+                match leadership.lists.admit(origin.device, &request, &self.state, self.now)? {
+                    Admission::Log => (shard, request.action()),
+                    Admission::Repeat => {
+                        self.answer_listed(origin, *request)?;
+                        self.answer_revokers();
+                        return Ok(());
+                    }
+                    Admission::Unsigned(recovery) => {
+                        self.notify(origin, recovery);
+                        return Ok(());
+                    }
                 }
-                (shard, request.action())
             }
             DeviceRequest::Stock(Stock { batch, one_time, last_resort }, _) => {
                 let (device, expires_ms) = (origin.device, first_expiry_ms(&one_time));

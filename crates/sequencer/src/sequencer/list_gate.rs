@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Certificate, Enrolment, Grant, ListEntry, Reason, amendment};
+use hawser_protocol::wire::{Certificate, Enrolment, Grant, ListEntry, Reason, Recovery, amendment};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId};
 
 use crate::job::ListRequest;
@@ -46,17 +46,26 @@ enum Verdict {
     Accepted,
     /// The copy refuses it, but a later entry might allow it.
     Doubtful,
+    Unsigned(Recovery),
+}
+
+/// What the caller must do with a request.
+pub(super) enum Admission {
+    Log,
+    /// The list has it already.
+    Repeat,
+    /// A recovery code would be taken, but its device must first sign this.
+    Unsigned(Recovery),
 }
 
 impl ListGate {
-    /// Whether to log a request, which the caller must then do. If not, the list has it already.
     pub(super) fn admit(
         &mut self,
         sender: DeviceId,
         request: &ListRequest,
         state: &State,
         now: Now,
-    ) -> Result<bool, Denial> {
+    ) -> Result<Admission, Denial> {
         let (id, revoked) = (request.account, revoked_by(request));
         let in_flight = self.in_flight.get(&id).map_or(&[][..], Vec::as_slice);
         let has_place = match revoked {
@@ -80,7 +89,8 @@ impl ListGate {
             state.shard(state.layout.account_shard(id)).revoked_clerks.check(&request.event)?;
         }
         match verdict {
-            Verdict::Repeat => return Ok(false),
+            Verdict::Repeat => return Ok(Admission::Repeat),
+            Verdict::Unsigned(recovery) => return Ok(Admission::Unsigned(recovery)),
             Verdict::Accepted if has_place => {}
             Verdict::Accepted | Verdict::Doubtful => {
                 self.check_tokens(id, now.instant)?;
@@ -88,7 +98,7 @@ impl ListGate {
             }
         }
         self.in_flight.entry(id).or_default().push(revoked);
-        Ok(true)
+        Ok(Admission::Log)
     }
 
     /// The oldest of an account's entries in flight has been applied.
@@ -164,7 +174,17 @@ fn judge(
     time_ms: u64,
 ) -> Result<Verdict, Denial> {
     let entry = ListEntry { event: Some(request.event.clone()), ..ListEntry::default() };
-    let verdict = account.append(entry, time_ms);
+    if let Some(offered) = &request.recovery {
+        let wanted = account.recovery();
+        let is_signed = offered.devices == wanted.devices && account.begins_with(&offered.seen);
+        if !is_signed && account.clone().append(entry.clone(), time_ms) == Ok(true) {
+            return Ok(Verdict::Unsigned(wanted));
+        }
+    }
+    let verdict = match &request.recovery {
+        Some(_) => account.recover(entry, request.revocations.clone(), time_ms),
+        None => account.append(entry, time_ms),
+    };
     let is_spent = |it: &Denial| matches!(it.reason, Reason::InvitationUsed | Reason::Revoked);
     let Event::Amended(amendment) = &request.event else {
         return match verdict {

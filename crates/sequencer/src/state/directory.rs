@@ -201,10 +201,12 @@ impl Directory {
 
     /// Appends to an account's list, if its rules allow. `skeleton` is that of the handle in the
     /// entry, if it has one. Returns `None` for a repeat. Anything else must also pass `if_new`.
+    /// With `revocations`, it is a [recovery](Account::recover).
     pub(super) fn append(
         &mut self,
         id: AccountId,
         entry: ListEntry,
+        revocations: Option<Vec<ListEntry>>,
         skeleton: &str,
         time_ms: u64,
         if_new: Result<(), Denial>,
@@ -213,7 +215,11 @@ impl Directory {
         let position = account.head().length;
         let old_name = account.display_name().to_owned();
         self.check_handle(id, skeleton)?;
-        if !account.append(entry, time_ms)? {
+        let is_new = match revocations {
+            Some(revocations) => account.recover(entry, revocations, time_ms)?,
+            None => account.append(entry, time_ms)?,
+        };
+        if !is_new {
             return Ok(None);
         }
         if_new?;
@@ -231,7 +237,7 @@ impl Directory {
             Some(_) => self.inviting.insert(id, ()),
             None => self.inviting.remove(&id),
         };
-        let ends_here = |device: &&ListedDevice| device.ended.is_some_and(|(_, at)| at == position);
+        let ends_here = |device: &&ListedDevice| device.ended.is_some_and(|(_, at)| at >= position);
         let ended = || account.devices().iter().filter(ends_here);
         if ended().next().is_some() {
             self.last_ending = self.last_ending.next(time_ms);
