@@ -1,13 +1,16 @@
-# Two invitations for one person that are made at once share a serial
+# Two invitations for one person that were made at once shared a serial
 
 Bug: J9, G13, F4
 
 Found by: the independent test of the record against every promise at `414cbc76`.
 
-Open: Two invitations for one person that are made at once share a serial, and one device joins no group.
+**How it showed.** Of two `invite --another-device` that overlapped, the second device joined no group. Two recovery codes both worked, and the second left their owner in no group.
 
-**How it showed.** Two invitations for one person that are made at the same time get one serial. With the relays on one machine the race lasts a few milliseconds, so each case tries up to 30 people.
+**Cause.** The serial was read, and then signed and registered with no check. A group seats one device for each serial.
 
-**Not reached.** No fix has been tried.
+**Fix.** [The log refuses a grant](../decisions/accounts-change-in-one-step.md) if another was registered since its serial was chosen, and the command signs another.
 
-**Test.** [`f4_two_codes_one_serial.py`](../../audit/bugs/leads/f4_two_codes_one_serial.py) and [`g13_invitations_share_a_serial.py`](../../audit/bugs/membership/g13_invitations_share_a_serial.py) and [`j9_parallel_invitations_share_a_serial.py`](../../audit/bugs/record/j9_parallel_invitations_share_a_serial.py), expected to fail.
+If the later of two invitations is used first, a group that has seen it does not seat the earlier one's device, whether or not they were made at once. Seating it unasked would let a captured relay use any cancelled
+invitation, which the guide's remedy for a stolen one now prevents. So `enrol` says that the device needs `devices share`.
+
+**Test.** `of_two_invitations_with_one_serial_only_the_first_is_registered`, and on real relays `invitations_that_are_made_at_once_get_a_serial_each_and_one_that_is_passed_over_says_so`.

@@ -206,8 +206,11 @@ impl OwnAccount {
 
     /// Completes a connection's first Hello.
     pub(crate) fn greet(&mut self, mut hello: Hello, cx: &Context) -> Hello {
-        let is_recovering = cx.identity.certificate().grant.recovery && hello.link.is_none() && self.list.device(cx.id).is_none();
-        (hello.list_length, hello.recovery) = (self.list.head().length, is_recovering.then(Box::default));
+        let is_recovering = cx.identity.certificate().grant.recovery
+            && hello.link.is_none()
+            && self.list.device(cx.id).is_none();
+        (hello.list_length, hello.recovery) =
+            (self.list.head().length, is_recovering.then(Box::default));
         self.recovering = is_recovering.then(|| hello.clone().into());
         hello
     }

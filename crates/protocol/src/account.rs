@@ -7,6 +7,7 @@
 //!
 //! The relay and devices run these same rules. `SECURITY.md` has them as a table.
 
+mod admission;
 mod clerks;
 mod recovery;
 mod reservation;

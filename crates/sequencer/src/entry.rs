@@ -92,8 +92,14 @@ pub(crate) enum Action {
     RollCommit(Bytes, Box<Transition>, PlaceUpdates),
     /// The shard's device lists take nothing more from the clerk who has this public key.
     RevokeClerk(Bytes),
-    /// As [`Self::List`] for a recovery code's enrolment, with the entries that revoke the earlier devices.
-    Recovery { account: AccountId, entry: Bytes, revocations: Vec<Bytes>, skeleton: String },
+    /// As [`Self::List`], for an entry that must be [admitted](hawser_protocol::Account::admit). A
+    /// recovery code's enrolment comes with the entries that revoke the earlier devices.
+    Admit {
+        account: AccountId,
+        entry: Bytes,
+        revocations: Vec<Bytes>,
+        skeleton: String,
+    },
 }
 
 /// What is logged with such a message, but not sent to members.

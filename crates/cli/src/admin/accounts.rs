@@ -79,12 +79,14 @@ impl Accounts {
         handle::check(&name).map_err(|why| usage(why.to_string()))?;
         let query = AccountQuery::Handle(name.clone());
         let Invitee { is_another_device, is_recovery, .. } = *invitee;
+        let next_serial =
+            |it: &AccountReport| if is_recovery { it.next_recovery_serial } else { it.next_serial };
         let (account, serial) = match (self.find(&query)?, is_another_device || is_recovery) {
             (None, false) => (AccountId::random(&name, rng), 1),
             (Some(other), false) => return Err(taken(&name, &other)),
             (_, true) => {
                 let it = self.open_account(&name)?;
-                (it.account, if is_recovery { it.next_recovery_serial } else { it.next_serial })
+                (it.account, next_serial(&it))
             }
         };
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u64::MAX);
@@ -99,11 +101,16 @@ impl Accounts {
         let invitation = self.authority()?.invite(federation, terms, rng)?;
         let grant = &invitation.grant;
         let is_listed = |it: &AccountReport| it.invitations.iter().any(|it| it.key == grant.key);
-        // Another operator may be taking the handle, or closing the account, at this moment.
+        let is_lost = |it: &AccountReport| it.account != account || it.is_closed;
+        // Another operator may be taking the handle or the serial, or closing the account, at this moment.
         let report = self.carry_out(&Order::Register(grant.clone()), &query, |report| {
-            is_listed(report) || report.account != account || report.is_closed
+            is_listed(report) || is_lost(report) || next_serial(report) > serial
         })?;
-        if is_listed(&report) { Ok(invitation) } else { Err(taken(&name, &report)) }
+        match is_listed(&report) {
+            true => Ok(invitation),
+            false if is_lost(&report) => Err(taken(&name, &report)),
+            false => self.invite(invitee),
+        }
     }
 
     pub(super) fn people(&self) -> Result<()> {

@@ -129,8 +129,7 @@ async fn invite(wanted: &Wanted, clerk: &ClerkSession, session: &Session) -> Res
         is_recovery: invitee.is_recovery,
         ..Terms::new(id, &name, now_ms())
     };
-    let invitation = clerk.sign(terms, &mut rand::rng())?;
-    session.ask(clerk.register(&invitation.grant)).await?;
+    let invitation = session.ask(clerk.invite(terms, &mut rand::rng())).await?;
     wanted.print(&invitation, session.options.json, &format!("clerk cancel {name:?}"))
 }
 

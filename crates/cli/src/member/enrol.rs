@@ -3,6 +3,7 @@
 use std::io::{IsTerminal, stdin};
 
 use anyhow::{Context, Result};
+use hawser_client::Device;
 use hawser_client::native::{Client, Enrolment, InvitationError, Secret};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
@@ -59,6 +60,16 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     let client = client.map_err(|_| super::offline::explained(Stop::Offline, &state.borrow()));
     let client = client.context("not enrolled yet; the same code will still do")??;
     let device = client.inspect(|it| it.id().to_string()).await?;
+    let is_passed_over = |it: &Device| {
+        it.device_list().device(it.id()).is_some_and(|me| it.device_list().is_passed_over(me))
+    };
+    if client.inspect(is_passed_over).await? {
+        eprintln!(
+            "A later invitation of yours was used first, so this device does not join your present \
+             groups by itself. Run `hawser devices share {}` on your other device.",
+            short(&device)
+        );
+    }
     client.close().await;
 
     let (person, federation) = (&invitation.grant.handle, &invitation.federation.name);

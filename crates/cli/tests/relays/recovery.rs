@@ -46,3 +46,24 @@ fn the_only_admin_gets_her_groups_and_role_back_with_a_recovery_code() {
     bram.sees("Yard", "status", "removed");
     Member::at(&fleet, "thief").fails(&["enrol", code.trim()], 3, "has used this invitation");
 }
+
+/// Bug J9.
+#[test]
+fn invitations_that_are_made_at_once_get_a_serial_each_and_one_that_is_passed_over_says_so() {
+    let fleet = Fleet::start(1, "");
+    let _ada = Member::enrol(&fleet, "ada", 0);
+    let mut invitations = std::thread::scope(|scope| {
+        let inviting = [(); 8].map(|()| scope.spawn(|| fleet.invite(&["ada", "--another-device"])));
+        inviting.map(|it| it.join().unwrap())
+    });
+    invitations.sort_by_key(|it| it.grant.serial);
+    assert_eq!(invitations.each_ref().map(|it| it.grant.serial), [2, 3, 4, 5, 6, 7, 8, 9]);
+    let is_warned = [1, 0].map(|at| {
+        let output = Member::at(&fleet, &format!("phone{at}"))
+            .command(&["enrol", &invitations[at].to_code()])
+            .output()
+            .unwrap();
+        String::from_utf8(output.stderr).unwrap().contains("devices share")
+    });
+    assert_eq!(is_warned, [false, true]);
+}

@@ -71,7 +71,8 @@ impl Device {
             }
             Kind::Ready(ready) if current && !self.cx.connected => self.handle_ready(ready),
             Kind::Recovery(wanted) if current && !self.cx.connected => {
-                self.connection.send(self.account.handle_recovery(wanted, &self.cx).map(Into::into));
+                self.connection
+                    .send(self.account.handle_recovery(wanted, &self.cx).map(Into::into));
             }
             Kind::Referral(referral) => self.connection.referred(link, &referral, self.cx.now_ms),
             Kind::Chunk(chunk) if current && self.cx.connected => self.handle_chunk(link, chunk),

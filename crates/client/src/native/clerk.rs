@@ -49,6 +49,27 @@ impl ClerkSession {
         self.clerk.invite(self.federation.clone(), terms, Some(self.inviter), rng).map_err(refused)
     }
 
+    /// Signs and registers an invitation. If another for that person is registered first, it takes
+    /// the next serial.
+    pub async fn invite(
+        &self,
+        mut terms: Terms,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Invitation, Error> {
+        loop {
+            let invitation = self.sign(terms.clone(), rng)?;
+            let grant = &invitation.grant;
+            let Err(error) = self.register(grant).await else { return Ok(invitation) };
+            let account = self.client.account(&grant.handle).await?;
+            let is_ahead = |it: &Account| it.id() == grant.account && it.is_outdated(grant);
+            terms.serial = match account.filter(is_ahead) {
+                Some(it) if terms.is_recovery => it.next_recovery_serial(),
+                Some(it) => it.next_serial(wall_ms()),
+                None => return Err(error),
+            };
+        }
+    }
+
     /// Has the directory record an invitation, which opens its account if that is new.
     pub async fn register(&self, grant: &Grant) -> Result<(), Error> {
         let is_listed = |it: &Account| {

@@ -4,7 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Enrolment, Hello, Invitation, ListEntry, Reason, Recovery, amendment::Action, request};
+use hawser_protocol::wire::{
+    Enrolment, Hello, Invitation, ListEntry, Reason, Recovery, Request, amendment::Action, request,
+};
 use hawser_protocol::{Account, Terms};
 
 use crate::world::{DAY_MS, World, account};
@@ -123,7 +125,11 @@ fn a_list_takes_no_recovery_that_leaves_an_earlier_device_valid() {
     for (wanted, is_whole, valid) in [(stale, false, 2), (list.recovery(), true, 1)] {
         let signed = wanted.signed_by(identity);
         let revocations = signed.amendments(identity.certificate()).map(Event::Amended).map(entry);
-        let verdict = list.recover(entry(Event::Enrolled(enrolment.clone())), revocations.collect(), world.now_ms);
+        let verdict = list.admit(
+            entry(Event::Enrolled(enrolment.clone())),
+            revocations.collect(),
+            world.now_ms,
+        );
         assert_eq!((verdict.is_ok(), list.valid_devices().count()), (is_whole, valid));
     }
 }
@@ -164,5 +170,26 @@ fn a_grants_serial_and_kind_are_signed() {
             let verdict = world.authority.trust().verify_event(&Event::Invited(grant.clone()));
             assert_eq!(verdict.is_ok(), made == shown);
         }
+    }
+}
+
+/// Bug J9. Both were numbered by the same list, and are in the log together.
+#[test]
+fn of_two_invitations_with_one_serial_only_the_first_is_registered() {
+    for (serial, is_recovery) in [(1, false), (1024, true)] {
+        let (mut world, _) = World::with_group(2);
+        let grants = [(); 2].map(|()| numbered(&mut world, "p1", serial, is_recovery).grant);
+        let requests = grants.clone().map(Request::from);
+        world.relay.host.stalled = true;
+        for request in &requests {
+            world.phones[0].device.submit(request.clone(), world.now_ms);
+        }
+        world.run(500);
+        world.relay.host.stalled = false;
+        world.run(2000);
+        let listed = world.phones[1].device.device_list().invitations(0).map(|(it, _)| &it.key);
+        assert_eq!(Vec::from_iter(listed), [&grants[0].key]);
+        let answers = requests.map(|it| world.phones[0].device.submission_answer(&it));
+        assert!(matches!(answers, [None, Some(Err(_))]), "{answers:?}");
     }
 }

@@ -7,7 +7,7 @@ use super::Account;
 use crate::Identity;
 use crate::refusal::Denial;
 use crate::wire::amendment::Action;
-use crate::wire::{Amendment, Certificate, DeviceId, ListEntry, Message, Reason, Recovery};
+use crate::wire::{Amendment, Certificate, DeviceId, Message, Reason, Recovery};
 
 const SIGNATURE_BYTES: usize = 64;
 /// That is room for over 1,600 devices.
@@ -49,20 +49,5 @@ impl Account {
     pub fn recovery(&self) -> Recovery {
         let devices = self.valid_devices().flat_map(|it| it.id.to_bytes()).collect();
         Recovery { seen: self.head(), devices, signatures: Bytes::new() }
-    }
-
-    /// [Appends](Self::append) a recovery code's enrolment and the revocations after it, if they leave
-    /// no earlier device valid. Otherwise the code stays unused, and its device can sign again.
-    pub fn recover(&mut self, enrolment: ListEntry, revocations: Vec<ListEntry>, time_ms: u64) -> Result<bool, Denial> {
-        let mut next = self.clone();
-        if !next.append(enrolment, time_ms)? {
-            return Ok(false);
-        }
-        let are_taken = revocations.into_iter().all(|it| next.append(it, time_ms).is_ok());
-        if !are_taken || next.replaced_devices().next().is_some() {
-            return Err(Reason::Unavailable.because("the account's devices have just changed"));
-        }
-        *self = next;
-        Ok(true)
     }
 }

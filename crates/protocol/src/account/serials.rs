@@ -30,6 +30,10 @@ impl Serials {
         serial < if is_recovery { self.highest } else { self.recovered }
     }
 
+    pub(super) fn is_recovered_at(&self, position: u64) -> bool {
+        self.recovered_at == position
+    }
+
     pub(super) fn has_replaced(&self, device: &ListedDevice) -> bool {
         device.position < self.recovered_at
     }
@@ -51,7 +55,31 @@ impl Account {
         self.serials.highest.saturating_add(RECOVERY_SERIAL_GAP)
     }
 
-    /// The valid devices that enrolled before a recovery code was used. [`Self::recover`] leaves
+    /// Whether another invitation has been listed since this unlisted one was numbered. A group
+    /// seats one device for each serial. Serial 0 asks for no seat.
+    pub fn is_outdated(&self, grant: &Grant) -> bool {
+        let is_taken = match grant.recovery {
+            true => grant.serial < self.next_recovery_serial(),
+            false => grant.serial < self.next_serial(0),
+        };
+        is_taken
+            && grant.serial > 0
+            && self.invitation(&grant.key).is_none()
+            && !self.has_used(&grant.key)
+    }
+
+    /// Whether a device's invitation is earlier than one that another device has used. No group
+    /// that has seen the later one seats it unasked.
+    pub fn is_passed_over(&self, device: &ListedDevice) -> bool {
+        let serial = |it: &ListedDevice| it.certificate.grant.serial;
+        device.sponsor.is_none()
+            && self
+                .devices
+                .iter()
+                .any(|it| it.position < device.position && serial(it) > serial(device))
+    }
+
+    /// The valid devices that enrolled before a recovery code was used. [`Self::admit`] leaves
     /// none, but a list from an earlier release may have some. It takes nothing that they sign, relays
     /// turn them away, and any later device revokes them.
     pub fn replaced_devices(&self) -> impl Iterator<Item = &ListedDevice> {

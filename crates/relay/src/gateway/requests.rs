@@ -73,7 +73,11 @@ impl Gateway {
                 }
                 self.enforce_budgets(now, id);
             }
-            (Some(Kind::Hello(Hello { recovery: Some(signed), .. })), Phase::Greeting(_), Some((caller, _))) => {
+            (
+                Some(Kind::Hello(Hello { recovery: Some(signed), .. })),
+                Phase::Greeting(_),
+                Some((caller, _)),
+            ) => {
                 session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
                 signed.check_form(caller.device)?;
                 if let Phase::Greeting(hello) = &mut session.phase {

@@ -178,8 +178,10 @@ impl Session {
     /// Brings its entry in the holdings up to date. Returns whether it has a new one.
     pub(super) fn recount(&mut self, session_memory: &mut SessionMemory) -> bool {
         let hello_bytes = match &self.phase {
-            Phase::Greeting(hello) => (hello.cursors.capacity() + hello.unfollowed.capacity()) * size_of::<Follow>()
-                + hello.recovery.as_ref().map_or(0, |it| it.devices.len() + it.signatures.len()),
+            Phase::Greeting(hello) => {
+                (hello.cursors.capacity() + hello.unfollowed.capacity()) * size_of::<Follow>()
+                    + hello.recovery.as_ref().map_or(0, |it| it.devices.len() + it.signatures.len())
+            }
             _ => 0,
         };
         let unread = self.outbox.notice_bytes() + hello_bytes;

@@ -4,7 +4,9 @@ use hawser_mls::KeyPackage;
 use hawser_protocol::limits::LIST_EVENT_BYTES;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Certificate, Claim, Grant, ListEntry, Message, Reason, Recovery, Stock};
+use hawser_protocol::wire::{
+    Certificate, Claim, Grant, ListEntry, Message, Reason, Recovery, Stock,
+};
 use hawser_protocol::{AccountId, BadCredential, Denial, DeviceId, DirectoryKey, Trust, handle};
 
 use crate::entry::Action;
@@ -53,7 +55,15 @@ pub(crate) struct ListRequest {
 impl DeviceRequest {
     pub(crate) fn list(event: Event, known: u64, recovery: Option<Box<Recovery>>) -> Self {
         let (account, entry, revocations, skeleton) = Default::default();
-        Self::List(Box::new(ListRequest { event, known, recovery, account, entry, revocations, skeleton }))
+        Self::List(Box::new(ListRequest {
+            event,
+            known,
+            recovery,
+            account,
+            entry,
+            revocations,
+            skeleton,
+        }))
     }
 
     pub(super) fn check(
@@ -99,7 +109,8 @@ impl ListRequest {
                     let event = Event::Amended(amendment.clone());
                     keys.trust.verify_event(&event)?;
                     let countersignature = Some(keys.key.countersign(&amendment));
-                    let entry = ListEntry { event: Some(event), countersignature, ..ListEntry::default() };
+                    let entry =
+                        ListEntry { event: Some(event), countersignature, ..ListEntry::default() };
                     self.revocations.push(entry);
                 }
                 self.take_turn_terms(&certificate.grant)
@@ -127,10 +138,8 @@ impl ListRequest {
     /// The entry for the log, once the request has been checked.
     pub(crate) fn action(&self) -> Action {
         let (entry, skeleton) = (self.entry.encode_to_vec().into(), self.skeleton.clone());
-        let (account, revocations) = (self.account, self.revocations.iter().map(|it| it.encode_to_vec().into()).collect());
-        match self.recovery {
-            Some(_) => Action::Recovery { account, entry, revocations, skeleton },
-            None => Action::List { account, entry, skeleton },
-        }
+        let (account, revocations) =
+            (self.account, self.revocations.iter().map(|it| it.encode_to_vec().into()).collect());
+        Action::Admit { account, entry, revocations, skeleton }
     }
 }

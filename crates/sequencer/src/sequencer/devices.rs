@@ -74,8 +74,13 @@ impl Sequencer {
             None => {
                 let Hello { certificate, link, list_length, recovery, .. } = hello;
                 let grant = Certificate::parse(certificate.clone())?.grant;
-                let outdated = || Reason::UnsupportedVersion.because("this program is too old to use a recovery code");
-                let recovery = (grant.recovery && link.is_none()).then(|| recovery.ok_or_else(outdated)).transpose()?;
+                let outdated = || {
+                    Reason::UnsupportedVersion
+                        .because("this program is too old to use a recovery code")
+                };
+                let recovery = (grant.recovery && link.is_none())
+                    .then(|| recovery.ok_or_else(outdated))
+                    .transpose()?;
                 let payer = Payer::Newcomers(grant.account);
                 if self.job_quota.is_spent(payer) {
                     return Err(Reason::Overloaded.because("too many devices are enrolling"));

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Certificate, Enrolment, Grant, ListEntry, Reason, Recovery, amendment};
+use hawser_protocol::wire::{
+    Certificate, Enrolment, Grant, ListEntry, Reason, Recovery, amendment,
+};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId};
 
 use crate::job::ListRequest;
@@ -135,8 +137,12 @@ impl ListGate {
     }
 }
 
+/// A recovery revokes them all, and stands for that by an id that no device has.
 fn revoked_by(request: &ListRequest) -> Option<DeviceId> {
-    if let Event::Amended(amendment) = &request.event { amendment.revoked() } else { None }
+    match &request.event {
+        Event::Amended(amendment) => amendment.revoked(),
+        _ => request.recovery.as_ref().map(|_| DeviceId::default()),
+    }
 }
 
 /// Refuses an invitation that the list does not show, from before a proved rollback or a cold start,
@@ -181,10 +187,7 @@ fn judge(
             return Ok(Verdict::Unsigned(wanted));
         }
     }
-    let verdict = match &request.recovery {
-        Some(_) => account.recover(entry, request.revocations.clone(), time_ms),
-        None => account.append(entry, time_ms),
-    };
+    let verdict = account.admit(entry, request.revocations.clone(), time_ms);
     let is_spent = |it: &Denial| matches!(it.reason, Reason::InvitationUsed | Reason::Revoked);
     let Event::Amended(amendment) = &request.event else {
         return match verdict {

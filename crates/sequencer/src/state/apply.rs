@@ -117,7 +117,7 @@ impl StateMachine {
             Action::List { account, entry, skeleton } => {
                 return state.apply_to_list(account, entry, None, &skeleton, effects);
             }
-            Action::Recovery { account, entry, revocations, skeleton } => {
+            Action::Admit { account, entry, revocations, skeleton } => {
                 return state.apply_to_list(account, entry, Some(revocations), &skeleton, effects);
             }
             Action::Stock { device: id, batch, one_time, last_resort, expires_ms } => {
@@ -171,12 +171,21 @@ impl StateMachine {
 }
 
 impl Shard {
-    fn apply_to_list(&mut self, account: AccountId, entry: Bytes, revocations: Option<Vec<Bytes>>, skeleton: &str, effects: Effects<'_>) -> Result<Applied, Denial> {
-        let decode = |entry: Bytes| ListEntry::decode(entry).map_err(|e| Reason::Malformed.because(e));
+    fn apply_to_list(
+        &mut self,
+        account: AccountId,
+        entry: Bytes,
+        revocations: Option<Vec<Bytes>>,
+        skeleton: &str,
+        effects: Effects<'_>,
+    ) -> Result<Applied, Denial> {
+        let decode =
+            |entry: Bytes| ListEntry::decode(entry).map_err(|e| Reason::Malformed.because(e));
         let entry = decode(entry)?;
         let revocations = revocations.map(|it| it.into_iter().map(decode).collect()).transpose()?;
         let if_new = entry.event.iter().try_for_each(|it| self.revoked_clerks.check(it));
-        let appended = self.directory.append(account, entry, revocations, skeleton, effects.time_ms, if_new);
+        let appended =
+            self.directory.append(account, entry, revocations, skeleton, effects.time_ms, if_new);
         let ended = appended.iter().flatten().flat_map(|it| &it.ended);
         ended.for_each(|device| effects.push.unsubscribe(*device));
         appended.iter().flatten().for_each(|it| self.roll_index.note_listed(it));

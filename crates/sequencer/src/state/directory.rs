@@ -9,7 +9,9 @@ use bytes::Bytes;
 use hawser_protocol::text::{name_keys, search_key};
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Certificate, DeviceList, ListEntry, Message, Reason, Revocation};
+use hawser_protocol::wire::{
+    Certificate, DeviceList, Enrolment, ListEntry, Message, Reason, Revocation,
+};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, ListedDevice};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -115,6 +117,18 @@ impl Directory {
         }
     }
 
+    /// Whether a recovery code has been used since a device enrolled, without replaying its list.
+    pub(crate) fn is_replaced(&self, device: &Device) -> bool {
+        let is_recovery = |entry: &Bytes| match ListEntry::decode(entry.clone()).map(|it| it.event)
+        {
+            Ok(Some(Event::Enrolled(Enrolment { certificate, link: None }))) => {
+                Certificate::decode(certificate).is_ok_and(|it| it.grant.recovery)
+            }
+            _ => false,
+        };
+        self.entries(device.account).iter().skip(device.position as usize + 1).any(is_recovery)
+    }
+
     pub(crate) fn enrolled_ms(&self, device: &Device) -> u64 {
         let entry = self.entries(device.account).get(device.position as usize);
         entry.and_then(|entry| ListEntry::decode(entry.clone()).ok()).map_or(0, |it| it.time_ms)
@@ -201,7 +215,7 @@ impl Directory {
 
     /// Appends to an account's list, if its rules allow. `skeleton` is that of the handle in the
     /// entry, if it has one. Returns `None` for a repeat. Anything else must also pass `if_new`.
-    /// With `revocations`, it is a [recovery](Account::recover).
+    /// With `revocations`, of which there may be none, it must be [admitted](Account::admit).
     pub(super) fn append(
         &mut self,
         id: AccountId,
@@ -216,7 +230,7 @@ impl Directory {
         let old_name = account.display_name().to_owned();
         self.check_handle(id, skeleton)?;
         let is_new = match revocations {
-            Some(revocations) => account.recover(entry, revocations, time_ms)?,
+            Some(revocations) => account.admit(entry, revocations, time_ms)?,
             None => account.append(entry, time_ms)?,
         };
         if !is_new {
