@@ -53,7 +53,7 @@ fn invitations_that_are_made_at_once_get_a_serial_each_and_one_that_is_passed_ov
     let fleet = Fleet::start(1, "");
     let _ada = Member::enrol(&fleet, "ada", 0);
     let mut invitations = std::thread::scope(|scope| {
-        let inviting = [(); 8].map(|()| scope.spawn(|| fleet.invite(&["ada", "--another-device"])));
+        let inviting = [(); 8].map(|()| scope.spawn(|| fleet.invite(&["ada"])));
         inviting.map(|it| it.join().unwrap())
     });
     invitations.sort_by_key(|it| it.grant.serial);
