@@ -1,13 +1,14 @@
-# A slow clock makes a shorter retention take effect early
+# One slow clock brought a shortening of retention forward
 
 Bug: S21
+Found by: the independent test of the operator's tools at `414cbc76`
 
-Found by: the independent test of the operator's tools at `414cbc76`.
+One relay of three was down, and another's clock was behind. After five days of that, a message was sent and `retention 7` was ordered. The message had expired 26 days later.
 
-Open: A slow clock makes a shorter retention take effect early.
+**Cause.** The command signs the date of the change by the log's time, which had stood still. Records made up for the leap, and that date did not.
 
-**How it showed.** While one node is down and another has a slow clock, `retention 7` cuts short what was already acknowledged.
+**Fix.** Records from [a span of doubted time](../decisions/doubted-time-is-logged.md) go by the period that was in force a leap ago. So for them the shortening comes later by as much.
 
-**Tried.** A fix is [written but not merged](../runs/the-first-fixes-after-414cbc76.md).
+We did not sign by the operator's clock. One that is ahead would take a pending shortening as done, and would sign a floor that hides true losses from devices.
 
-**Test.** [`s21_a_slow_clock_brings_a_shortening_forward.py`](../../audit/bugs/operator/s21_a_slow_clock_brings_a_shortening_forward.py), expected to fail.
+**Test.** `a_shortening_that_a_slow_clock_dated_does_not_cut_earlier_messages_short`.

@@ -27,7 +27,7 @@ The agreed time is the latest that a majority of *all voters* showed at one mome
 last agreed time ran on, until [that proved unsafe](agreed-time-is-not-extrapolated.md). A node neither begins to lead nor takes its first devices until it has one.
 
 It costs two numbers in each beacon. With a bare majority alive, the slowest clock among them wins. The logs' own time is still a
-floor under that, so things may expire late, but not early.
+floor under that, so we thought that things might expire late, but not early. [That was wrong](doubted-time-is-logged.md).
 
 ## What went wrong
 

@@ -153,7 +153,9 @@ impl Clock {
         let latest = moments.into_iter().filter_map(shown_at).max();
         self.confirmed = latest.is_some();
         self.agreed = latest.unwrap_or(self.agreed);
-        let is_near = |it: &Reading| it.time.abs_diff(self.agreed) <= FAR;
+        // The last reading of a node that is down would agree with a clock that stopped with it.
+        let is_near =
+            |it: &Reading| it.time.abs_diff(self.agreed) <= FAR && Some(*it.steady.end()) >= oldest;
         let near = readings.iter().filter(|(_, it)| is_near(it)).map(|(node, _)| *node);
         self.close = is_quorum(&Vec::from_iter(near));
         let is_ahead = |(_, it): &(NodeId, Reading)| it.time > self.agreed + FAR;

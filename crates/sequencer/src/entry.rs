@@ -92,6 +92,8 @@ pub(crate) enum Action {
     RollCommit(Bytes, Box<Transition>, PlaceUpdates),
     /// The shard's device lists take nothing more from the clerk who has this public key.
     RevokeClerk(Bytes),
+    /// Whether, from here on, the log's time may be behind, as no majority of clocks agree on it.
+    DoubtClocks(bool),
 }
 
 /// What is logged with such a message, but not sent to members.

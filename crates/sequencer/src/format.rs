@@ -6,7 +6,7 @@
 //!
 //! A new variant at the end of an enum needs no migration. For any other change of layout, copy the
 //! released type into a `v9` module, with the types that enclose it up to the stored one. Implement
-//! `From<v9::Snapshot> for Snapshot`, say, and read it with [`decode_or_migrate`]. The conversion
+//! `From<v9::Snapshot> for Snapshot`, say, and choose between them by the first byte. The conversion
 //! must depend on nothing but its input, as every replica must reach the same state.
 
 use bytes::Bytes;
@@ -15,9 +15,11 @@ use serde::de::DeserializeOwned;
 
 /// The version that is written. It rises once in each release that changes a stored type, even
 /// by adding a variant, so that peers and disks of different releases are told apart.
-pub const VERSION: u8 = 10;
+pub const VERSION: u8 = 11;
+/// The version that brought push and the roll.
+pub(crate) const V10: u8 = 10;
 /// The version that release 0.1.0 wrote.
-const V9: u8 = 9;
+pub(crate) const V9: u8 = 9;
 
 /// Stored bytes that this build cannot read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -59,30 +61,16 @@ fn put(version: u8, value: &impl Serialize, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("our types always serialise into memory");
 }
 
-/// Reads a type whose layout is the same in every version.
+/// Reads bytes of any version that stored them with the layout of `T`.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
-    decode_or_migrate::<T, T>(bytes)
-}
-
-/// Reads a type that version 9 stored as `Old`.
-pub(crate) fn decode_or_migrate<Old, T>(bytes: &[u8]) -> Result<T, Unreadable>
-where
-    Old: DeserializeOwned + Into<T>,
-    T: DeserializeOwned,
-{
-    let body = body(bytes)?;
-    let value = match bytes[0] {
-        V9 => postcard::from_bytes(body).map(Old::into),
-        _ => postcard::from_bytes(body),
-    };
-    value.map_err(|_| Unreadable::Malformed)
+    postcard::from_bytes(body(bytes)?).map_err(|_| Unreadable::Malformed)
 }
 
 /// What follows the version byte, if this build reads that version.
 #[inline]
 pub(crate) fn body(bytes: &[u8]) -> Result<&[u8], Unreadable> {
     match bytes {
-        [VERSION | V9, body @ ..] => Ok(body),
+        [V9..=VERSION, body @ ..] => Ok(body),
         [other, ..] => Err(Unreadable::Version(*other)),
         [] => Err(Unreadable::Malformed),
     }

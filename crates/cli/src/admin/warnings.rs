@@ -22,6 +22,7 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(answers().filter_map(|(_, status)| web_certificate(status)));
     warnings.extend(view.nodes.iter().filter_map(unwritable_archive));
     warnings.extend(slow_disks(view));
+    warnings.extend(clocks(view));
     warnings.extend(expiring_operator(console.operator_expires_s()));
     warnings.extend(blocked_groups(answers().map(|(_, status)| status.halts.blocked).sum()));
     warnings
@@ -48,6 +49,14 @@ fn slow_disks(view: &Status) -> Option<String> {
              nodes are no majority.",
             slow.join(", ")
         )
+    })
+}
+
+fn clocks(view: &Status) -> Option<String> {
+    (view.ready && view.clocks_disagree).then(|| {
+        "no majority of the nodes' clocks agree to within a minute, so messages may be dated too \
+         early. Check NTP on every node."
+            .into()
     })
 }
 

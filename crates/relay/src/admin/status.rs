@@ -28,6 +28,9 @@ pub struct Status {
     pub listening: Vec<std::net::SocketAddr>,
     /// The time on which the nodes' clocks agree, since 1970.
     pub time_ms: u64,
+    /// Whether no majority of clocks are within a minute of that, so that it may be behind.
+    #[serde(default)]
+    pub clocks_disagree: bool,
     /// Whether it takes devices, which it does only once it holds its share of history, and
     /// while its certificate is valid. A drained or leaving node that has somewhere to send them is not ready.
     pub ready: bool,

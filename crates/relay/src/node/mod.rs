@@ -243,6 +243,7 @@ impl Node {
         let agreed_ms = self.cluster.wall_time().as_millis() as u64;
         self.now = Now { wall_ms: agreed_ms.max(self.sequencer.logged_ms()), ..now };
         self.sequencer.doubt_time(self.now, self.cluster.time_may_leap());
+        self.sequencer.set_clocks_agree(self.cluster.clocks_agree());
         self.batch_timer.handle_time(now);
         self.archive.tick(now.instant - self.started);
     }

@@ -101,6 +101,8 @@ pub struct Sequencer {
     leaderships: Vec<Option<LeaderState>>,
     terms_begun: u64,
     time_in_doubt: bool,
+    /// Since when no majority of clocks have been near the time, if none are.
+    clocks_disagree_since: Option<Now>,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
     /// For a shard of which this node is the first leader.
@@ -130,6 +132,7 @@ impl Sequencer {
             leaderships: (0..layout.shards()).map(|_| None).collect(),
             terms_begun: 0,
             time_in_doubt: false,
+            clocks_disagree_since: None,
             short_of_room: false,
             spare_stamp_key: StampKey::default(),
             alarms: BTreeSet::new(),

@@ -3,12 +3,17 @@
 //! Shard 0's log orders the changes. Each other shard's leader copies the latest into its own log,
 //! since what a sweep drops may depend on nothing but that log.
 
+use std::time::Duration;
+
 use hawser_protocol::wire::Retention;
 
 use super::Sequencer;
 use crate::entry::Action;
 use crate::layout::ShardId;
 use crate::origin::Now;
+
+/// Clocks that all leap together disagree for much less than this, until each node has heard the others.
+const LASTING_DOUBT: Duration = Duration::from_secs(60);
 
 impl Sequencer {
     /// The latest change that this node has applied in any shard.
@@ -28,6 +33,31 @@ impl Sequencer {
         self.now = now;
         if retention.serial == self.shard_retention(0).serial + 1 {
             self.propose(0, Action::Retain(retention));
+            self.log_clock_doubt(0);
+        }
+    }
+
+    /// Says whether a majority of clocks are near the time. What is logged while they are not is
+    /// kept longer, by as much as the time turns out to have been behind.
+    pub fn set_clocks_agree(&mut self, clocks_agree: bool) {
+        let since = self.clocks_disagree_since.unwrap_or(self.now);
+        // The agreed time goes back when a slow clock takes over.
+        let since = Now { wall_ms: since.wall_ms.min(self.now.wall_ms), ..since };
+        self.clocks_disagree_since = (!clocks_agree).then_some(since);
+    }
+
+    /// Logs the beginning or end of a doubt about the time, in a shard that this node leads. A
+    /// passing doubt in which nothing was dated is not logged, as it would keep soundly dated records.
+    pub(super) fn log_clock_doubt(&mut self, shard: ShardId) {
+        let Some(leadership) = &self.leaderships[usize::from(shard)] else { return };
+        let is_open = self.state.shard(shard).clock_doubts.is_open();
+        let is_doubted = self.clocks_disagree_since.is_some_and(|since| {
+            is_open
+                || leadership.time_ms >= since.wall_ms
+                || self.now.instant >= since.instant + LASTING_DOUBT
+        });
+        if is_doubted != is_open {
+            self.propose(shard, Action::DoubtClocks(is_doubted));
         }
     }
 

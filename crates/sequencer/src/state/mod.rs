@@ -5,6 +5,7 @@ mod blocks;
 mod checkpoints;
 mod claims;
 mod clerks;
+mod clock_doubts;
 mod device;
 mod directory;
 mod endings;
@@ -15,6 +16,7 @@ mod push;
 mod retention;
 mod roll_index;
 mod sweep;
+mod v10;
 mod v9;
 
 use std::sync::Arc;
@@ -29,6 +31,7 @@ use self::blocks::BlockLists;
 pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
 use self::clerks::RevokedClerks;
+use self::clock_doubts::ClockDoubts;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
 use self::endings::KnownEndings;
@@ -72,7 +75,11 @@ impl Snapshot {
 
     /// Reads what [`encode`](Self::encode) wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
-        format::decode_or_migrate::<v9::Snapshot, _>(bytes)
+        match bytes {
+            [format::V9, ..] => format::decode::<v9::Snapshot>(bytes).map(Self::from),
+            [format::V10, ..] => format::decode::<v10::Snapshot>(bytes).map(Self::from),
+            _ => format::decode(bytes),
+        }
     }
 }
 
@@ -103,6 +110,7 @@ pub(crate) struct Shard {
     claims: Claims,
     pub(crate) roll_index: RollIndex,
     pub(crate) revoked_clerks: RevokedClerks,
+    pub(crate) clock_doubts: ClockDoubts,
 }
 
 impl Shard {
@@ -111,6 +119,7 @@ impl Shard {
         if let Some(until_ms) = delayed_ms.filter(|_| !self.groups.is_empty()) {
             self.retention.note_delay(self.time_ms, until_ms);
         }
+        self.clock_doubts.note_step(time_ms.saturating_sub(self.time_ms));
         self.time_ms = self.time_ms.max(time_ms);
         self.time_ms
     }

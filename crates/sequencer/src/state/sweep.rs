@@ -64,7 +64,8 @@ impl Shard {
     /// Begins or continues a sweep. History goes once it is past retention, unless a tree that is
     /// still needed rests on it.
     pub(super) fn sweep_slice(&mut self) -> Swept {
-        let retained_ms = self.retention.advance(self.time_ms);
+        let doubted_ms = self.clock_doubts.advance(self.time_ms, &self.retention.setting);
+        let retained_ms = self.retention.advance(self.time_ms).min(doubted_ms);
         let mut progress = self.sweep.progress.take().unwrap_or(Progress {
             began_ms: self.time_ms,
             unneeded_before_ms: retained_ms,

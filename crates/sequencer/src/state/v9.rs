@@ -82,6 +82,7 @@ impl From<Snapshot> for super::Snapshot {
             claims: old.claims,
             revoked_clerks: <_>::default(),
             roll_index: <_>::default(),
+            clock_doubts: <_>::default(),
         };
         Self { shard, debts: old.debts, blocks: <_>::default(), push: <_>::default() }
     }

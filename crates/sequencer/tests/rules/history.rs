@@ -1,6 +1,6 @@
 //! Trees and Welcomes, long after.
 
-use hawser_protocol::wire::{Enter, Reason};
+use hawser_protocol::wire::{Enter, Reason, Retention};
 use hawser_sequencer::Stream;
 
 use crate::dock::Dock;
@@ -93,6 +93,69 @@ fn a_message_acknowledged_while_a_leap_was_being_agreed_is_kept_for_thirty_days_
         dock.node.skip_days(1.1);
         assert!(!is_kept(&dock));
     }
+}
+
+/// A message is sent while the clocks disagree, which they do for six hours more, under two leaders.
+/// The time then leaps by so many days, as they are put right.
+fn send_in_doubt(leap_days: f64, meanwhile: impl Fn(&mut Dock)) -> Dock {
+    let mut dock = Dock::open(2);
+    let pass_three_hours = |dock: &mut Dock| {
+        dock.node.host.sequencer.set_clocks_agree(false);
+        (0..4).for_each(|_| dock.node.skip_days(1.0 / 32.0));
+    };
+    pass_three_hours(&mut dock);
+    dock.post(1, 1);
+    meanwhile(&mut dock);
+    pass_three_hours(&mut dock);
+    dock.node.fail_over();
+    pass_three_hours(&mut dock);
+    dock.node.host.sequencer.set_clocks_agree(true);
+    dock.node.skip_days(leap_days);
+    dock
+}
+
+#[track_caller]
+fn assert_kept_for_its_thirty_days(mut dock: Dock) {
+    dock.node.skip_days(29.7);
+    assert!(is_kept(&dock));
+    dock.node.skip_days(1.1);
+    assert!(!is_kept(&dock));
+}
+
+#[test]
+fn a_message_that_a_slow_clock_dated_is_kept_for_as_much_longer_as_that_was_behind() {
+    for leap_days in [0.0, 5.0, 40.0] {
+        assert_kept_for_its_thirty_days(send_in_doubt(leap_days, |_| {}));
+    }
+}
+
+#[test]
+fn a_shortening_that_a_slow_clock_dated_does_not_cut_earlier_messages_short() {
+    assert_kept_for_its_thirty_days(send_in_doubt(5.0, |dock| {
+        let now = dock.node.host.now;
+        let from_ms = now.wall_ms + 30 * 86_400_000;
+        let week = Retention { serial: 1, days: 7, earlier_days: 30, from_ms, ..<_>::default() };
+        dock.node.host.sequencer.change_retention(now, week);
+    }));
+}
+
+/// Clocks that all leap together disagree for a moment, until each node has heard the others.
+#[test]
+fn a_doubt_in_which_nothing_was_dated_keeps_nothing_longer() {
+    let mut dock = Dock::open(2);
+    dock.node.skip_days(1.0);
+    dock.post(1, 1);
+    let two_seconds = 2.0 / 86_400.0;
+    dock.node.skip_days(two_seconds);
+    dock.node.host.sequencer.set_clocks_agree(false);
+    dock.node.skip_days(two_seconds);
+    dock.node.host.sequencer.set_clocks_agree(true);
+    for days in [10.0, 19.7] {
+        dock.node.skip_days(days);
+    }
+    assert!(is_kept(&dock));
+    dock.node.skip_days(1.1);
+    assert!(!is_kept(&dock));
 }
 
 /// An upgraded relay derives these again from its log, and stops if they differ from those stored.

@@ -1,0 +1,62 @@
+//! The spans in which the log's time may have been behind the true time.
+//!
+//! Unless a majority of clocks agree, the slowest of a majority dates the log, and nobody can tell
+//! whether it is slow or the others are fast. If it was slow, the log's time leaps when it is put
+//! right, and that leap is the most by which any date in the span was early. So what was logged in a
+//! span expires as if its leaps had not happened. The same goes for a shortening of retention, whose
+//! date may have been taken from the log meanwhile. If no leap comes, nothing is kept for long.
+
+use hawser_protocol::wire::Retention;
+use serde::{Deserialize, Serialize};
+
+use super::STOP_MS;
+
+/// The earliest first.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ClockDoubts(Vec<Doubt>);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Doubt {
+    began_ms: u64,
+    ended_ms: Option<u64>,
+    /// The sum of the leaps that the log's time has made in it.
+    leapt_ms: u64,
+}
+
+impl ClockDoubts {
+    /// Whether the log's time is in doubt now.
+    pub(crate) fn is_open(&self) -> bool {
+        self.0.last().is_some_and(|it| it.ended_ms.is_none())
+    }
+
+    /// Begins or ends a span. One that begins soon after another continues it, so they stay few.
+    pub(super) fn set_open(&mut self, is_open: bool, time_ms: u64) {
+        if is_open == self.is_open() {
+            return;
+        }
+        match self.0.last_mut().filter(|it| it.ended_ms.is_none_or(|at| time_ms - at <= STOP_MS)) {
+            Some(last) => last.ended_ms = (!is_open).then_some(time_ms),
+            None => self.0.push(Doubt { began_ms: time_ms, ended_ms: None, leapt_ms: 0 }),
+        }
+    }
+
+    /// The log's time has advanced by this much from one entry to the next.
+    pub(super) fn note_step(&mut self, step_ms: u64) {
+        if step_ms > STOP_MS
+            && let Some(open) = self.0.last_mut().filter(|it| it.ended_ms.is_none())
+        {
+            open.leapt_ms += step_ms;
+        }
+    }
+
+    /// The time of the oldest records that must still be kept for the sake of these spans.
+    pub(super) fn advance(&mut self, time_ms: u64, setting: &Retention) -> u64 {
+        // The margins are for a leap too small to tell from a quiet spell, and for the time that a
+        // leader takes to log a doubt.
+        let cutoff_ms =
+            |it: &Doubt| setting.cutoff_ms(time_ms.saturating_sub(it.leapt_ms + STOP_MS));
+        let oldest_ms = |it: &Doubt| cutoff_ms(it).max(it.began_ms.saturating_sub(STOP_MS));
+        self.0.retain(|it| it.ended_ms.is_none_or(|at| cutoff_ms(it) + it.leapt_ms <= at));
+        self.0.iter().map(oldest_ms).min().unwrap_or(u64::MAX)
+    }
+}
