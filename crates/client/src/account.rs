@@ -72,6 +72,8 @@ pub(crate) struct OwnAccount {
     pub(crate) shares: Shares,
     /// Whether the device has asked for its own revocation, and must not send that yet.
     pub(crate) is_own_revocation_held: bool,
+    /// Whether it has asked for its seats on this connection, to know which places are at stake.
+    pub(crate) has_sought_seats: bool,
     /// The additions that have been tried on this connection, so that it ends no place.
     pub(crate) heirs_added: BTreeSet<(GroupId, DeviceId)>,
 }
@@ -93,6 +95,7 @@ impl OwnAccount {
             repeat,
             shares: Shares::default(),
             is_own_revocation_held: false,
+            has_sought_seats: false,
             heirs_added: BTreeSet::new(),
         }
     }
@@ -183,7 +186,7 @@ impl OwnAccount {
         }
     }
 
-    fn unannounced(&self, me: DeviceId) -> impl Iterator<Item = &ListedDevice> {
+    pub(crate) fn unannounced(&self, me: DeviceId) -> impl Iterator<Item = &ListedDevice> {
         let later = self.list.devices().iter().skip_while(move |it| it.id != me).skip(1);
         later.filter(move |it| it.sponsor != Some(me) && !self.saved.announced.contains(&it.id))
     }
@@ -201,6 +204,7 @@ impl OwnAccount {
         self.is_renewal_refused = false;
         self.confirmed.clear();
         self.shares.repeat.reset();
+        self.has_sought_seats = false;
         self.heirs_added.clear();
     }
 

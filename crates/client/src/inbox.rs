@@ -229,6 +229,12 @@ impl Backlog {
         (self.exists && self.has_joined) || self.awaited.is_some()
     }
 
+    /// Has the offers asked for now, and awaited. Nothing marks the end of those that follow a Hello.
+    pub(crate) fn await_all(&mut self) {
+        (self.exists, self.has_room, self.not_before_ms) = (true, true, 0);
+        self.awaited.get_or_insert(0);
+    }
+
     /// When to ask for more offers.
     pub(crate) fn deadline(&self) -> Option<u64> {
         let due_ms = (self.exists && self.has_room).then_some(self.not_before_ms);

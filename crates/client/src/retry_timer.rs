@@ -19,6 +19,9 @@ const PERSISTENT_TRIES: u8 = 64;
 /// Disks may stay full for hours, so the wait that the relay asks for doubles this many times.
 const FULL_DOUBLINGS: u8 = 4;
 
+/// No limit on a rate asks for so long a wait, but a daily quota does.
+const LONG_WAIT_MS: u64 = 30_000;
+
 /// A timer that backs off until there is progress.
 #[derive(Debug, Default)]
 pub(crate) struct RetryTimer {
@@ -29,6 +32,8 @@ pub(crate) struct RetryTimer {
     silences: u8,
     /// Whether the last answer was that the relays' disks are full.
     full: bool,
+    /// Whether it asked for a long wait for any other reason.
+    is_long: bool,
 }
 
 /// What set the timer.
@@ -49,6 +54,11 @@ impl RetryTimer {
     /// Whether the relay has asked for nothing more of this kind until the deadline.
     pub(crate) fn is_barred(&self) -> bool {
         self.cause == Cause::Overload
+    }
+
+    /// Whether that is for so long that neither a leave nor a revocation should wait for it.
+    pub(crate) fn is_barred_for_long(&self) -> bool {
+        self.is_barred() && self.is_long
     }
 
     /// Whether the request is waiting for room on the relays' disks.
@@ -91,7 +101,14 @@ impl RetryTimer {
             let latest_ms = if self.is_persistent() { u64::MAX } else { due_ms };
             (Cause::Refusal, latest_ms.min(now_ms + rng.around(wait_ms)))
         };
-        *self = Self { due_ms: Some(due_ms), cause, tries: self.tries, silences: 0, full };
+        *self = Self {
+            due_ms: Some(due_ms),
+            cause,
+            tries: self.tries,
+            silences: 0,
+            full,
+            is_long: !full && asked_ms >= LONG_WAIT_MS,
+        };
     }
 
     /// Whether it is time to repeat. If so the timer stops, to be armed by the repeat.

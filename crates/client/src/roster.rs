@@ -177,6 +177,18 @@ impl Roster {
         self.policy.after_removing(&self.public, &going, &struck)
     }
 
+    /// Whether these departures may let anyone post who cannot now. The last admin's closure can
+    /// name any member to succeed her.
+    pub(crate) fn may_come_to_post(
+        &self,
+        departing: &BTreeSet<DeviceId>,
+        striking: &BTreeSet<AccountId>,
+    ) -> bool {
+        self.policy_after(departing, striking).is_some_and(|next| {
+            next.post != self.policy.post || next.admins.iter().any(|it| !self.policy.is_admin(*it))
+        })
+    }
+
     pub(crate) fn epoch(&self) -> u64 {
         self.public.epoch().0
     }

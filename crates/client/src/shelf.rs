@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hawser_mls::{KeyPackageSecrets, Lifetime, SecretBytes};
-use hawser_protocol::limits::{CLAIM_USE_MS, STOCK_PACKAGES};
+use hawser_protocol::limits::{CLAIM_USE_MS, KEY_PACKAGE_LIFETIME_S, STOCK_PACKAGES};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
 use hawser_protocol::wire::{self, Refusal, Stock};
 use serde::{Deserialize, Serialize};
@@ -28,8 +28,8 @@ const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const BACKDATE_MS: u64 = 30 * DAY_MS;
 /// The relay hands out a one-time package for up to 30 days, and its claimer may then be offline.
 const ONE_TIME_MS: u64 = 60 * DAY_MS;
-/// The last resort has to outlast the device's longest absence.
-const LAST_RESORT_MS: u64 = 365 * DAY_MS;
+/// The last resort has to outlast the device's longest absence, so it lasts as long as any may.
+const LAST_RESORT_MS: u64 = 1000 * KEY_PACKAGE_LIFETIME_S - BACKDATE_MS;
 /// Everything is replaced at this age, before the relay stops handing it out.
 const RESTOCK_MS: u64 = 20 * DAY_MS;
 /// How long after any Welcome the honest one for its package may still be made. Besides the

@@ -18,6 +18,17 @@ pub(crate) struct Place {
     pub(crate) adder: Option<DeviceId>,
 }
 
+impl Place {
+    /// Has no invitation's device seated here, until somebody who may add people has added its owner.
+    pub(crate) fn bar(&mut self) {
+        self.next_serial = u64::MAX;
+    }
+
+    pub(crate) fn is_barred(&self) -> bool {
+        self.next_serial == u64::MAX
+    }
+}
+
 /// The places that a commit changes, with `None` for those that it ends.
 pub(crate) type PlaceUpdates = Vec<(AccountId, Option<Place>)>;
 

@@ -26,6 +26,8 @@ pub(crate) struct TurnTerms {
     pub(crate) repair: bool,
     /// The holder waited for this turn as a device that has to rejoin.
     pub(crate) rejoin: bool,
+    /// It may commit that rejoin and nothing else, although it is suspended or over its quota.
+    pub(crate) is_reprieve: bool,
     pub(crate) reseat: bool,
     /// The only key packages that a reseat may use.
     pub(crate) packages: Vec<Bytes>,

@@ -22,7 +22,7 @@ struct Succession {
 }
 
 impl Succession {
-    fn add(&mut self, name: &str, accounts: &Accounts) -> Result<()> {
+    fn add(&mut self, name: &str, must_cover: bool, accounts: &Accounts) -> Result<()> {
         let report = accounts.named(name)?;
         ensure!(
             self.successors.len() < SUCCESSORS,
@@ -35,7 +35,7 @@ impl Succession {
             self.uncovered.remove(group);
         }
         let useless = format!("{name:?} has no device in any group that still needs a successor");
-        ensure!(self.uncovered.len() < before, usage(useless));
+        ensure!(!must_cover || self.uncovered.len() < before, usage(useless));
         self.successors.push(report.account);
         Ok(())
     }
@@ -50,7 +50,7 @@ impl Succession {
             if answer.trim().is_empty() {
                 break;
             }
-            if let Err(error) = self.add(answer.trim(), accounts) {
+            if let Err(error) = self.add(answer.trim(), true, accounts) {
                 eprintln!("hawser: {error:#}");
             }
         }
@@ -62,10 +62,10 @@ pub(super) fn run(accounts: &Accounts, person: &str, successors: &[String]) -> R
     let leaver = accounts.named(person)?.account;
     let uncovered = BTreeSet::from_iter(accounts.named(&leaver.to_string())?.only_admin_of);
     let mut succession = Succession { leaver, successors: Vec::new(), uncovered };
-    // A repeat finds no such group, and must succeed.
-    if !succession.uncovered.is_empty() {
-        successors.iter().try_for_each(|name| succession.add(name, accounts))?;
-    }
+    // A repeat finds no such group, and must succeed. The names are signed all the same, as a group
+    // may yet come to need them.
+    let must_cover = !succession.uncovered.is_empty();
+    successors.iter().try_for_each(|name| succession.add(name, must_cover, accounts))?;
     if successors.is_empty() && stdin().is_terminal() && stdout().is_terminal() {
         succession.ask(accounts)?;
     }

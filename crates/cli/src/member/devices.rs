@@ -69,13 +69,21 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         Command::List => {
             let mut rows = Vec::new();
             for peer in listed(&me, session).await? {
+                let lacking = lacking(peer.device, session).await?;
                 let mut object = shape::peer(&peer);
+                object["lacks_groups"] = json!(lacking);
                 object["this"] = json!(peer == me);
                 session.say(object, "")?;
-                rows.push([
-                    peer.device.to_string(),
-                    if peer == me { "this one" } else { "" }.into(),
-                ]);
+                let note = match lacking {
+                    _ if peer == me => "this one".into(),
+                    0 => String::new(),
+                    _ => format!(
+                        "lacks {}: hawser devices share {}",
+                        count(lacking, "group"),
+                        short(peer.device)
+                    ),
+                };
+                rows.push([peer.device.to_string(), note]);
             }
             session.options.say_aside(table(["DEVICE", ""], &rows))
         }
@@ -108,6 +116,12 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             session.say(json!({ "revoked": me.device.to_string() }), text)
         }
     }
+}
+
+/// How many of this device's groups another is not in, as far as this one has read them.
+async fn lacking(other: DeviceId, session: &Session) -> Result<usize> {
+    let count = move |it: &Device| it.groups_without(other).filter(|it| it.is_caught_up()).count();
+    Ok(session.client.inspect(count).await?)
 }
 
 /// Stays for a moment, as this may be the only member online to commit a revoked device's removal.
@@ -288,11 +302,18 @@ pub(super) async fn name(Name { name }: Name, session: &Session) -> Result<()> {
     session.say(json!({ "display_name": name.trim() }), "Your display name is set.")
 }
 
-/// Tells the user, once, of each device that has joined their account.
+/// Tells the user, once, of each device that has joined their account, and each time of whatever
+/// holds up this device's own revocation.
 pub(super) async fn announce(
     client: &Client,
     mut tell: impl FnMut(String) -> Result<()>,
 ) -> Result<()> {
+    if let Some(why) = client.inspect(Device::own_revocation_obstacle).await? {
+        tell(format!(
+            "this device is NOT revoked yet, and goes on reading: {}",
+            line(&why.detail)
+        ))?;
+    }
     let announcements = client.inspect(Device::announcements).await?;
     if announcements.is_empty() {
         return Ok(());

@@ -152,6 +152,9 @@ pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
         added.map_err(in_part).context("the group is made, but not everyone is in it")?;
         company = format!(" with {}", names(&args.people));
     }
+    // The founder's other devices are being added too.
+    session.named.set(Some(group));
+    session.flush().await?;
     let text = format!("Made \"{}\" ({}){company}.", line(name), short(group));
     session.say(session.view(group, shape::group).await?, text)?;
     session.tell_of_awaited(group, args.people).await

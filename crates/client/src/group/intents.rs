@@ -12,6 +12,7 @@
 mod additions;
 mod aim;
 mod early;
+mod leaves;
 mod records;
 mod renames;
 
@@ -90,6 +91,9 @@ pub(super) struct Intents {
     /// in the belief that it is still queued may be sent.
     pub(super) is_failure_untold: bool,
     pub(super) queries: SeatQueries,
+    /// An operator's suspension has put off those up to this one. They stay queued, as a signed
+    /// Addition cannot be taken back without a commit, but nothing waits for them.
+    pub(super) suspended: IntentId,
     /// The accounts whose places the log says are to end. The intents have been told of each.
     pub(super) striking: BTreeSet<AccountId>,
 }
@@ -103,6 +107,10 @@ pub(super) struct Grounds<'a> {
     pub(super) keyed_epoch: u64,
     /// Whether nothing may be encrypted for the present members, as one is being revoked.
     pub(super) is_held: bool,
+    /// Whether the relay has put off what is queued for so long that a leave goes ahead of it.
+    pub(super) is_put_off: bool,
+    /// Whether the device is offering to make a commit that the relay has asked for.
+    pub(super) is_summoned: bool,
 }
 
 impl Intents {
@@ -163,7 +171,8 @@ impl Intents {
 
     /// The earliest addition or removal that has not ended. Later messages wait for it.
     pub(super) fn first_hold(&self) -> Option<(IntentId, Hold)> {
-        self.pending.iter().find_map(|intent| Some((intent.id, intent.hold()?)))
+        let mut holds = self.pending.iter().filter_map(|intent| Some((intent.id, intent.hold()?)));
+        holds.find(|(id, hold)| *id > self.suspended || *hold != Hold::Addition)
     }
 
     pub(super) fn has_removal(&self) -> bool {
@@ -264,11 +273,15 @@ impl Intents {
             let Some((intent, later)) = rest.split_first_mut() else { break };
             intent.asked.fix();
             let is_held = grounds.is_held && intent.aim.is_rename();
+            let must_wait = match intent.aim {
+                Aim::Leave => intent.leave_must_wait((earlier, later), self.suspended, grounds, cx),
+                _ => intent.must_wait(earlier, later, grounds.first_pending_message),
+            };
             if intent.begun.is_none()
-                && !intent.must_wait(earlier, later, grounds.first_pending_message)
-                && !is_held
+                && !(must_wait || is_held)
                 && !intent.awaits_departure(grounds.roster, grounds.departing, succeeds)
             {
+                intent.refuse_if_stranding(grounds, cx);
                 intent.begin(grounds.roster, grounds.keyed_epoch, cx);
             }
             match intent.outcome(earlier, grounds, cx) {

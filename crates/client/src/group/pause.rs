@@ -55,6 +55,24 @@ impl Group {
         }
     }
 
+    /// Whether what is queued has to wait for hours, as behind a daily quota.
+    pub(super) fn is_put_off(&self) -> bool {
+        self.outbox.repeat.is_barred_for_long() || self.turns.repeat.is_barred_for_long()
+    }
+
+    /// Whether something is queued that can be expected to go soon.
+    pub(crate) fn has_prompt_work(&self) -> bool {
+        let is_suspended = self.intents.pending.iter().any(|it| it.id <= self.intents.suspended);
+        let is_waiting = self.is_put_off() || self.is_waiting_for_room();
+        let can_go = match is_suspended {
+            true => !is_waiting && self.outbox.first().is_some(),
+            false => !is_waiting && self.breaker.trouble().is_none(),
+        };
+        let is_removing =
+            self.intents.has_removal() && (is_suspended || self.breaker.trouble().is_none());
+        self.has_operations() && (can_go || is_removing)
+    }
+
     pub(crate) fn note_unanswered(&mut self) {
         self.breaker.note_stuck(Trouble::Unanswered);
     }

@@ -153,8 +153,13 @@ impl Group {
         if !matches!(denial.reason, Reason::Queued | Reason::WrongEpoch | Reason::Full) {
             self.note_refusal(refusal);
         }
-        self.turns.must_leave_without_keys |=
-            self.intents.has_leave() && denial == Denial::suspended_by_operator();
+        if denial == Denial::suspended_by_operator() {
+            self.turns.must_leave_without_keys |= self.intents.has_leave();
+            if !self.intents.pending.is_empty() {
+                self.intents.suspended = self.intents.last_id;
+                self.breaker.note_stuck(Trouble::Refused(denial.detail.clone()));
+            }
+        }
         match (refusal.subject(), denial.reason.is_final()) {
             (Subject::Post, _) if self.outbox.is_misnumbered(refusal) => self.recount(cx),
             (Subject::Post, _) => {

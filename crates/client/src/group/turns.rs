@@ -28,6 +28,8 @@ pub(super) struct Turns {
     turn: Option<Box<Turn>>,
     /// Whether such offers have come to nothing on this connection.
     pub(super) has_offered: bool,
+    /// Set once the relay has asked for a committer, with the epoch in which this device has offered.
+    pub(super) summons: Option<Option<u64>>,
     /// Whether an operator's suspension has barred a rejoin in this epoch, since a leave was asked for.
     pub(super) must_leave_without_keys: bool,
     pub(super) repeat: RetryTimer,
@@ -36,6 +38,12 @@ pub(super) struct Turns {
 impl Turns {
     pub(super) fn is_asking(&self) -> bool {
         self.asked.is_some()
+    }
+
+    /// A summons gets one offer, which ends with its epoch or goes unanswered.
+    pub(super) fn review_summons(&mut self, epoch: u64) {
+        let is_in_vain = self.repeat.tries() > 0 || self.repeat.is_barred();
+        self.summons.take_if(|offered_in| *offered_in.get_or_insert(epoch) != epoch || is_in_vain);
     }
 
     pub(super) fn has_turn(&self) -> bool {
@@ -120,7 +128,8 @@ impl Group {
             _ => return,
         };
         if self.feed.has_head() {
-            self.intents.send_early(roster, self.lead.ledger.first_unlogged(&self.outbox), cx);
+            let first_pending = self.lead.ledger.first_unlogged(&self.outbox);
+            self.intents.send_early(roster, first_pending, self.turns.summons.is_some(), cx);
         }
     }
 
@@ -174,7 +183,8 @@ impl Group {
         agenda.remove.extend(impostors.map(|it| it.device));
         // A Post would make the same offer, but none is made while a device that is going could read it.
         let volunteers = (self.outbox.first().is_some() && !member.revoked.is_empty())
-            || (awaits_departure && !self.departing.contains(&cx.device.id));
+            || ((awaits_departure || self.turns.summons.is_some())
+                && !self.departing.contains(&cx.device.id));
         let need = if volunteers && agenda.need() == Need::Nothing {
             Need::Departure
         } else {

@@ -1,6 +1,8 @@
 //! A group's roll: membership that outlasts a person's devices, or comes before the first.
 
 mod changing_phones;
+mod owed_seats;
+mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,6 +1,6 @@
 //! What false reports of poison can do to an honest person.
 
-use hawser_client::{Event, GroupEvent, Intent, Outcome};
+use hawser_client::{Event, GroupEvent, Intent, Outcome, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who, notice};
 use hawser_sequencer::{Origin, Output};
@@ -62,7 +62,7 @@ fn a_person_whom_an_operator_has_suspended_removes_nobody_else_but_may_leave() {
     assert_eq!([0, 1].map(|it| world.view(2, group).is_staying(world.id(it))), [false, true]);
 }
 
-/// Phone 0 must rejoin, and an operator has suspended its person.
+/// Phone 0 must rejoin, an operator has suspended its person, and she has had all her rejoins.
 fn suspended_and_restored() -> (World, GroupId) {
     let (mut world, group) = World::with_group(4);
     let backup = world.phones[0].disk.clone();
@@ -70,8 +70,11 @@ fn suspended_and_restored() -> (World, GroupId) {
     let (device, host) = (world.id(0), &mut world.relay.host);
     host.sequencer.suspend(host.now, group, device, u64::MAX).unwrap();
     world.run(1000);
-    world.restore(0, backup);
-    world.run(5000);
+    for _ in 0..4 {
+        world.restore(0, backup.clone());
+        world.run(5000);
+    }
+    assert_eq!(world.view(0, group).status(), Status::Rejoining);
     (world, group)
 }
 

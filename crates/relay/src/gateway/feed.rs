@@ -15,6 +15,7 @@ use hawser_protocol::{About, GroupId};
 
 use super::followed::FollowedGroups;
 use super::pages::{Demand, Pages, Place};
+use super::searches::Searches;
 use super::session::{Progress, SHORT_READS, Session, Subscription};
 use super::stats::Stats;
 use crate::link::{Access, Position, Publication};
@@ -54,6 +55,7 @@ pub(super) struct Feed {
     /// The keys of `channels`.
     pub(super) followed: FollowedGroups,
     pub(super) pages: Pages,
+    pub(super) searches: Searches,
 }
 
 /// What a live record did to a subscription.
@@ -72,6 +74,7 @@ pub(super) enum Outcome {
 impl Feed {
     pub(super) fn new(cache_bytes: usize) -> Self {
         Self {
+            searches: Searches::default(),
             channels: HashMap::default(),
             followed: FollowedGroups::new(),
             pages: Pages::new(cache_bytes),
@@ -139,7 +142,7 @@ impl Feed {
     }
 
     /// Takes the node's word on where a cursor stands, and tells the device.
-    pub(super) fn locate(&mut self, session: &mut Session, position: Position) {
+    pub(super) fn locate(&mut self, session: &mut Session, position: Position, now: Instant) {
         let Position { cursor, head, epoch, sequence, access } = position;
         let (group, next) = (cursor.group, cursor.next);
         let asked = |it: &&mut Subscription| it.progress == Progress::Locating && it.next == next;
@@ -174,7 +177,15 @@ impl Feed {
         let suspended = session.would_exceed(backlog_limit, missed * LEAST_RECORD_BYTES);
         let epoch = (access == Access::Open && missed > 0).then_some(epoch);
         let sequence = epoch.and(sequence);
-        session.push_notice(Head { group, next: next + missed, suspended, epoch, sequence });
+        let wants_committer = access == Access::Open && self.searches.is_under_way(group, now);
+        session.push_notice(Head {
+            group,
+            next: next + missed,
+            suspended,
+            epoch,
+            sequence,
+            wants_committer,
+        });
         if suspended {
             let index = session.find(group).expect("it has just been located");
             session.subscriptions.remove(index);

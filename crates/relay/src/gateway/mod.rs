@@ -11,6 +11,7 @@ mod pages;
 mod pins;
 mod referrer;
 mod requests;
+mod searches;
 mod seats;
 mod service;
 mod session;

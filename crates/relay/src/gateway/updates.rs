@@ -40,13 +40,16 @@ impl Gateway {
             Update::Notify(caller, notice) => self.notify(now, caller, *notice),
             Update::Position(id, position) => {
                 if let Some(session) = self.sessions.get(id) {
-                    self.feed.locate(session, position);
+                    self.feed.locate(session, position, now.instant);
                     self.schedule(now, id);
                 }
             }
             Update::Page(_, page) => self.supply(now, page),
             Update::PresenceQuery { .. } if self.service.is_stalled() => {}
             Update::PresenceQuery { asker, group, count, is_repeat } => {
+                if is_repeat {
+                    self.feed.searches.note(group, now.instant);
+                }
                 self.presence_query(asker, group, count, is_repeat)
             }
             Update::Push(device, notice) => {
@@ -131,6 +134,7 @@ impl Gateway {
     fn deliver(&mut self, now: Now, publication: &Publication) {
         let group = publication.group;
         if let Some(seating) = &publication.seating {
+            self.feed.searches.end(group);
             self.end_seats(publication, seating);
         }
         let mut changed = Vec::new();

@@ -1,12 +1,13 @@
 //! Holding a valid commit to its turn, and to the removals that the leader has accepted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::rules::Change;
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::removals::{Removals, voids_departure};
+use crate::places::{Place, PlaceUpdates};
 use crate::state::{Group, State};
 use crate::turn_terms::{ForeignAdd, TurnTerms};
 
@@ -36,6 +37,9 @@ impl CommitCheck<'_> {
         // The group pauses after a rejoin, so those wait as such, and leave room for other changes.
         if change.rejoin && turn_terms.invited && !turn_terms.rejoin {
             return Err(Reason::Queued.because("ask for a turn to rejoin"));
+        }
+        if turn_terms.is_reprieve && !change.rejoin {
+            return Err(Reason::Overloaded.because("this person may only rejoin for now"));
         }
         let reseats = !change.reseated.is_empty();
         if reseats && !turn_terms.reseat {
@@ -89,6 +93,20 @@ impl CommitCheck<'_> {
         if !roll.vacating.is_empty() && named.any(is_kept) {
             return Err(Reason::Halted.because("the commit keeps somebody who is being removed"));
         }
+        let is_barred = |it: &DeviceId| {
+            self.state
+                .person(*it)
+                .and_then(|it| self.tip.places.get(it))
+                .is_some_and(Place::is_barred)
+        };
+        let may_add = |it: &DeviceId| {
+            self.state.person(*it).is_some_and(|it| self.tip.policy.may_add_others(it))
+        };
+        if roll.seated.iter().any(is_barred)
+            && !(may_add(&change.committer) || change.served.iter().any(may_add))
+        {
+            return Err(Reason::Forbidden.because("the commit seats somebody who had been removed"));
+        }
         let is_returning = |device: &&DeviceId| {
             roll.seated.binary_search(device).is_ok()
                 || (!roll.struck.is_empty()
@@ -119,6 +137,17 @@ impl CommitCheck<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The places to log with a commit that has passed. One that stays only because its Removal was
+    /// [overridden](Self::is_overridden) is barred.
+    pub(crate) fn places_after(&self, change: &Change) -> PlaceUpdates {
+        let (mut places, vacating) = (self.tip.places.updates(&change.roll), &change.roll.vacating);
+        let kept = self.logged_targets().filter(|it| vacating.binary_search(it).is_ok());
+        let owners = BTreeSet::from_iter(kept.filter_map(|it| self.state.person(it)));
+        let kept = places.iter_mut().filter(|(account, _)| owners.contains(account));
+        kept.flat_map(|(_, place)| place).for_each(Place::bar);
+        places
     }
 
     /// An operator resumes a group whose members doubt a Removal by revoking its target. The owner's

@@ -14,6 +14,7 @@ mod recovery;
 mod rejoin_priority;
 mod removals;
 mod repair;
+mod reprieves;
 mod reseat_packages;
 mod search;
 mod seatings;
@@ -90,6 +91,7 @@ pub(crate) struct CommitScheduler {
     /// Since the group halted.
     pub(crate) turned_away: TurnedAway,
     pacing: Pacing,
+    reprieves: Buckets,
     cooldown: Option<Cooldown>,
     /// A suspended member that is online, to commit a departure if nobody else does.
     standby: Option<Origin>,
@@ -131,6 +133,7 @@ impl CommitScheduler {
             starved_senders: StarvedSenders::default(),
             turned_away: TurnedAway::default(),
             pacing: Pacing::new(now),
+            reprieves: Buckets::default(),
             cooldown: None,
             standby: None,
             overtaken: false,
@@ -283,7 +286,7 @@ impl CommitScheduler {
     pub(crate) fn invite(
         &mut self,
         group: GroupId,
-        origin: Origin,
+        (origin, is_over_quota): (Origin, bool),
         task: Task,
         tree: &Tree,
         state: &State,
@@ -295,13 +298,13 @@ impl CommitScheduler {
             TurnTerms { invited: true, optional: task == Task::Add, ..TurnTerms::default() };
         match task {
             Task::Change | Task::Add | Task::Own => {
-                let batch = self.removals.batch(&self.tip);
+                let batch = self.removals.batch(&self.tip, state);
                 if !(batch.devices.is_empty() && batch.strike.is_empty()) {
                     // One turn in an epoch may carry more. Whoever wastes turns must not use it up.
                     let is_retry = self.turns.attempts().had_full_turn()
                         || self.turns.is_backing_off(member.owner, now.instant);
                     turn_terms.restricted =
-                        self.check_may_commit(member.owner, state, now).is_err();
+                        is_over_quota || self.check_may_commit(member.owner, state, now).is_err();
                     turn.removals_only = turn_terms.restricted || batch.is_partial || is_retry;
                 }
                 (turn.remove, turn.warrants) = (batch.devices, batch.warrants);
@@ -334,6 +337,8 @@ impl CommitScheduler {
             }
             Task::Rejoin => {
                 turn_terms.rejoin = true;
+                turn_terms.is_reprieve = self.is_barred(member.owner, state, now)
+                    || (is_over_quota && self.has_reprieve(member.owner, now.instant));
                 turn.group_info = tree.start.group_info.clone();
                 // A change of leader may undo the tip. What it commits, the device finds in the log.
                 let seat = state.group(group).and_then(|committed| committed.seat(holder).ok());
@@ -506,6 +511,9 @@ impl CommitScheduler {
         if let Some(change) = &change {
             self.additions.prune(change);
             let owner = Owner::of(state, change.committer);
+            if turn_terms.is_reprieve {
+                self.use_reprieve(owner, change.committer, now);
+            }
             self.recovery.committed(change, owner, &self.tip, wall_ms);
             self.turns.note_commit(change.rejoin);
             if turn_terms.removals_only && only_removes(change) {

@@ -141,6 +141,15 @@ impl Recovery {
         self.authors.iter().any(|it| it.owner == owner && !it.rejoin && !it.victims.is_empty())
     }
 
+    /// The same, rejoins included.
+    pub(super) fn has_victims(&self, owner: Owner) -> bool {
+        self.authors.iter().any(|it| it.owner == owner && !it.victims.is_empty())
+    }
+
+    pub(super) fn forget_report(&mut self, device: DeviceId) {
+        self.reports.retain(|_, report| report.origin.device != device);
+    }
+
     /// Whether a reseat is due, and its key packages are not being chosen for this epoch yet.
     pub(crate) fn needs_packages(&mut self, epoch: u64) -> bool {
         self.packages.take_if(|it| it.epoch() != epoch || self.due.is_none());

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use hawser_protocol::limits::{SPARE_TARGETS, WARRANT_BYTES};
 use hawser_protocol::rules::Change;
-use hawser_protocol::wire::{Message, Reason, Removal, Sibling, Warrants};
+use hawser_protocol::wire::{
+    Message, Reason, Removal, Revocation, Sibling, Warrants, amendment::Action,
+};
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::moves::Move;
@@ -159,10 +161,10 @@ impl Removals {
     }
 
     /// What the next commit should remove, logged departures included.
-    pub(super) fn batch(&self, group: &Group) -> Batch {
+    pub(super) fn batch(&self, group: &Group, state: &State) -> Batch {
         let mut all = group.departure.warrants.clone();
         all.removals.extend(self.waiting.iter().map(|(removal, _)| removal.clone()));
-        let mut batches = split(all).into_iter();
+        let mut batches = in_order(all, group, state).into_iter();
         let warrants = batches.next().unwrap_or_default();
         let asked = warrants.removals.iter().flat_map(|removal| group.targets(removal));
         let named =
@@ -204,10 +206,39 @@ pub(super) fn voids_departure(change: &Change, group: &Group, state: &State) -> 
             seated.chain(vacant.map(Some)).map(|owner| (removal.asker, owner))
         })
     };
-    // If the warrants need several turns, the next would be this one again, for ever.
+    // If the commit does all that a turn can, the next would be this one again, for ever.
+    let is_short = || {
+        let batches = in_order(group.departure.warrants.clone(), group, state);
+        batches.len() == 1 || batches[0].removals.iter().any(|it| !group.targets(it).all(removes))
+    };
     left().any(|(asker, _)| removes(asker))
-        || (left().any(|(asker, owner)| is_spared(asker, owner))
-            && split(group.departure.warrants.clone()).len() == 1)
+        || (left().any(|(asker, owner)| is_spared(asker, owner)) && is_short())
+}
+
+/// [Divides](split) warrants so that the right person succeeds an admin, as if each had been
+/// committed when it came.
+///
+/// An admin's leave comes after the other Removals, as her successor could no longer be removed. A
+/// named successor must have a leaf that stays, so her own devices' endings wait for a later commit.
+fn in_order(mut warrants: Warrants, group: &Group, state: &State) -> Vec<Warrants> {
+    let is_admins = |device| state.person(device).is_some_and(|it| group.policy.is_admin(it));
+    warrants.removals.sort_by_key(|it| {
+        it.accounts.is_empty() && it.targets == [it.asker] && is_admins(it.asker)
+    });
+    let closed =
+        BTreeSet::from_iter(warrants.revocations.iter().filter_map(Revocation::closed_account));
+    let successors = warrants.successors(&group.policy, &Vec::from_iter(closed));
+    // One who has left, or is off-boarded and has no successor in turn, is passed over.
+    let is_later = |it: &mut Revocation| {
+        let action = it.amendment.as_ref().and_then(|it| it.action.as_ref());
+        !(successors.is_empty()
+            || it.is_own()
+            || matches!(action, Some(Action::Close(_)))
+            || is_admins(it.device))
+            && state.person(it.device).is_some_and(|owner| successors.contains(&owner))
+    };
+    let revocations = Vec::from_iter(warrants.revocations.extract_if(.., is_later));
+    [split(warrants), split(Warrants { removals: Vec::new(), revocations })].concat()
 }
 
 /// Divides warrants into batches of at most [`WARRANT_BYTES`], to be committed in order.

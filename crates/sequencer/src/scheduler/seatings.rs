@@ -13,6 +13,7 @@ use hawser_protocol::{AccountId, DeviceId};
 use super::moves::{Move, Task};
 use super::search::Search;
 use crate::origin::{Now, Origin};
+use crate::places::{Place, PlaceUpdates};
 use crate::room::Room;
 use crate::state::State;
 use crate::trees::Tree;
@@ -119,6 +120,15 @@ impl Seatings {
         stale.iter().for_each(|key| _ = self.due.remove(key));
         self.handed |= !chosen.is_empty();
         chosen.into_iter().unzip()
+    }
+
+    /// Drops those of the accounts whose places a commit has barred.
+    pub(crate) fn forget_barred(&mut self, places: &PlaceUpdates) {
+        for (barred, _) in places.iter().filter(|it| it.1.as_ref().is_some_and(Place::is_barred)) {
+            for devices in [&mut self.due, &mut self.unfit] {
+                devices.retain(|(account, ..), _| account != barred);
+            }
+        }
     }
 
     /// Some member has just committed, so the rest need not wait for a slow search.

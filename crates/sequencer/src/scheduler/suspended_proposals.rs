@@ -138,7 +138,7 @@ impl CommitScheduler {
     }
 
     /// Whether an operator has suspended this person.
-    fn is_barred(&self, owner: Owner, state: &State, now: Now) -> bool {
+    pub(crate) fn is_barred(&self, owner: Owner, state: &State, now: Now) -> bool {
         self.recovery.barred(now.wall_ms).any(|device| Owner::of(state, device) == owner)
     }
 
@@ -152,7 +152,8 @@ impl CommitScheduler {
         let owner = |device| Owner::of(state, device);
         let asker = owner(removal.asker);
         let is_barred = self.is_barred(asker, state, now);
-        if is_barred && self.tip.targets(removal).any(|it| owner(it) != asker) {
+        let names_another = || self.tip.targets(removal).any(|it| owner(it) != asker);
+        if is_barred && (!removal.accounts.is_empty() || names_another()) {
             // A device takes `Forbidden` for a policy that it has yet to read, and would go on asking.
             return Err(Reason::Invalid.because("an operator has suspended you in this group"));
         }

@@ -16,6 +16,7 @@ use super::loading::Operation;
 use super::lookups::accounts_from;
 use crate::layout::ShardId;
 use crate::origin::Now;
+use crate::state::Group;
 use crate::state::{Span, State};
 
 /// A group, as far as one node has applied its log.
@@ -272,10 +273,23 @@ impl Sequencer {
         let shards = (0..state.layout.shards()).map(|shard| state.shard(shard));
         let vacant = shards.flat_map(|it| it.roll_index.vacancies(id, GroupId::default()));
         let seated = report.devices.iter().flat_map(|it| it.groups.iter().copied());
+        let is_going = |admin: AccountId, group: &Group| {
+            let account = state.account(admin);
+            let removals = group.departure.warrants.removals.iter();
+            let stays =
+                |it: &ListedDevice| group.find_seat(it.id).is_some() && !group.is_departing(it.id);
+            let mut dismissed = removals.flat_map(|it| group.dismissals(it));
+            account.is_closed()
+                || group.is_striking(admin)
+                || (dismissed.any(|it| account.device(it).is_some())
+                    && !account.devices().iter().any(stays))
+        };
         let needs_successor = |group: &GroupId| {
-            state
-                .group(*group)
-                .is_some_and(|it| it.policy.admins == [id] && it.policy.remove() != Who::Anyone)
+            state.group(*group).is_some_and(|it| {
+                it.policy.is_admin(id)
+                    && it.policy.remove() != Who::Anyone
+                    && it.policy.admins.iter().all(|admin| *admin == id || is_going(*admin, it))
+            })
         };
         BTreeSet::from_iter(seated.chain(vacant.take(GROUPS)))
             .into_iter()

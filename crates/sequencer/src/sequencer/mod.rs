@@ -181,7 +181,7 @@ impl Sequencer {
             let denial = Reason::Overloaded.because("earlier requests are still being checked");
             let retry_after_ms = job_quota::RETRY.as_millis() as u32;
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
-        } else if let Some(wait_ms) = self.quota_wait_ms(origin.device, about.subject) {
+        } else if let Some(wait_ms) = self.quota_wait_ms(origin.device, about) {
             let denial = Reason::Overloaded.because("this person has stored too much today");
             let retry_after_ms = wait_ms.try_into().unwrap_or(u32::MAX);
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
@@ -218,11 +218,19 @@ impl Sequencer {
         is_limited && self.state.person(device).is_some_and(is_spent)
     }
 
-    /// Someone who is over the quota can still read, leave, remove others and revoke.
-    fn quota_wait_ms(&self, device: DeviceId, subject: Subject) -> Option<u64> {
+    /// Someone who is over the quota can still read, leave, remove others and revoke. Reading may take
+    /// a rejoin, or a new device's first key packages.
+    fn quota_wait_ms(&mut self, device: DeviceId, about: About) -> Option<u64> {
         use Subject::{Commit, Create, Post, Stock};
-        let stores = matches!(subject, Post | Commit | Create | Stock);
-        stores.then(|| self.quota.wait_ms(|| self.state.person(device), self.now.wall_ms))?
+        let stores = matches!(about.subject, Post | Commit | Create | Stock);
+        let wait_ms = stores
+            .then(|| self.quota.wait_ms(|| self.state.person(device), self.now.wall_ms))??;
+        let is_exempt = match about.subject {
+            Commit => self.scheduler(about.group).is_ok_and(|it| it.is_exempt_from_quota(device)),
+            Stock => self.state.device(device).is_some_and(|it| it.last_resort.is_empty()),
+            _ => false,
+        };
+        (!is_exempt).then_some(wait_ms)
     }
 
     fn dispatch(&mut self, origin: Origin, about: About, request: Request) -> Result<(), Denial> {

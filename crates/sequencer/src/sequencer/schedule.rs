@@ -61,6 +61,7 @@ impl Sequencer {
             return self.ask_from_behind(origin, ask.group, &query, ask.removals);
         }
         let (group, need, time, now) = (ask.group, ask.need(), self.now, self.now.instant);
+        let can_spare = ask.need() == Need::Departure && self.can_spare(origin.device);
         let reporter = self.state.person(origin.device).filter(|_| ask.unreadable > 0);
         let (scheduler, state) = self.scheduler_and_state(group)?;
         let member = Candidate::new(state, origin);
@@ -84,8 +85,14 @@ impl Sequencer {
         let collect = (need == Need::Proposal && scheduler.may_only_propose(member, state, time))
             .then(|| Collect { group, epoch: scheduler.tip.epoch() });
         let wants_more = need != Need::Nothing || !ask.additions.is_empty();
-        let mut outcome =
-            if wants_more { scheduler.check_may_commit(member.owner, state, time) } else { Ok(()) };
+        let is_reprieved = need == Need::Rejoin
+            && ask.additions.is_empty()
+            && scheduler.is_barred(member.owner, state, time)
+            && scheduler.has_reprieve(member.owner, now);
+        let mut outcome = match wants_more && !is_reprieved {
+            true => scheduler.check_may_commit(member.owner, state, time),
+            false => Ok(()),
+        };
         let need = if outcome.is_ok() { need } else { Need::Nothing };
         scheduler.turns.set_slow(origin.device, ask.slow);
         scheduler.turns.ask(member, need, now);
@@ -94,6 +101,10 @@ impl Sequencer {
                 // A device that has read the departure holds its message back, and says so thus.
                 scheduler.turned_away.note(now);
                 scheduler.volunteer(member, state, time.wall_ms)
+            }
+            (true, _) if volunteers && can_spare => {
+                scheduler.seatings.note_present(&[origin]);
+                scheduler.additions.note_present(&[origin]);
             }
             (true, _) if volunteers => {}
             (true, Need::Nothing) if !wants_more => scheduler.turns.pass(member, now),
@@ -287,9 +298,12 @@ impl Sequencer {
             Move::Invite(holder, task) => {
                 let spent = task == Task::Change && !self.can_spare(holder.device);
                 let task = if spent { Task::Own } else { task };
+                let person = || self.state.person(holder.device);
+                let is_over_quota = self.quota.wait_ms(person, time.wall_ms).is_some();
                 let (scheduler, state) = self.scheduler_and_state(group)?;
                 let others = Vec::from_iter(scheduler.turns.other_sessions(holder));
-                let turn = scheduler.invite(group, holder, task, tree, state, time);
+                let turn =
+                    scheduler.invite(group, (holder, is_over_quota), task, tree, state, time);
                 others.into_iter().for_each(|other| self.notify(other, turn.clone()));
                 self.notify(holder, turn);
                 self.schedule(group);

@@ -192,7 +192,6 @@ fn a_member_whose_removal_is_logged_does_not_succeed_the_last_admin() {
 
 /// Bug N310.
 #[test]
-#[should_panic(expected = "the group is still halted")]
 fn a_halt_ends_although_the_last_admins_successor_is_among_more_removals_than_fit_one_commit() {
     assert_eq!(post_after_succession(0), None, "the control has failed");
     assert_eq!(post_after_succession(14), None, "the group is still halted");

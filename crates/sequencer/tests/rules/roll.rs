@@ -209,3 +209,38 @@ fn reservations_are_counted_and_verified_before_the_rest_of_their_commit_is_read
         assert_eq!(verdict.unwrap_err().reason, reason);
     }
 }
+
+/// Bugs Z13 and K3.
+#[test]
+fn a_reservation_neither_spends_an_open_invitation_nor_renames_an_account() {
+    let mut dock = Dock::open(4);
+    let (federation, now_ms) = (dock.invite().federation, dock.node.host.now.wall_ms);
+    let account = AccountId::from_seed("nia", &[]);
+    let [listed, decoy] = ["nia", "decoy"].map(|handle| {
+        let terms = Terms { serial: 1, ..Terms::new(account, handle, now_ms) };
+        dock.authority.invite(federation.clone(), terms, &mut dock.phones[0].rng).unwrap().grant
+    });
+    dock.send(0, listed.clone());
+    let verdicts =
+        [(decoy, false), (listed.clone(), true), (listed, false)].map(|(grant, is_spent)| {
+            let note = note(&dock, vec![Reservation { grant, is_spent }]);
+            attempt(&mut dock, vec![], |_, _| note.encode_to_vec())
+        });
+    assert_eq!(verdicts, [Some(Reason::BadCredential), Some(Reason::Unavailable), None]);
+}
+
+/// Bug K5.
+#[test]
+fn a_place_that_only_an_operators_revocation_has_saved_from_a_leave_seats_nobody() {
+    let mut dock = closed();
+    dock.ask_to_remove(1, 1);
+    dock.node.wait(Duration::from_secs(5));
+    dock.node.request(dock.id(0), dock.revocation(1));
+    let partial = |turn: Turn, note| data(&Warrants { removals: vec![], ..turn.warrants }, &note);
+    assert!((0..5).any(|_| attempt(&mut dock, vec![], partial).is_none()));
+    let new = invited(&mut dock, 1, 1);
+    assert_eq!(try_adding(&mut dock, &[new]), Some(Reason::Forbidden));
+    let addition = dock.add(new);
+    dock.node.wait(Duration::from_secs(60));
+    dock.commit(0, vec![addition]);
+}

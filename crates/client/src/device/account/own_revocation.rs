@@ -1,8 +1,8 @@
 //! A device's revocation of itself is the last thing that it does.
 //!
 //! Nothing that is queued can go afterwards, so that goes first. The revocation also ends its person's
-//! place in each group where no other device of hers is a member. So it first adds those that are due
-//! a seat, and is not sent while it would end a place of a person who has another device.
+//! place in each group where no other device of hers is a member. So it first enters every seat that it
+//! has been given, and adds those that are due one. It is not sent while it would end a place of a person who has another device.
 
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{Denial, ListedDevice};
@@ -41,6 +41,10 @@ impl Device {
     /// Does what must come before the device's own revocation. Returns whether that has to wait.
     pub(super) fn prepare_own_revocation(&mut self) -> bool {
         let heirs = Vec::from_iter(self.heirs().cloned());
+        if !heirs.is_empty() && !std::mem::replace(&mut self.account.has_sought_seats, true) {
+            self.inbox.backlog.await_all();
+            self.ask_for_offers();
+        }
         for id in Vec::from_iter(self.groups.keys().copied()) {
             for heir in &heirs {
                 if let Some(group) = self.groups.get_mut(&id)
@@ -66,7 +70,7 @@ impl Device {
     }
 
     /// The person's other devices, but for any that is being revoked or cannot be trusted.
-    fn heirs(&self) -> impl Iterator<Item = &ListedDevice> {
+    pub(super) fn heirs(&self) -> impl Iterator<Item = &ListedDevice> {
         let revoked = &self.cx.revoked;
         self.device_list().valid_devices().filter(|it| {
             !self.is_revoking(it.id)
@@ -81,14 +85,17 @@ impl Device {
         let has_heirs = self.heirs().next().is_some();
         let can_go_on = |it: &GroupView| {
             !(it.is_rolled_back() || it.is_set_aside() || it.is_departing(self.id()))
-                && it.trouble().is_none()
         };
         let is_needed = |it: GroupView| {
-            self.groups[&it.id()].has_operations()
-                || (has_heirs && it.request().is_none() && !it.is_caught_up())
+            self.groups[&it.id()].has_prompt_work()
+                || (has_heirs
+                    && it.request().is_none()
+                    && it.trouble().is_none()
+                    && !it.is_caught_up())
         };
         let unsettled = self.unsettled.iter().filter_map(|id| self.group(*id));
         !self.blocks.is_settled()
+            || (has_heirs && self.awaits_offers())
             || !self.account.shares.is_settled()
             || unsettled.filter(can_go_on).any(is_needed)
     }

@@ -34,6 +34,22 @@ impl Device {
         (order.stage == Stage::Standing).then(|| additions.collect())
     }
 
+    /// Adds the person's other devices to a group that this one has just made. An order that is still
+    /// waiting for key packages covers its device.
+    pub(in crate::device) fn add_own_devices(&mut self, id: GroupId) {
+        let orders = &self.account.shares.orders;
+        let is_left_out = |it: &DeviceId| {
+            *it == self.id()
+                || self.account.unannounced(self.id()).any(|unknown| unknown.id == *it)
+                || orders.get(it).is_some_and(|order| order.stage != Stage::Standing)
+        };
+        let others = Vec::from_iter(self.heirs().map(|it| it.id).filter(|it| !is_left_out(it)));
+        for other in others {
+            self.tell(id, |group, cx| _ = group.add_sibling(other, cx));
+            self.hurry();
+        }
+    }
+
     pub(super) fn advance_shares(&mut self) {
         self.account.advance_shares(&mut self.cx);
         self.repeat_by(self.account.shares.repeat.deadline());

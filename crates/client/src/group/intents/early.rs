@@ -103,10 +103,18 @@ impl Intents {
         &mut self,
         roster: &Roster,
         first_pending_message: Option<MessageId>,
+        is_summoned: bool,
         cx: &mut Scope,
     ) {
+        /// With more members than this, the backlog is not likely to leave this one alone.
+        const FEW: usize = 4;
         let ready = (0..self.pending.len()).filter(|at| self.is_ready(*at, first_pending_message));
-        let ready = Vec::from_iter(ready);
+        // Whether a leave ends the group for others shows only at the end of the backlog.
+        let may_strand = (is_summoned || roster.absentees().next().is_some())
+            && roster.public().member_count() <= FEW;
+        let ready = Vec::from_iter(
+            ready.filter(|at| !(may_strand && matches!(self.pending[*at].aim, Aim::Leave))),
+        );
         let queries = &mut self.queries;
         if ready.iter().any(|at| self.pending[*at].early.first_query.is_none()) {
             queries.rewind();

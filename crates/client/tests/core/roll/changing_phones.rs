@@ -6,20 +6,20 @@ use hawser_protocol::wire::{Reason, request::Kind};
 use crate::roll::{add, closed_group, invite, is_in, lose, remove, replace, switch_on};
 use crate::world::World;
 
-fn revoke(world: &mut World, phone: usize, target: usize) {
+pub(super) fn revoke(world: &mut World, phone: usize, target: usize) {
     let (target, now_ms) = (world.id(target), world.now_ms);
     world.phones[phone].device.revoke(target, now_ms);
     world.pump(phone);
 }
 
-fn share(world: &mut World, phone: usize, other: usize) {
+pub(super) fn share(world: &mut World, phone: usize, other: usize) {
     let (other, now_ms) = (world.id(other), world.now_ms);
     world.phones[phone].device.share_with(other, now_ms).unwrap();
     world.pump(phone);
     world.run(3000);
 }
 
-fn link(world: &mut World, phone: usize) -> usize {
+pub(super) fn link(world: &mut World, phone: usize) -> usize {
     let linked = world.enrol_sibling(phone);
     world.run(3000);
     linked
@@ -35,7 +35,7 @@ fn link_with_id(world: &mut World, phone: usize, is_lower: bool) -> usize {
     }
 }
 
-fn is_revoked(world: &World, phone: usize) -> bool {
+pub(super) fn is_revoked(world: &World, phone: usize) -> bool {
     world.phones[phone].device.check_valid().is_err()
 }
 

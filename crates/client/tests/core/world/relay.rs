@@ -27,6 +27,8 @@ pub(crate) struct Relay {
     pub(crate) host: Host,
     /// What each session is to be sent.
     pub(super) outbound: BTreeMap<u64, Vec<Notice>>,
+    /// The groups whose Heads say that their leader is looking for a member.
+    pub(crate) wanting_committers: Vec<GroupId>,
     sessions: BTreeMap<u64, Session>,
     trust: Trust,
     start: Now,
@@ -35,7 +37,14 @@ pub(crate) struct Relay {
 impl Relay {
     pub(super) fn new(authority: &Authority, now_ms: u64) -> Self {
         let (host, (outbound, sessions)) = (Host::new(authority, now_ms, 64), Default::default());
-        Self { start: host.now, host, outbound, sessions, trust: authority.trust() }
+        Self {
+            start: host.now,
+            host,
+            outbound,
+            wanting_committers: Vec::new(),
+            sessions,
+            trust: authority.trust(),
+        }
     }
 
     pub(crate) fn records(&self, group: GroupId) -> Vec<Record> {
@@ -146,7 +155,8 @@ impl Relay {
         let is_told = next < end && self.host.sequencer.head(group) == Some(end);
         let epoch = self.host.sequencer.epoch(group).filter(|_| is_told);
         let sequence = epoch.and(self.host.sequencer.next_sequence(device, group));
-        self.tell(id, Head { group, next: end, suspended, epoch, sequence });
+        let wants_committer = self.wanting_committers.contains(&group);
+        self.tell(id, Head { group, next: end, suspended, epoch, sequence, wants_committer });
     }
 
     fn read_range(&mut self, id: u64, request: ReadRange) {

@@ -1,0 +1,138 @@
+//! Each of a person's devices gets the seats that it is owed, and nobody's leaving costs it one.
+
+use hawser_client::{Intent, Outcome, Status};
+use hawser_protocol::wire::Policy;
+
+use super::changing_phones::{is_revoked, link, revoke, share};
+use crate::doubts::absence;
+use crate::recovery::numbered;
+use crate::roll::{add, closed_group, invite, is_in, lose, remove, replace, switch_on};
+use crate::world::{World, account};
+
+/// Bug G5.
+#[test]
+fn a_new_group_has_its_founders_other_devices_but_none_that_she_has_not_been_told_of() {
+    let (mut world, _) = World::with_group(2);
+    let tablet = link(&mut world, 0);
+    let unannounced = link(&mut world, tablet);
+    let group = world.phones[0].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    world.run(5000);
+    assert_eq!([tablet, unannounced].map(|it| is_in(&world, it, group)), [true, false]);
+}
+
+/// Bug G18.
+#[test]
+fn sharing_covers_an_unconfirmed_group_once_it_is_confirmed() {
+    let (mut world, group) = absence(|_, _| ());
+    let tablet = link(&mut world, 1);
+    share(&mut world, 1, tablet);
+    assert_eq!(world.view(1, group).status(), Status::Unconfirmed);
+    assert_eq!(world.phones[1].device.shared_with(world.id(tablet)).unwrap().len(), 1);
+    world.grant(0, group, Intent::Rotate);
+    world.run(10_000);
+    assert!(is_in(&world, tablet, group));
+}
+
+/// Bug Y4.
+#[test]
+fn a_device_that_has_been_off_for_over_a_year_can_be_added() {
+    let (mut world, group) = World::with_group(2);
+    let away = world.enrol("away");
+    world.settle();
+    world.go_offline(away);
+    world.skip_days(690);
+    assert!(matches!(world.grant(0, group, add("away")), Outcome::Done { .. }));
+    world.go_online(away);
+    world.settle();
+    assert!(is_in(&world, away, group));
+}
+
+/// Bug K15.
+#[test]
+fn a_member_who_stays_only_until_it_is_settled_seats_a_new_phone() {
+    let (mut world, group) = closed_group();
+    lose(&mut world, 3);
+    (0..3).for_each(|it| world.go_offline(it));
+    let new = replace(&mut world, "p3", 1);
+    world.run(2 * 60 * 60 * 1000);
+    world.relay.wanting_committers.push(group);
+    world.go_online(1);
+    world.settle();
+    world.go_offline(1);
+    world.run(5000);
+    assert!(is_in(&world, new, group));
+}
+
+/// Bug GA1.
+#[test]
+fn a_device_enters_its_seats_and_shares_them_before_it_revokes_itself() {
+    let (mut world, group) = closed_group();
+    (0..4).for_each(|it| world.go_offline(it));
+    let code = numbered(&mut world, "p0", 1024, true);
+    let phone = switch_on(&mut world, code);
+    let tablet = link(&mut world, phone);
+    share(&mut world, phone, tablet);
+    world.go_offline(phone);
+    world.go_online(1);
+    world.run(20_000);
+    revoke(&mut world, phone, phone);
+    world.go_online(phone);
+    world.run(20_000);
+    assert!(is_revoked(&world, phone) && is_in(&world, tablet, group));
+    assert_eq!(world.view(tablet, group).admins(), ["p0"]);
+}
+
+/// Bug JA3.
+#[test]
+fn the_last_device_seats_a_recovered_phone_before_it_leaves() {
+    let (mut world, group) = World::with_group(2);
+    (0..2).for_each(|it| world.go_offline(it));
+    let code = numbered(&mut world, "p0", 1024, true);
+    let new = switch_on(&mut world, code);
+    world.relay.wanting_committers.push(group);
+    let leave = world.request_change(1, group, Intent::Leave);
+    world.go_online(1);
+    world.run(20_000);
+    assert!(matches!(world.phones[1].outcome(group, leave), Some(Outcome::Done { .. })));
+    assert!(is_in(&world, new, group));
+}
+
+/// Bug JA3.
+#[test]
+fn the_last_device_does_not_leave_while_its_owner_keeps_a_place_for_somebody() {
+    let mut world = World::new(1);
+    let group = world.form_group(1, Policy { admins: vec![account("p0")], ..Policy::default() });
+    let invitation = invite(&mut world, "zoe", 1);
+    world.grant(0, group, add("zoe"));
+    let outcome = world.grant(0, group, Intent::Leave);
+    assert!(matches!(outcome, Outcome::Refused(it) if it.detail.contains("zoe")));
+    let zoe = switch_on(&mut world, invitation);
+    assert!(matches!(world.grant(0, group, Intent::Leave), Outcome::Done { .. }));
+    assert!(is_in(&world, zoe, group));
+
+    invite(&mut world, "nia", 1);
+    [add("nia"), remove("nia")].into_iter().for_each(|it| _ = world.grant(zoe, group, it));
+    assert!(matches!(world.grant(zoe, group, Intent::Leave), Outcome::Done { .. }));
+}
+
+/// Bug K14. Nothing tells the thief's leave from its owner's, which no new phone may undo.
+#[test]
+#[should_panic(expected = "the thief has cost her the group")]
+fn a_recovery_brings_back_a_group_that_the_thief_has_left() {
+    let (mut world, group) = closed_group();
+    world.grant(1, group, Intent::Leave);
+    let code = numbered(&mut world, "p1", 1024, true);
+    let new = switch_on(&mut world, code);
+    assert!(is_in(&world, new, group), "the thief has cost her the group");
+}
+
+/// Bug J9. Seating a device spends every earlier invitation, which is what keeps a cancelled one out.
+#[test]
+#[should_panic(expected = "the earlier invitation's device is left out")]
+fn two_invitations_devices_both_join_whichever_is_used_first() {
+    let (mut world, group) = closed_group();
+    let [earlier, later] = [1, 2].map(|serial| invite(&mut world, "p1", serial));
+    let [first, second] = [later, earlier].map(|it| switch_on(&mut world, it));
+    assert!(is_in(&world, first, group));
+    assert!(is_in(&world, second, group), "the earlier invitation's device is left out");
+}

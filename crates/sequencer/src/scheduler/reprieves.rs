@@ -1,0 +1,34 @@
+//! The rejoins of people whom an operator has suspended, or who are over their quota.
+//!
+//! A device that must rejoin reads nothing until it has, and never gets what is sent meanwhile. But a
+//! rejoin is a commit, which is stored and could be poisoned. So such a person gets a few, and none
+//! while a recent commit of theirs stands reported as unreadable.
+
+use std::time::{Duration, Instant};
+
+use hawser_protocol::DeviceId;
+
+use super::CommitScheduler;
+use crate::owner::Owner;
+
+/// One this often in each group, after a burst of three.
+const REPRIEVE: Duration = Duration::from_secs(60 * 60);
+const BURST: Duration = REPRIEVE.saturating_mul(2);
+const MOST_DEBT: Duration = REPRIEVE.saturating_mul(24);
+
+impl CommitScheduler {
+    pub(crate) fn has_reprieve(&self, owner: Owner, now: Instant) -> bool {
+        self.reprieves.wait(owner, BURST, now).is_none() && !self.recovery.has_victims(owner)
+    }
+
+    /// Such a rejoin has been committed. It earns no invitation to reseat the others.
+    pub(super) fn use_reprieve(&mut self, owner: Owner, device: DeviceId, now: Instant) {
+        self.reprieves.charge(owner, REPRIEVE, MOST_DEBT, now);
+        self.recovery.forget_report(device);
+    }
+
+    /// Whether a device holds a turn that allows only removals, or only such a rejoin.
+    pub(crate) fn is_exempt_from_quota(&self, device: DeviceId) -> bool {
+        self.turns.turn_terms(device).is_some_and(|it| it.restricted || it.is_reprieve)
+    }
+}
