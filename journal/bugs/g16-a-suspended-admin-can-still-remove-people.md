@@ -1,13 +1,13 @@
-# A suspended admin can still remove people who have no device
+# A suspended admin could remove people who had no device
 
 Bug: G16
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: A suspended admin can still remove people who have no device.
+**How it showed.** She removed the other admin, whose lost phone had been revoked.
 
-**How it showed.** An admin whom the operator has suspended can still remove anyone who has no device, other admins included.
+**Cause.** The check looked at a Removal's devices, and not at its accounts.
 
-**Not reached.** No fix has been tried.
+**Fix.** A Removal that names any account is refused too.
 
-**Test.** [`g16_suspended_admin_removes.py`](../../audit/bugs/membership/g16_suspended_admin_removes.py), expected to fail.
+**Test.** `a_suspended_person_removes_nobody_who_has_no_device`.

@@ -1,13 +1,13 @@
-# Linking skips an unconfirmed group
+# Linking skipped an unconfirmed group
 
 Bug: G18
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: Linking skips an unconfirmed group, and exits with 0.
+**How it showed.** `devices share` exited with 0 after passing over an unconfirmed group, which the new device never got.
 
-**How it showed.** `devices share` and `devices link` exit with 0 after passing over an unconfirmed group, which the new device then never gets.
+**Cause.** It added the device only to the groups in which it could send at that moment.
 
-**Not reached.** No fix has been tried.
+**Fix.** Sharing is a standing order, which queues the addition there too. The command exits with 4 and names the group.
 
-**Test.** [`g18_share_skips_a_group.py`](../../audit/bugs/membership/g18_share_skips_a_group.py), expected to fail.
+**Test.** `sharing_covers_an_unconfirmed_group_once_it_is_confirmed`.

@@ -1,13 +1,13 @@
-# `admin offboard --successor` can drop the successor in silence
+# `admin offboard --successor` could drop the successor in silence
 
 Bug: G2
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: `admin offboard --successor` can drop the successor in silence.
+**How it showed.** Both admins were off-boarded before any member connected, and the member of longest standing became the admin. So it was if the heir was off-boarded next.
 
-**How it showed.** `admin offboard --successor` drops the successor in silence while a co-admin's going is uncommitted.
+**Cause.** The command signed no successors unless a group had just one admin, and counted one whose going was logged but not committed. A commit reads only the closures of present admins.
 
-**Not reached.** No fix has been tried.
+**Fix.** The names are always signed, and admins who are going are not counted. [The leader orders the warrants](../decisions/succession-is-committed-in-order.md), so that an heir succeeds before her own closure is committed.
 
-**Test.** [`g2_named_successor_is_dropped.py`](../../audit/bugs/membership/g2_named_successor_is_dropped.py), expected to fail.
+**Test.** `a_successor_who_is_off_boarded_in_turn_passes_the_group_to_her_own`, and on real relays `a_successor_is_signed_although_another_admins_going_is_not_committed_yet`.

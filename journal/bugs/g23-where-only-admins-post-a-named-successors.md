@@ -1,13 +1,13 @@
-# Where only admins post, a named successor's first message is refused
+# Where only admins post, a named successor's first message was refused
 
 Bug: G23
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: Where only admins post, a named successor's first message is refused.
+**How it showed.** Her `send` exited with 3 if she was the first to connect.
 
-**How it showed.** Where only admins post, the first message of a named successor is refused.
+**Cause.** The device predicted the next admin without the closure's names.
 
-**Not reached.** No fix has been tried.
+**Fix.** A message waits whenever the last admin is going, as changes already did.
 
-**Test.** [`g23_heirs_first_message.py`](../../audit/bugs/membership/g23_heirs_first_message.py), expected to fail.
+**Test.** `a_successors_first_message_waits_for_the_succession`.

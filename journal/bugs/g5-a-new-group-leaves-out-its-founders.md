@@ -1,13 +1,13 @@
-# A new group leaves out its founder's other devices
+# A new group left out its founder's other devices
 
 Bug: G5
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: A new group leaves out its founder's other devices, so one lost phone can lock out its only admin.
+**How it showed.** Ana made a group on her phone, and lost the phone. Her tablet had never had the group, and nobody could add it.
 
-**How it showed.** A new group leaves out its founder's other devices, so losing one phone locks its only admin out of it.
+**Cause.** A linked device shares a serial that the group has already seen, so it is never due.
 
-**Not reached.** No fix has been tried.
+**Fix.** `Device::create_group` queues their addition, for every app. It leaves out a device that its user has not yet been told of, as the list could be a forked one. `hawser devices` says how many groups each device lacks.
 
-**Test.** [`g5_founders_other_device.py`](../../audit/bugs/membership/g5_founders_other_device.py), expected to fail.
+**Test.** `a_new_group_has_its_founders_other_devices_but_none_that_she_has_not_been_told_of` and `a_held_revocation_and_a_device_that_lacks_a_group_are_reported`.

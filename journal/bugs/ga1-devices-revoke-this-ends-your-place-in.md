@@ -1,13 +1,15 @@
-# `devices revoke-this` ends your place in a group that the phone has been seated in but has not yet entered
+# `devices revoke-this` ended a place in a group that the phone had not yet entered
 
 Bug: GA1
 
 Found by: the independent test of the fixes to devices.
 
-Open: `devices revoke-this` ends your place in a group that the phone has been seated in but has not yet entered.
+**How it showed.** A recovered phone was seated while it was away. Its next command was `devices revoke-this`, which cost its owner her place and role although she had a tablet.
 
-**How it showed.** `devices revoke-this` ends the place and role in a group whose seat the phone has not yet entered.
+**Cause.** The device looked only at the groups that it had. Nothing marks the end of the offers that follow a Hello.
 
-**Not reached.** No fix has been tried.
+**Fix.** A device that has a sibling asks for its offers, and enters them, before it revokes itself.
 
-**Test.** [`ga1_revoke_this_ends_places_not_yet_entered.py`](../../audit/bugs/revoking/ga1_revoke_this_ends_places_not_yet_entered.py), expected to fail.
+**Cost.** One round trip. A seat that is given in the last round trip before the revocation is still not seen.
+
+**Test.** `a_device_enters_its_seats_and_shares_them_before_it_revokes_itself`.

@@ -1,13 +1,13 @@
-# A queued `devices revoke-this` that would cost a group waits for good
+# A queued `devices revoke-this` was held in silence
 
 Bug: GA2
 
 Found by: the independent test of the fixes to devices.
 
-Open: A queued `devices revoke-this` that would cost a group waits for good, and no command says why.
+**How it showed.** Offline, the command exited with 4. It then met a group that the other device lacked, and every later command said only "Queued: 1".
 
-**How it showed.** `devices revoke-this` exits with 4, later commands neither do it nor say why, and the device reads on.
+**Cause.** Only a command that was still waiting asked for the obstacle.
 
-**Not reached.** No fix has been tried.
+**Fix.** Every command that ends while the obstacle stands says that the device is not revoked, and why. The revocation stays queued, and goes once the group is shared or left.
 
-**Test.** [`ga2_ga3_revoke_this_is_held_in_silence.py`](../../audit/bugs/revoking/ga2_ga3_revoke_this_is_held_in_silence.py), expected to fail.
+**Test.** `a_held_revocation_and_a_device_that_lacks_a_group_are_reported`.

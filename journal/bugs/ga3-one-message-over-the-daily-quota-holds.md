@@ -1,13 +1,13 @@
-# One message over the daily quota holds up `devices revoke-this`
+# One message over the daily quota held `devices revoke-this`
 
 Bug: GA3
 
 Found by: the independent test of the fixes to devices.
 
-Open: One message over the daily quota holds up `devices revoke-this`.
+**How it showed.** The command exited with 4, and the device read on.
 
-**How it showed.** `devices revoke-this` exits with 4, later commands neither do it nor say why, and the device reads on.
+**Cause.** A device's own revocation waited for all that was queued, however long the relays had put that off.
 
-**Not reached.** No fix has been tried.
+**Fix.** [Nothing that ends access, or reads, waits for hours](../decisions/leaving-and-reading-are-never-put-off.md). It goes ahead of what a quota, full disks or a suspension hold, and that is reported as failed. It still waits for a removal.
 
-**Test.** [`ga2_ga3_revoke_this_is_held_in_silence.py`](../../audit/bugs/revoking/ga2_ga3_revoke_this_is_held_in_silence.py), expected to fail.
+**Test.** `a_leave_and_a_devices_own_revocation_go_ahead_of_a_message_that_the_quota_holds`.

@@ -1,13 +1,13 @@
-# An admin who is over her quota cannot finish a removal
+# An admin who was over her quota could not finish a removal
 
 Bug: JA1
 
 Found by: the independent test of the record against every promise at `414cbc76`.
 
-Open: An admin who is over her quota cannot finish a removal.
+**How it showed.** With nobody else online, `remove` exited with 4, and `admin halted` said that she had sent no commit.
 
-**How it showed.** An admin who has used her daily quota, and is the only member online, removes somebody.
+**Cause.** The quota refused every commit, even on a turn for a removal.
 
-**Not reached.** No fix has been tried.
+**Fix.** [Nothing that ends access, or reads, waits for hours](../decisions/leaving-and-reading-are-never-put-off.md). Such a person is given a turn for the removals alone, as a suspended one is, and the quota lets that commit through.
 
-**Test.** [`ja1_quota_holds_a_removal.py`](../../audit/bugs/quotas/ja1_quota_holds_a_removal.py), expected to fail.
+**Test.** `a_person_who_is_over_her_quota_commits_her_own_removal_of_another`.

@@ -6,6 +6,10 @@ Found by: the review of the project's own records at `414cbc76`.
 
 Open: Whoever steals a phone can leave its owner's groups for good before it is revoked.
 
-**Not reached.** No fix has been tried.
+**How it showed.** By reading. A recovery code brings back no group that the thief has left.
 
-**Test.** None yet.
+**Cause.** A leave is signed by the device's key, and ends the place once it is committed.
+
+**Tried.** No fix was found. In one history Ana leaves a group, loses her phone and recovers. In another she loses it, the thief leaves, and she recovers. Members and relays get the same bytes in both, so a rule that seats her in the second also undoes her own leave in the first, against the promise that no new device undoes a removal. Letting her choose would need members to keep the places of all who have left, and would let a stolen recovery code into every group that she was ever in. A member who may add people can add her again.
+
+**Test.** `a_recovery_brings_back_a_group_that_the_thief_has_left`, expected to fail.

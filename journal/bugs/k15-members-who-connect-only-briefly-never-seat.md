@@ -1,13 +1,15 @@
-# Members who connect only briefly never seat a new phone
+# Members who connected only briefly never seated a new phone
 
 Bug: K15
 
 Found by: the review of the project's own records at `414cbc76`.
 
-Open: Members who connect only briefly never seat a new phone.
+**How it showed.** Eight members each ran `read` three times, and none seated it.
 
-**How it showed.** Members who run one command at a time do not seat a new phone, which so misses their next message.
+**Cause.** Only polling found a member, at most every 7 s.
 
-**Not reached.** No fix has been tried.
+**Fix.** Each gateway remembers for 70 s the groups whose leaders have asked more than once, and says so in the Head. The device then offers to commit, and is not settled until that has ended or gone unanswered.
 
-**Test.** [`k15_brief_members_seat_nobody.py`](../../audit/bugs/leads/k15_brief_members_seat_nobody.py), expected to fail.
+**Cost.** A `read` may make a commit. If the search is for something that this member cannot do, the `read` takes about 1.2 s longer.
+
+**Test.** `a_member_who_stays_only_until_it_is_settled_seats_a_new_phone` and `a_head_says_for_a_while_that_the_leader_keeps_asking_for_a_member`.

@@ -1,13 +1,13 @@
-# A revoked clerk's key can still reserve the place of somebody outside its scope
+# A revoked clerk's key could reserve the place of somebody outside its scope
 
 Bug: K3
 
 Found by: the review of the project's own records at `414cbc76`.
 
-Open: A revoked clerk's key can still reserve the place of somebody outside its scope.
+**How it showed.** A member signed a grant for the boss's account under a decoy's handle. The boss could then not be added.
 
-**How it showed.** Honest relays take a Reservation that a revoked clerk's key signs for an account outside its scope. The hostile member runs the ordinary program, and edits a queued addition in her own store. It needs Python's `cryptography`.
+**Cause.** Members cannot know whose an account is, and the leader did not look.
 
-**Not reached.** No fix has been tried.
+**Fix.** The leader refuses a Reservation whose handle is not its account's.
 
-**Test.** [`k3_revoked_clerk_reserves_a_place.py`](../../audit/bugs/leads/k3_revoked_clerk_reserves_a_place.py), expected to fail.
+**Test.** `a_reservation_neither_spends_an_open_invitation_nor_renames_an_account`.

@@ -1,13 +1,15 @@
-# Somebody whose leave an operator's revocation overrode is seated again, unasked
+# Somebody whose leave an operator's revocation overrode was seated again
 
 Bug: K5
 
 Found by: the review of the project's own records at `414cbc76`.
 
-Open: Somebody whose leave an operator's revocation overrode is seated again, unasked.
+**How it showed.** She left while nobody was online, and the operator revoked that phone. A hostile member committed the revocation without the leave, and her next phone was seated.
 
-**How it showed.** A leave or a removal halts a group, several turns fail, and the operator revokes the target. Then the target's new phone enrols. In `honest`, turns fail because members are frozen. In `hostile`, a member's commit leaves out the Removal. She runs the ordinary program, behind a proxy that takes it out of her own Turns.
+**Cause.** That commit is how an operator resumes a group whose members doubt a Removal, and it leaves the place vacant.
 
-**Not reached.** No fix has been tried.
+**Fix.** The leader logs such a place with a serial that no invitation has. It offers no device for it, and takes a commit that seats one only from somebody who may add people.
 
-**Test.** [`k5_a_place_outlasts_a_leave.py`](../../audit/bugs/leads/k5_a_place_outlasts_a_leave.py), expected to fail.
+**Cost.** She is still listed as awaited, until an admin removes or adds her.
+
+**Test.** `a_place_that_only_an_operators_revocation_has_saved_from_a_leave_seats_nobody`.

@@ -1,13 +1,15 @@
-# A named successor who recovers her phone before any member connects is passed over
+# A named successor who recovered her phone before any member connected was passed over
 
 Bug: SA3
 
 Found by: the independent test of the operator's tools at `414cbc76`.
 
-Open: A named successor who recovers her phone before any member connects is passed over.
+**How it showed.** The member of longest standing became the admin instead.
 
-**How it showed.** A named successor who replaces her phone before any member connects is passed over.
+**Cause.** A successor must keep a leaf in the commit that ends the admin's place, and her old phone went in that same commit.
 
-**Not reached.** No fix has been tried.
+**Fix.** [The leader orders the warrants](../decisions/succession-is-committed-in-order.md), so that her old phone goes in the next commit. She keeps her role through that, as any admin does.
 
-**Test.** [`sa3_an_heir_who_changes_phones.py`](../../audit/bugs/restores/sa3_an_heir_who_changes_phones.py), expected to fail.
+**Cost.** One more commit, during which the group stays halted.
+
+**Test.** `a_successor_who_recovers_her_phone_first_is_the_admin`.

@@ -1,13 +1,15 @@
-# A suspended person who tries to link or add can then neither send nor leave
+# A suspended person who had tried a change could neither send nor leave
 
 Bug: SA5
 
 Found by: the independent test of the operator's tools at `414cbc76`.
 
-Open: A suspended person who tries to link or add can then neither send nor leave.
+**How it showed.** After `add`, `rename` or `devices link`, her `send` and `leave` exited with 4, and none named the suspension.
 
-**How it showed.** A suspended person who has tried any change can no longer send or leave, and is not told why.
+**Cause.** A suspension is a "not now", so the change stayed queued, and all behind it waited.
 
-**Not reached.** No fix has been tried.
+**Fix.** [Nothing that ends access, or reads, waits for hours](../decisions/leaving-and-reading-are-never-put-off.md). The change stays queued, the group is shown as held up by the suspension, and messages and a leave go past. Refusing the change was rejected: an Addition that has been signed can be taken back only by a commit, so a captured relay could have used it after the user had been told no.
 
-**Test.** [`sa5_a_suspended_person_cannot_send_or_leave.py`](../../audit/bugs/restores/sa5_a_suspended_person_cannot_send_or_leave.py), expected to fail.
+**Cost.** Somebody whose addition was waiting does not get the messages that went past it.
+
+**Test.** `a_suspended_person_sends_and_leaves_although_a_change_of_hers_is_waiting`.

@@ -1,13 +1,15 @@
-# A member can mark another person's open invitation or recovery code as spent
+# A member could call another person's open invitation spent
 
 Bug: Z13
 
 Found by: the independent test of the guards against bad input at `414cbc76`.
 
-Open: A member can mark another person's open invitation or recovery code as spent.
+**How it showed.** Mallory reserved Nia's place with `is_spent`. The admin's `add` exited with 0, and Nia never joined.
 
-**How it showed.** The relay takes a Reservation that calls an open invitation or recovery code spent, so its device is never seated. Mallory's client has no group secrets, so its commit is also poisoned, in the control too. The members recover from that.
+**Cause.** Members can check only a Reservation's signature, and the leader checked no more.
 
-**Not reached.** No fix has been tried.
+**Fix.** The leader holds each Reservation against its account's list. It may call spent only what an honest member could. The refusal is a "not now", as the leader's directory may be behind.
 
-**Test.** [`z13_a_member_spends_anothers_invitation.py`](../../audit/bugs/guards/z13_a_member_spends_anothers_invitation.py), expected to fail.
+**Cost.** The leader replays the list of each account whose Reservation calls anything spent.
+
+**Test.** `a_reservation_neither_spends_an_open_invitation_nor_renames_an_account`.

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::fleet::{Fleet, eventually};
-use crate::member::Member;
+use crate::member::{Member, text};
 
 #[test]
 fn the_only_admin_gets_her_groups_and_role_back_with_a_recovery_code() {
@@ -66,4 +66,44 @@ fn invitations_that_are_made_at_once_get_a_serial_each_and_one_that_is_passed_ov
         String::from_utf8(output.stderr).unwrap().contains("devices share")
     });
     assert_eq!(is_warned, [false, true]);
+}
+
+/// Bugs GA2 and G5.
+#[test]
+fn a_held_revocation_and_a_device_that_lacks_a_group_are_reported() {
+    let mut fleet = Fleet::start(1, "");
+    let (ada, tablet) = (Member::enrol(&fleet, "ada", 0), Member::at(&fleet, "tablet"));
+    ada.ok(&["create", "Quay"]);
+    tablet.ok(&["enrol", text(&ada.ok(&["devices", "link", "--no-wait"])[0]["code"])]);
+    ada.ok(&["status"]);
+    ada.ok(&["create", "Yard"]);
+    tablet.sees("Yard", "status", "member");
+    eventually("the tablet to lack one group", || {
+        (ada.ok(&["devices"]).iter().any(|it| it["lacks_groups"] == 1)).then_some(())
+    });
+
+    fleet.end(0, "TERM");
+    ada.fails(&["--timeout=1s", "devices", "revoke-this"], 4, "not confirmed");
+    fleet.launch(0);
+    let said = eventually("a relay", || {
+        Some(ada.command(&["status"]).output().unwrap()).filter(|it| it.status.success())
+    });
+    let said = String::from_utf8(said.stderr).unwrap();
+    assert!(said.contains("NOT revoked") && said.contains("Quay"), "{said}");
+}
+
+/// Bug G2.
+#[test]
+fn a_successor_is_signed_although_another_admins_going_is_not_committed_yet() {
+    let fleet = Fleet::start(1, "");
+    let [boss, senior, ..] =
+        ["boss", "senior", "deputy", "heir"].map(|it| Member::enrol(&fleet, it, 0));
+    boss.ok(&["create", "Quay", "senior"]);
+    boss.ok(&["add", "Quay", "deputy", "heir"]);
+    boss.ok(&["policy", "Quay", "--promote", "deputy"]);
+    for person in ["deputy", "boss"] {
+        assert!(fleet.hawser(&["admin", "offboard", person, "--successor=heir"]).status.success());
+    }
+    senior.ok(&["send", "Quay", "morning"]);
+    assert_eq!(senior.ok(&["show", "Quay"])[0]["policy"]["admins"], json!(["heir"]));
 }

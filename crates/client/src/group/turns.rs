@@ -43,7 +43,7 @@ impl Turns {
     /// A summons gets one offer, which ends with its epoch or goes unanswered.
     pub(super) fn review_summons(&mut self, epoch: u64) {
         let is_in_vain = self.repeat.tries() > 0 || self.repeat.is_barred();
-        self.summons.take_if(|offered_in| *offered_in.get_or_insert(epoch) != epoch || is_in_vain);
+        self.summons.take_if(|offered_in| *offered_in.get_or_insert(epoch) < epoch || is_in_vain);
     }
 
     pub(super) fn has_turn(&self) -> bool {
@@ -183,14 +183,20 @@ impl Group {
         agenda.remove.extend(impostors.map(|it| it.device));
         // A Post would make the same offer, but none is made while a device that is going could read it.
         let volunteers = (self.outbox.first().is_some() && !member.revoked.is_empty())
-            || ((awaits_departure || self.turns.summons.is_some())
-                && !self.departing.contains(&cx.device.id));
-        let need = if volunteers && agenda.need() == Need::Nothing {
-            Need::Departure
-        } else {
-            agenda.need()
+            || (awaits_departure && !self.departing.contains(&cx.device.id));
+        let is_summoned = self.turns.summons.is_some() && !self.departing.contains(&cx.device.id);
+        let need = match agenda.need() {
+            Need::Nothing if volunteers => Need::Departure,
+            Need::Nothing if is_summoned => Need::Summoned,
+            need => need,
         };
         if let Some(turn) = turn {
+            // A lost phone's replacement is seated by the commit after its removal.
+            if let Some(offered_in) =
+                self.turns.summons.as_mut().filter(|_| !turn.remove.is_empty())
+            {
+                *offered_in = Some(epoch + 1);
+            }
             let empty = Agenda::default();
             let own = if turn.removals_only { &empty } else { &agenda };
             let answer = match turn.reseat.is_empty() {

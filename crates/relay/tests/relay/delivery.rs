@@ -311,6 +311,20 @@ fn a_presence_query_names_only_followers_that_are_up_to_date() {
     }
 }
 
+/// Bug K15.
+#[test]
+fn a_head_says_for_a_while_that_the_leader_keeps_asking_for_a_member() {
+    for (is_repeat, later_s, expected) in [(false, 0, false), (true, 60, true), (true, 80, false)] {
+        let (mut rig, members) = group_of(1);
+        rig.updates.extend([Update::PresenceQuery { asker: 2, group: GROUP, count: 3, is_repeat }]);
+        rig.settle();
+        rig.wait(Duration::from_secs(later_s));
+        let id = rig.follow(&members[0], 1, PLENTY);
+        let head = Head { group: GROUP, next: 1, wants_committer: expected, ..Head::default() };
+        assert_eq!(rig.take(id).last(), Some(&head.into()));
+    }
+}
+
 /// A device that checks every record against its cursors.
 struct Reader {
     identity: Identity,

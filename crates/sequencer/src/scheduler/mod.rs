@@ -149,6 +149,11 @@ impl CommitScheduler {
         !self.removals.is_empty() || self.tip.has_departure()
     }
 
+    /// Whether any device is waiting for whichever member will add it.
+    pub(crate) fn has_chores(&self) -> bool {
+        !(self.seatings.is_empty() && self.additions.is_empty())
+    }
+
     /// The wait for what is under way, if anything is.
     pub(crate) fn under_way(&self, now: Instant) -> Option<Move> {
         let wait = self.turns.under_way(self.is_removing(), now)?;

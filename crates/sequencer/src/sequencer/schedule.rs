@@ -61,7 +61,8 @@ impl Sequencer {
             return self.ask_from_behind(origin, ask.group, &query, ask.removals);
         }
         let (group, need, time, now) = (ask.group, ask.need(), self.now, self.now.instant);
-        let can_spare = ask.need() == Need::Departure && self.can_spare(origin.device);
+        let is_summoned = need == Need::Summoned;
+        let can_spare = is_summoned && self.can_spare(origin.device);
         let reporter = self.state.person(origin.device).filter(|_| ask.unreadable > 0);
         let (scheduler, state) = self.scheduler_and_state(group)?;
         let member = Candidate::new(state, origin);
@@ -79,8 +80,11 @@ impl Sequencer {
         let is_answered =
             need == Need::Rejoin && scheduler.recovery.has_reseated(seated, ask.unreadable);
         let need = if is_answered { Need::Nothing } else { need };
-        let (need, volunteers) =
-            if need == Need::Departure { (Need::Nothing, true) } else { (need, false) };
+        let (need, volunteers) = if need == Need::Departure || is_summoned {
+            (Need::Nothing, true)
+        } else {
+            (need, false)
+        };
         // A person who may not commit can still have others removed, and perhaps propose.
         let collect = (need == Need::Proposal && scheduler.may_only_propose(member, state, time))
             .then(|| Collect { group, epoch: scheduler.tip.epoch() });
@@ -102,9 +106,12 @@ impl Sequencer {
                 scheduler.turned_away.note(now);
                 scheduler.volunteer(member, state, time.wall_ms)
             }
-            (true, _) if volunteers && can_spare => {
+            (true, _) if can_spare && scheduler.has_chores() => {
                 scheduler.seatings.note_present(&[origin]);
                 scheduler.additions.note_present(&[origin]);
+            }
+            (true, _) if is_summoned => {
+                outcome = Err(Reason::Unavailable.because("no commit is wanted"))
             }
             (true, _) if volunteers => {}
             (true, Need::Nothing) if !wants_more => scheduler.turns.pass(member, now),

@@ -33,18 +33,22 @@ fn sharing_covers_an_unconfirmed_group_once_it_is_confirmed() {
     assert!(is_in(&world, tablet, group));
 }
 
-/// Bug Y4.
-#[test]
-fn a_device_that_has_been_off_for_over_a_year_can_be_added() {
+fn is_added_after(days: u64) -> bool {
     let (mut world, group) = World::with_group(2);
     let away = world.enrol("away");
     world.settle();
     world.go_offline(away);
-    world.skip_days(690);
-    assert!(matches!(world.grant(0, group, add("away")), Outcome::Done { .. }));
+    world.skip_days(days);
+    let outcome = world.grant(0, group, add("away"));
     world.go_online(away);
     world.settle();
-    assert!(is_in(&world, away, group));
+    matches!(outcome, Outcome::Done { .. }) && is_in(&world, away, group)
+}
+
+/// Bug Y4.
+#[test]
+fn a_device_that_has_been_off_for_over_a_year_can_be_added() {
+    assert!(is_added_after(370));
 }
 
 /// Bug K15.
@@ -135,4 +139,12 @@ fn two_invitations_devices_both_join_whichever_is_used_first() {
     let [first, second] = [later, earlier].map(|it| switch_on(&mut world, it));
     assert!(is_in(&world, first, group));
     assert!(is_in(&world, second, group), "the earlier invitation's device is left out");
+}
+
+/// Bug Y4. A package may last 730 days, of which 30 are for claimers whose clocks are behind.
+#[test]
+#[should_panic(expected = "a valid device cannot be added")]
+fn a_device_can_be_added_for_as_long_as_it_is_valid() {
+    assert!(is_added_after(690), "the control has failed");
+    assert!(is_added_after(710), "a valid device cannot be added");
 }
