@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use hawser_protocol::limits::TYPED_HANDLE_BYTES;
 use hawser_protocol::text::{fold, fold_handle};
+use hawser_protocol::{BadCredential, handle};
 
 pub use self::roster::{RosterFile, RosterRow};
 
@@ -44,8 +45,15 @@ pub enum BadList {
     #[error("row {0} has more cells than there are headings")]
     Ragged(usize),
     /// The rows after it would be lost.
-    #[error("row {0} opens a quotation mark that is never closed")]
+    #[error(
+        "row {0} opens a quotation mark that is never closed, or only in what looks like a later row"
+    )]
     Quote(usize),
+    /// It may be a person's, in a table that was sorted along with its headings.
+    #[error(
+        "row {0} is above the headings; move it below them, or put a blank row under it if it is a title"
+    )]
+    AboveHeadings(usize),
     /// The row has other cells, or its cell is far too long or has several lines.
     #[error("row {0} has no handle")]
     NoHandle(usize),
@@ -58,14 +66,15 @@ pub enum BadList {
 struct Record {
     number: usize,
     cells: Vec<String>,
-    is_unclosed: bool,
+    /// Whether a stray quotation mark may have made later rows part of one of its cells.
+    may_hide_rows: bool,
 }
 
 impl PeopleList {
     /// Reads a file's text, in which U+FFFD stands for bytes that could not be decoded.
     pub fn parse(text: &str) -> Result<Self, BadList> {
-        let records = records(text);
-        let heading = heading(&records);
+        let records = records(text)?;
+        let heading = heading(&records)?;
         let (body, column) = match heading {
             Some((at, column)) => (&records[at + 1..], column),
             None => (&records[..], records.iter().flat_map(Record::filled).next().unwrap_or(0)),
@@ -75,6 +84,13 @@ impl PeopleList {
         let (mut rows, mut seen) = (rows.collect::<Result<Vec<_>, _>>()?, BTreeSet::new());
         rows.retain(|row| seen.insert(fold_handle(&row.person)));
         if rows.is_empty() { Err(BadList::Empty) } else { Ok(Self { rows }) }
+    }
+
+    /// The numbers of the rows that are taken for a title, and so are not read, in a list or a roster.
+    pub fn title_rows(text: &str) -> Result<Vec<usize>, BadList> {
+        let records = records(text)?;
+        let (at, _) = heading(&records)?.unwrap_or_default();
+        Ok(records[..at].iter().map(|it| it.number).collect())
     }
 
     /// The rows of the people whom the reason for a failure names, in quotation marks.
@@ -95,8 +111,6 @@ impl Record {
         let (number, person) = (self.number, self.cells.get(column).cloned().unwrap_or_default());
         if person.contains(is_garbled) {
             Err(BadList::Encoding(number))
-        } else if self.is_unclosed {
-            Err(BadList::Quote(number))
         } else if width.is_none() && self.filled().any(|it| it != column) {
             Err(BadList::Columns(number))
         } else if width.is_some_and(|width| self.filled().any(|it| it >= width)) {
@@ -127,22 +141,30 @@ fn delimiter(text: &str) -> u8 {
 
 /// Which record has the headings, and which column the handles.
 ///
-/// What is above is a title only if a blank row or a narrower one sets it apart. Otherwise a person
-/// called Handle would hide everyone who is listed earlier.
-fn heading(records: &[Record]) -> Option<(usize, usize)> {
+/// What is above is a title only if a blank row sets it apart, or if it is narrower and has nothing
+/// that could be a handle in their column. Otherwise a person called Handle, or headings that were
+/// sorted with the rest, would hide everyone who is listed earlier.
+fn heading(records: &[Record]) -> Result<Option<(usize, usize)>, BadList> {
     let column = |record: &Record| record.cells.iter().position(|it| is_heading(it));
-    let (at, column) = records.iter().enumerate().find_map(|(at, it)| Some((at, column(it)?)))?;
-    let is_apart = |above: &Record| {
-        above.number + 1 < records[at].number
-            || above.filled().count() < records[at].filled().count()
+    let found = records.iter().enumerate().find_map(|(at, it)| Some((at, column(it)?)));
+    let Some((at, column)) = found else { return Ok(None) };
+    let adjoining = records[..=at].chunk_by(|one, two| one.number + 1 == two.number).next_back();
+    let Some((headings, above)) = adjoining.and_then(<[_]>::split_last) else { return Ok(None) };
+    if !above.is_empty() && headings.filled().count() == 1 {
+        return Ok(None);
+    }
+    let is_handle = |it: &String| handle::check(&fold_handle(it)) != Err(BadCredential::BadHandle);
+    let is_persons = |it: &&Record| {
+        it.cells.get(column).is_some_and(is_handle)
+            || it.filled().count() >= headings.filled().count()
     };
-    records[..at].last().is_none_or(is_apart).then_some((at, column))
+    above.iter().find(is_persons).map_or(Ok(found), |it| Err(BadList::AboveHeadings(it.number)))
 }
 
-fn records(text: &str) -> Vec<Record> {
+fn records(text: &str) -> Result<Vec<Record>, BadList> {
     let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
-    let mut builder = csv::ReaderBuilder::new();
-    builder.has_headers(false).flexible(true).delimiter(delimiter(&text));
+    let (mut builder, delimiter) = (csv::ReaderBuilder::new(), delimiter(&text));
+    builder.has_headers(false).flexible(true).delimiter(delimiter);
     let mut reader = builder.from_reader(text.as_bytes());
     let (mut records, mut read) = (Vec::new(), csv::StringRecord::new());
     let (mut number, mut start) = (0, 0);
@@ -151,16 +173,32 @@ fn records(text: &str) -> Vec<Record> {
         let source = &text[std::mem::replace(&mut start, end)..end];
         // The reader skips empty lines, which are rows too.
         number += 1 + source.bytes().take_while(|it| *it == b'\n').count();
-        let is_unclosed =
-            source.matches('"').count() % 2 == 1 && read.iter().any(|it| it.contains('\n'));
+        let may_hide_rows = read
+            .iter()
+            .enumerate()
+            .any(|(column, it)| may_hide_rows(it, column, source, delimiter));
         let cell = |it: &str| if fold(it).is_empty() { String::new() } else { it.trim().into() };
-        let record = Record { number, cells: read.iter().map(cell).collect(), is_unclosed };
+        let record = Record { number, cells: read.iter().map(cell).collect(), may_hide_rows };
         // Excel takes a first line such as `sep=;` for the delimiter.
         if record.filled().next().is_some() && !(number == 1 && source.starts_with("sep=")) {
             records.push(record);
         }
     }
-    records
+    // A workbook or a legacy encoding is full of stray marks, and that is the better reason to give.
+    let Some(at) = records.iter().position(|it| it.may_hide_rows) else { return Ok(records) };
+    let garbled =
+        records[..=at].iter().find(|it| it.cells.iter().any(|it| it.contains(is_garbled)));
+    Err(garbled.map_or(BadList::Quote(records[at].number), |it| BadList::Encoding(it.number)))
+}
+
+/// Whether a cell has several lines, and either is not quoted in `source` as RFC 4180 requires, or
+/// begins as a ditto mark would, or has a later line with enough delimiters to reach its own column.
+fn may_hide_rows(cell: &str, column: usize, source: &str, delimiter: u8) -> bool {
+    let Some((_, later)) = cell.split_once('\n') else { return false };
+    let is_like_row = |line: &str| line.matches(char::from(delimiter)).count() >= column.max(1);
+    !source.contains(&format!("\"{}\"", cell.replace('"', "\"\"")))
+        || cell.starts_with(char::from(delimiter))
+        || later.lines().any(is_like_row)
 }
 
 #[cfg(test)]
@@ -177,6 +215,7 @@ mod tests {
             ("sep=;\n;ana\n;Bram de Vries\n", [2, 3]),
             ("Crew, May\n\nHandle\nana\nBram de Vries\n", [4, 5]),
             ("Crew;\nName;Handle\nSilva, A, B, C;ana\n\"de\nVries\";Bram de Vries\n", [3, 4]),
+            ("handle,name,home\nana,,\"1 Quay\nHull, \"\"UK\"\"\"\nBram de Vries\n", [2, 3]),
             ("handle\tnote\nana\tcaf\u{fffd}\nBram de Vries\n", [2, 3]),
         ] {
             let people = numbers.into_iter().zip(["ana", "Bram de Vries"]);
@@ -196,6 +235,12 @@ mod tests {
             ("name,handle\nSilva, Ana,ana2\n", BadList::Ragged(2)),
             ("handle,note\nana,\"tall\nbram,short\n", BadList::Quote(2)),
             ("name,handle\nAna,ana\nBram,\n", BadList::NoHandle(3)),
+            ("bram,dismissed\ndan,\nhandle,note\nzoe,\n", BadList::AboveHeadings(1)),
+            ("handle,note\nbram,\"gone\ncho\ndan,has a 12\" wrench\nzoe,\n", BadList::Quote(2)),
+            ("handle,note\nbram,\"gone\ndan,needs 12\"\nzoe,\n", BadList::Quote(2)),
+            ("handle\tnote\nbram\tgone\ncho\t\"\ndan\t\"\nzoe\t\n", BadList::Quote(3)),
+            ("note\thandle\ngone\tbram\n\"\tcho\n\"\tdan\n", BadList::Quote(3)),
+            ("handle,\"note\nbram,12\"\nzoe,\n", BadList::Quote(1)),
         ] {
             assert_eq!(PeopleList::parse(text), Err(why), "{text:?}");
         }

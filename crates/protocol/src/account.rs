@@ -222,6 +222,11 @@ impl Account {
         &self.display_name
     }
 
+    /// The time of its first entry.
+    pub fn opened_ms(&self) -> u64 {
+        self.opened_ms
+    }
+
     /// Whether the authority has closed it.
     pub fn is_closed(&self) -> bool {
         self.is_closed

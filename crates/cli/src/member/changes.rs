@@ -20,10 +20,27 @@ const SHORT_BACKLOG: Duration = Duration::from_millis(1500);
 pub(super) async fn add(which: Which, people: Vec<String>, session: &Session) -> Result<()> {
     let group = which.find_seat(session).await?;
     session.connect().await;
-    let done = format!("Added {}", names(&people));
     let ticket = session.client.request_change(group, Intent::AddPeople(people.clone())).await?;
+    session.finish(session.outcome(ticket)).await?;
+    let people = as_added(group, people, session).await?;
+    let done = format!("Added {}", names(&people));
     session.announce(ticket, &done, "They are in the group already.").await?;
     session.tell_of_awaited(group, people).await
+}
+
+/// These names, with the handle that the directory found for each that only [may
+/// select](handle::may_select) a member.
+pub(super) async fn as_added(
+    group: GroupId,
+    people: Vec<String>,
+    session: &Session,
+) -> Result<Vec<String>> {
+    let members = session.view(group, |it| it.handles()).await?;
+    let found = |typed: String| match members.contains(&typed) {
+        true => typed,
+        false => members.iter().find(|it| handle::may_select(&typed, it)).cloned().unwrap_or(typed),
+    };
+    Ok(people.into_iter().map(found).collect())
 }
 
 pub(super) async fn remove(which: Which, people: Vec<String>, session: &Session) -> Result<()> {

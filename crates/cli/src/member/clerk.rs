@@ -115,7 +115,11 @@ async fn invite(wanted: &Wanted, clerk: &ClerkSession, session: &Session) -> Res
             it.id(),
             if invitee.is_recovery { it.next_recovery_serial() } else { it.next_serial(now_ms()) },
         )
-    } else if session.ask(session.client.account(&name)).await?.is_some() {
+    } else if session
+        .ask(session.client.account(&name))
+        .await?
+        .is_some_and(|it| handle::selects(&name, it.handle()))
+    {
         return Err(usage(format!(
             "{name:?} is taken. Choose another, or for that same person add --another-device"
         )));

@@ -11,6 +11,7 @@ use hawser_protocol::text::fold;
 use hawser_protocol::wire::{Policy, Who};
 use serde_json::json;
 
+use super::changes::as_added;
 use super::json as shape;
 use super::session::{POLL, Session};
 use super::text::{self, BOLD, count, line, names, short, table};
@@ -150,7 +151,7 @@ pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
     if let Some(addition) = addition {
         let added = session.finish(session.outcome(addition)).await;
         added.map_err(in_part).context("the group is made, but not everyone is in it")?;
-        company = format!(" with {}", names(&args.people));
+        company = format!(" with {}", names(&as_added(group, args.people.clone(), session).await?));
     }
     let text = format!("Made \"{}\" ({}){company}.", line(name), short(group));
     session.say(session.view(group, shape::group).await?, text)?;

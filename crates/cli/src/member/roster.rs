@@ -1,27 +1,31 @@
 //! `hawser roster apply`. Each run compares the file with how things stand, so it keeps no progress.
 
 mod invitations;
+mod known_groups;
 mod plan;
 
+use std::collections::BTreeSet;
 use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hawser_client::native::{ClerkSession, Error};
-use hawser_client::people_list::RosterFile;
+use hawser_client::people_list::{RosterFile, RosterRow};
 use hawser_client::timeline::Operation;
 use hawser_client::{Device, Intent};
+use hawser_protocol::text::fold;
 use hawser_protocol::wire::{Policy, Who};
-use hawser_protocol::{AccountId, Terms};
+use hawser_protocol::{Account, AccountId, Terms};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::task::JoinSet;
 
 use self::invitations::InvitationFile;
-use self::plan::{Plan, known_groups};
+use self::known_groups::{KnownGroups, known_groups};
+use self::plan::Plan;
 use super::clerk::{ClerkKey, millis, now_ms};
 use super::session::{Session, queued};
-use super::text::{count, names};
+use super::text::{count, names, title};
 use crate::exit::{Stop, usage};
 
 /// How many people are dealt with at once. A relay checks about 50 of one person's requests at a time.
@@ -35,7 +39,7 @@ pub(crate) enum Command {
 
 /// Invite the people in a file who have no account, make its groups, and add everyone
 ///
-/// It removes nobody, and is safe to interrupt and repeat. You are the admin of the groups that it makes.
+/// It removes nobody, brings back nobody who was removed or has left, and is safe to interrupt and repeat. You are the admin of the groups that it makes.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// CSV with a column headed "handle", and perhaps "name" and "groups"
@@ -65,22 +69,16 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
         eprintln!("hawser: only handle, name and groups are read, and not {}", names(&ignored));
     }
     let (client, clerk) = (&session.client, args.key.open(session).await?);
+    tell_of_queued(session).await?;
     session.catch_up().await?;
-    // What an interrupted run left queued comes first, so that nothing is planned twice.
-    for ticket in client.inspect(queued).await? {
-        if !matches!(ticket.operation, Operation::Message(_)) {
-            session
-                .ask(async { problem(client.outcome(ticket).await) })
-                .await
-                .context("an earlier change is still queued")?;
-        }
-    }
+    finish_queued(session).await?;
     let lookups = rows.iter().map(|row| {
         let (client, person) = (client.clone(), row.person.clone());
         async move { client.account(&person).await }
     });
     let accounts = run_all("Looking up", lookups.collect(), session).await?;
-    let (known, me) = client.inspect(|it| (known_groups(it), it.person().to_owned())).await?;
+    let (mut known, me) = client.inspect(|it| (known_groups(it), it.person().to_owned())).await?;
+    read_histories(&rows, &accounts, &mut known, session).await?;
     let mut plan = Plan::new(rows.into_iter().zip(accounts), &known, &me, clerk.as_ref(), now_ms());
     let (object, text) = plan.summary();
     session.say(object, text)?;
@@ -88,11 +86,15 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
     let (acts, mut saved_in) = (!args.dry_run && !plan.is_empty(), None);
     if acts {
         confirm(&plan, &args)?;
-        let again = "the roster is applied only in part; run this again to finish";
         if let Some(clerk) = &clerk {
             saved_in = invite(&mut plan, &args, clerk, session).await?;
         }
-        fill_groups(&mut plan, session).await.context(again)?;
+        if let Err(error) = fill_groups(&mut plan, session).await {
+            drop(tell_of_queued(session).await);
+            return Err(
+                cut_short(error).context("not every group is filled yet; run this again to finish")
+            );
+        }
     }
     for (object, text) in plan.people.iter().map(|it| it.report(!args.dry_run)) {
         session.say(object, text)?;
@@ -107,6 +109,68 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
         0 => Ok(()),
         _ if acts => Err(anyhow::Error::from(Stop::Partial).context(summary)),
         _ => Err(Error::Refused(summary).into()),
+    }
+}
+
+/// Names the additions that are queued. They are made whatever the file says by then.
+async fn tell_of_queued(session: &Session) -> Result<()> {
+    let look = |it: &Device| Vec::from_iter(it.groups().map(|it| (title(it), it.being_added())));
+    for (group, people) in session.client.inspect(look).await? {
+        if !people.is_empty() {
+            eprintln!(
+                "hawser: adding {} to \"{group}\" is queued, and is done as soon as a relay answers. \
+                 `hawser remove` calls that off",
+                names(&people)
+            );
+        }
+    }
+    Ok(())
+}
+
+/// What an interrupted run left queued comes first, so that nothing is planned twice.
+async fn finish_queued(session: &Session) -> Result<()> {
+    let look = |device: &Device| {
+        let usable =
+            BTreeSet::from_iter(known_groups(device).into_values().flatten().map(|it| it.id));
+        let mut tickets = queued(device);
+        tickets.retain(|it| {
+            usable.contains(&it.group) && !matches!(it.operation, Operation::Message(_))
+        });
+        tickets
+    };
+    for ticket in session.client.inspect(look).await? {
+        let ended = async { problem(session.client.outcome(ticket).await) };
+        session.ask(ended).await.context("an earlier change is still queued")?;
+    }
+    Ok(())
+}
+
+/// Reads the history of each group to which a row would add somebody who has an account.
+async fn read_histories(
+    rows: &[RosterRow],
+    accounts: &[Option<Account>],
+    known: &mut KnownGroups,
+    session: &Session,
+) -> Result<()> {
+    let mut read = BTreeSet::new();
+    for (row, _) in rows.iter().zip(accounts).filter(|(_, account)| account.is_some()) {
+        for name in &row.groups {
+            if let Some(Ok(group)) = known.get_mut(&fold(name))
+                && !group.roll.contains(&row.person)
+                && read.insert(group.id)
+            {
+                group.read_history(&session.client).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Once anything has been sent or queued, a timeout must not say that nothing was done.
+fn cut_short(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(Stop::Offline) => error.context(Stop::Partial),
+        _ => error,
     }
 }
 
@@ -177,7 +241,9 @@ async fn invite(
     }
     file.save(args.app.as_deref())?;
     let outcomes = run_all("Inviting", jobs, session).await;
-    let outcomes = outcomes.context("not everyone is invited yet; run this again to finish")?;
+    let outcomes = outcomes
+        .map_err(cut_short)
+        .context("not everyone is invited yet; run this again to finish")?;
     for (person, (uninvited, unnamed)) in people.iter_mut().zip(outcomes) {
         if uninvited.is_some() {
             file.remove(&person.handle);

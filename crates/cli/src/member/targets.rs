@@ -46,7 +46,12 @@ pub(super) fn read<T>(path: &Path, parse: fn(&str) -> Result<T, BadList>) -> Res
     let bytes = std::fs::read(path).with_context(|| path.display().to_string())?;
     // This obeys a byte-order mark, so it reads UTF-16 too.
     let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
-    parse(&text).map_err(|why| usage(format!("nothing was done: {}: {why}", path.display())))
+    let refuse = |why| usage(format!("nothing was done: {}: {why}", path.display()));
+    let parsed = parse(&text).map_err(refuse)?;
+    for row in PeopleList::title_rows(&text).map_err(refuse)? {
+        eprintln!("hawser: {}: row {row} is taken for a title, and is not read", path.display());
+    }
+    Ok(parsed)
 }
 
 /// The handles in a line that was typed. One that has spaces is in quotation marks.

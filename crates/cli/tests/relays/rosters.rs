@@ -5,7 +5,7 @@ use serde_json::json;
 
 use crate::clerks::appoint;
 use crate::fleet::{Fleet, eventually};
-use crate::member::Member;
+use crate::member::{Member, text};
 
 fn write(fleet: &Fleet, name: &str, text: &str) -> String {
     let path = fleet.dir.path().join(name);
@@ -60,7 +60,7 @@ fn a_roster_invites_names_and_seats_people_and_its_groups_are_no_requests() {
 }
 
 #[test]
-fn a_killed_roster_loses_no_invitation_and_only_a_new_run_undoes_a_removal() {
+fn a_killed_roster_loses_no_invitation_and_no_run_undoes_a_removal() {
     let fleet = Fleet::start(1, "");
     let [one, two] = ["one", "two"].map(|it| Member::enrol(&fleet, it, 0));
     let key = appoint(&fleet, "all", &["--prefix="]);
@@ -81,6 +81,10 @@ fn a_killed_roster_loses_no_invitation_and_only_a_new_run_undoes_a_removal() {
     one.ok(&["send", "Quay", "this waits for whatever was queued"]);
     assert!(awaited().iter().all(|it| it["person"] != "p50"));
 
+    let repeat = one.command(&["roster", "apply", &first, &key]).output().unwrap();
+    assert!(String::from_utf8_lossy(&repeat.stderr).contains("a problem in 1 row"), "{repeat:?}");
+    assert!(awaited().iter().all(|it| it["person"] != "p50"));
+    one.ok(&["add", "Quay", "p50"]);
     one.ok(&["roster", "apply", &first, &key]);
     assert_eq!(awaited().len(), 80);
     let (open, saved) =
@@ -88,4 +92,65 @@ fn a_killed_roster_loses_no_invitation_and_only_a_new_run_undoes_a_removal() {
     assert_eq!(open.lines().count(), 80);
     let is_open = |it: &Invitation| open.contains(&hex::encode(&it.grant.key[..8]));
     assert!(saved.len() == 80 && saved.iter().all(is_open));
+}
+
+#[test]
+fn a_roster_fills_no_group_that_a_worker_has_made_until_the_clerk_accepts_it() {
+    let fleet = Fleet::start(1, "");
+    let [hr, eve, pia] = ["hr", "eve", "pia"].map(|it| Member::enrol(&fleet, it, 0));
+    hr.ok(&["create", "Quay", "eve"]);
+    eve.ok(&["create", "Payroll", "hr"]);
+    eve.ok(&["policy", "Payroll", "--promote", "hr"]);
+    let file = write(&fleet, "crew.csv", "handle,group\npia,Payroll\n");
+    hr.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+    assert!(pia.ok(&["groups"]).is_empty());
+    hr.ok(&["accept", "Payroll"]);
+    let run = hr.plain(&["roster", "apply", &file]).output().unwrap();
+    assert!(run.status.success() && String::from_utf8_lossy(&run.stdout).contains("also has eve"));
+}
+
+#[test]
+fn a_roster_takes_nobody_whose_handle_only_nearly_fits() {
+    let fleet = Fleet::start(1, "");
+    let [hr, other] = ["hr", "ipek"].map(|it| Member::enrol(&fleet, it, 0));
+    let key = appoint(&fleet, "all", &["--prefix="]);
+    let file = write(&fleet, "crew.csv", "handle,group\nİpek,Payroll\n");
+    hr.fails(&["roster", "apply", &file, &key], 3, "a problem in 1 row");
+    hr.ok(&["clerk", &key, "invite", "İpek"]);
+    hr.ok(&["roster", "apply", &file, &key]);
+    assert!(other.ok(&["groups"]).is_empty());
+}
+
+#[test]
+fn a_roster_on_the_clerks_new_phone_undoes_no_removal_and_adds_new_workers() {
+    let fleet = Fleet::start(1, "");
+    let [lost, bram, _] = ["hr", "bram", "cy"].map(|it| Member::enrol(&fleet, it, 0));
+    let file = write(&fleet, "crew.csv", "handle,group\nbram,Quay\ncy,Quay\n");
+    lost.ok(&["roster", "apply", &file]);
+    lost.ok(&["remove", "Quay", "cy"]);
+    let (hr, _online) = (Member::at(&fleet, "new"), bram.spawn(&["notify"]));
+    hr.ok(&["enrol", &fleet.invite(&["hr", "--recovery"]).to_code()]);
+    eventually("her seat", || hr.ok(&["groups"]).pop().filter(|it| it["status"] == "member"));
+    Member::enrol(&fleet, "dan", 0);
+    write(&fleet, "crew.csv", "handle,group\nbram,Quay\ncy,Quay\ndan,Quay\n");
+    hr.fails(&["roster", "apply", &file], 10, "a problem in 1 row");
+    let members = hr.ok(&["show", "Quay"])[0]["members"].to_string();
+    assert!(members.contains("dan") && !members.contains("cy"), "{members}");
+}
+
+#[test]
+fn a_roster_that_leaves_additions_queued_says_so_and_so_does_the_next() {
+    let fleet = Fleet::start(1, "");
+    let [hr, _] = ["hr", "bram"].map(|it| Member::enrol(&fleet, it, 0));
+    hr.ok(&["create", "Quay"]);
+    let quay = &hr.ok(&["show", "Quay"])[0];
+    fleet.admin(&["suspend", text(&quay["group"]), text(&quay["members"][0]["device"])]);
+    let file = write(&fleet, "crew.csv", "handle,group\nbram,Quay\n");
+    let run = || hr.command(&["roster", "apply", &file, "--timeout=1s"]).output().unwrap();
+    let first =
+        eventually("a run that has a plan", || Some(run()).filter(|it| !it.stdout.is_empty()));
+    assert_eq!(first.status.code(), Some(10), "{first:?}");
+    for output in [first, run()] {
+        assert!(String::from_utf8_lossy(&output.stderr).contains("adding bram to"), "{output:?}");
+    }
 }

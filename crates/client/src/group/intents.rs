@@ -191,6 +191,10 @@ impl Intents {
         self.pending.iter().filter_map(Pending::entrants).any(|it| it.names_person(person))
     }
 
+    pub(super) fn being_added(&self) -> impl Iterator<Item = &String> {
+        self.pending.iter().filter_map(Pending::entrants).flat_map(|it| it.named().iter())
+    }
+
     /// Whether an addition is waiting for a departure to be committed.
     pub(super) fn await_departure(
         &self,

@@ -83,8 +83,8 @@ impl RosterRow {
 impl RosterFile {
     /// Reads a file's text, as [`PeopleList::parse`] does.
     pub fn parse(text: &str) -> Result<Self, BadList> {
-        let records = records(text);
-        let Some((at, handles)) = heading(&records) else {
+        let records = records(text)?;
+        let Some((at, handles)) = heading(&records)? else {
             let rows = PeopleList::parse(text)?.rows.into_iter().map(Into::into).collect();
             return Ok(Self { rows, ignored: Vec::new() });
         };

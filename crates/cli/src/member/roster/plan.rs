@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use hawser_client::native::ClerkSession;
 use hawser_client::people_list::RosterRow;
-use hawser_client::{Device, HandleSet, NAME_BYTES, Status};
+use hawser_client::{HandleSet, NAME_BYTES};
 use hawser_protocol::limits::DISPLAY_NAME_BYTES;
 use hawser_protocol::text::fold;
 use hawser_protocol::{Account, GroupId, InvitationState, handle};
 use serde_json::{Value, json};
 
+use super::known_groups::{KnownGroup, KnownGroups};
 use crate::member::text::{count, line, names, short};
 
 pub(super) struct Plan {
@@ -34,28 +35,8 @@ pub(super) struct GroupPlan {
     pub(super) id: Option<GroupId>,
     /// Indexes into the plan's people.
     pub(super) newcomers: Vec<usize>,
-}
-
-/// The device's groups by folded name, each with its roll, or with why a roster may not use it.
-pub(super) type KnownGroups = BTreeMap<String, Result<(GroupId, HandleSet), &'static str>>;
-
-/// Anybody can put the user in a group of any name, so only those that she administers count.
-pub(super) fn known_groups(device: &Device) -> KnownGroups {
-    let mut known = KnownGroups::new();
-    for group in device.groups() {
-        let is_admin = group.policy().is_some_and(|it| it.is_admin(device.account()));
-        let usable = match group.status() {
-            Status::Removed => continue,
-            _ if is_admin && group.request().is_none() => Ok((group.id(), group.handles())),
-            _ if is_admin => {
-                Err("the group of that name is a request, which you have not accepted")
-            }
-            _ => Err("you are no admin of the group of that name"),
-        };
-        let entry = known.entry(fold(group.latest_name()));
-        entry.and_modify(|it| *it = Err("several of your groups have that name")).or_insert(usable);
-    }
-    known
+    /// Its other members, whom the file does not put there.
+    others: HandleSet,
 }
 
 impl PersonPlan {
@@ -82,6 +63,21 @@ impl PersonPlan {
         }
         (self.is_invited, self.is_named) = (is_new && may_act.is_ok(), is_named);
         Ok(())
+    }
+
+    /// The group of this name, if she is in it or may be added, or `None` if it is to be made.
+    fn find_group<'a>(
+        &self,
+        name: &str,
+        known: &'a KnownGroups,
+    ) -> Result<Option<&'a KnownGroup>, &'static str> {
+        let group = match known.get(&fold(name)) {
+            Some(group) => group.as_ref().map_err(|why| *why)?,
+            None if name.len() <= NAME_BYTES => return Ok(None),
+            None => return Err("that is too long for a group's name"),
+        };
+        let outsider = self.account.as_ref().filter(|it| !group.roll.contains(it.handle()));
+        outsider.map_or(Ok(()), |it| group.check_newcomer(it)).map(|()| Some(group))
     }
 
     pub(super) fn fail_in(&mut self, group: &str, why: &str) {
@@ -121,7 +117,9 @@ impl Plan {
     ) -> Self {
         let (mut people, mut groups, mut skeletons) =
             (Vec::new(), BTreeMap::new(), BTreeMap::new());
-        for (index, (row, account)) in rows.enumerate() {
+        for (index, (row, mut account)) in rows.enumerate() {
+            // The directory also finds a handle that only nearly fits, which may be somebody else's.
+            let near = account.take_if(|it| !handle::selects(&row.person, it.handle()));
             let handle = account
                 .as_ref()
                 .map_or_else(|| handle::normalize(&row.person), |it| it.handle().into());
@@ -129,27 +127,31 @@ impl Plan {
             let (is_invited, is_named, added, problems) = Default::default();
             let mut person =
                 PersonPlan { row, handle, account, is_invited, is_named, added, problems };
-            let decided = match first == person.row.number || person.account.is_some() {
-                true => person.decide(clerk, now_ms),
-                false => Err(format!("the handle looks too much like that in row {first}")),
+            let decided = match near {
+                Some(it) => Err(format!(
+                    "nobody has this handle, but there is {:?}; correct the row, or use `hawser clerk invite`",
+                    it.handle()
+                )),
+                None if first == person.row.number || person.account.is_some() => {
+                    person.decide(clerk, now_ms)
+                }
+                None => Err(format!("the handle looks too much like that in row {first}")),
             };
             let wanted = decided.map(|()| person.row.groups.clone());
             for name in wanted.map_err(|why| person.problems.push(why)).unwrap_or_default() {
-                let (id, is_member) = match known.get(&fold(&name)) {
-                    Some(Ok((id, roll))) => (Some(*id), roll.contains(&person.handle)),
-                    None if name.len() <= NAME_BYTES => (None, person.handle == me),
-                    unusable => {
-                        let why = unusable.and_then(|it| it.as_ref().err());
-                        person
-                            .fail_in(&name, why.unwrap_or(&"that is too long for a group's name"));
+                let existing = match person.find_group(&name, known) {
+                    Ok(existing) => existing,
+                    Err(why) => {
+                        person.fail_in(&name, why);
                         continue;
                     }
                 };
-                let group = groups.entry(fold(&name)).or_insert(GroupPlan {
-                    name,
-                    id,
-                    newcomers: Vec::new(),
+                let group = groups.entry(fold(&name)).or_insert_with(|| {
+                    let mut others = existing.map(|it| it.roll.clone()).unwrap_or_default();
+                    others.remove(me);
+                    GroupPlan { name, id: existing.map(|it| it.id), newcomers: Vec::new(), others }
                 });
+                let is_member = group.others.remove(&person.handle) || person.handle == me;
                 if !is_member {
                     group.newcomers.push(index);
                     person.added.push(group.name.clone());
@@ -173,12 +175,15 @@ impl Plan {
         let invited =
             Vec::from_iter(self.people.iter().filter(|it| it.is_invited).map(|it| &it.handle));
         let mut text = format!("Plan:\n  Invite {}", names(invited.iter().copied()));
-        for GroupPlan { name, id, newcomers } in &self.groups {
+        for GroupPlan { name, id, newcomers, others } in &self.groups {
             let (name, whom) = (line(name), count(newcomers.len(), "member"));
             text += &match id {
                 Some(id) => format!("\n  Add {whom} to \"{name}\" ({})", short(id)),
                 None => format!("\n  Make \"{name}\" with {whom}"),
             };
+            if !others.is_empty() {
+                text += &format!(", which also has {}", names(others.iter()));
+            }
         }
         let object = json!({ "plan": {
             "invitations": invited.len(),
