@@ -47,7 +47,7 @@ pub(super) struct Session {
 impl Session {
     pub(super) async fn open(options: Options, awaits_intents: bool) -> Result<Self> {
         let home = options.home()?;
-        let open = |secret| Client::open_for(&home, secret, awaits_intents);
+        let open = |secret| Client::open_for_command_line(&home, secret, awaits_intents);
         let client = match open(Secret::KeyFile(options.key_file()?)).await {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,

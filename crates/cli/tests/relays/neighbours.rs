@@ -27,7 +27,6 @@ fn a_removal_is_queued_beside_other_commands_whatever_its_timeout() {
 
 /// Bug Y3.
 #[test]
-#[should_panic(expected = "Ok(Ticket")]
 fn only_the_program_that_asked_for_a_removal_dismisses_its_failure() {
     let fleet = Fleet::start(1, "");
     let [ada, bot, cy] = ["ada", "bot", "cy"].map(|name| Member::enrol(&fleet, name, 0));

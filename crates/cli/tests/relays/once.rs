@@ -43,7 +43,6 @@ fn a_last_line_that_cannot_have_been_cut_needs_no_newline() {
 
 /// Bug V13.
 #[test]
-#[should_panic(expected = "--once=saved")]
 fn a_key_that_was_used_for_other_words_is_refused() {
     let (mut fleet, ada) = scene();
     ada.ok(&["send", "Quay", "--once=saved", "12"]);

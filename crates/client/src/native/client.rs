@@ -13,6 +13,7 @@ use super::handle::Handle;
 use super::session::{DeviceSession, Question, REFUSED_NAME};
 use super::store::preferences;
 use super::store::{End, RESTORED, Store};
+use super::session::Program;
 use super::wall_clock::wall_ms;
 use super::{Alerts, CatchUp, Enrolment, Error, Mark, Preference, Reader, Secret, State, reader};
 use crate::preferences::GroupPreferences;
@@ -79,7 +80,7 @@ impl Client {
         watch: impl FnOnce(watch::Receiver<State>),
     ) -> Result<Self, Error> {
         let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
-        let opening = Opening { dir: dir.into(), secret, enrol, awaits_intents };
+        let opening = Opening { dir: dir.into(), secret, enrol, awaits_intents, program: Program::App };
         let client = Self { handle: Handle::start(opening).await? };
         watch(client.state());
         if !client.inspect(move |it| it.identity().is_from(&invitation)).await? {
@@ -108,11 +109,25 @@ impl Client {
         secret: Secret,
         awaits_intents: bool,
     ) -> Result<Self, Error> {
-        let opening = Opening { dir: dir.as_ref().into(), secret, enrol: None, awaits_intents };
+        Self::open_as(Program::App, dir.as_ref(), secret, awaits_intents).await
+    }
+
+    /// The same for the command line, whose failed removals are kept apart from programs'.
+    pub async fn open_for_command_line(
+        dir: impl AsRef<Path>,
+        secret: Secret,
+        awaits_intents: bool,
+    ) -> Result<Self, Error> {
+        Self::open_as(Program::CommandLine, dir.as_ref(), secret, awaits_intents).await
+    }
+
+    async fn open_as(program: Program, dir: &Path, secret: Secret, awaits_intents: bool) -> Result<Self, Error> {
+        let opening = Opening { dir: dir.into(), secret, enrol: None, awaits_intents, program };
         Ok(Self { handle: Handle::start(opening).await? })
     }
 
-    /// Stops, for every clone, and returns once the device is free. Dropping it is as safe.
+    /// Stops, for every clone, and returns once the device is free. If it is connected, it first
+    /// [catches up on what is overdue](Self::catch_up_on_overdue). Dropping it does not.
     pub async fn close(self) {
         self.handle.stop().await;
     }
@@ -212,7 +227,8 @@ impl Client {
     /// Makes an [edit](crate::Label::edit) of a group's name or topic. Only an admin may, if it has any.
     pub async fn rename(&self, group: GroupId, name: &str) -> Result<Ticket, Error> {
         let name = name.to_owned();
-        let renaming = self.handle.command(move |session, _| {
+        let renaming = self.handle.command(move |session, store| {
+            session.check_told(store, group)?;
             let now_ms = session.now_ms();
             Ok(session.operations.rename(&mut session.device, group, &name, now_ms)?)
         });
@@ -221,10 +237,7 @@ impl Client {
 
     /// Asks to add, remove, leave, rotate or change the policy.
     pub async fn request_change(&self, group: GroupId, intent: Intent) -> Result<Ticket, Error> {
-        let requesting = self.handle.command(move |session, _| {
-            let now_ms = session.now_ms();
-            Ok(session.operations.request_change(&mut session.device, group, intent, now_ms)?)
-        });
+        let requesting = self.handle.command(move |session, _| session.request_change(group, intent));
         Ok(Ticket { group, operation: Operation::Intent(requesting.await?) })
     }
 
@@ -244,8 +257,8 @@ impl Client {
 
     /// See [`Device::dismiss_failed_removal`].
     pub async fn dismiss_failed_removal(&self, group: GroupId) -> Result<(), Error> {
-        self.run(move |device, _| {
-            device.dismiss_failed_removal(group);
+        self.handle.command(move |session, _| {
+            session.dismiss_failed_removal(group);
             Ok(())
         })
         .await

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::lock::Lock;
-use super::session::{DeviceSession, Reply};
+use super::session::{DeviceSession, Program, Reply};
 use super::store::Store;
 use super::{Error, Secret, State, catch_up};
 
@@ -41,6 +41,7 @@ pub(super) struct Opening {
     pub(super) dir: PathBuf,
     pub(super) secret: Secret,
     pub(super) enrol: Option<(Invitation, u32)>,
+    pub(super) program: Program,
     pub(super) awaits_intents: bool,
 }
 
@@ -52,6 +53,7 @@ struct Driver {
     /// Commands that wait for the device, and since when.
     waiting: Vec<Command>,
     waiting_since: Instant,
+    program: Program,
     awaits_intents: bool,
     runtime: Handle,
     bell: mpsc::Sender<Input>,
@@ -78,7 +80,7 @@ pub(super) fn spawn(
 
 impl Driver {
     fn open(opening: Opening, runtime: Handle, bell: mpsc::Sender<Input>) -> Result<Self, Error> {
-        let Opening { dir, secret, enrol, awaits_intents } = opening;
+        let Opening { dir, secret, enrol, program, awaits_intents } = opening;
         let open = if enrol.is_some() { Store::create } else { Store::open };
         let (mut store, mut lock) = (open(&dir, &secret)?, Lock::new(&dir)?);
         if store.is_empty()? {
@@ -96,6 +98,7 @@ impl Driver {
             lock,
             waiting,
             waiting_since,
+            program,
             awaits_intents,
             runtime,
             bell,
@@ -152,8 +155,13 @@ impl Driver {
             let bell = self.bell.clone();
             let bell = Arc::new(move || drop(bell.send(Input::Bell)));
             let runtime = self.runtime.clone();
-            self.session =
-                Some(DeviceSession::begin(&self.store, self.awaits_intents, runtime, bell)?);
+            self.session = Some(DeviceSession::begin(
+                &self.store,
+                self.program,
+                self.awaits_intents,
+                runtime,
+                bell,
+            )?);
             state.running = true;
         }
         let Some(session) = &mut self.session else {

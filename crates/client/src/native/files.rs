@@ -25,8 +25,10 @@ impl Client {
     ) -> Result<Ticket, Error> {
         let note = key.map(|key| format!("sent/{group}/{key}"));
         let queueing = self.handle.command(move |session, store| {
-            session
-                .send(store, group, note, |device, now| device.send_file(group, text, &file, now))
+            let caption = text.body.clone();
+            session.send(store, group, note, Some(&caption), |device, now| {
+                device.send_file(group, text, &file, now)
+            })
         });
         Ok(Ticket { group, operation: Operation::Message(queueing.await?) })
     }

@@ -1,5 +1,8 @@
 //! One process's spell of running the device, from loading it to letting go.
 
+mod removals;
+mod repeats;
+
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -21,6 +24,7 @@ use crate::timeline::{Operations, TimelineWriter};
 use crate::{
     CommandError, Config, Device, Event, FetchId, GroupEvent, Listing, LookupId, MessageId,
 };
+pub(super) use removals::Program;
 
 const REGION: &str = "region";
 /// The note that is 1 from when a display name is refused, with nobody waiting, until that is told.
@@ -58,6 +62,7 @@ pub(super) struct DeviceSession {
     pub(super) questions: Vec<Question>,
     pub(super) operations: Operations,
     saved_operations: Operations,
+    program: Program,
     timeline_writer: TimelineWriter,
     backlogs: Backlogs,
     links: Links,
@@ -96,6 +101,7 @@ impl DeviceSession {
 
     pub(super) fn begin(
         store: &Store,
+        program: Program,
         awaits_intents: bool,
         runtime: Handle,
         bell: Bell,
@@ -118,6 +124,7 @@ impl DeviceSession {
         let mut session = Self {
             saved_operations: operations.clone(),
             operations,
+            program,
             timeline_writer: TimelineWriter::new(&device),
             backlogs: Backlogs::load(store)?,
             arrivals: Arrivals::new(runtime.clone(), bell.clone()),
@@ -160,24 +167,31 @@ impl DeviceSession {
         self.replies.push(Box::new(|| drop(reply.send(result))));
     }
 
-    /// Queues a message, unless one was queued under this note before.
+    /// Queues a message with these words, unless it was queued under this note before.
     pub(super) fn send(
         &mut self,
         store: &Store,
         group: GroupId,
         note: Option<String>,
+        words: Option<&str>,
         send: impl FnOnce(&mut Device, u64) -> Result<(MessageId, Bytes), CommandError>,
     ) -> Result<MessageId, Error> {
         if let Some(note) = &note
-            && let Some(id) = self.notes.get(note).copied().or(store.note(note)?)
+            && let Some(id) = self.note(store, note)?
         {
-            return Ok(id);
+            return repeats::check(&self.device, store, group, id, words).map(|()| id);
         }
+        self.check_told(store, group)?;
         let now_ms = self.now_ms();
         let (id, payload) = send(&mut self.device, now_ms)?;
         self.timeline_writer.queued(group, id, payload);
         self.notes.extend(note.map(|note| (note, id)));
         Ok(id)
+    }
+
+    /// A note as the next transaction will leave it.
+    fn note(&self, store: &Store, name: &str) -> Result<Option<u64>, Error> {
+        Ok(self.notes.get(name).copied().or(store.note(name)?))
     }
 
     /// Gives the device a page of saved commits, if it is waiting for one.
@@ -201,6 +215,7 @@ impl DeviceSession {
             let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let mut entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
             entries.iter_mut().for_each(|entry| self.operations.explain(entry));
+            self.note_ended_removals(store, &entries)?;
             if self.operations != self.saved_operations {
                 self.saved_operations.clone_from(&self.operations);
                 batch.changes.push((OPERATIONS.into(), Some(encode(&self.operations))));
