@@ -10,10 +10,10 @@ use tokio::sync::watch;
 
 use super::driver::Opening;
 use super::handle::Handle;
+use super::session::Program;
 use super::session::{DeviceSession, Question, REFUSED_NAME};
 use super::store::preferences;
 use super::store::{End, RESTORED, Store};
-use super::session::Program;
 use super::wall_clock::wall_ms;
 use super::{Alerts, CatchUp, Enrolment, Error, Mark, Preference, Reader, Secret, State, reader};
 use crate::preferences::GroupPreferences;
@@ -80,7 +80,8 @@ impl Client {
         watch: impl FnOnce(watch::Receiver<State>),
     ) -> Result<Self, Error> {
         let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
-        let opening = Opening { dir: dir.into(), secret, enrol, awaits_intents, program: Program::App };
+        let opening =
+            Opening { dir: dir.into(), secret, enrol, awaits_intents, program: Program::App };
         let client = Self { handle: Handle::start(opening).await? };
         watch(client.state());
         if !client.inspect(move |it| it.identity().is_from(&invitation)).await? {
@@ -121,7 +122,12 @@ impl Client {
         Self::open_as(Program::CommandLine, dir.as_ref(), secret, awaits_intents).await
     }
 
-    async fn open_as(program: Program, dir: &Path, secret: Secret, awaits_intents: bool) -> Result<Self, Error> {
+    async fn open_as(
+        program: Program,
+        dir: &Path,
+        secret: Secret,
+        awaits_intents: bool,
+    ) -> Result<Self, Error> {
         let opening = Opening { dir: dir.into(), secret, enrol: None, awaits_intents, program };
         Ok(Self { handle: Handle::start(opening).await? })
     }
@@ -194,7 +200,7 @@ impl Client {
 
     /// Like [`Self::send`], but a repeat with the same `key` sends nothing, and returns the first
     /// ticket. So a caller that may be killed before it notes the answer can simply repeat.
-    /// Keys are kept for good, and are not sealed.
+    /// A repeat with other words is refused. Keys are kept for good, and are not sealed.
     pub async fn send_once(
         &self,
         group: GroupId,
@@ -237,7 +243,8 @@ impl Client {
 
     /// Asks to add, remove, leave, rotate or change the policy.
     pub async fn request_change(&self, group: GroupId, intent: Intent) -> Result<Ticket, Error> {
-        let requesting = self.handle.command(move |session, _| session.request_change(group, intent));
+        let requesting =
+            self.handle.command(move |session, _| session.request_change(group, intent));
         Ok(Ticket { group, operation: Operation::Intent(requesting.await?) })
     }
 
@@ -257,11 +264,12 @@ impl Client {
 
     /// See [`Device::dismiss_failed_removal`].
     pub async fn dismiss_failed_removal(&self, group: GroupId) -> Result<(), Error> {
-        self.handle.command(move |session, _| {
-            session.dismiss_failed_removal(group);
-            Ok(())
-        })
-        .await
+        self.handle
+            .command(move |session, _| {
+                session.dismiss_failed_removal(group);
+                Ok(())
+            })
+            .await
     }
 
     /// See [`Device::confirm`].
@@ -583,7 +591,7 @@ fn queue(
     payload: &Payload,
 ) -> Result<Ticket, Error> {
     let note = key.map(|key| format!("sent/{group}/{key}"));
-    let id = session.send(store, group, note, |device, now_ms| {
+    let id = session.send(store, group, note, payload.words(), |device, now_ms| {
         let bytes = payload.to_bytes();
         Ok((device.send(group, bytes.clone(), now_ms)?, bytes))
     })?;
