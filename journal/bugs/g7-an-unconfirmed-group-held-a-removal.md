@@ -2,8 +2,6 @@
 
 Bug: G7
 
-Status: open
-
 Found by: the independent test of membership at `414cbc76`
 
 A clerk came back after 35 days, and removed a worker. The command said that the removal was queued, it never went, and the worker read on. Each `roster apply` then timed out, even for other groups.
@@ -13,6 +11,6 @@ A clerk came back after 35 days, and removed a worker. The command said that the
 **Fix.** A Removal is signed over no tree and only takes access away, so it goes as it does from a device that has yet to rejoin, and another member commits it. A leave follows the removals.
 With no other member online, `remove` returns once the log has the request, as the group then takes no message.
 
-**Still open.** A roster queues additions in such a group, and later runs wait for them until the group is confirmed. No test here shows that yet.
+A roster reports such a group as a problem of its rows, and waits for nothing that is queued there. [The script](../../audit/bugs/membership/g7_unconfirmed_group_holds_a_removal.py) checks that.
 
 **Test.** `a_removal_does_not_wait_for_a_group_to_be_confirmed`.

@@ -2,8 +2,6 @@
 
 Bug: V13
 
-Status: open
-
 Found by: the independent test of devices at `414cbc76`.
 
 A script was killed while it fed 12,000 lines to `send --once`. Members got `Pay docker 3648: 12500` for `1250000`, and the repeat exited with 0.
@@ -11,7 +9,7 @@ A script was killed while it fed 12,000 lines to `send --once`. Members got `Pay
 **Cause.** A pipe ends in the same way whether its writer has finished or died, and a last line with no newline was a message. A key then matched whatever the words were.
 
 **Fix.** With `--once`, a piped last line with no newline is refused, so the repeat sends it whole. A file's is taken, and so is a sole line of under 4,096 bytes, which one write carries whole: `printf hello | hawser send --once` still works.
-A key still matches whatever the words are, so the second test is expected to fail.
+A key that comes again with other words is refused, for as long as the device has the first message.
 
 **Cost.** A script that pipes several lines to `--once` must end the last one.
 

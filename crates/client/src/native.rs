@@ -62,6 +62,7 @@ pub use alerts::Alerts;
 pub use catch_up::CatchUp;
 pub use clerk::ClerkSession;
 pub use client::{Client, Ticket};
+pub use dial_failures::PROXY_SILENCE;
 pub use enrolment::{Enrolment, InvitationError};
 pub use error::Error;
 pub use files::describe_file;

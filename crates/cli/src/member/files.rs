@@ -37,7 +37,11 @@ pub(crate) struct Attach {
 }
 
 pub(super) async fn attach(args: Attach, session: &Session) -> Result<()> {
-    let (group, path, mut bytes) = (args.which.find_seat(session).await?, &args.path, Vec::new());
+    let (group, path, mut bytes) = (
+        args.which.find_seat_to_send(!args.manner.no_wait, session).await?,
+        &args.path,
+        Vec::new(),
+    );
     let reading =
         File::open(path).and_then(|it| it.take(FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
     reading.with_context(|| format!("cannot read {}", path.display()))?;

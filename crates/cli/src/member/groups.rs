@@ -13,9 +13,10 @@ use serde_json::json;
 
 use super::changes::as_added;
 use super::json as shape;
-use super::session::{POLL, Session};
+use super::offline;
+use super::session::Session;
 use super::text::{self, BOLD, count, line, names, short, table};
-use crate::exit::{in_part, usage};
+use crate::exit::{Stop, in_part, usage};
 
 #[derive(clap::Args)]
 pub(crate) struct Which {
@@ -27,24 +28,22 @@ impl Which {
     /// Anyone can give a group any name, so a name that fits two groups picks neither.
     /// From here on, the session waits for no other group.
     pub(super) async fn find(&self, session: &Session) -> Result<GroupId> {
-        let search = || {
-            let wanted = fold(&self.group);
-            session.client.inspect(move |device| matching(device, &wanted))
-        };
-        let mut found = search().await?;
-        // The name may be in a Welcome, or else in any group's backlog.
-        for on in [CatchUp::Welcomes, CatchUp::All] {
+        let mut found = self.search(session).await?;
+        if !found.iter().any(|it| self.is_id_of(*it))
+            && self.learn_names(found.is_empty(), session).await?
+        {
+            found = self.search(session).await?;
+            // The name may be in a message, if the device could not read it in its commit.
             if found.is_empty() {
-                let is_fresh = tokio::select! {
-                    is_fresh = session.try_catch_up(on) => is_fresh?,
-                    Ok(()) = self.look_ahead(session), if matches!(on, CatchUp::All) => true,
-                };
-                found = search().await?;
-                if !is_fresh {
-                    break;
-                }
+                session.try_catch_up(CatchUp::All).await?;
             }
         }
+        self.find_stored(session).await
+    }
+
+    /// The same by the names that the device has, which may be out of date.
+    pub(super) async fn find_stored(&self, session: &Session) -> Result<GroupId> {
+        let found = self.search(session).await?;
         session.named.set(found.first().copied());
         let name = &self.group;
         match found[..] {
@@ -64,42 +63,46 @@ impl Which {
     /// queued, may have been added again, so it asks the relays before the command is refused.
     /// So does one that has been away for longer than the relays remember a seat that has ended.
     pub(super) async fn find_seat(&self, session: &Session) -> Result<GroupId> {
+        self.find_seat_to_send(true, session).await
+    }
+
+    /// The same, but by the stored names unless the command `waits` for the relays.
+    pub(super) async fn find_seat_to_send(
+        &self,
+        waits: bool,
+        session: &Session,
+    ) -> Result<GroupId> {
         let may_be_going = |group: &GroupView, device: &Device| {
             group.is_leaving(device.id())
                 || device.unread_age_ms(group.id()) > Some(device.kept_ms())
         };
-        self.find_fresh(session, may_be_going).await
+        self.find_fresh(waits, session, may_be_going).await
     }
 
     /// The same, for a removal or a leave. A queued leave refuses neither, and must not go first.
     pub(super) async fn find_seat_to_remove(&self, session: &Session) -> Result<GroupId> {
-        let group = self.find_fresh(session, |group, me| group.is_departing(me.id())).await?;
+        let found = self.search(session).await?;
+        let has_leave = move |device: &Device| {
+            let mut groups = found.iter().filter_map(|it| device.group(*it));
+            groups.any(|it| it.is_leaving(device.id()) && !it.is_departing(device.id()))
+        };
+        let waits = !session.client.inspect(has_leave).await?;
+        let group =
+            self.find_fresh(waits, session, |group, me| group.is_departing(me.id())).await?;
         session.connect().await;
         Ok(group)
     }
 
-    /// Ends if the backlogs' commits give some group this name, once they have all been seen.
-    async fn look_ahead(&self, session: &Session) -> Result<()> {
-        session.client.look_ahead().await?;
-        loop {
-            let wanted = fold(&self.group);
-            let is_found = move |device: &Device| {
-                !device.groups().any(|it| it.is_looking_ahead())
-                    && !matching(device, &wanted).is_empty()
-            };
-            if session.client.inspect(is_found).await? {
-                return Ok(());
-            }
-            tokio::time::sleep(POLL).await;
-        }
-    }
-
     async fn find_fresh(
         &self,
+        waits: bool,
         session: &Session,
         is_going: fn(&GroupView, &Device) -> bool,
     ) -> Result<GroupId> {
-        let group = self.find(session).await?;
+        let group = match waits || self.search(session).await?.is_empty() {
+            true => self.find(session).await?,
+            false => self.find_stored(session).await?,
+        };
         let is_out = move |me: &Device| {
             me.group(group).is_some_and(|it| it.status() == Status::Removed || is_going(&it, me))
         };
@@ -108,6 +111,41 @@ impl Which {
         }
         Ok(group)
     }
+
+    async fn search(&self, session: &Session) -> Result<Vec<GroupId>> {
+        let wanted = fold(&self.group);
+        Ok(session.client.inspect(move |device| matching(device, &wanted)).await?)
+    }
+
+    fn is_id_of(&self, group: GroupId) -> bool {
+        begins_id(&fold(&self.group), group)
+    }
+
+    /// Learns of new groups and new names, and returns whether it has. With no relay in reach the
+    /// stored names must do. With one, a name that cannot be checked in time picks no group.
+    async fn learn_names(&self, is_unknown: bool, session: &Session) -> Result<bool> {
+        let is_behind = |it: &Device| CatchUp::Names.pending(it).next().is_some();
+        let is_online = tokio::select! {
+            is_online = session.try_catch_up(CatchUp::Welcomes) => is_online?,
+            Ok(()) = offline::every_dial_fails(&session.client), if !is_unknown => false,
+        };
+        let is_id = self.search(session).await?.iter().any(|it| self.is_id_of(*it));
+        if !is_online || is_id || !session.client.inspect(is_behind).await? {
+            return Ok(is_online);
+        }
+        if !session.try_catch_up(CatchUp::Names).await? {
+            let why = format!(
+                "this device has yet to learn which group is \"{}\" now; an id needs no wait",
+                self.group
+            );
+            return Err(Stop::Behind(why).into());
+        }
+        Ok(true)
+    }
+}
+
+fn begins_id(wanted: &str, group: GroupId) -> bool {
+    wanted.len() >= 6 && group.to_string().starts_with(wanted)
 }
 
 fn matching(device: &Device, wanted: &str) -> Vec<GroupId> {
@@ -115,8 +153,7 @@ fn matching(device: &Device, wanted: &str) -> Vec<GroupId> {
         return device.group(id).iter().map(GroupView::id).collect();
     }
     let fits = |group: &GroupView| {
-        (!wanted.is_empty() && fold(group.latest_name()) == wanted)
-            || (wanted.len() >= 6 && group.id().to_string().starts_with(wanted))
+        (!wanted.is_empty() && fold(group.latest_name()) == wanted) || begins_id(wanted, group.id())
     };
     device.groups().filter(fits).map(|group| group.id()).collect()
 }

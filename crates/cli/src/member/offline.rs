@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use hawser_client::native::{Client, State};
+use hawser_client::native::{Client, PROXY_SILENCE, State};
 
 use super::text::line;
 use crate::exit::Stop;
@@ -18,6 +18,18 @@ pub(super) fn explained(stop: Stop, state: &State) -> anyhow::Error {
         Some(why) => anyhow!(why).context(stop),
         None => stop.into(),
     }
+}
+
+/// Ends once no relay is left that may yet answer its dial.
+pub(super) async fn every_dial_fails(client: &Client) -> anyhow::Result<()> {
+    let relays = client.inspect(|it| it.federation().relays.clone()).await?;
+    let have_failed = |state: &State| {
+        let mut reasons =
+            relays.iter().filter(|it| !it.retired).map(|it| state.dial_failures.get(&it.address));
+        reasons.all(|it| it.is_some_and(|it| !it.starts_with(PROXY_SILENCE)))
+    };
+    client.state().wait_for(have_failed).await?;
+    Ok(())
 }
 
 /// For a command that never gives up: warns once of each outage that lasts.

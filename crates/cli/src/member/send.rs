@@ -58,7 +58,7 @@ pub(super) struct Manner {
     // the message is saved. Give it when offline, or to queue many messages. The gain was not
     // measured, and no journal entry covers it.
     #[arg(long)]
-    no_wait: bool,
+    pub(super) no_wait: bool,
 }
 
 impl Manner {
@@ -86,7 +86,8 @@ impl Manner {
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
-    let (group, client) = (args.which.find_seat(session).await?, &session.client);
+    let (group, client) =
+        (args.which.find_seat_to_send(!args.manner.no_wait, session).await?, &session.client);
     let (mut lines, mut tickets) = (lines(args.text, args.manner.once.is_some()), Vec::new());
     let blank = args.manner.blank(group, session).await?;
     let payload = |body| Text { body, ..blank.clone() }.into();

@@ -75,6 +75,18 @@ impl Group {
         self.prefetch.is_looking_ahead(&self.feed) && self.may_have_backlog()
     }
 
+    /// Whether no commit that the relay has told of can still change the latest name.
+    pub(super) fn has_latest_name(&self) -> bool {
+        let ahead = self.prefetch.lookahead.as_ref().and_then(|it| it.epoch());
+        let has_commits = |it: &Roster| self.feed.may_hold_commit_after(it.epoch());
+        self.feed.has_head()
+            && self.seats.is_empty()
+            && self.skipped.is_none()
+            && self
+                .roster()
+                .is_some_and(|it| !has_commits(it) || (ahead.is_some() && !self.is_looking_ahead()))
+    }
+
     pub(crate) fn is_feed_suspended(&self) -> bool {
         self.feed.is_suspended()
     }

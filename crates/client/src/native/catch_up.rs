@@ -31,6 +31,8 @@ pub enum CatchUp {
     Newest(Option<GroupId>),
     /// The Welcomes that are waiting, and not the messages after them.
     Welcomes,
+    /// Every group as far as its [latest name](GroupView::latest_name), which takes only its commits.
+    Names,
     /// The device's own requests, and no group.
     Account,
 }
@@ -46,6 +48,9 @@ impl CatchUp {
         let others = device.groups().filter(move |group| match self {
             Self::All | Self::Newest(None) => true,
             Self::Group(_) | Self::Newest(Some(_)) | Self::Account => false,
+            Self::Names => {
+                !(is_read(*group) || group.has_latest_name() || group.trouble().is_some())
+            }
             Self::Welcomes => group.status() == Status::Joining,
         });
         let is_previewed = move |group: &GroupView| {
@@ -57,9 +62,11 @@ impl CatchUp {
             .filter(move |it| !is_caught_up(device, *it) && !is_previewed(it))
     }
 
-    /// Asks for the previews that this waits for.
+    /// Asks for the previews or the names that this waits for.
     pub(super) fn begin(self, device: &mut Device, now_ms: u64) {
-        if let Self::Newest(_) = self {
+        if self == Self::Names {
+            device.look_ahead(now_ms);
+        } else if let Self::Newest(_) = self {
             let groups = Vec::from_iter(self.pending(device).map(|it| it.id()));
             groups.into_iter().for_each(|group| device.preview(group, now_ms));
         }
@@ -73,7 +80,7 @@ impl CatchUp {
             Self::Group(id) | Self::Newest(Some(id)) => {
                 device.is_account_settled() || device.group(id).is_some_and(is_busy)
             }
-            Self::Welcomes => true,
+            Self::Welcomes | Self::Names => true,
             Self::Newest(None) => device.is_account_settled() || device.groups().any(is_busy),
             Self::Account => device.is_account_settled(),
         };

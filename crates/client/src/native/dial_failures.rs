@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+/// How the [reason](super::State::dial_failures) begins for a dial that may yet succeed.
+pub const PROXY_SILENCE: &str = "no answer yet through the proxy";
+
 /// The latest reason for each address. Clones share it.
 #[derive(Clone, Default)]
 pub(super) struct DialFailures(Arc<Mutex<BTreeMap<String, String>>>);
@@ -28,7 +31,7 @@ impl Dial {
     /// A silent proxy causes no error, and its user may not know that it is in the way.
     pub(super) fn goes_through(&self, proxy: &str) {
         if let Some(address) = self.address.clone() {
-            let silence = format!("no answer yet through the proxy {proxy}");
+            let silence = format!("{PROXY_SILENCE} {proxy}");
             self.failures.reasons().entry(address).or_insert(silence);
         }
     }
