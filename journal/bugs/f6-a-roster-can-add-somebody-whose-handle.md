@@ -1,13 +1,13 @@
-# A roster can add somebody whose handle only resembles the row's
+# A roster added the wrong person
 
 Bug: F6
 
-Found by: the independent test of the leads from a review of the design at `414cbc76`.
+Found by: the independent test of the leads from a review at `414cbc76`.
 
-Open: A roster can add somebody whose handle only resembles the row's.
+A row for the new worker `İpek` added `ipek`, who then read those groups.
 
-**How it showed.** A roster's row for a new worker `İpek` adds the existing `ipek` instead.
+**Cause.** The directory also finds a handle that nearly fits, and the plan took whichever account came back.
 
-**Tried.** A fix is [written but not merged](../runs/the-first-fixes-after-414cbc76.md).
+**Fix.** A roster and `clerk invite` take an account only if the row selects its handle. A near one is the row's problem. `add` and `create` print the handle that they added.
 
-**Test.** [`f6_roster_adds_the_wrong_person.py`](../../audit/bugs/leads/f6_roster_adds_the_wrong_person.py), expected to fail.
+**Test.** `a_roster_takes_nobody_whose_handle_only_nearly_fits`.

@@ -1,13 +1,13 @@
-# A roster fills a worker's own group if it has the right name
+# A roster filled a worker's group
 
 Bug: G11
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: A roster fills a worker's own group if it has the right name.
+A worker made "Payroll", and made the clerk its admin. Her roster then put the staff there.
 
-**How it showed.** Any worker can make a group with a name that a roster will use, and the roster then puts the staff in his group.
+**Cause.** Any group of the name would do if she was its admin, which anybody can arrange.
 
-**Tried.** A fix is [written but not merged](../runs/the-first-fixes-after-414cbc76.md).
+**Fix.** She must also have made it or accepted it. The plan names its members who are not in the file.
 
-**Test.** [`g11_roster_fills_a_workers_group.py`](../../audit/bugs/membership/g11_roster_fills_a_workers_group.py), expected to fail.
+**Test.** `a_roster_fills_no_group_that_a_worker_has_made_until_the_clerk_accepts_it`.

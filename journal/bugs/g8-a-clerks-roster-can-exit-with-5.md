@@ -1,13 +1,13 @@
-# A clerk's roster can exit with 5, "nothing was done", after doing it
+# A roster denied work that it had queued
 
 Bug: G8
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: A clerk's roster can exit with 5, "nothing was done", after doing it.
+The relays stalled, and `roster apply` exited with 5, "nothing was done". The clerk deleted a wrong row and ran it again. That said "nothing to do", yet added the deleted person.
 
-**How it showed.** A clerk's commands exit with 5, "nothing was done", after doing or queuing it, if the relays stall half way.
+**Cause.** A timeout after writing was reported like one before, and the next run finished what was queued without a word.
 
-**Tried.** A fix is [written but not merged](../runs/the-first-fixes-after-414cbc76.md).
+**Fix.** Such a run exits with 10. It and the next name the queued additions, and say how to call them off. The same fault in `clerk invite` is J7.
 
-**Test.** [`g8_exit_5_but_done.py`](../../audit/bugs/membership/g8_exit_5_but_done.py), expected to fail.
+**Test.** `a_roster_that_leaves_additions_queued_says_so_and_so_does_the_next`.

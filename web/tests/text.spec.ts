@@ -78,4 +78,9 @@ test("a spreadsheet's list adds its people, and each bad row is named with its c
   await ada.manage(GROUP, "Members");
   await choose(Buffer.from("DANA\nemre\n"));
   await expect(ada.page.locator(".problems li")).toHaveText([`Row 2: "emre" is not in the group`]);
+  await ada.tap("Clear");
+  await choose(Buffer.from("ADA\ndana\n"));
+  await ada.tap("Remove 2");
+  await ada.tap("Remove");
+  await ada.glimpses("you are among those chosen");
 });

@@ -1,8 +1,13 @@
 //! The `hawser` command.
 
-// The standard one panics on a closed pipe, which would end a command before its work is done.
-#[macro_use(eprintln)]
-extern crate anstream;
+/// The standard one panics on a closed pipe or a full disk, which would end a command before its work
+/// is done, and with a false exit code.
+macro_rules! eprintln {
+    ($($words:tt)*) => {{
+        use std::io::Write as _;
+        drop(writeln!(anstream::stderr(), $($words)*));
+    }};
+}
 
 mod admin;
 mod exit;
@@ -13,6 +18,7 @@ mod output;
 mod relay;
 mod size;
 
+use std::ffi::OsString;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -60,9 +66,14 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { command, options } = match Cli::try_parse() {
         Ok(cli) => cli,
-        Err(error) if error.use_stderr() && wants_json() => {
+        Err(error) if error.use_stderr() && has_option("--json") => {
             let problem = error.to_string();
             return exit::report(&exit::usage(problem.trim_start_matches("error:").trim()), true);
+        }
+        Err(error) if !error.use_stderr() && may_be_words() => {
+            let problem = "nothing was done, as an argument begins with -h or is --help. Put -- before \
+                words that begin with a dash. For help, give only the command's name and --help";
+            return exit::report(&exit::usage(problem), has_option("--json"));
         }
         Err(error) => error.exit(),
     };
@@ -70,9 +81,26 @@ fn main() -> ExitCode {
     run(command, options).map_or_else(|error| exit::report(&error, json), |()| ExitCode::SUCCESS)
 }
 
-/// Whether arguments that do not parse have `--json` among their options.
-fn wants_json() -> bool {
-    std::env::args_os().take_while(|it| it != "--").any(|it| it == "--json")
+/// The arguments that may be options.
+fn arguments() -> impl Iterator<Item = OsString> {
+    std::env::args_os().take_while(|it| it != "--")
+}
+
+/// Whether arguments that do not parse have this among their options.
+fn has_option(option: &str) -> bool {
+    arguments().any(|it| it == option)
+}
+
+/// Whether what clap takes for a request for help may be the user's words, so that exit code 0 would
+/// say that they were taken: it only begins like `-h`, or stands where a command takes words.
+fn may_be_words() -> bool {
+    let rest = Vec::from_iter(arguments().filter(|it| it != "-h" && it != "--help"));
+    let parsed = Cli::command().ignore_errors(true).try_get_matches_from(&rest).ok();
+    rest.iter().any(|it| it.as_encoded_bytes().starts_with(b"-h"))
+        || parsed.as_ref().and_then(|it| it.subcommand()).is_some_and(|(name, given)| {
+            ["send", "attach", "edit", "rename", "topic"].contains(&name)
+                && given.contains_id("group")
+        })
 }
 
 fn run(command: Command, options: member::Options) -> Result<()> {

@@ -12,6 +12,7 @@ mod follow;
 mod groups;
 mod json;
 mod messages;
+mod naming;
 mod offline;
 mod options;
 mod policy;
@@ -52,14 +53,14 @@ pub(crate) enum Enrolled {
     /// List your groups
     Groups,
     /// Show a group's members and rules
-    Show(groups::Which),
+    Show(naming::Which),
     /// List the groups that strangers have added you to, and that you have not answered
     ///
     /// A stranger is someone who is in none of the groups that you have made, accepted or written in.
     /// Only a few requests are joined, and only some megabytes of them read, until you accept.
     Requests,
     /// Accept a request, and read all of it from when you were added. Sending there does the same
-    Accept(groups::Which),
+    Accept(naming::Which),
     Decline(requests::Decline),
     /// Decline a person's requests, and every group that they add you to, on all your devices
     ///
@@ -70,13 +71,13 @@ pub(crate) enum Enrolled {
     /// List the people whom you have blocked, and the requests that you have declined
     Blocked,
     /// Try a group that was set aside for trouble again now, and show it
-    Retry(groups::Which),
+    Retry(naming::Which),
     Chat(chat::Args),
     Send(send::Args),
     Attach(files::Attach),
     Save(files::Save),
     /// Give up the files that are still queued for a group, so that later messages can go
-    Cancel(groups::Which),
+    Cancel(naming::Which),
     Read(read::Args),
     Search(messages::Search),
     React(messages::React),
@@ -90,9 +91,9 @@ pub(crate) enum Enrolled {
     /// It begins with those that it has not told of before. A muted group tells only of mentions.
     Notify,
     /// Be told of a group's messages only when they mention you
-    Mute(groups::Which),
+    Mute(naming::Which),
     /// Be told of all of a group's messages again
-    Unmute(groups::Which),
+    Unmute(naming::Which),
     /// Add people to a group, with all their devices
     ///
     /// They can read what is sent from then on, even if they are offline now, and nothing earlier.
@@ -105,9 +106,9 @@ pub(crate) enum Enrolled {
     /// waits for nothing, so they may miss what you had queued, and it calls off a queued `add`.
     Remove(targets::Targets),
     /// Take this device out of a group
-    Leave(groups::Which),
+    Leave(naming::Which),
     /// Replace this device's key in a group, which locks out whoever may have copied it
-    Rotate(groups::Which),
+    Rotate(naming::Which),
     Rename(changes::Rename),
     Topic(changes::Topic),
     Policy(policy::Args),

@@ -15,6 +15,8 @@ pub(crate) enum Error {
     Missing(#[from] Missing),
     #[error("with no admin the rules could never change again; make someone else an admin first")]
     LastAdmin,
+    #[error("nobody was removed, as you are among those chosen; to go yourself, leave the group")]
+    OwnHandle,
     #[error("that message has been sent again already, or has gone")]
     NotFailed,
     #[error("that message has already left this device")]

@@ -367,6 +367,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Add { group, people } => request_change(phone, &group, Intent::AddPeople(people))?,
         Request::Remove { group, people } => {
             let view = phone.device.group(group.parse()?).ok_or(CommandError::UnknownGroup)?;
+            if people.iter().any(|it| hawser_protocol::handle::selects(it, phone.device.person())) {
+                return Err(Error::OwnHandle);
+            }
             // A removal calls off an addition that is still queued.
             check_members(view, people.iter().filter(|person| !view.is_adding(person)))?;
             request_change(phone, &group, Intent::RemovePeople(people))?

@@ -9,7 +9,8 @@ use hawser_client::{CommandError, Device, GroupView, Intent, Label, NotMembers, 
 use hawser_protocol::{GroupId, handle};
 use serde_json::json;
 
-use super::groups::Which;
+use super::groups::as_added;
+use super::naming::Which;
 use super::session::{POLL, Session};
 use super::text::{count, line, names};
 use crate::exit::usage;
@@ -26,21 +27,6 @@ pub(super) async fn add(which: Which, people: Vec<String>, session: &Session) ->
     let done = format!("Added {}", names(&people));
     session.announce(ticket, &done, "They are in the group already.").await?;
     session.tell_of_awaited(group, people).await
-}
-
-/// These names, with the handle that the directory found for each that only [may
-/// select](handle::may_select) a member.
-pub(super) async fn as_added(
-    group: GroupId,
-    people: Vec<String>,
-    session: &Session,
-) -> Result<Vec<String>> {
-    let members = session.view(group, |it| it.handles()).await?;
-    let found = |typed: String| match members.contains(&typed) {
-        true => typed,
-        false => members.iter().find(|it| handle::may_select(&typed, it)).cloned().unwrap_or(typed),
-    };
-    Ok(people.into_iter().map(found).collect())
 }
 
 pub(super) async fn remove(which: Which, people: Vec<String>, session: &Session) -> Result<()> {

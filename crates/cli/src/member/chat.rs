@@ -2,18 +2,22 @@
 //!
 //! Typing never waits for the relays. What is typed is queued, and shows once the log has it.
 
-use std::io::{IsTerminal, Write, stdin, stdout};
+mod terminal;
 
-use anyhow::Result;
-use hawser_client::native::{Error, Preference, State};
+use std::io::{IsTerminal, stdin, stdout};
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use hawser_client::native::{Error, Preference, State, Ticket};
 use hawser_client::timeline::{Entry, Kind, Operation};
 use hawser_client::{CommandError, Intent};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Text;
-use rustyline_async::{Readline, ReadlineEvent, SharedWriter};
 
+use self::terminal::{Terminal, Typed};
 use super::follow::Follower;
-use super::groups::{Which, describe};
+use super::groups::describe;
+use super::naming::Which;
 use super::session::{Session, progress};
 use super::text::{self, ALERT, BOLD, DIM};
 use super::{changes, devices, preferences, read, verify};
@@ -44,7 +48,9 @@ pub(crate) struct Args {
 struct Chat<'a> {
     session: &'a Session,
     group: GroupId,
-    screen: SharedWriter,
+    /// When the user was told that what may have been a removal was turned down. Words that were typed
+    /// or pasted behind it were not meant for those people, so none go until somebody has seen that.
+    turned_down: Option<Instant>,
     /// What was asked for here and has not ended, each with what to say when it is done.
     pending: Vec<(Operation, &'static str)>,
 }
@@ -66,23 +72,22 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let mut alerts = client.alerts(end).await?;
     let (name, pending) = session.view(group, look).await?;
     session.options.say_aside(format!("{BOLD}{name}{BOLD:#}  {DIM}/help lists commands{DIM:#}"))?;
-    let (mut editor, screen) = Readline::new("> ".into())?;
-    editor.should_print_line_on(false, false);
-    let (mut chat, mut state) = (Chat { session, group, screen, pending }, client.state());
-    let mut aside = chat.screen.clone();
-    let warn = move |text| drop(writeln!(aside, "! {text}"));
+    let mut terminal = Terminal::open()?;
+    let (mut chat, mut state) =
+        (Chat { session, group, turned_down: None, pending }, client.state());
+    let warn = |text| drop(Terminal::show(format!("! {text}")));
     let mut outages = std::pin::pin!(super::offline::watch(client, warn));
     loop {
-        editor.update_prompt(&prompt(&state.borrow_and_update(), group, chat.pending.len()))?;
+        let prompt = chat.prompt(&state.borrow_and_update());
         tokio::select! {
             biased;
-            typed = editor.readline() => match typed? {
-                ReadlineEvent::Line(line) if line.trim() != "/quit" => {
-                    editor.add_history_entry(line.clone());
+            typed = terminal.read(prompt) => match typed? {
+                Typed::Line(line) if line.trim() != "/quit" => {
                     if let Err(error) = chat.obey(line.trim()).await {
-                        chat.show(format!("{ALERT}! {}{ALERT:#}", text::line(&format!("{error:#}"))))?;
+                        alert(&format!("{error:#}"))?;
                     }
                 }
+                Typed::Attention(at) => _ = chat.turned_down.take_if(|told| *told < at),
                 _ => break,
             },
             next = reader.next() => {
@@ -93,7 +98,6 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                     client.dismiss_failed_removal(group).await?;
                 }
                 if !reader.has_more() || entry.has_lifetime() {
-                    editor.flush()?;
                     client.set_preference(group, Preference::Read(position)).await?;
                 }
             }
@@ -101,7 +105,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                 let (there, alert) = next?;
                 if there != group {
                     let name = session.view(there, text::title).await?;
-                    chat.show(format!("      {}", preferences::line(&name, &alert)))?;
+                    show(format!("      {}", preferences::line(&name, &alert)))?;
                 }
                 if there != group || alert.mention {
                     preferences::ring();
@@ -110,14 +114,12 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             never = &mut outages => match never {},
             Ok(()) = state.changed() => {
                 if state.borrow().announcements > 0 {
-                    devices::announce(client, |text| chat.show(format!("{ALERT}! {text}{ALERT:#}"))).await?;
+                    devices::announce(client, |text| show(format!("{ALERT}! {text}{ALERT:#}"))).await?;
                 }
             }
         }
-        editor.flush()?;
     }
-    editor.update_prompt("")?;
-    drop(editor);
+    drop(terminal);
     if !chat.pending.is_empty() {
         session.flush().await?;
         read::unsent(session, group)
@@ -134,6 +136,7 @@ impl Chat<'_> {
         let Some(command) = line.strip_prefix('/').filter(|rest| !rest.starts_with('/')) else {
             let words = line.strip_prefix('/').unwrap_or(line);
             if !words.is_empty() {
+                self.check_seen(words)?;
                 let lifetime_s = client.preferences(group).await?.lifetime_s;
                 let text = Text { body: words.into(), lifetime_s, ..Text::default() };
                 let operation = client.send(group, &text.into()).await?.operation;
@@ -141,7 +144,7 @@ impl Chat<'_> {
                 if let Operation::Message(id) = operation
                     && let Some(hold) = session.view(group, move |it| it.hold(id)).await?
                 {
-                    self.show(format!("{DIM}      * Not sent yet: {}{DIM:#}", text::hold(hold)))?;
+                    show(format!("{DIM}      * Not sent yet: {}{DIM:#}", text::hold(hold)))?;
                 }
             }
             return Ok(());
@@ -149,35 +152,55 @@ impl Chat<'_> {
         let (verb, rest) = command.split_once(' ').unwrap_or((command, ""));
         let people = super::targets::split(rest);
         let (ticket, done) = match (verb, people.is_empty()) {
-            ("help", _) => return self.show(HELP),
-            ("members", true) => return self.show(session.view(group, describe).await?),
+            ("help", _) => return show(HELP),
+            ("members", true) => return show(session.view(group, describe).await?),
             ("verify", true) => {
                 let current = session.view(group, verify::current).await?;
                 let (epoch, agreement) = current.ok_or(Error::Command(CommandError::NotAMember))?;
-                return self.show(format!("The code for {}\n", verify::display(epoch, &agreement)));
+                return show(format!("The code for {}\n", verify::display(epoch, &agreement)));
             }
             ("mute" | "unmute", true) => {
                 client.set_preference(group, Preference::Muted(verb == "mute")).await?;
-                return self.show(preferences::muting(verb == "mute"));
+                return show(preferences::muting(verb == "mute"));
             }
             ("add", false) => (client.request_change(group, Intent::AddPeople(people)).await?, ""),
-            ("remove", false) => {
-                let people = changes::respell(group, people, session).await?;
-                changes::check_others(&people, session).await?;
-                let members = changes::not_being_added(group, &people, session).await?;
-                changes::check_members(group, &members, session).await?;
-                (client.request_change(group, Intent::RemovePeople(people)).await?, "")
-            }
+            ("remove", false) => match self.remove(people).await {
+                Ok(ticket) => (ticket, ""),
+                Err(error) => return self.turn_down(&format!("{error:#}")),
+            },
             ("leave", true) => (client.request_change(group, Intent::Leave).await?, ""),
             ("rotate", true) => {
                 (client.request_change(group, Intent::Rotate).await?, "This device has a new key")
             }
             ("rename", false) => {
+                self.check_seen(line)?;
                 (changes::relabel(group, Some(rest.trim()), None, session).await?, "")
             }
-            _ => return Err(usage("that is not a command; /help lists them")),
+            _ => return self.turn_down("that is not a command; /help lists them"),
         };
         self.pending.push((ticket.operation, done));
+        Ok(())
+    }
+
+    async fn remove(&self, people: Vec<String>) -> Result<Ticket> {
+        let Self { session, group, .. } = *self;
+        let people = changes::respell(group, people, session).await?;
+        changes::check_others(&people, session).await?;
+        let members = changes::not_being_added(group, &people, session).await?;
+        changes::check_members(group, &members, session).await?;
+        Ok(session.client.request_change(group, Intent::RemovePeople(people)).await?)
+    }
+
+    fn turn_down(&mut self, why: &str) -> Result<()> {
+        self.turned_down = Some(Instant::now());
+        alert(why)
+    }
+
+    fn check_seen(&self, words: &str) -> Result<()> {
+        ensure!(
+            self.turned_down.is_none(),
+            "not sent, as a command before it was turned down; Up brings it back: {words}"
+        );
         Ok(())
     }
 
@@ -190,27 +213,29 @@ impl Chat<'_> {
             _ => "",
         };
         let remark = (!remark.is_empty()).then(|| format!("{DIM}      * {remark}{DIM:#}"));
-        text::entry(entry).or(remark).map_or(Ok(()), |line| self.show(line))
+        text::entry(entry).or(remark).map_or(Ok(()), show)
     }
 
-    fn show(&mut self, text: impl AsRef<str>) -> Result<()> {
-        let text = match anstream::stdout().current_choice() {
-            anstream::ColorChoice::Never => anstream::adapter::strip_str(text.as_ref()).to_string(),
-            _ => text.as_ref().into(),
-        };
-        Ok(self.screen.write_all((text + "\n").as_bytes())?)
+    fn prompt(&self, state: &State) -> String {
+        let (group, pending) = (self.group, self.pending.len());
+        let (done, total) = progress(state, Some(group));
+        let notes = [
+            (state.running && state.relay.is_none()).then(|| "connecting".into()),
+            state.relays_full.then(|| "the relays' disks are full".into()),
+            (total > 0).then(|| format!("catching up: {done} of {total}")),
+            state.troubled.get(&group).map(|trouble| text::line(&trouble.to_string())),
+            (pending > 0).then(|| format!("{pending} waiting")),
+            self.turned_down.map(|_| "press Esc to go on".into()),
+        ];
+        let notes: Vec<String> = notes.into_iter().flatten().collect();
+        if notes.is_empty() { "> ".into() } else { format!("({}) > ", notes.join(", ")) }
     }
 }
 
-fn prompt(state: &State, group: GroupId, pending: usize) -> String {
-    let (done, total) = progress(state, Some(group));
-    let notes = [
-        (state.running && state.relay.is_none()).then(|| "connecting".into()),
-        state.relays_full.then(|| "the relays' disks are full".into()),
-        (total > 0).then(|| format!("catching up: {done} of {total}")),
-        state.troubled.get(&group).map(|trouble| text::line(&trouble.to_string())),
-        (pending > 0).then(|| format!("{pending} waiting")),
-    ];
-    let notes: Vec<String> = notes.into_iter().flatten().collect();
-    if notes.is_empty() { "> ".into() } else { format!("({}) > ", notes.join(", ")) }
+fn show(text: impl AsRef<str>) -> Result<()> {
+    Ok(Terminal::show(text)?)
+}
+
+fn alert(problem: &str) -> Result<()> {
+    show(format!("{ALERT}! {}{ALERT:#}", text::line(problem)))
 }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use serde_json::json;
 
-use super::groups::Which;
+use super::naming::Which;
 use super::session::Session;
 use super::text::{line, strangers};
 

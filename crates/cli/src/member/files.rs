@@ -14,7 +14,7 @@ use hawser_protocol::wire::Text;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use super::groups::Which;
+use super::naming::Which;
 use super::send::Manner;
 use super::session::Session;
 use super::text::count;

@@ -12,8 +12,8 @@ use hawser_protocol::wire::Payload;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::groups::Which;
 use super::json as shape;
+use super::naming::Which;
 use super::session::Session;
 use super::text::{self, DIM};
 use crate::exit::usage;

@@ -20,15 +20,18 @@ pub(super) fn explained(stop: Stop, state: &State) -> anyhow::Error {
     }
 }
 
-/// Ends once no relay is left that may yet answer its dial.
-pub(super) async fn every_dial_fails(client: &Client) -> anyhow::Result<()> {
+/// Ends once every dial has failed, or no relay has answered for a while.
+pub(super) async fn is_evident(client: &Client) -> anyhow::Result<()> {
     let relays = client.inspect(|it| it.federation().relays.clone()).await?;
     let have_failed = |state: &State| {
         let mut reasons =
             relays.iter().filter(|it| !it.retired).map(|it| state.dial_failures.get(&it.address));
         reasons.all(|it| it.is_some_and(|it| !it.starts_with(PROXY_SILENCE)))
     };
-    client.state().wait_for(have_failed).await?;
+    let mut state = client.state();
+    if tokio::time::timeout(GRACE, state.wait_for(have_failed)).await.is_err() {
+        state.wait_for(|it| it.relay.is_none()).await?;
+    }
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{Policy, Who};
 
 use super::changes::{check_members, respell};
-use super::groups::Which;
+use super::naming::Which;
 use super::session::Session;
 use super::{json, text};
 use crate::exit::usage;

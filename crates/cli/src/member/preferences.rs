@@ -9,7 +9,7 @@ use hawser_client::preferences::Alert;
 use hawser_protocol::GroupId;
 use serde_json::json;
 
-use super::groups::Which;
+use super::naming::Which;
 use super::session::Session;
 use super::text::{self, BOLD};
 use super::{devices, follow};

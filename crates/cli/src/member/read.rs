@@ -8,8 +8,8 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, payload};
 
 use super::follow::Follower;
-use super::groups::Which;
 use super::json;
+use super::naming::Which;
 use super::session::Session;
 use super::text::{self, DIM};
 
@@ -41,16 +41,22 @@ pub(crate) struct Args {
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
-    let (group, client) = (args.which.find(session).await?, &session.client);
-    match args {
-        Args { follow: true, .. } => {}
-        Args { all: false, new: false, after: None, last, .. } => {
-            if super::preview::print_or_catch_up(session, group, last).await? {
-                return Ok(());
+    let client = &session.client;
+    let group = match args {
+        Args { follow: false, all: false, new: false, after: None, last, .. } => {
+            match super::preview::print_or_catch_up(session, &args.which, last).await? {
+                Some(group) => group,
+                None => return Ok(()),
             }
         }
-        _ => session.freshen().await?,
-    }
+        Args { follow, .. } => {
+            let group = args.which.find(session).await?;
+            if !follow {
+                session.freshen().await?;
+            }
+            group
+        }
+    };
     session.warn(group).await?;
     let end = client.newest().await?;
     client.erase_expired_in(group).await?;

@@ -6,7 +6,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::handle::selects;
 use serde_json::json;
 
-use super::groups::Which;
+use super::naming::Which;
 use super::session::Session;
 use super::text::{self, count, line, short, table};
 

@@ -10,7 +10,7 @@ use hawser_protocol::wire::Text;
 use serde_json::json;
 use tokio::sync::mpsc;
 
-use super::groups::Which;
+use super::naming::Which;
 use super::preferences::lifetime_s;
 use super::session::Session;
 use super::text::{count, line};

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use hawser_client::people_list::{BadList, PeopleList};
 
-use super::groups::Which;
+use super::naming::Which;
 use crate::exit::usage;
 
 #[derive(clap::Args)]

@@ -7,8 +7,8 @@ use hawser_client::{CommandError, GroupView, agreement_code};
 use hawser_protocol::GroupId;
 use serde_json::json;
 
-use super::groups::Which;
 use super::json::hex;
+use super::naming::Which;
 use super::read::PAGE;
 use super::session::Session;
 use super::text::{BOLD, line};

@@ -23,11 +23,13 @@ fn a_name_means_the_group_that_has_it_now() {
 }
 
 #[test]
-#[should_panic(expected = "a stranger has read it")]
-fn a_request_is_not_picked_by_its_name_alone() {
+fn a_name_that_is_not_checked_picks_no_request() {
     let fleet = Fleet::start(1, "");
-    let [ben, mallory] = ["ben", "mallory"].map(|it| Member::enrol(&fleet, it, 0));
+    let [ana, ben, mallory] = ["ana", "ben", "mallory"].map(|it| Member::enrol(&fleet, it, 0));
     let group = create(&mallory, &["Payroll", "ben"]);
-    ben.command(&["send", "Payroll", "wages"]).output().unwrap();
-    assert!(said(&mallory.timeline(&group)).is_empty(), "a stranger has read it");
+    ben.ok(&["requests"]);
+    create(&ana, &["Payroll", "ben"]);
+    ben.fails(&["send", "--no-wait", "Payroll", "wages"], 2, "is a request from mallory");
+    ben.fails(&["send", "Payroll", "wages"], 2, "fits several groups");
+    assert!(said(&mallory.timeline(&group)).is_empty());
 }

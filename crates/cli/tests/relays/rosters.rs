@@ -129,7 +129,8 @@ fn a_roster_on_the_clerks_new_phone_undoes_no_removal_and_adds_new_workers() {
     lost.ok(&["roster", "apply", &file]);
     lost.ok(&["remove", "Quay", "cy"]);
     let (hr, _online) = (Member::at(&fleet, "new"), bram.spawn(&["notify"]));
-    hr.ok(&["enrol", &fleet.invite(&["hr", "--recovery"]).to_code()]);
+    let code = fleet.hawser(&["invite", "hr", "--recovery"]).stdout;
+    hr.ok(&["enrol", str::from_utf8(&code).unwrap()]);
     eventually("her seat", || hr.ok(&["groups"]).pop().filter(|it| it["status"] == "member"));
     Member::enrol(&fleet, "dan", 0);
     write(&fleet, "crew.csv", "handle,group\nbram,Quay\ncy,Quay\ndan,Quay\n");

@@ -1,0 +1,164 @@
+//! Which group a command names. Anyone can give a group any name, at any time.
+
+use anyhow::Result;
+use hawser_client::native::CatchUp;
+use hawser_client::{Device, GroupView, Status};
+use hawser_protocol::GroupId;
+use hawser_protocol::text::fold;
+
+use super::offline;
+use super::session::Session;
+use super::text::line;
+use crate::exit::{Stop, usage};
+
+#[derive(clap::Args)]
+pub(crate) struct Which {
+    /// The group's name, or the start of its id
+    pub(super) group: String,
+}
+
+impl Which {
+    /// A name that fits two groups picks neither. From here on, the session waits for no other group.
+    pub(super) async fn find(&self, session: &Session) -> Result<GroupId> {
+        self.check(session).await?;
+        self.pick(session).await
+    }
+
+    /// The same, for a command that needs a seat. A device that has lost its own, or has a leave
+    /// queued, may have been added again, so it asks the relays before the command is refused.
+    /// So does one that has been away for longer than the relays remember a seat that has ended.
+    pub(super) async fn find_seat(&self, session: &Session) -> Result<GroupId> {
+        let group = self.find(session).await?;
+        freshen_if_out(group, may_be_going, session).await
+    }
+
+    /// The same for a message, by the stored names unless the command `waits` for the relays. Those do
+    /// not pick a stranger's request, as the true group's Welcome may be waiting.
+    pub(super) async fn find_seat_to_send(
+        &self,
+        waits: bool,
+        session: &Session,
+    ) -> Result<GroupId> {
+        let is_checked =
+            (waits || self.stored(session).await?.is_empty()) && self.check(session).await?;
+        let group = self.pick(session).await?;
+        if !is_checked
+            && !self.is_id_of(group)
+            && let Some(request) = session.view(group, |it| it.request()).await?
+        {
+            return Err(usage(format!(
+                "nothing was sent: \"{}\" is a request from {}, and another group may have that name \
+                 by now. Accept it first, or use its id: {group}",
+                self.group,
+                line(&request.adder.person),
+            )));
+        }
+        freshen_if_out(group, may_be_going, session).await
+    }
+
+    /// The same, for a removal or a leave. A queued leave refuses neither, and must not go first.
+    pub(super) async fn find_seat_to_remove(&self, session: &Session) -> Result<GroupId> {
+        let found = self.stored(session).await?;
+        let has_leave = move |device: &Device| {
+            let mut groups = found.iter().filter_map(|it| device.group(*it));
+            groups.any(|it| it.is_leaving(device.id()) && !it.is_departing(device.id()))
+        };
+        if !session.client.inspect(has_leave).await? {
+            self.check(session).await?;
+        }
+        let group = self.pick(session).await?;
+        freshen_if_out(group, |group, me| group.is_departing(me.id()), session).await?;
+        session.connect().await;
+        Ok(group)
+    }
+
+    /// The groups that it fits by the names that the device has, which may be out of date.
+    pub(super) async fn stored(&self, session: &Session) -> Result<Vec<GroupId>> {
+        let wanted = self.group.clone();
+        Ok(session.client.inspect(move |device| matching(device, &wanted)).await?)
+    }
+
+    async fn pick(&self, session: &Session) -> Result<GroupId> {
+        let found = self.stored(session).await?;
+        session.named.set(found.first().copied());
+        let name = &self.group;
+        match found[..] {
+            [group] => Ok(group),
+            [] => Err(usage(format!("you have no group \"{name}\"; `hawser groups` lists them"))),
+            _ => {
+                let ids: Vec<_> = found.iter().map(GroupId::to_string).collect();
+                Err(usage(format!(
+                    "\"{name}\" fits several groups; use an id: {}",
+                    ids.join(" or ")
+                )))
+            }
+        }
+    }
+
+    fn is_id_of(&self, group: GroupId) -> bool {
+        begins_id(&fold(&self.group), group)
+    }
+
+    /// Learns of new groups and new names, and returns whether it has. With no relay in reach the
+    /// stored names must do. With one, a name that cannot be checked in time picks no group.
+    async fn check(&self, session: &Session) -> Result<bool> {
+        let is_id = |found: &[GroupId]| found.iter().any(|it| self.is_id_of(*it));
+        let found = self.stored(session).await?;
+        if is_id(&found) {
+            return Ok(true);
+        }
+        let is_online = tokio::select! {
+            is_online = session.try_catch_up(CatchUp::Welcomes) => is_online?,
+            Ok(()) = offline::is_evident(&session.client), if !found.is_empty() => false,
+        };
+        if !is_online || is_id(&self.stored(session).await?) {
+            return Ok(is_online);
+        }
+        let is_behind = |it: &Device| CatchUp::Names.pending(it).next().is_some();
+        if session.client.inspect(is_behind).await? && !session.try_catch_up(CatchUp::Names).await?
+        {
+            let why = format!(
+                "this device has yet to learn which group is \"{}\" now; an id needs no wait",
+                self.group
+            );
+            return Err(Stop::Behind(why).into());
+        }
+        // The name may be in a message, if the device could not read it in its commit.
+        Ok(!self.stored(session).await?.is_empty() || session.try_catch_up(CatchUp::All).await?)
+    }
+}
+
+fn may_be_going(group: &GroupView, device: &Device) -> bool {
+    group.is_leaving(device.id()) || device.unread_age_ms(group.id()) > Some(device.kept_ms())
+}
+
+async fn freshen_if_out(
+    group: GroupId,
+    is_going: fn(&GroupView, &Device) -> bool,
+    session: &Session,
+) -> Result<GroupId> {
+    let is_out = move |me: &Device| {
+        me.group(group).is_some_and(|it| it.status() == Status::Removed || is_going(&it, me))
+    };
+    if session.client.inspect(is_out).await? {
+        session.freshen().await?;
+    }
+    Ok(group)
+}
+
+fn begins_id(wanted: &str, group: GroupId) -> bool {
+    wanted.len() >= 6 && group.to_string().starts_with(wanted)
+}
+
+/// The groups that have this name, in any case, or an id that begins so.
+pub(super) fn matching(device: &Device, typed: &str) -> Vec<GroupId> {
+    let wanted = fold(typed);
+    if let Ok(id) = wanted.parse() {
+        return device.group(id).iter().map(GroupView::id).collect();
+    }
+    let fits = |group: &GroupView| {
+        (!wanted.is_empty() && fold(group.latest_name()) == wanted)
+            || begins_id(&wanted, group.id())
+    };
+    device.groups().filter(fits).map(|group| group.id()).collect()
+}

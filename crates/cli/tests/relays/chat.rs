@@ -1,0 +1,110 @@
+//! Words reach a group as they were typed, pasted or given as arguments, or the user is told.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::process::Child;
+use std::sync::{Arc, Mutex};
+
+use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+
+use crate::fleet::{Fleet, eventually};
+use crate::member::{Member, said};
+
+/// `hawser chat` on a pseudoterminal.
+struct Chat {
+    child: Child,
+    keys: File,
+    screen: Arc<Mutex<Vec<u8>>>,
+}
+
+impl Chat {
+    fn open(member: &Member, group: &str) -> Self {
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let keys = File::from(openpt(flags).unwrap());
+        unlockpt(&keys).unwrap();
+        let end = || ioctl_tiocgptpeer(&keys, flags).unwrap();
+        let mut command = member.plain(&["chat", group]);
+        let child = command.stdin(end()).stdout(end()).stderr(end()).spawn().unwrap();
+        let (mut output, screen) = (keys.try_clone().unwrap(), Arc::<Mutex<Vec<u8>>>::default());
+        let (shown, mut buffer) = (screen.clone(), [0; 4096]);
+        std::thread::spawn(move || {
+            while let Ok(length @ 1..) = output.read(&mut buffer) {
+                shown.lock().unwrap().extend(&buffer[..length]);
+            }
+        });
+        let chat = Self { child, keys, screen };
+        chat.shows("> ");
+        chat
+    }
+
+    fn paste(&self, text: &str) {
+        (&self.keys).write_all(text.as_bytes()).unwrap();
+    }
+
+    #[track_caller]
+    fn shows(&self, text: &str) {
+        let is_shown = || String::from_utf8_lossy(&self.screen.lock().unwrap()).contains(text);
+        eventually(text, || is_shown().then_some(()));
+    }
+}
+
+impl Drop for Chat {
+    fn drop(&mut self) {
+        drop((self.child.kill(), self.child.wait()));
+    }
+}
+
+fn pair(fleet: &Fleet) -> [Member; 2] {
+    let [ana, bram] = ["ana", "Bram de Vries"].map(|it| Member::enrol(fleet, it, 0));
+    ana.ok(&["create", "Quay", "Bram de Vries"]);
+    [ana, bram]
+}
+
+#[test]
+fn chat_sends_the_words_that_were_typed() {
+    let fleet = Fleet::start(1, "");
+    let [ana, bram] = pair(&fleet);
+    let chat = Chat::open(&ana, "Quay");
+    chat.paste("bay\t4\t12\rberth 4\n12 boxes\r\nഇത്\rകപ്പൽ വന്നു\rस्\x7fकल आना\r");
+    let lines = ["bay\t4\t12", "berth 4", "12 boxes", "ഇത്", "കപ്പൽ വന്നു", "कल आना"];
+    bram.expect("Quay", &lines.map(|it| format!("ana: {it}")));
+}
+
+#[test]
+fn chat_sends_all_of_a_long_paste_and_then_quits() {
+    let fleet = Fleet::start(1, "");
+    let [ana, bram] = pair(&fleet);
+    let mut chat = Chat::open(&ana, "Quay");
+    let lines = Vec::from_iter((0..100).map(|it| format!("{}{it}", "word ".repeat(12))));
+    chat.paste(&(lines.join("\r") + "\r\x04"));
+    assert!(eventually("its end", || chat.child.try_wait().unwrap()).success());
+    bram.expect("Quay", &Vec::from_iter(lines.iter().map(|it| format!("ana: {it}"))));
+}
+
+#[test]
+fn chat_sends_nothing_behind_a_removal_that_it_turned_down_until_that_is_seen() {
+    let fleet = Fleet::start(1, "");
+    let [ana, bram] = pair(&fleet);
+    let chat = Chat::open(&ana, "Quay");
+    chat.paste("/remove Bram de Vries\r\rnot for Bram\r");
+    chat.shows("brings it back: not for Bram");
+    chat.paste("for everybody\r");
+    chat.shows("brings it back: for everybody");
+    chat.paste("\x1b[A\r");
+    bram.expect("Quay", &["ana: for everybody"]);
+}
+
+#[test]
+fn words_that_look_like_a_request_for_help_do_not_pass_for_sent() {
+    let fleet = Fleet::start(1, "");
+    let [ana, _] = pair(&fleet);
+    for words in [&["-hatch 3 is open"][..], &["-h"], &["try", "--help", "first"]] {
+        ana.fails(&[&["send", "Quay"], words].concat(), 2, "nothing was done");
+        ana.fails(&[&["edit", "Quay", "1"], words].concat(), 2, "nothing was done");
+    }
+    for help in [&["send", "--help"][..], &["-h"], &["help", "send"], &["read", "Quay", "-h"]] {
+        assert!(ana.plain(help).output().unwrap().status.success(), "{help:?}");
+    }
+    ana.ok(&["send", "Quay", "--", "-hatch 3 is open"]);
+    assert_eq!(said(&ana.timeline("Quay")), ["ana: -hatch 3 is open"]);
+}
