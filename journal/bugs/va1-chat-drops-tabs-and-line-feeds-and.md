@@ -1,13 +1,15 @@
-# `chat` drops tabs and line feeds
+# `chat` sent other words than were typed
 
 Bug: VA1
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: `chat` drops tabs and line feeds, and can scramble Hindi and Malayalam.
+Tabs and line feeds were dropped, so `bay⇥4⇥12` arrived as `bay412`. After a virama, letters went in the wrong order.
 
-**How it showed.** `hawser chat` sends other words than were typed or pasted, and stops in the middle of a paste.
+**Cause.** The line editor, `rustyline-async`, ignored Tab and Ctrl-J, and moved its cursor by a buffer of clusters that it never cleared.
 
-**Not reached.** No fix has been tried.
+**Fix.** `chat` edits its line with `tui-input`, whose cursor counts code points. A tab stays a tab, and a line feed ends a line.
 
-**Test.** [`va1_va2_chat_alters_or_holds_what_is_typed.py`](../../audit/bugs/clients/va1_va2_chat_alters_or_holds_what_is_typed.py), expected to fail.
+**Cost.** A line that is longer than the terminal is wide scrolls sideways, where it used to wrap.
+
+**Test.** `chat_sends_the_words_that_were_typed`.

@@ -1,13 +1,13 @@
-# A list of people to remove that has your own handle in another case removes your other devices
+# A list of people to remove took the user's own other devices
 
 Bug: VA15
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: A list of people to remove that has your own handle in another case removes your other devices.
+In the web app, mia removed the people in a file that had `Mia`. Her laptop was removed too.
 
-**How it showed.** The web app removes its user's own devices, drops a reply, and searches words that she has replaced.
+**Cause.** The only guard was in the page, and compared handles exactly.
 
-**Not reached.** No fix has been tried.
+**Fix.** The request itself is refused if any name selects the user, as on the command line. The library and the bindings still remove a person's own other devices when asked to, as they document.
 
-**Test.** [`va15_va16_va17_web_lists_replies_and_search.py`](../../audit/bugs/clients/va15_va16_va17_web_lists_replies_and_search.py), expected to fail.
+**Test.** The end of the test of lists in [`text.spec.ts`](../../web/tests/text.spec.ts).

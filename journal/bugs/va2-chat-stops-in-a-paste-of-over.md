@@ -1,13 +1,13 @@
-# `chat` stops in a paste of over 1 KiB
+# `chat` stopped in a paste of over 1 KiB
 
 Bug: VA2
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: `chat` stops in a paste of over 1 KiB.
+Of 25 pasted lines, 17 were sent. Each later key let another 1,024 bytes through.
 
-**How it showed.** `hawser chat` sends other words than were typed or pasted, and stops in the middle of a paste.
+**Cause.** crossterm's default reader is edge-triggered, and takes 1,024 bytes for each edge.
 
-**Not reached.** No fix has been tried.
+**Fix.** `chat` uses its level-triggered reader (`use-dev-tty`), on a thread.
 
-**Test.** [`va1_va2_chat_alters_or_holds_what_is_typed.py`](../../audit/bugs/clients/va1_va2_chat_alters_or_holds_what_is_typed.py), expected to fail.
+**Test.** `chat_sends_all_of_a_long_paste_and_then_quits`.

@@ -1,13 +1,13 @@
-# `send`, `attach` and `edit` exit with 0 and send nothing if the words begin with `-h`
+# Words that began with `-h` exited with 0, and were not sent
 
 Bug: VA3
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: `send`, `attach` and `edit` exit with 0 and send nothing if the words begin with `-h`.
+`hawser send quay "-hatch 3 is open"` printed the help.
 
-**How it showed.** Words that begin with "-h" are taken for a request for help, so the command exits with 0 and does nothing.
+**Cause.** clap took the words for `-h`, and a request for help succeeds.
 
-**Not reached.** No fix has been tried.
+**Fix.** It is a wrong command, with exit code 2, if an argument only begins with `-h`, or if `-h` or `--help` follows the group in a command that takes words. The message says to put `--` first.
 
-**Test.** [`va3_send_exits_0_and_sends_nothing.py`](../../audit/bugs/clients/va3_send_exits_0_and_sends_nothing.py), expected to fail.
+**Test.** `words_that_look_like_a_request_for_help_do_not_pass_for_sent`.

@@ -43,6 +43,7 @@ impl Which {
             (waits || self.stored(session).await?.is_empty()) && self.check(session).await?;
         let group = self.pick(session).await?;
         if !is_checked
+            && session.client.inspect(|it| it.rejection().is_none()).await?
             && !self.is_id_of(group)
             && let Some(request) = session.view(group, |it| it.request()).await?
         {
