@@ -94,6 +94,14 @@ pub(crate) enum Action {
     RevokeClerk(Bytes),
     /// Whether, from here on, the log's time may be behind, as no majority of clocks agree on it.
     DoubtClocks(bool),
+    /// As [`Self::List`], for an entry that must be [admitted](hawser_protocol::Account::admit). A
+    /// recovery code's enrolment comes with the entries that revoke the earlier devices.
+    Admit {
+        account: AccountId,
+        entry: Bytes,
+        revocations: Vec<Bytes>,
+        skeleton: String,
+    },
 }
 
 /// What is logged with such a message, but not sent to members.
