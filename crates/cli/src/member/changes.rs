@@ -9,7 +9,8 @@ use hawser_client::{CommandError, Device, GroupView, Intent, Label, NotMembers, 
 use hawser_protocol::{GroupId, handle};
 use serde_json::json;
 
-use super::groups::Which;
+use super::groups::as_added;
+use super::naming::Which;
 use super::session::{POLL, Session};
 use super::text::{count, line, names};
 use crate::exit::usage;
@@ -20,8 +21,10 @@ const SHORT_BACKLOG: Duration = Duration::from_millis(1500);
 pub(super) async fn add(which: Which, people: Vec<String>, session: &Session) -> Result<()> {
     let group = which.find_seat(session).await?;
     session.connect().await;
-    let done = format!("Added {}", names(&people));
     let ticket = session.client.request_change(group, Intent::AddPeople(people.clone())).await?;
+    session.finish(session.outcome(ticket)).await?;
+    let people = as_added(group, people, session).await?;
+    let done = format!("Added {}", names(&people));
     session.announce(ticket, &done, "They are in the group already.").await?;
     session.tell_of_awaited(group, people).await
 }
