@@ -179,7 +179,7 @@ impl Additions {
         });
     }
 
-    fn ready(&self) -> impl Iterator<Item = &Addition> {
+    pub(super) fn ready(&self) -> impl Iterator<Item = &Addition> {
         self.kept.iter().filter(|it| matches!(it.stage, Stage::Ready(..))).map(|it| &it.addition)
     }
 }

@@ -151,7 +151,7 @@ impl CommitScheduler {
 
     /// Whether any device is waiting for whichever member will add it.
     pub(crate) fn has_chores(&self) -> bool {
-        !(self.seatings.is_empty() && self.additions.is_empty())
+        !self.seatings.is_empty() || self.additions.ready().next().is_some()
     }
 
     /// The wait for what is under way, if anything is.
