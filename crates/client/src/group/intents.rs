@@ -13,6 +13,7 @@ mod additions;
 mod aim;
 mod early;
 mod leaves;
+mod order;
 mod records;
 mod renames;
 
@@ -432,52 +433,6 @@ impl Pending {
             Aim::Remove(_) => Some(Hold::Removal),
             Aim::Leave | Aim::Rotate | Aim::Policy(_) => None,
         }
-    }
-
-    fn must_wait(
-        &self,
-        earlier: &[Self],
-        later: &[Self],
-        first_pending_message: Option<MessageId>,
-    ) -> bool {
-        let in_the_way = |other: &Self| match (&other.aim, &self.aim) {
-            // A relay may put off anything but a removal, for as long as its disks are full.
-            (_, Aim::Remove(_)) | (Aim::Rotate, Aim::Leave) => false,
-            // Only a name that release 0.1.0 queued, before the leave, can come after one.
-            (Aim::Leave, aim) if aim.is_rename() => false,
-            (Aim::Leave | Aim::Policy(_), _) | (_, Aim::Leave | Aim::Policy(_)) => true,
-            (Aim::Remove(leavers), Aim::Add(entrants)) => leavers.may_meet(entrants),
-            // Giving up a device does so for every addition that has begun.
-            (Aim::Add(entrants), Aim::Add(_)) => entrants.has_bars(),
-            _ => false,
-        };
-        let unsent = first_pending_message.is_some_and(|pending| pending <= self.after);
-        let waits = match self.aim {
-            // Otherwise its devices would read what was written before they were asked for.
-            Aim::Add(_) => unsent,
-            // A device that is going removes nobody.
-            Aim::Leave => {
-                unsent
-                    || later.iter().any(|it| matches!(it.aim, Aim::Remove(_)) || it.aim.is_rename())
-            }
-            _ => false,
-        };
-        waits || earlier.iter().any(in_the_way)
-    }
-
-    /// A device that has left is still in the roster, and can be added only once it is out.
-    /// Likewise, a person who `succeeds` the last admin has the rights only then.
-    fn awaits_departure(
-        &self,
-        roster: &Roster,
-        departing: &BTreeSet<DeviceId>,
-        succeeds: bool,
-    ) -> bool {
-        if succeeds && !matches!(self.aim, Aim::Leave | Aim::Rotate) {
-            return true;
-        }
-        let mut going = departing.iter().filter_map(|device| roster.peer(*device));
-        self.entrants().is_some_and(|entrants| going.any(|peer| entrants.names(&peer)))
     }
 
     fn begin(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {
