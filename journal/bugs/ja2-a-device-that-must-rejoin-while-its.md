@@ -12,4 +12,4 @@ Found by: the independent test of the record against every promise at `414cbc76`
 
 **Cost.** A suspended member can spoil one more commit. It gets no further rejoin while the leader remembers that, which is for 64 epochs.
 
-**Test.** `a_device_rejoins_and_reads_although_its_owner_is_suspended_or_over_her_quota`. The two tests of a suspended device that cannot rejoin now use up those rejoins first, and assert what they did.
+**Test.** `a_device_rejoins_and_reads_although_its_owner_is_suspended_or_over_her_quota`. The three tests of a suspended device that cannot rejoin now use up those rejoins first, and assert what they did.

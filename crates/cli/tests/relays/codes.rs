@@ -161,8 +161,18 @@ fn a_leave_that_waits_in_one_group_does_not_end_the_wait_for_a_rejoin_of_another
     assert!(Command::new("cp").arg("-a").args([&ada.home, &backup]).status().unwrap().success());
     ada.ok(&["rotate", "Quay"]);
     fleet.admin(&["suspend", text(&quay["group"]), text(&device["device"])]);
-    fs::remove_dir_all(&ada.home).unwrap();
-    fs::rename(backup, &ada.home).unwrap();
+    let restore = || {
+        fs::remove_dir_all(&ada.home).unwrap();
+        assert!(
+            Command::new("cp").arg("-a").args([&backup, &ada.home]).status().unwrap().success()
+        );
+    };
+    // A suspension allows so many rejoins.
+    for _ in 0..3 {
+        restore();
+        ada.ok(&["status"]);
+    }
+    restore();
 
     eventually("status to name the group", || {
         let status = ada.plain(&["status", "--timeout=3s"]).output().unwrap();
