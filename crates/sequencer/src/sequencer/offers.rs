@@ -21,7 +21,8 @@ use crate::state::Span;
 /// A slice ends once it has looked up this many memberships and groups.
 const SLICE_LOOKUPS: usize = 256;
 /// For so long after it enrols, a device may be a replacement. Without this limit, a stranger could
-/// always get past a device's quota by first adding another of its owner's.
+/// always get past a device's quota by first adding another of its owner's. So it does not
+/// apply to a device whose owner has no other.
 const REPLACING_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 
 /// Whose share an offer counts against.
@@ -137,7 +138,7 @@ impl Sequencer {
             } else if self.is_replacement(device, span.group) {
                 Source::OwnAccount
             } else {
-                let adder = self.adder(device, span.group);
+                let adder = self.adder(device, span.group, span.record);
                 *scan.sources.entry(adder).or_insert_with(|| {
                     lookups += scan.accepted.len();
                     self.source(device, adder, &scan.accepted)
@@ -170,7 +171,10 @@ impl Sequencer {
 
     fn offer_to(&self, device: DeviceId, group: GroupId, record: u64, epoch: u64) -> Seat {
         let is_replacement = self.is_replacement(device, group);
-        Seat { is_replacement, ..self.offer_by(self.adder(device, group), group, record, epoch) }
+        Seat {
+            is_replacement,
+            ..self.offer_by(self.adder(device, group, record), group, record, epoch)
+        }
     }
 
     /// A member's place, if that is older than its seat.
@@ -188,7 +192,11 @@ impl Sequencer {
         let is_new = self.now.wall_ms < enrolled_ms.saturating_add(REPLACING_MS);
         let is_replaced =
             |it| self.state.has_ended(it) || self.state.superseded_owner(it).is_some();
-        is_new && place.devices.iter().all(|other| *other == id || is_replaced(*other))
+        let is_alone = || self.state.account(device.account).valid_devices().all(|it| it.id == id);
+        // A device that came with this one, or after it, is no sign of how the place began.
+        let seated = |it| Some(self.state.group(group)?.find_seat(it)?.epoch);
+        (is_new || is_alone())
+            && place.devices.iter().all(|it| seated(*it) >= seated(id) || is_replaced(*it))
     }
 
     /// The record that began a device's last membership of a group before this record, if it is kept.
@@ -196,14 +204,14 @@ impl Sequencer {
         Some(self.state.last_span_in(device, group, |span| span.record < record)?.record)
     }
 
-    /// Who reserved a device's place, or else committed its addition. That is not kept once it has been
-    /// removed again, so the group's creator then stands in.
-    fn adder(&self, device: DeviceId, group: GroupId) -> DeviceId {
-        let adder = |group: &crate::state::Group| {
-            group.seat(device).map_or(group.creator, |seat| seat.adder)
+    /// Who reserved the place of the seat that began at this record, or else committed its addition.
+    /// That is not kept once the seat has ended, so the group's creator then stands in.
+    fn adder(&self, device: DeviceId, id: GroupId, record: u64) -> DeviceId {
+        let Some(group) = self.state.group(id) else { return DeviceId::default() };
+        let Some(seat) = group.seat(device).ok().filter(|seat| seat.record <= record) else {
+            return group.creator;
         };
-        let reserver = self.place_of(device, group).and_then(|place| place.adder);
-        reserver.or_else(|| self.state.group(group).map(|group| adder(group))).unwrap_or_default()
+        self.place_of(device, id).and_then(|place| place.adder).unwrap_or(seat.adder)
     }
 
     fn source(&self, device: DeviceId, adder: DeviceId, accepted: &[GroupId]) -> Source {

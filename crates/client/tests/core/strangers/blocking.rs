@@ -6,7 +6,7 @@ use hawser_protocol::wire::{Policy, Subject};
 
 use super::{FRIEND, VICTIM, accept, add_to_new, decline, scene};
 use crate::recovery::numbered;
-use crate::world::{World, account};
+use crate::world::{DAY_MS, World, account};
 
 const PEST: usize = 2;
 
@@ -150,4 +150,98 @@ fn a_replacement_does_not_show_a_group_that_a_blocked_person_added_its_predecess
     world.run(10_000);
     assert!(lists(&world, new, real));
     assert!(!lists(&world, new, group), "the new phone shows it");
+}
+
+/// Bugs J1, B5 and WP1.
+#[test]
+fn a_block_costs_no_device_a_group_that_another_had_accepted() {
+    for has_seen_it in [true, false] {
+        let (mut world, _) = scene(1);
+        let tablet = world.enrol_sibling(VICTIM);
+        world.settle();
+        if !has_seen_it {
+            world.go_offline(tablet);
+        }
+        let group = create(&mut world, PEST, Policy::default());
+        add_victim(&mut world, PEST, group);
+        accept(&mut world, VICTIM, group);
+        block(&mut world, VICTIM, "stranger0");
+        world.run(10_000);
+        if !has_seen_it {
+            world.go_online(tablet);
+        }
+        world.run(10_000);
+        assert!(lists(&world, tablet, group));
+        assert_eq!(world.phones[tablet].heard(group).len(), 1);
+        assert_eq!(world.view(PEST, group).member_count(), 3);
+    }
+}
+
+/// Bug WP1.
+#[test]
+#[should_panic(expected = "the tablet has left")]
+fn the_device_that_blocks_keeps_a_request_that_another_has_accepted() {
+    let (mut world, _) = scene(1);
+    let tablet = world.enrol_sibling(VICTIM);
+    world.settle();
+    let group = create(&mut world, PEST, Policy::default());
+    add_victim(&mut world, PEST, group);
+    accept(&mut world, VICTIM, group);
+    block(&mut world, tablet, "stranger0");
+    world.run(10_000);
+    assert!(lists(&world, VICTIM, group));
+    assert!(lists(&world, tablet, group), "the tablet has left");
+}
+
+/// Bug J5.
+#[test]
+fn a_seat_that_has_ended_is_judged_by_who_gave_it() {
+    let (mut world, _) = scene(1);
+    block(&mut world, VICTIM, "stranger0");
+    world.settle();
+    world.go_offline(VICTIM);
+    let group = create(&mut world, PEST, Policy::open());
+    world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
+    accept(&mut world, FRIEND, group);
+    add_victim(&mut world, FRIEND, group);
+    world.grant(PEST, group, Intent::RemovePeople(vec!["p1".into()]));
+    world.go_online(VICTIM);
+    world.run(10_000);
+    assert_eq!(world.phones[VICTIM].heard(group).len(), 1);
+}
+
+/// The victim recovers, and is seated this much later by its friend, whom it has blocked.
+fn assert_recovery_keeps_the_group(has_tablet: bool, wait_ms: u64) {
+    let (mut world, real) = scene(0);
+    block(&mut world, VICTIM, "p0");
+    world.settle();
+    [VICTIM, FRIEND].into_iter().for_each(|it| world.go_offline(it));
+    let mut codes = vec![numbered(&mut world, "p1", 1024, true)];
+    codes.extend(has_tablet.then(|| numbered(&mut world, "p1", 1025, false)));
+    let mut phones = Vec::new();
+    for code in codes {
+        phones.push(world.unbox(code));
+        world.go_online(phones[phones.len() - 1]);
+        world.run(10_000);
+    }
+    phones.iter().for_each(|it| world.go_offline(*it));
+    world.run(wait_ms);
+    phones.iter().for_each(|it| world.go_online(*it));
+    world.run(10_000);
+    world.go_online(FRIEND);
+    world.run(120_000);
+    assert_eq!(world.view(phones[0], real).status(), Status::Member);
+    assert_eq!(world.view(phones[0], real).request(), None);
+}
+
+/// Bug G10.
+#[test]
+fn a_new_phone_that_is_seated_with_another_device_keeps_its_owners_groups() {
+    assert_recovery_keeps_the_group(true, 1000);
+}
+
+/// Bug G20.
+#[test]
+fn a_new_phone_that_is_seated_after_a_month_keeps_its_owners_groups() {
+    assert_recovery_keeps_the_group(false, 32 * DAY_MS);
 }
