@@ -25,8 +25,6 @@ const STORED: &[&str] = &[
     "AccountId",
     "Amendment",
     "Attachment",
-    "Block",
-    "BlockList",
     "ClerkRevocation",
     "Close",
     "Countersignature",

@@ -156,6 +156,7 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                     outcome.map_err(|it| if changes { if_unsaved(it, Stop::Unsure) } else { it });
                 // What is not told now is kept for the next command.
                 drop(devices::announce(&session.client, devices::warn).await);
+                drop(blocks::warn_of_still_blocked(&session).await);
                 drop(requests::warn_of_paused(&session).await);
                 drop(session.warn_of_unread().await);
                 session.client.close_at_once().await;

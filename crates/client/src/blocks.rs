@@ -1,31 +1,50 @@
-//! The people whom the user has blocked, and the requests that the user has declined.
+//! The user's answers: the people whom she has blocked, and the groups that she keeps or declined.
 //!
-//! The relays keep one list for all of an account's devices. A device applies its edits to the latest
-//! version that it has, and offers the result as the next. If another device was first, it does so again.
+//! The relays keep one list for all of an account's devices, and merge into it whatever a device adds.
+//! A device goes on offering what their list lacks, which also restores it after a rollback.
 
-use hawser_protocol::AccountId;
-use hawser_protocol::limits::BLOCKS;
-use hawser_protocol::wire::{Block, BlockList};
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_protocol::wire::{Answer, Block, BlockList, Refusal, Standing};
+use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
+use crate::consent::Limit;
 use crate::context::Context;
+use crate::peer::{Peer, Person};
 use crate::retry_timer::RetryTimer;
 use crate::store::{Key, LoadError, decode, encode};
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum BlockEdit {
-    Add(Block),
-    /// Removes every entry about this person.
-    Lift(AccountId),
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Saved {
+    /// The relays' latest list.
+    logged: BlockList,
+    /// What that lacks.
+    pending: BlockList,
+    /// The ids of this device's new blocks that the relays have never had.
+    unconfirmed: Vec<u64>,
+    /// The places that were left unseen. They are offered only with an unblock, as until then the
+    /// block says as much, and so a blocked person causes no requests.
+    unsent: BlockList,
+    /// The bytes of the trees that were fetched only to judge offers in each blocked person's name.
+    examined: BTreeMap<AccountId, usize>,
+    /// Those whom a later block kept from being unblocked, until the user has been told.
+    still_blocked: Vec<Person>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Blocks {
-    /// The relays' latest list, with `edits` applied.
+    saved: Saved,
+    /// The logged list with what is pending.
     list: BlockList,
-    /// Those that no list from the relays has shown yet.
-    edits: Vec<BlockEdit>,
+    /// Its entries, less those that say the same as an earlier one.
+    shown: Vec<Block>,
+    /// The epoch of each answer that has been given since loading, even if it has since made room.
+    noted: BTreeMap<(GroupId, Standing), u64>,
+    /// Whether a change to the relays' list has been missed.
+    is_behind: bool,
     is_sent: bool,
+    is_put_off: bool,
     pub(crate) repeat: RetryTimer,
 }
 
@@ -34,13 +53,115 @@ impl Blocks {
         &self.list
     }
 
-    pub(crate) fn is_settled(&self) -> bool {
-        self.edits.is_empty()
+    pub(crate) fn shown(&self) -> &[Block] {
+        &self.shown
     }
 
-    pub(crate) fn edit(&mut self, edit: BlockEdit, cx: &mut Context) {
-        edit.apply(&mut self.list.entries);
-        self.edits.push(edit);
+    fn refresh_shown(&mut self) {
+        let mut seen = BTreeSet::new();
+        let entries = self.list.entries.iter().filter(|it| seen.insert((it.account, it.group)));
+        self.shown = entries.cloned().collect();
+    }
+
+    /// The entries that the relays have had. They come with all that was kept before they were made.
+    pub(crate) fn confirmed(&self) -> impl Iterator<Item = &Block> {
+        self.list.entries.iter().filter(|it| !self.saved.unconfirmed.contains(&it.id))
+    }
+
+    /// Whether a block, an unblock or a decline is waiting for the relays.
+    pub(crate) fn has_edits(&self) -> bool {
+        !(self.saved.pending.entries.is_empty() && self.saved.pending.lifted.is_empty())
+    }
+
+    /// Answers alone are not waited for while the relays refuse them.
+    pub(crate) fn is_settled(&self) -> bool {
+        !self.has_edits() && (self.saved.pending.is_empty() || self.is_put_off)
+    }
+
+    /// Blocks a person, or declines their request. It has a new id, so no earlier unblock lifts it.
+    pub(crate) fn add(&mut self, person: Person, group: Option<GroupId>, cx: &mut Context) {
+        let Person { account, person: handle } = person;
+        let mut id = cx.log_ms().max(Block::FIRST_ID);
+        while self.list.entries.iter().chain(&self.list.lifted).any(|it| it.id == id) {
+            id += 1;
+        }
+        if group.is_none() && !self.confirmed().any(|it| (it.account, it.group) == (account, None))
+        {
+            self.saved.unconfirmed.push(id);
+        }
+        let is_same = |it: &&Block| (it.account, it.group) == (account, group);
+        let lifted = self.list.entries.iter().filter(is_same).filter(|it| it.id > 0);
+        let (lifted, entries) =
+            (lifted.cloned().collect(), vec![Block { account, handle, group, id }]);
+        self.edit(&BlockList { entries, lifted, ..BlockList::default() }, cx);
+    }
+
+    /// Lifts the entries about a person that this device has seen.
+    pub(crate) fn lift(&mut self, person: AccountId, cx: &mut Context) {
+        let lifted = self.list.entries.iter().filter(|it| it.account == person).cloned().collect();
+        let unsent = std::mem::take(&mut self.saved.unsent);
+        self.saved.examined.remove(&person);
+        self.saved.still_blocked.retain(|it| it.account != person);
+        self.edit(&BlockList { lifted, ..unsent }, cx);
+    }
+
+    /// Records how a place stands. Unanswered requests make no room for more, or strangers could
+    /// cause changes without end.
+    pub(crate) fn note(&mut self, answer: Answer, cx: &mut Context) {
+        let (standing, epoch) = (answer.standing(), answer.epoch);
+        if self.noted.get(&(answer.group, standing)).is_some_and(|noted| *noted >= epoch)
+            || (standing == Standing::Unanswered && self.list.count(standing) >= standing.limit())
+        {
+            return;
+        }
+        self.noted.insert((answer.group, standing), epoch);
+        let news = self.list.news_in(&only(answer));
+        if !news.is_empty() {
+            self.edit(&news, cx);
+        }
+    }
+
+    /// A place has been left because of the list.
+    pub(crate) fn note_left(&mut self, group: GroupId, epoch: u64, cx: &mut Context) {
+        let answer = Answer::new(group, epoch, Standing::Declined);
+        if self.asker(group, 0).is_some() {
+            return self.note(answer, cx);
+        }
+        self.saved.unsent.merge(&only(answer));
+        cx.output.touch(Key::Blocks);
+    }
+
+    /// Whose request a place is, if one of the user's devices has shown it as one.
+    pub(crate) fn asker(&self, group: GroupId, since: u64) -> Option<Peer> {
+        let it = self.list.answer(group, since, Standing::Unanswered)?;
+        Some(Peer { device: it.adder, account: it.account, person: it.handle.clone() })
+    }
+
+    /// Counts a tree that was fetched for an offer in this person's name, and was of no use.
+    pub(crate) fn charge(&mut self, person: AccountId, bytes: usize, cx: &mut Context) {
+        if self.list.blocks(person) {
+            *self.saved.examined.entry(person).or_default() += bytes;
+            cx.output.touch(Key::Blocks);
+        }
+    }
+
+    /// Whether another such tree may be fetched.
+    pub(crate) fn may_examine(&self, person: AccountId, bytes: Limit) -> bool {
+        let examined = &self.saved.examined;
+        !bytes.is_reached(examined.get(&person).copied().unwrap_or(0), examined.values().sum())
+    }
+
+    pub(crate) fn take_still_blocked(&mut self, cx: &mut Context) -> Vec<Person> {
+        if !self.saved.still_blocked.is_empty() {
+            cx.output.touch(Key::Blocks);
+        }
+        std::mem::take(&mut self.saved.still_blocked)
+    }
+
+    fn edit(&mut self, news: &BlockList, cx: &mut Context) {
+        self.list.merge(news);
+        self.saved.pending.merge(news);
+        self.refresh_shown();
         cx.output.touch(Key::Blocks);
     }
 
@@ -49,49 +170,82 @@ impl Blocks {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
-        if !self.is_settled() && !std::mem::replace(&mut self.is_sent, true) {
-            let version = self.list.version.saturating_add(1);
-            cx.request(BlockList { version, ..self.list.clone() }, &mut self.repeat);
+        let has_need = self.is_behind || !self.saved.pending.is_empty();
+        if has_need && !std::mem::replace(&mut self.is_sent, true) {
+            cx.request(self.saved.pending.clone(), &mut self.repeat);
         }
     }
 
-    /// Returns whether the list is a new one.
+    pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {
+        self.is_put_off = true;
+        cx.put_off(refusal, &mut self.repeat);
+    }
+
+    /// Takes the relays' list, or a change to it. Returns whether it did.
     pub(crate) fn handle_list(&mut self, list: BlockList, cx: &mut Context) -> bool {
-        if list.version <= self.list.version || !list.fits() {
-            return false;
-        }
-        self.list = list.clone();
-        self.edits.iter().for_each(|edit| edit.apply(&mut self.list.entries));
-        if self.list == list {
-            self.edits.clear();
-        }
-        self.rewind();
+        let logged = &self.saved.logged;
+        let list = match list.base {
+            _ if !list.fits() => return false,
+            None => list,
+            Some(base) if base == logged.version => {
+                let mut whole = BlockList { answers: logged.answers.clone(), base: None, ..list };
+                whole.merge(&BlockList { answers: list.answers, ..BlockList::default() });
+                whole
+            }
+            Some(_) => {
+                if list.version > logged.version {
+                    (self.is_behind, self.is_sent) = (true, false);
+                }
+                return false;
+            }
+        };
+        self.adopt(list);
+        self.refresh_shown();
+        (self.is_behind, self.is_sent, self.is_put_off) = (false, false, false);
         self.repeat.reset();
         cx.output.touch(Key::Blocks);
         true
     }
 
+    fn adopt(&mut self, list: BlockList) {
+        let Saved { logged, pending, unconfirmed, examined, still_blocked, .. } = &mut self.saved;
+        let was_blocked = |account| self.list.blocks(account);
+        let unblocked = pending.lifted.iter().filter(|it| it.group.is_none());
+        let unblocked =
+            Vec::from_iter(unblocked.map(|it| it.account).filter(|it| !was_blocked(*it)));
+        if logged.version < list.version && list.version < Block::FIRST_ID {
+            // With no ids, nothing tells the block that was meant from a later one.
+            pending.lifted.retain(|it| it.id > 0);
+        }
+        let mut own = list.losses_since(logged);
+        own.merge(pending);
+        self.list = list.clone();
+        self.list.merge(&own);
+        *pending = list.news_in(&self.list);
+        *logged = list;
+        unconfirmed.retain(|id| pending.entries.iter().any(|it| it.id == *id));
+        examined.retain(|person, _| self.list.blocks(*person));
+        for it in self.list.entries.iter().filter(|it| it.group.is_none()) {
+            let person = Person { account: it.account, person: it.handle.clone() };
+            if unblocked.contains(&it.account) && !still_blocked.contains(&person) {
+                still_blocked.push(person);
+            }
+        }
+    }
+
     pub(crate) fn save(&self) -> Vec<u8> {
-        encode(&(&self.list, &self.edits))
+        encode(&self.saved)
     }
 
     pub(crate) fn load(&mut self, bytes: &[u8]) -> Result<(), LoadError> {
-        (self.list, self.edits) = decode(bytes)?;
+        self.saved = decode(bytes)?;
+        self.list = self.saved.logged.clone();
+        self.list.merge(&self.saved.pending);
+        self.refresh_shown();
         Ok(())
     }
 }
 
-impl BlockEdit {
-    fn apply(&self, entries: &mut Vec<Block>) {
-        match self {
-            Self::Add(block) => {
-                entries.retain(|it| (it.account, it.group) != (block.account, block.group));
-                entries.push(block.clone());
-                if entries.len() > BLOCKS {
-                    entries.remove(entries.iter().position(|it| it.group.is_some()).unwrap_or(0));
-                }
-            }
-            Self::Lift(account) => entries.retain(|it| it.account != *account),
-        }
-    }
+fn only(answer: Answer) -> BlockList {
+    BlockList { answers: vec![answer], ..BlockList::default() }
 }

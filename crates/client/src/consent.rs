@@ -5,6 +5,7 @@
 //! else is a *stranger*. A group that a stranger adds the device to is a [`GroupRequest`]: it is
 //! joined and read as usual, but only within a [`Quota`].
 
+use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Peer;
@@ -65,7 +66,7 @@ pub(crate) enum Consent {
     /// The user made the group, accepted it or wrote in it, on this device or another.
     #[default]
     Given,
-    /// A contact added the device. One that takes an earlier device's place names itself.
+    /// A contact added the device. If another of the user's devices had the group, it names itself.
     Implied(Box<Peer>),
     Pending(Box<Pending>),
     /// The user has left without waiting for the log.
@@ -88,6 +89,28 @@ pub(crate) struct Pending {
     /// What the user was last told of [`GroupRequest::paused`].
     #[serde(skip)]
     pub(crate) paused: Option<bool>,
+    /// When the user's place began, by the offer.
+    #[serde(skip)]
+    pub(crate) since: Option<u64>,
+    /// Whether the adder is known to have begun that place.
+    #[serde(skip)]
+    pub(crate) is_proven: bool,
+    /// Whether its Entry has been fetched and turned down.
+    #[serde(skip)]
+    pub(crate) is_examined: bool,
+    #[serde(skip)]
+    pub(crate) visibility: Visibility,
+}
+
+/// Whether a request may be a blocked person's.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Visibility {
+    #[default]
+    Shown,
+    /// It is not shown, and only its Entry is fetched, to see whose it is.
+    Examining,
+    /// It is neither shown nor fetched.
+    Hidden,
 }
 
 /// The memberships that have ended, each by the epoch of its `Removed` event.
@@ -101,7 +124,28 @@ pub(crate) struct Past {
 
 impl Consent {
     pub(crate) fn pending(adder: Peer, bytes: Option<usize>) -> Self {
-        Self::Pending(Box::new(Pending { adder, bytes, running: false, paused: None }))
+        let (running, paused, since, is_proven, is_examined, visibility) = Default::default();
+        let pending =
+            Pending { adder, bytes, running, paused, since, is_proven, is_examined, visibility };
+        Self::Pending(Box::new(pending))
+    }
+
+    /// Adds what is known of a request's place.
+    pub(crate) fn with_place(mut self, since: u64, is_proven: bool) -> Self {
+        if let Self::Pending(pending) = &mut self {
+            (pending.since, pending.is_proven) = (Some(since), is_proven);
+        }
+        self
+    }
+
+    /// Whether this device has the group because another of the user's had.
+    pub(crate) fn is_inherited(&self, device: DeviceId) -> bool {
+        matches!(self, Self::Implied(it) if it.device == device)
+    }
+
+    /// Whether it is a request that the user is not to see.
+    pub(crate) fn is_hidden(&self) -> bool {
+        matches!(self, Self::Pending(it) if it.visibility != Visibility::Shown)
     }
 
     pub(crate) fn is_given(&self) -> bool {

@@ -400,6 +400,7 @@ impl Device {
             while let Some(id) = self.stirred.pop() {
                 self.advance_group(id);
             }
+            self.reconsider_provisional();
             self.stirred.extend(self.inbox.review(&mut self.groups, &mut self.cx));
         }
         if self.cx.connected {
@@ -456,6 +457,7 @@ impl Device {
     }
 
     fn advance_group(&mut self, id: GroupId) {
+        self.apply_answers(id);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
         self.cx.uploads.retain(id, |message| group.needs_file(message), &mut self.cx.output);

@@ -6,10 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
-use hawser_protocol::wire::Seat;
 use hawser_protocol::{AccountId, GroupId};
 
-use crate::consent::{Consent, Quota};
+use crate::consent::{Consent, Quota, Visibility};
 use crate::context::Context;
 use crate::event::GroupEvent;
 use crate::group::Group;
@@ -35,6 +34,8 @@ pub(crate) struct Inbox {
     /// The request whose tree is being fetched. A tree's size is not known beforehand, so fetching
     /// one at a time is what keeps the total within a frame of the quota.
     entering: Option<GroupId>,
+    /// The groups that were classified by rosters that may be out of date.
+    pub(crate) provisional: BTreeSet<GroupId>,
     pub(crate) backlog: Backlog,
 }
 
@@ -93,24 +94,19 @@ impl Inbox {
             });
             let (own, all) = adders
                 .fold((0, 0), |(own, all), it| (own + usize::from(it == adder.account), all + 1));
-            if !quota.from_contacts.is_reached(own, all) {
+            // A roster may put somebody in any number of its clerk's groups.
+            if !quota.from_contacts.is_reached(if is_inviter { 0 } else { own }, all) {
                 return Consent::Implied(Box::new(adder));
             }
         }
         Consent::pending(adder, None)
     }
 
-    /// The same for an offer. A new phone knows nobody, so it takes over its predecessor's groups as if
-    /// contacts had added it. It cannot tell which of them the user had accepted.
-    pub(crate) fn classify_offer(seat: &Seat, groups: &Groups, cx: &Context) -> Consent {
+    /// Whether the device may take over another of its predecessor's groups unasked.
+    pub(crate) fn may_inherit(groups: &Groups, cx: &Context) -> bool {
         let is_implied = |it: &Group| !it.is_over() && matches!(it.consent, Consent::Implied(_));
-        let has_room = |quota: Quota| {
-            groups.values().filter(|it| is_implied(it)).count() < quota.from_contacts.total
-        };
-        match seat.is_replacement && cx.config.unaccepted.is_some_and(has_room) {
-            true => Consent::Implied(Box::new(cx.identity.certificate().clone().into())),
-            false => Self::classify(seat.group, Peer::adder(seat), false, groups, cx),
-        }
+        let implied = groups.values().filter(|it| is_implied(it));
+        cx.config.unaccepted.is_some_and(|quota| implied.count() < quota.from_contacts.total)
     }
 
     pub(crate) fn requests(&self) -> impl Iterator<Item = GroupId> {
@@ -127,7 +123,8 @@ impl Inbox {
         }
     }
 
-    /// Decides which requests may fetch, if any has changed. Returns those that it started or stopped.
+    /// Decides which requests may fetch, if any has changed. Returns those that it started, stopped
+    /// or told the user of.
     pub(crate) fn review(&mut self, groups: &mut Groups, cx: &mut Context) -> Vec<GroupId> {
         if !std::mem::take(&mut self.changed) {
             return Vec::new();
@@ -145,7 +142,8 @@ impl Inbox {
             let needs_tree = group.is_fetching_tree();
             let Consent::Pending(pending) = &mut group.consent else { continue };
             let own = by_person.entry(pending.adder.account).or_default();
-            let paused = is_spent(quota, *own, total, pending.bytes.is_some());
+            let paused = pending.visibility == Visibility::Hidden
+                || is_spent(quota, *own, total, pending.bytes.is_some());
             let running = !paused && (!needs_tree || *self.entering.get_or_insert(*id) == *id);
             if running && pending.bytes.is_none() {
                 pending.bytes = Some(0);
@@ -159,7 +157,11 @@ impl Inbox {
             }
             // One that only waits for its turn to fetch a tree may yet find the quota spent.
             let is_decided = paused || pending.bytes.is_some();
-            if is_decided && pending.paused.replace(paused) != Some(paused) {
+            if is_decided
+                && pending.visibility == Visibility::Shown
+                && pending.paused.replace(paused) != Some(paused)
+            {
+                changed.push(*id);
                 let request = group.consent.request().map(GroupEvent::Requested);
                 request.into_iter().for_each(|event| cx.scope(*id).event(event));
             }
@@ -197,6 +199,7 @@ impl Inbox {
         for (_, id) in ranked.drain(kept.min(OFFERS_FROM_STRANGERS)..) {
             groups.remove(&id);
             self.requests.remove(&id);
+            self.provisional.remove(&id);
             self.backlog.exists = true;
         }
     }

@@ -53,6 +53,8 @@ pub(crate) struct PushReporter {
     earliest_ms: Option<u64>,
     due_ms: Option<u64>,
     unanswered: Option<u64>,
+    /// The time in the latest report.
+    reported_ms: u64,
     pub(crate) repeat: RetryTimer,
 }
 
@@ -147,7 +149,11 @@ impl PushReporter {
     pub(crate) fn report(&mut self, mut cursors: Vec<PushCursor>, cx: &mut Context) -> PushReport {
         let subscription = self.settings.subscription.clone();
         for cursor in cursors.iter_mut().filter(|it| self.settings.muted.contains(&it.group)) {
-            cursor.set_level(cursor.level().max(PushLevel::Mentions));
+            cursor.set_level(match cursor.level() {
+                PushLevel::All => PushLevel::Mentions,
+                PushLevel::AllIfKept => PushLevel::MentionsIfKept,
+                level => level,
+            });
         }
         cursors.sort_by_key(|it| it.level() != PushLevel::Mentions);
         cursors.truncate(if subscription.is_some() { GROUPS } else { 0 });
@@ -156,7 +162,8 @@ impl PushReporter {
         (self.earliest_ms, self.unanswered) = (Some(cx.now_ms + gap_ms), Some(id));
         self.due_ms = awake.then_some(cx.now_ms + REFRESH_MS);
         cx.arm(&mut self.repeat);
-        PushReport { id, subscription, awake, cursors }
+        self.reported_ms = cx.log_ms().max(self.reported_ms.saturating_add(1));
+        PushReport { id, subscription, awake, cursors, time_ms: self.reported_ms }
     }
 
     pub(crate) fn handle_saved(&mut self, id: u64, cx: &mut Context) {

@@ -1,13 +1,82 @@
-//! Reading a block list.
+//! Reading and merging block lists. Relays and devices merge alike, and merging twice changes nothing.
 
-use crate::limits::{BLOCKS, HANDLE_BYTES};
-use crate::wire::{AccountId, BlockList, GroupId};
+mod stored;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::limits::{BLOCKS, HANDLE_BYTES, KEPT_PLACES, OTHER_PLACES};
+use crate::wire::{AccountId, Answer, Block, BlockList, GroupId, Standing};
+
+const STANDINGS: [Standing; 3] = [Standing::Kept, Standing::Declined, Standing::Unanswered];
+
+impl Standing {
+    /// How many Answers of this kind a list holds.
+    pub fn limit(self) -> usize {
+        if self == Self::Kept { KEPT_PLACES } else { OTHER_PLACES }
+    }
+}
+
+impl Block {
+    /// The least id of an entry whose maker also recorded the groups that the person keeps.
+    pub const FIRST_ID: u64 = 1 << 32;
+
+    fn key(&self) -> (AccountId, u64, Option<GroupId>) {
+        (self.account, self.id, self.group)
+    }
+}
+
+impl Answer {
+    /// Says no more than how a place stands.
+    pub fn new(group: GroupId, epoch: u64, standing: Standing) -> Self {
+        Self { group, epoch, standing: standing.into(), ..Self::default() }
+    }
+
+    fn key(&self) -> (GroupId, Standing) {
+        (self.group, self.standing())
+    }
+}
+
+/// The latest epoch of each standing of some groups.
+#[derive(Default)]
+struct Epochs(BTreeMap<(GroupId, Standing), u64>);
+
+impl Epochs {
+    fn insert(&mut self, answer: &Answer) {
+        let epoch = self.0.entry(answer.key()).or_default();
+        *epoch = answer.epoch.max(*epoch);
+    }
+
+    /// Whether this would add nothing.
+    fn cover(&self, answer: &Answer) -> bool {
+        let (group, own) = answer.key();
+        let covers = |it| self.0.get(&(group, it)).is_some_and(|epoch| *epoch >= answer.epoch);
+        covers(own) || (own == Standing::Unanswered && STANDINGS.into_iter().any(covers))
+    }
+}
 
 impl BlockList {
     /// Whether it is within the limits.
     pub fn fits(&self) -> bool {
-        self.entries.len() <= BLOCKS
-            && self.entries.iter().all(|it| it.handle.len() <= HANDLE_BYTES)
+        let handles = self.entries.iter().chain(&self.lifted).map(|it| &it.handle);
+        let mut handles = handles.chain(self.answers.iter().map(|it| &it.handle));
+        self.entries.len().max(self.lifted.len()) <= BLOCKS
+            && STANDINGS.into_iter().all(|it| self.count(it) <= it.limit())
+            && handles.all(|it| it.len() <= HANDLE_BYTES)
+    }
+
+    /// How many entries, lifts and answers it has.
+    pub fn len(&self) -> usize {
+        self.entries.len() + self.lifted.len() + self.answers.len()
+    }
+
+    /// Whether it has none of those.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// How many of its answers are of this kind.
+    pub fn count(&self, standing: Standing) -> usize {
+        self.answers.iter().filter(|it| it.standing() == standing).count()
     }
 
     /// Whether this person is blocked.
@@ -19,4 +88,93 @@ impl BlockList {
     pub fn has_declined(&self, group: GroupId) -> bool {
         self.entries.iter().any(|it| it.group == Some(group))
     }
+
+    /// The answer of this kind that covers a place which began at this epoch.
+    pub fn answer(&self, group: GroupId, since: u64, standing: Standing) -> Option<&Answer> {
+        self.answers.iter().find(|it| it.key() == (group, standing) && it.epoch >= since)
+    }
+
+    /// Whether the person keeps a place that began at this epoch.
+    pub fn keeps(&self, group: GroupId, since: u64) -> bool {
+        self.answer(group, since, Standing::Kept).is_some()
+    }
+
+    /// What another list would add to this one.
+    pub fn news_in(&self, other: &Self) -> Self {
+        let mut lifts = BTreeSet::from_iter(self.lifted.iter().map(Block::key));
+        let lifted = other.lifted.iter().filter(|it| lifts.insert(it.key())).cloned().collect();
+        let mut known = BTreeSet::from_iter(self.entries.iter().map(Block::key));
+        let is_new = |it: &&Block| !is_lifted(it, &lifts) && known.insert(it.key());
+        let entries = other.entries.iter().filter(is_new).cloned().collect();
+
+        let groups = BTreeSet::from_iter(other.answers.iter().map(|it| it.group));
+        let mut epochs = Epochs::default();
+        let own = self.answers.iter().filter(|it| groups.contains(&it.group));
+        own.for_each(|it| epochs.insert(it));
+        let mut answers = Vec::new();
+        for answer in &other.answers {
+            if !epochs.cover(answer) {
+                epochs.insert(answer);
+                answers.push(answer.clone());
+            }
+        }
+        Self { entries, lifted, answers, ..Self::default() }
+    }
+
+    /// Adds all that another list says. The oldest of each kind make room, but a blocked person never
+    /// does for a declined request.
+    pub fn merge(&mut self, other: &Self) {
+        let news = self.news_in(other);
+        let lifts = BTreeSet::from_iter(news.lifted.iter().map(Block::key));
+        self.entries.retain(|it| !is_lifted(it, &lifts));
+        self.entries.extend(news.entries);
+        drop_oldest(&mut self.entries, BLOCKS, |it| it.group.is_some());
+        drop_oldest(&mut self.entries, BLOCKS, |_| true);
+        self.lifted.extend(news.lifted);
+        drop_oldest(&mut self.lifted, BLOCKS, |_| true);
+
+        let groups = BTreeSet::from_iter(news.answers.iter().map(|it| it.group));
+        let mut later = Epochs::default();
+        self.answers.extend(news.answers);
+        self.answers.reverse();
+        self.answers.retain(|it| {
+            let is_outdated = later.cover(it);
+            if groups.contains(&it.group) {
+                later.insert(it);
+            }
+            !is_outdated
+        });
+        self.answers.reverse();
+        for standing in STANDINGS {
+            let most = self.answers.len() - self.count(standing).saturating_sub(standing.limit());
+            drop_oldest(&mut self.answers, most, |it| it.standing() == standing);
+        }
+    }
+
+    /// What this list has lost of an earlier one, apart from what may have made room.
+    pub fn losses_since(&self, earlier: &Self) -> Self {
+        let mut lost = self.news_in(earlier);
+        if self.entries.len().max(self.lifted.len()) >= BLOCKS {
+            (lost.entries, lost.lifted) = Default::default();
+        }
+        // Such an entry may have been taken off the list before lifts were recorded.
+        lost.entries.retain(|it| it.id > 0 || self.version < earlier.version);
+        for full in STANDINGS.into_iter().filter(|it| self.count(*it) >= it.limit()) {
+            lost.answers.retain(|it| it.standing() != full);
+        }
+        lost
+    }
+}
+
+fn is_lifted(entry: &Block, lifts: &BTreeSet<(AccountId, u64, Option<GroupId>)>) -> bool {
+    lifts.contains(&entry.key()) || lifts.contains(&(entry.account, entry.id, None))
+}
+
+fn drop_oldest<T>(items: &mut Vec<T>, most: usize, may_go: impl Fn(&T) -> bool) {
+    let mut surplus = items.len().saturating_sub(most);
+    items.retain(|it| {
+        let goes = surplus > 0 && may_go(it);
+        surplus -= usize::from(goes);
+        !goes
+    });
 }

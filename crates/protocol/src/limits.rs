@@ -132,6 +132,12 @@ pub const MESSAGE_GENERATIONS: u32 = 4;
 /// The most entries in a block list. Declined requests give way to blocked people, the oldest first.
 pub const BLOCKS: usize = 512;
 
+/// The most places that a block list records as kept. It is more than a connection can follow.
+pub const KEPT_PLACES: usize = 5120;
+
+/// The most that it records as declined, and the most as unanswered.
+pub const OTHER_PLACES: usize = 256;
+
 /// The most admins in a policy.
 pub const ADMINS: usize = 256;
 

@@ -119,7 +119,11 @@ pub(crate) fn footprint(request: &Request) -> usize {
         Kind::Stock(it) => it.one_time.len() * size_of::<Bytes>(),
         Kind::Post(it) => size_of_val(&it.mentions[..]),
         Kind::DatedPost(it) => size_of_val(&it.post.mentions[..]),
-        Kind::BlockList(it) => size_of_val(&it.entries[..]),
+        Kind::BlockList(it) => {
+            size_of_val(&it.entries[..])
+                + size_of_val(&it.lifted[..])
+                + size_of_val(&it.answers[..])
+        }
         Kind::PushReport(it) => size_of_val(&it.cursors[..]),
         Kind::PackedPost(_)
         | Kind::ChunkCredit(_)

@@ -86,12 +86,14 @@ pub(crate) enum Action {
     /// An encoded `Record` of a message that should wake devices.
     AlertingMessage(Bytes, Alert),
     Push(DeviceId, PushAction),
-    /// Replaces an account's block list, if its version is higher.
+    /// Replaces an account's block list, if its version is higher. It is only read.
     Block(AccountId, Arc<BlockList>),
     /// An encoded `Record` of a commit, with its transition and that transition's `places`.
     RollCommit(Bytes, Box<Transition>, PlaceUpdates),
     /// The shard's device lists take nothing more from the clerk who has this public key.
     RevokeClerk(Bytes),
+    /// Adds to an account's block list.
+    MergeBlocks(AccountId, Arc<BlockList>),
 }
 
 /// What is logged with such a message, but not sent to members.

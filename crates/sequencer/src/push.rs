@@ -10,6 +10,7 @@
 
 mod agenda;
 mod delivery;
+mod interest;
 mod presence;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -18,11 +19,12 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hawser_protocol::push::GROUPS;
-use hawser_protocol::wire::{PushCursor, PushLevel, PushReport, PushSubscription, Reason};
+use hawser_protocol::wire::{PushCursor, PushReport, PushSubscription, Reason};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use self::agenda::{Agenda, Task};
 pub use self::delivery::{Push, PushOutcome};
+use self::interest::Interest;
 use self::presence::Presence;
 use crate::entry::{PushAction, Wakefulness};
 use crate::layout::{Layout, ShardId};
@@ -39,6 +41,8 @@ const MENTION_MS: u64 = 60_000;
 const REPORT: Duration = Duration::from_millis(100);
 const REPORTED_GROUP: Duration = Duration::from_millis(1);
 const REPORT_BURST: Duration = Duration::from_secs(20);
+/// For so long after a report, an earlier one is refused. No longer, as a clock may have been put back.
+const ORDERING: Duration = Duration::from_mins(10);
 /// A report keeps this many groups that the device is not in, as this node may just be behind.
 const UNSEATED_GROUPS: usize = 16;
 /// Anyone can add a device to groups. In those that it has not listed, one adder gets it woken this
@@ -68,6 +72,21 @@ struct Leader {
     attempts: HashMap<(DeviceId, GroupId), Attempt>,
     /// The first subscriber that has yet to be checked in this term.
     unreviewed: Option<DeviceId>,
+    /// When each device made its latest report, and when that came.
+    reported: HashMap<DeviceId, (u64, Instant)>,
+}
+
+impl Leader {
+    /// Refuses a report that another node has held up until after a later one.
+    fn check_order(&mut self, device: DeviceId, time_ms: u64, now: Instant) -> Result<(), Denial> {
+        let is_later =
+            |&(latest_ms, at): &(u64, Instant)| latest_ms > time_ms && now < at + ORDERING;
+        if time_ms > 0 && self.reported.get(&device).is_some_and(is_later) {
+            return Err(Reason::Unavailable.because("a later report has come"));
+        }
+        self.reported.insert(device, (time_ms, now));
+        Ok(())
+    }
 }
 
 struct Attempt {
@@ -107,7 +126,8 @@ impl Dispatcher {
         state: &State,
         now: Instant,
     ) -> Result<bool, Denial> {
-        let (PushReport { id, subscription, awake, cursors }, device) = (report, origin.device);
+        let PushReport { id, subscription, awake, cursors, time_ms } = report;
+        let device = origin.device;
         if cursors.len() > GROUPS {
             return Err(Reason::TooLarge.because(format!("a report may list {GROUPS} groups")));
         }
@@ -115,6 +135,7 @@ impl Dispatcher {
         self.charge_report(device, cursors.len(), state, now)?;
 
         let Some(leader) = self.leader(device) else { return Ok(false) };
+        leader.check_order(device, time_ms, now)?;
         leader.awake.remove(&device);
         let (logged, is_current) =
             (state.subscriber(device), !leader.unapplied.contains_key(&device));
@@ -192,6 +213,12 @@ impl Dispatcher {
     pub(crate) fn check_soon(&mut self, device: DeviceId, group: GroupId, now: Instant) {
         if self.leader(device).is_some() {
             self.agenda.add(now, Task::Group(device, group));
+        }
+    }
+
+    pub(crate) fn check_device_soon(&mut self, device: DeviceId, now: Instant) {
+        if self.leader(device).is_some() {
+            self.agenda.add(now, Task::Device(device));
         }
     }
 
@@ -399,15 +426,9 @@ impl Dispatcher {
         let account = state.active(device).ok()?.account;
         let seat = state.group(group).filter(|it| !it.is_departing(device))?.find_seat(device)?;
         let presence = self.presence(device, state, now.instant);
-        let listed = find_cursor(presence.map_or(&subscriber.cursors, |it| &it.cursors), group);
-        // The device would decline this group without showing it.
-        let is_declined = || state.block_list(account).is_some_and(|it| it.has_declined(group));
-        if listed.is_none() && (state.has_blocked(account, seat.adder) || is_declined()) {
-            return None;
-        }
-        let cursor =
-            Some(listed.unwrap_or_default()).filter(|it| it.level() != PushLevel::Nothing)?;
-        let unread = cursor.next.max(seat.record + 1);
+        let cursors = presence.map_or(&subscriber.cursors, |it| &it.cursors);
+        let Interest { unread, only_mentions, is_new } =
+            Interest::of(account, (group, seat), cursors, state)?;
 
         let alerts = state.push(self.layout.group_shard(group));
         let pushed = subscriber.pushed.get(&group).copied().unwrap_or_default();
@@ -418,8 +439,7 @@ impl Dispatcher {
         if pushed.mention >= unread && wait_ms > 0 && mention.take().is_some() {
             self.agenda.add(now.instant + Duration::from_millis(wait_ms), again);
         }
-        let wants_any =
-            cursor.level() == PushLevel::All && (pushed.may_be_read || pushed.record < unread);
+        let wants_any = !only_mentions && (pushed.may_be_read || pushed.record < unread);
         let latest = alerts.latest_alert(group, account, seat.epoch);
         let alert =
             Some(latest.record).filter(|it| wants_any && *it >= unread && *it > pushed.record);
@@ -436,7 +456,7 @@ impl Dispatcher {
             self.agenda.add(until, Task::Presence(device));
             return None;
         }
-        if listed.is_none() && !is_retry {
+        if is_new && !is_retry {
             let key = (device, Owner::of(state, seat.adder));
             if let Some(wait) = self.unlisted.wait(key, UNLISTED_BURST, now.instant) {
                 self.agenda.add(now.instant + wait, again);

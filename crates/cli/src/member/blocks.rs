@@ -44,7 +44,7 @@ pub(super) async fn unblock(Person { person }: Person, session: &Session) -> Res
 
 pub(super) async fn list(session: &Session) -> Result<()> {
     let mut rows = Vec::new();
-    for Block { account, handle, group } in current(session).await? {
+    for Block { account, handle, group, .. } in current(session).await? {
         let (account, id) = (account.to_string(), group.map(|it| it.to_string()));
         session.say(json!({ "person": handle, "account": account, "group": id }), "")?;
         rows.push([
@@ -57,6 +57,15 @@ pub(super) async fn list(session: &Session) -> Result<()> {
         true => "Nobody is blocked.".into(),
         false => table(["PERSON", ""], &rows),
     })
+}
+
+/// Tells of each queued `unblock` that a later block has overtaken.
+pub(super) async fn warn_of_still_blocked(session: &Session) -> Result<()> {
+    for it in session.client.take_still_blocked().await? {
+        let person = line(&it.person);
+        eprintln!("hawser: {person} is still blocked, as you have blocked them again since");
+    }
+    Ok(())
 }
 
 async fn current(session: &Session) -> Result<Vec<Block>> {

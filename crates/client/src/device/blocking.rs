@@ -1,16 +1,40 @@
-//! Blocking people, and declining unseen what the [block list](crate::blocks) rules out.
+//! Blocking people, and keeping each group in step with the user's [answers](crate::blocks).
+//!
+//! Only proof leaves a group or erases it. The relays' list must rule the place out, it must be known
+//! who began the place, and none of the user's devices may have kept it. Short of that, what a
+//! blocked person may have begun is hidden and not fetched.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
-use hawser_protocol::wire::{Block, BlockList, Reason};
+use hawser_protocol::wire::{Answer, Block, BlockList, Entry, Reason, Standing};
 use hawser_protocol::{AccountId, GroupId};
 
 use super::Device;
 use super::commands::check_length;
-use crate::blocks::BlockEdit;
 use crate::consent::Consent;
 use crate::error::CommandError;
-use crate::inbox::Inbox;
-use crate::peer::Peer;
+use crate::peer::{Peer, Person};
+use crate::roster::Roster;
+
+/// What is known of a request.
+#[derive(Clone, Copy)]
+struct Evidence<'a> {
+    group: GroupId,
+    /// When the user's place began, and the earliest epoch that the device has yet to leave.
+    since: u64,
+    epoch: u64,
+    adder: AccountId,
+    /// Whether the adder began that place.
+    is_proven: bool,
+    admins: &'a [AccountId],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Keep,
+    Ask,
+    Hide,
+    Leave,
+}
 
 impl Device {
     /// Has all the user's devices decline this person's requests, and every group that they add the
@@ -31,56 +55,185 @@ impl Device {
         if others.count() >= BLOCKS {
             return Err(Reason::TooLarge.because(format!("you can block {BLOCKS} people")).into());
         }
-        let block = Block { account, handle: handle.into(), group: None };
-        self.blocks.edit(BlockEdit::Add(block), &mut self.cx);
-        self.decline_unwanted();
+        self.blocks.add(Person { account, person: handle.into() }, None, &mut self.cx);
+        self.stirred.extend(self.groups.keys());
         self.hurry();
         Ok(())
     }
 
-    /// Lets this person add the user again, even to a group that the user has declined.
+    /// Lets this person add the user again, even to a group that the user has declined. It does not
+    /// lift a block that this device has yet to hear of: see [`Self::take_still_blocked`].
     pub fn unblock(&mut self, account: AccountId, now_ms: u64) -> Result<(), CommandError> {
         self.set_time(now_ms);
         self.check_valid()?;
-        self.blocks.edit(BlockEdit::Lift(account), &mut self.cx);
+        self.blocks.lift(account, &mut self.cx);
+        self.stirred.extend(self.inbox.requests());
         self.hurry();
         Ok(())
+    }
+
+    /// The people whom the user unblocked here, but who stay blocked because of a later block. Each is
+    /// yielded once.
+    pub fn take_still_blocked(&mut self) -> Vec<Person> {
+        self.blocks.take_still_blocked(&mut self.cx)
     }
 
     /// The people who are blocked, and the requests that were declined, the oldest first.
     pub fn blocks(&self) -> &[Block] {
-        &self.blocks.list().entries
+        self.blocks.shown()
     }
 
     pub(super) fn handle_block_list(&mut self, list: BlockList) {
         if self.blocks.handle_list(list, &mut self.cx) {
-            self.decline_unwanted();
+            self.stirred.extend(self.inbox.requests());
         }
     }
 
-    /// [`Inbox::classify`], but a blocked person is no contact.
-    pub(super) fn classify(&self, id: GroupId, adder: Peer, verified: bool) -> Consent {
-        match self.blocks.list().blocks(adder.account) {
-            true => Consent::pending(adder, None),
-            false => Inbox::classify(id, adder, verified, &self.groups, &self.cx),
+    /// Acts on the verdict on a request, or records that an ordinary group is kept.
+    pub(super) fn apply_answers(&mut self, id: GroupId) {
+        let Some(verdict) = self.judge_request(id) else { return self.note_if_kept(id) };
+        match verdict {
+            Verdict::Keep => {
+                let consent = self.kept_consent();
+                self.tell(id, |group, cx| group.set_consent(consent, cx));
+            }
+            Verdict::Leave => self.leave_unseen(id),
+            Verdict::Ask | Verdict::Hide => self.note_unanswered(id),
         }
     }
 
-    fn decline_unwanted(&mut self) {
-        Vec::from_iter(self.inbox.requests())
-            .into_iter()
-            .for_each(|id| self.decline_if_unwanted(id));
+    /// Hides or shows a request. `None` for any other group.
+    fn judge_request(&mut self, id: GroupId) -> Option<Verdict> {
+        let group = self.groups.get(&id)?;
+        let Consent::Pending(pending) = &group.consent else { return None };
+        let (since, adder) = (group.place_since(self.account()), pending.adder.account);
+        let is_asker = self.blocks.asker(id, since).is_some_and(|it| it.account == adder);
+        let is_proven = pending.is_proven || pending.paused.is_some() || is_asker;
+        let (epoch, admins) = (group.open_epochs().0, group.admins());
+        let verdict = self.judge(&Evidence { group: id, since, epoch, adder, is_proven, admins });
+        let bytes = self.cx.config.unaccepted.unwrap_or_default().bytes;
+        let may_examine = !is_proven && self.blocks.may_examine(adder, bytes);
+        let is_hidden = matches!(verdict, Verdict::Hide | Verdict::Leave);
+        self.groups.get_mut(&id)?.set_hidden(is_hidden, may_examine);
+        Some(verdict)
     }
 
-    /// Declines a request that was declined before, or that a blocked person made or alone administers.
-    pub(super) fn decline_if_unwanted(&mut self, id: GroupId) {
-        let Some(group) = self.group(id) else { return };
-        let Some(request) = group.request() else { return };
-        let (list, admins) = (self.blocks.list(), group.policy().map_or(&[][..], |it| &it.admins));
-        let is_theirs = !admins.is_empty() && admins.iter().all(|it| list.blocks(*it));
-        if is_theirs || list.blocks(request.adder.account) || list.has_declined(id) {
-            self.tell(id, |group, cx| group.decline(cx));
-            self.inbox.backlog.note_declined(self.cx.now_ms);
+    /// Hides the requests that were hidden when the device was saved. Any may have been provisional.
+    pub(super) fn restore_requests(&mut self) {
+        for id in Vec::from_iter(self.groups.keys().copied()) {
+            if self.judge_request(id).is_some() {
+                self.inbox.provisional.insert(id);
+            }
+        }
+    }
+
+    fn judge(&self, request: &Evidence) -> Verdict {
+        let (list, Evidence { group, adder, admins, .. }) = (self.blocks.list(), *request);
+        let is_theirs = |is_blocked: &dyn Fn(AccountId) -> bool| {
+            is_blocked(adder) || (!admins.is_empty() && admins.iter().all(|it| is_blocked(*it)))
+        };
+        // A block whose maker recorded no groups as kept proves nothing by their absence.
+        let is_firm = |it: &Block| it.group.is_none() && it.id >= Block::FIRST_ID;
+        let is_firmly_blocked =
+            |person| self.blocks.confirmed().any(|it| it.account == person && is_firm(it));
+        if list.keeps(group, request.since) {
+            Verdict::Keep
+        } else if list.has_declined(group)
+            || list.answer(group, request.epoch, Standing::Declined).is_some()
+            || (request.is_proven && is_theirs(&is_firmly_blocked))
+        {
+            Verdict::Leave
+        } else if is_theirs(&|person| list.blocks(person)) {
+            Verdict::Hide
+        } else {
+            Verdict::Ask
+        }
+    }
+
+    /// Judges a membership before it is entered. Returns whether it may be.
+    pub(super) fn admit(&mut self, entry: &Entry, roster: &Roster) -> bool {
+        let id = entry.group;
+        let Some((request, since, is_proven)) = self.as_request(entry, roster) else { return true };
+        let (epoch, adder, admins) = (entry.epoch, request.account, &roster.policy().admins[..]);
+        let verdict = self.judge(&Evidence { group: id, since, epoch, adder, is_proven, admins });
+        if matches!(verdict, Verdict::Keep | Verdict::Ask) {
+            return true;
+        }
+        if let Some(offered) = self.groups[&id].consent.request() {
+            let bytes = entry.tree.len() + entry.welcome.len() + entry.group_info.len();
+            self.blocks.charge(offered.adder.account, bytes, &mut self.cx);
+        }
+        let is_blocked = |it: AccountId| self.blocks.list().blocks(it);
+        let admin = admins.first().filter(|it| !is_blocked(adder) && is_blocked(**it));
+        let named = admin.and_then(|it| roster.roll().place(*it)).map_or(request, Peer::absent);
+        let mut is_last = false;
+        self.tell(id, |group, _| is_last = group.turn_down_entry(named, since, is_proven));
+        if verdict == Verdict::Leave && is_last {
+            self.leave_unseen(id);
+        }
+        false
+    }
+
+    /// Who is taken to have begun the place that an Entry is for, when, and whether that is proven.
+    /// `None` if it is no request.
+    fn as_request(&self, entry: &Entry, roster: &Roster) -> Option<(Peer, u64, bool)> {
+        let (id, me, list) = (entry.group, self.account(), self.blocks.list());
+        let (place, signer) = (roster.roll().place(me)?, roster.signer_of(&entry.group_info)?);
+        let origin = match place.since < roster.epoch() {
+            true => {
+                place.adder.and_then(|it| roster.peer(it)).or(self.blocks.asker(id, place.since))
+            }
+            false => Some(signer.clone()),
+        };
+        let is_proven = origin.is_some();
+        let adder = match origin {
+            None if self.groups[&id].consent.is_inherited(self.id()) => {
+                // Her earlier devices kept all that they showed, if they kept anything.
+                let admins = &roster.policy().admins;
+                let owner = *admins.first().unwrap_or(&signer.account);
+                let is_theirs = list.blocks(owner) && admins.iter().all(|it| list.blocks(*it));
+                let place = roster.roll().place(owner);
+                Peer::absent(place.filter(|_| is_theirs && list.count(Standing::Kept) > 0)?)
+            }
+            origin => origin.unwrap_or(signer),
+        };
+        let consent = self.classify(id, (place.since, entry.epoch), adder, true);
+        Some((consent.request()?.adder, place.since, is_proven))
+    }
+
+    fn leave_unseen(&mut self, id: GroupId) {
+        self.blocks.note_left(id, self.groups[&id].open_epochs().1, &mut self.cx);
+        self.tell(id, |group, cx| group.decline(cx));
+        self.inbox.backlog.note_declined(self.cx.now_ms);
+    }
+
+    /// Lets a later device of the user's know that a request which has been shown here is one.
+    fn note_unanswered(&mut self, id: GroupId) {
+        let group = &self.groups[&id];
+        let Consent::Pending(pending) = &group.consent else { return };
+        if pending.paused.is_some() && !group.is_over() {
+            let Peer { device: adder, account, person: handle } = pending.adder.clone();
+            let answer = Answer::new(id, group.place_since(self.account()), Standing::Unanswered);
+            self.blocks.note(Answer { adder, account, handle, ..answer }, &mut self.cx);
+        }
+    }
+
+    fn note_if_kept(&mut self, id: GroupId) {
+        let Some(group) = self.groups.get(&id) else { return };
+        let has_entered = group.has_member(self.id());
+        let is_kept = match &group.consent {
+            // It came before the block, which must not reach the relays without it.
+            Consent::Implied(adder) if self.blocks.list().blocks(adder.account) => {
+                has_entered || group.is_blank()
+            }
+            Consent::Implied(_) => has_entered && !self.inbox.provisional.contains(&id),
+            Consent::Given => has_entered,
+            Consent::Pending(_) | Consent::Withdrawn { .. } => false,
+        };
+        // Without a quota nothing is a request, so only a block needs the exception.
+        if is_kept && (self.cx.config.unaccepted.is_some() || !self.blocks().is_empty()) {
+            let answer = Answer::new(id, group.place_since(self.account()), Standing::Kept);
+            self.blocks.note(answer, &mut self.cx);
         }
     }
 }

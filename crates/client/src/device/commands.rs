@@ -13,7 +13,6 @@ use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
 use super::Device;
 use crate::account::Announcement;
-use crate::consent::Consent;
 use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{LookupId, MessageId, Peer};
@@ -236,7 +235,7 @@ impl Device {
 
     /// How many revocations, display names and block lists are waiting for the relays.
     pub fn account_operations(&self) -> usize {
-        self.account.operations() + usize::from(!self.blocks.is_settled())
+        self.account.operations() + usize::from(self.blocks.has_edits())
     }
 
     /// What the user must be told about their account, and has not dismissed.
@@ -339,12 +338,7 @@ impl Device {
 
     /// Every group that it knows, including those that it is no longer in, but for declined requests.
     pub fn groups(&self) -> impl Iterator<Item = GroupView<'_>> {
-        let is_hidden =
-            |group: &Group| matches!(group.consent, Consent::Withdrawn { hidden: true, .. });
-        self.groups
-            .iter()
-            .filter(move |(_, group)| !is_hidden(group))
-            .map(|(id, group)| group.view(*id))
+        self.groups.iter().filter(|(_, it)| !it.is_hidden()).map(|(id, group)| group.view(*id))
     }
 
     /// One group.

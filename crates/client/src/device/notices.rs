@@ -316,7 +316,7 @@ impl Device {
             Subject::Push => return self.push.handle_refusal(refusal, &mut self.cx),
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
-            Subject::BlockList => return self.cx.put_off(refusal, &mut self.blocks.repeat),
+            Subject::BlockList => return self.blocks.handle_refusal(refusal, &mut self.cx),
             Subject::Amend if self.directory.submissions.handle_refusal(refusal) => return,
             Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),
             Subject::Lookup if self.account.is_asking(refusal.number) => {

@@ -4,6 +4,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::{PushCursor, PushLevel, PushReport, PushSubscription};
 
 use super::Device;
+use crate::consent::Consent;
 use crate::error::CommandError;
 use crate::push::PushStatus;
 
@@ -84,7 +85,11 @@ impl Device {
 
     fn push_report(&mut self) -> PushReport {
         let cursors = self.groups.iter().map(|(id, group)| {
-            let level = if group.consent.is_given() { PushLevel::All } else { PushLevel::Nothing };
+            let level = match group.consent {
+                Consent::Given | Consent::Implied(_) => PushLevel::All,
+                Consent::Pending(_) => PushLevel::AllIfKept,
+                Consent::Withdrawn { .. } => PushLevel::Nothing,
+            };
             PushCursor { group: *id, next: group.view(*id).cursor(), level: level.into() }
         });
         self.push.report(cursors.collect(), &mut self.cx)

@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Block, Entry, Follow, Offered, Offers, Seat};
+use hawser_protocol::wire::{Answer, Entry, Follow, Offered, Offers, Seat, Standing};
 
 use super::Device;
-use crate::blocks::BlockEdit;
 use crate::consent::Consent;
 use crate::error::CommandError;
+use crate::group::Group;
 use crate::inbox::Inbox;
-use crate::peer::Peer;
+use crate::peer::{Peer, Person};
 
 /// The most cursors that a Hello follows, and that it only lists. Together they fit the frame
 /// that a relay takes from a device which it has yet to accept. Any other group follows later.
@@ -27,7 +27,7 @@ pub(super) struct Cursors {
 
 impl Device {
     /// Lifts the [`Quota`](crate::Quota) from a group, and makes its members contacts. Sending
-    /// there does the same.
+    /// there does the same. It is then no request on the user's other devices either.
     pub fn accept(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
         self.command(group, now_ms, |_, _| Ok(()))?;
         self.give_consent(group);
@@ -43,9 +43,11 @@ impl Device {
     /// repeats it, until its sender is [unblocked](Self::unblock).
     pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
         if let Some(request) = self.group(group).and_then(|it| it.request()) {
-            let Peer { account, person: handle, .. } = request.adder;
-            self.blocks
-                .edit(BlockEdit::Add(Block { account, handle, group: Some(group) }), &mut self.cx);
+            let (Peer { account, person, .. }, epoch) =
+                (request.adder, self.groups[&group].open_epochs().1);
+            self.set_time(now_ms);
+            self.blocks.add(Person { account, person }, Some(group), &mut self.cx);
+            self.blocks.note(Answer::new(group, epoch, Standing::Declined), &mut self.cx);
         }
         self.command(group, now_ms, |group, cx| {
             group.decline(cx);
@@ -58,20 +60,92 @@ impl Device {
 
     pub(super) fn give_consent(&mut self, id: GroupId) {
         if self.stir(id).is_some_and(|(group, mut cx)| group.accept(&mut cx)) {
-            self.promote_requests();
+            let kept = Answer::new(id, self.groups[&id].open_epochs().1, Standing::Kept);
+            self.blocks.note(kept, &mut self.cx);
+            // The user has new contacts, whose requests need no answer any more.
+            Vec::from_iter(self.inbox.requests()).into_iter().for_each(|id| self.reconsider(id));
             self.hurry();
         }
     }
 
-    /// The user has new contacts, whose requests need no answer any more.
-    fn promote_requests(&mut self) {
-        for id in Vec::from_iter(self.inbox.requests()) {
-            let Some(request) = self.groups[&id].consent.request() else { continue };
-            let consent = self.classify(id, request.adder, false);
-            if !matches!(consent, Consent::Pending(_)) {
-                self.tell(id, |group, cx| group.set_consent(consent, cx));
-            }
+    /// The consent for a place that began at `since`, in which this device has been given a seat at
+    /// `epoch`. See [`Inbox::classify`]. The user's answers come before that.
+    pub(super) fn classify(
+        &self,
+        id: GroupId,
+        (since, epoch): (u64, u64),
+        adder: Peer,
+        verified: bool,
+    ) -> Consent {
+        let list = self.blocks.list();
+        let is_blocked =
+            self.blocks.confirmed().any(|it| it.account == adder.account && it.group.is_none());
+        let consent = match is_blocked || list.answer(id, epoch, Standing::Declined).is_some() {
+            true => Consent::pending(adder, None),
+            false => Inbox::classify(id, adder, verified, &self.groups, &self.cx),
+        };
+        match consent {
+            Consent::Pending(_) if list.keeps(id, since) => self.kept_consent(),
+            consent => consent,
         }
+    }
+
+    /// For a group that another of the user's devices has. Only the relays say so, and therefore its
+    /// members do not become contacts.
+    pub(super) fn kept_consent(&self) -> Consent {
+        Consent::Implied(Box::new(self.cx.identity.certificate().clone().into()))
+    }
+
+    /// A new phone knows nobody, and any member may seat it, even one who is blocked. So it takes over
+    /// all its predecessor's groups but those that were requests.
+    fn classify_offer(&self, seat: &Seat) -> Consent {
+        let (id, since, list) = (seat.group, seat.since.unwrap_or(seat.epoch), self.blocks.list());
+        let asker = self.blocks.asker(id, since).filter(|_| seat.is_replacement);
+        let is_declined = list.answer(id, since, Standing::Declined).is_some();
+        if seat.is_replacement
+            && asker.is_none()
+            && !is_declined
+            && Inbox::may_inherit(&self.groups, &self.cx)
+        {
+            return self.kept_consent();
+        }
+        let adder = asker.unwrap_or_else(|| Peer::adder(seat));
+        self.classify(id, (since, seat.epoch), adder, false).with_place(since, seat.is_origin)
+    }
+
+    /// Whether an accepted group is still being read, so that it is not known who the contacts are.
+    fn are_contacts_stale(&self) -> bool {
+        let is_stale = |it: &Group| it.consent.is_given() && it.is_behind() && !it.is_paused();
+        self.unsettled.iter().filter_map(|id| self.groups.get(id)).any(|it| is_stale(it))
+    }
+
+    /// Judges again what was judged by old rosters, once those have been brought up to date.
+    pub(super) fn reconsider_provisional(&mut self) {
+        if !self.inbox.provisional.is_empty() && self.cx.connected && !self.are_contacts_stale() {
+            std::mem::take(&mut self.inbox.provisional)
+                .into_iter()
+                .for_each(|id| self.reconsider(id));
+        }
+    }
+
+    /// Asks again whether a group's adder is a contact.
+    fn reconsider(&mut self, id: GroupId) {
+        let Some(group) = self.groups.get(&id) else { return };
+        let (adder, was_request) = match &group.consent {
+            Consent::Pending(pending) if !pending.adder.is_absent() => {
+                (pending.adder.clone(), true)
+            }
+            Consent::Implied(adder) if adder.account != self.account() => (*adder.clone(), false),
+            _ => return self.stirred.push(id),
+        };
+        let epochs = (group.place_since(self.account()), group.open_epochs().0);
+        let bytes = group.has_member(self.id()).then_some(0);
+        let consent = self.classify(id, epochs, adder, false);
+        self.tell(id, |group, cx| match (consent.request(), was_request) {
+            (None, true) => group.set_consent(consent, cx),
+            (Some(request), false) => group.demote(Consent::pending(request.adder, bytes), cx),
+            _ => {}
+        });
     }
 
     pub(super) fn handle_seat(&mut self, seat: Seat) {
@@ -97,22 +171,29 @@ impl Device {
         if group.has_seats_enough() {
             return self.inbox.backlog.note_exists();
         }
-        // Any member may seat a replacement, even one who is blocked.
-        let consent = group.needs_consent_for(&seat).then(|| match seat.is_replacement {
-            true => Inbox::classify_offer(&seat, &self.groups, &self.cx),
-            false => self.classify(id, Peer::adder(&seat), false),
-        });
+        let consent = group.needs_consent_for(&seat).then(|| self.classify_offer(&seat));
+        if consent.is_some() {
+            self.inbox.provisional.insert(id);
+        }
         self.tell(id, |group, _| {
             consent.into_iter().for_each(|consent| group.consent = consent);
             group.handle_seat(&seat);
         });
-        self.decline_if_unwanted(id);
+        // A later seat in the same frame must be judged apart from one that is to be left.
+        self.apply_answers(id);
     }
 
     /// Enters a group, and decides its consent again now that a signature shows who the adder was.
     pub(super) fn handle_entry(&mut self, entry: &Entry) {
         let (id, mut adder) = (entry.group, None);
-        self.tell_with_shelf(id, |group, shelf, cx| adder = group.handle_entry(entry, shelf, cx));
+        let roster =
+            self.groups.get(&id).and_then(|it| it.offered_roster(entry, &self.cx.scope(id)));
+        if roster.as_ref().is_some_and(|roster| !self.admit(entry, roster)) {
+            return;
+        }
+        self.tell_with_shelf(id, |group, shelf, cx| {
+            adder = group.handle_entry(entry, roster, shelf, cx)
+        });
         let Some(adder) = adder else { return };
         self.inbox.backlog.note_joined();
         let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
@@ -121,15 +202,26 @@ impl Device {
             Consent::Implied(_) => Some(entry.tree.len()),
             Consent::Given | Consent::Withdrawn { .. } => return,
         };
-        let verdict = self.classify(id, adder, true);
+        let since = self.groups[&id].place_since(self.account());
+        let adder = self
+            .blocks
+            .asker(id, since)
+            .filter(|_| since < entry.epoch && adder.account != self.account())
+            .unwrap_or(adder);
+        let verdict = self.classify(id, (since, entry.epoch), adder, true);
+        if self.are_contacts_stale() {
+            self.inbox.provisional.insert(id);
+        }
         self.tell(id, |group, _| match (&mut group.consent, verdict) {
-            (Consent::Pending(old), Consent::Pending(new)) => old.adder = new.adder,
+            (Consent::Pending(old), Consent::Pending(new)) => {
+                (old.adder, old.since) = (new.adder, None)
+            }
             // The adder was a contact when it was offered. As a request it would have no place.
             (Consent::Implied(old), Consent::Pending(new)) if **old == new.adder => {}
             (consent, Consent::Pending(new)) => *consent = Consent::pending(new.adder, bytes),
             (consent, verdict) => *consent = verdict,
         });
-        self.decline_if_unwanted(id);
+        self.apply_answers(id);
     }
 
     /// Restarts every group for a new connection. Accepted groups come first, as a relay follows

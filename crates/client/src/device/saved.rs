@@ -83,6 +83,7 @@ impl Device {
                 group.prefetch.saved.load_page(*first_epoch, value);
             }
         }
+        device.restore_requests();
         Ok(device)
     }
 

@@ -2,14 +2,15 @@
 
 use hawser_mls::wire::{Content, PublicMessage};
 use hawser_mls::{Extensions, Proposal};
-use hawser_protocol::DeviceId;
-use hawser_protocol::wire::{Ask, Follow, Message, Seat, Turn, notice::Kind};
+use hawser_protocol::wire::{Ask, Entry, Follow, Message, Seat, Turn, notice::Kind};
+use hawser_protocol::{AccountId, DeviceId};
 
 use super::{Group, Membership};
-use crate::consent::Consent;
+use crate::consent::{Consent, Visibility};
 use crate::context::{Context, Scope};
 use crate::event::{Failure, GroupEvent};
 use crate::peer::Peer;
+use crate::roster::Roster;
 use crate::store::Part;
 
 /// What storing a record costs besides its length.
@@ -45,12 +46,87 @@ impl Group {
             .roll()
             .place(me)
             .filter(|it| it.since < roster.epoch() && committer.account != me);
-        let is_replacement = matches!(&self.consent, Consent::Implied(it) if it.device == cx.id);
         match place.map(|place| place.adder) {
             Some(Some(reserver)) => roster.peer(reserver),
-            Some(None) if is_replacement => None,
+            Some(None) if self.consent.is_inherited(cx.id) => None,
             _ => Some(committer),
         }
+    }
+
+    /// The roster in an Entry for the next membership that is on offer, if it is that and is sound.
+    pub(crate) fn offered_roster(&self, entry: &Entry, cx: &Scope) -> Option<Roster> {
+        self.is_offered(entry).then(|| cx.import(entry).ok())?
+    }
+
+    /// Whether this is the Entry of the next membership that is on offer.
+    pub(super) fn is_offered(&self, entry: &Entry) -> bool {
+        let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
+        // Without a Welcome, it answers a request to rejoin that this seat has overtaken.
+        let is_welcomed = !entry.welcome.is_empty() || entry.record == 0;
+        is_outside
+            && is_welcomed
+            && self.seats.first_key_value() == Some((&entry.record, &entry.epoch))
+    }
+
+    /// Does not enter the next membership, which is this person's request. If that is proven and a
+    /// later one is on offer, it is passed over. Returns whether it is the last.
+    pub(crate) fn turn_down_entry(&mut self, adder: Peer, since: u64, is_proven: bool) -> bool {
+        let is_last = self.seats.len() == 1;
+        self.consent = Consent::pending(adder, None);
+        if is_proven && !is_last {
+            let passed = self.seats.pop_first().map_or(0, |(record, _)| record);
+            self.restart_at(passed.saturating_add(1));
+        } else if let Consent::Pending(pending) = &mut self.consent {
+            (pending.since, pending.is_proven, pending.is_examined) =
+                (Some(since), is_proven, true);
+            self.restart_at(self.feed.cursor);
+        }
+        is_last
+    }
+
+    /// A hidden request is examined again when somebody adds the device once more.
+    pub(super) fn reopen_if_hidden(&mut self) {
+        if self.consent.is_hidden()
+            && let Consent::Pending(pending) = &mut self.consent
+        {
+            (pending.is_proven, pending.is_examined) = (false, false);
+        }
+    }
+
+    /// When the user's place began, as far as that is known. It is never too early.
+    pub(crate) fn place_since(&self, account: AccountId) -> u64 {
+        let offered = if let Consent::Pending(it) = &self.consent { it.since } else { None };
+        let place = self.roster().and_then(|it| it.roll().place(account));
+        place.map(|it| it.since).or(offered).unwrap_or(self.open_epochs().0)
+    }
+
+    /// The first and the last epoch that the device is in or has been offered. If there is none, the
+    /// last that it was in.
+    pub(crate) fn open_epochs(&self) -> (u64, u64) {
+        let mut epochs =
+            self.roster().map(Roster::epoch).into_iter().chain(self.seats.values().copied());
+        let first = epochs.next().unwrap_or(self.past.ended.unwrap_or(0).saturating_sub(1));
+        (first, epochs.last().unwrap_or(first))
+    }
+
+    pub(crate) fn admins(&self) -> &[AccountId] {
+        self.roster().map_or(&[], |it| &it.policy().admins)
+    }
+
+    pub(crate) fn set_hidden(&mut self, is_hidden: bool, may_examine: bool) {
+        let needs_entry = self.roster().is_none() && self.has_seats();
+        let Consent::Pending(pending) = &mut self.consent else { return };
+        pending.visibility = match is_hidden {
+            false => Visibility::Shown,
+            true if may_examine && needs_entry && !pending.is_examined => Visibility::Examining,
+            true => Visibility::Hidden,
+        };
+    }
+
+    /// Whether the user is to see nothing of the group.
+    pub(crate) fn is_hidden(&self) -> bool {
+        matches!(self.consent, Consent::Withdrawn { hidden: true, .. })
+            || (self.consent.is_hidden() && self.past.kept.is_none())
     }
 
     pub(crate) fn has_member(&self, device: DeviceId) -> bool {
@@ -132,6 +208,14 @@ impl Group {
     pub(crate) fn set_consent(&mut self, consent: Consent, cx: &mut Scope) {
         (self.consent, self.past.kept) = (consent, self.past.ended);
         cx.touch(Part::Header);
+    }
+
+    /// The group has turned out to be a request.
+    pub(crate) fn demote(&mut self, request: Consent, cx: &mut Scope) {
+        self.consent = request;
+        if !self.is_blank() {
+            cx.touch(Part::Header);
+        }
     }
 
     /// Tells the user that the seat has ended.

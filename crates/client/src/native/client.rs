@@ -276,6 +276,11 @@ impl Client {
         self.run(move |device, now| device.unblock(account, now)).await
     }
 
+    /// See [`Device::take_still_blocked`].
+    pub async fn take_still_blocked(&self) -> Result<Vec<crate::Person>, Error> {
+        self.run(|device, _| Ok(device.take_still_blocked())).await
+    }
+
     /// See [`Device::retry_group`].
     pub async fn retry_group(&self, group: GroupId) -> Result<(), Error> {
         self.run(move |device, now| device.retry_group(group, now)).await

@@ -32,12 +32,12 @@ fn asleep() -> (World, GroupId) {
     (world, group)
 }
 
-fn say(world: &mut World, phone: usize, group: GroupId, payload: Payload) {
+pub(crate) fn say(world: &mut World, phone: usize, group: GroupId, payload: Payload) {
     world.phones[phone].device.send(group, payload.to_bytes(), world.now_ms).unwrap();
 }
 
 /// Lets time pass, and answers the pushes. Gives each one's phone, and whether it is for a mention.
-fn pushes(world: &mut World, span_ms: u64, outcome: PushOutcome) -> Vec<(usize, bool)> {
+pub(crate) fn pushes(world: &mut World, span_ms: u64, outcome: PushOutcome) -> Vec<(usize, bool)> {
     world.run(span_ms);
     let mut woken = Vec::new();
     while let Some(push) = world.relay.host.sequencer.poll_push() {

@@ -10,7 +10,9 @@ use hawser_protocol::wire::{Message, Policy, Subject, notice, request};
 
 use crate::world::{DAY_MS, World};
 
+mod answers;
 mod blocking;
+mod waking;
 
 const FRIEND: usize = 0;
 const VICTIM: usize = 1;

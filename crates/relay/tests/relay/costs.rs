@@ -10,15 +10,15 @@ use bytes::Bytes;
 use hawser_mls::{ContentType, Epoch, PrivateMessage, SigningKey};
 use hawser_protocol::limits::{
     ASK_REMOVALS, BLOCKS, COMMIT_BYTES, DEVICE_PROPOSALS, FREE_LIST_ENTRIES, HANDLE_BYTES,
-    KEY_PACKAGE_BYTES, MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS, PROPOSAL_BYTES,
-    RANGE_BYTES, SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
+    KEPT_PLACES, KEY_PACKAGE_BYTES, MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS,
+    PROPOSAL_BYTES, RANGE_BYTES, SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
 };
 use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::wire::{
-    Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost, DeviceFrame,
-    Enter, Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers, Ping, Post,
-    Propose, PushCursor, PushReport, PushSubscription, ReadRange, Record, Request, Resume, Sleep,
-    Stock, Unfollow, Upload, record::Body, request::Kind,
+    Answer, Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost,
+    DeviceFrame, Enter, Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers,
+    Ping, Post, Propose, PushCursor, PushReport, PushSubscription, ReadRange, Record, Request,
+    Resume, Sleep, Standing, Stock, Unfollow, Upload, record::Body, request::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, tagged_data};
 use hawser_relay::Charge;
@@ -129,16 +129,28 @@ fn costliest(
             let cursor = |it: Follow| PushCursor { group: it.group, next: u64::MAX, level: 0 };
             let cursors = cursors().into_iter().take(GROUPS).map(cursor).collect();
             let subscription = Some(subscription.into());
-            ("PushReport", 2, PushReport { id, subscription, awake: true, cursors }.into())
+            (
+                "PushReport",
+                2,
+                PushReport { id, subscription, awake: true, cursors, time_ms: 0 }.into(),
+            )
         }
         Kind::BlockList(_) => {
-            let entry = Block {
+            let first = (place * MANY + nth + 1) * KEPT_PLACES;
+            let entry = |at| Block {
                 account: me.account(),
                 handle: "h".repeat(HANDLE_BYTES),
                 group: Some(group),
+                id: (first + at) as u64,
             };
-            let version = (place * MANY + nth + 1) as u64;
-            ("BlockList", 2, BlockList { version, entries: vec![entry; BLOCKS] }.into())
+            let answer = |at| Answer::new(group, (first + at) as u64, Standing::Kept);
+            let list = BlockList {
+                entries: (0..BLOCKS).map(entry).collect(),
+                lifted: (BLOCKS..2 * BLOCKS).map(entry).collect(),
+                answers: (0..KEPT_PLACES).map(answer).collect(),
+                ..BlockList::default()
+            };
+            ("BlockList", 2, list.into())
         }
         Kind::Sleep(_) => ("Sleep", MANY, Sleep {}.into()),
         Kind::Fetch(_) => ("Fetch", MANY, Fetch { group, digest, ..Fetch::default() }.into()),

@@ -1,9 +1,10 @@
 //! Keeping an account's block list, and passing it between the account's devices.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_protocol::wire::{BlockList, Reason};
+use hawser_protocol::wire::{Block, BlockList, Reason};
 use hawser_protocol::{AccountId, Denial};
 
 use super::Sequencer;
@@ -11,9 +12,13 @@ use crate::entry::Action;
 use crate::origin::Origin;
 use crate::output::Output;
 
-/// A person may have one list logged this often, after a burst of eight.
-const EVERY: Duration = Duration::from_secs(2);
-const BURST: Duration = EVERY.saturating_mul(7);
+/// What a request takes from its person's token bucket, what each fact in it adds, and each that is
+/// already kept. No request takes more than [`MOST`], and eight of those may come at once.
+const REQUEST: Duration = Duration::from_millis(20);
+const OFFERED_FACT: Duration = Duration::from_millis(4);
+const KEPT_FACT: Duration = Duration::from_micros(20);
+const MOST: Duration = Duration::from_secs(2);
+const BURST: Duration = MOST.saturating_mul(7);
 
 impl Sequencer {
     pub(super) fn take_block_list(
@@ -22,21 +27,28 @@ impl Sequencer {
         list: BlockList,
     ) -> Result<(), Denial> {
         let (account, now) = (self.state.vouched(origin.device)?.account, self.now);
-        // After a rollback a device's version is ahead, but a thief must not use the numbers up.
-        if !list.fits() || list.version > now.wall_ms {
-            return Err(Reason::TooLarge.because("the block list, or its version, is too large"));
-        }
-        if let Some(kept) = self.state.block_list(account).filter(|it| it.version >= list.version) {
-            self.notify(origin, kept.clone());
-            return Ok(());
+        if !list.fits() {
+            return Err(Reason::TooLarge.because("the block list is too large"));
         }
         let shard = self.state.layout.account_shard(account);
+        let kept = self.state.block_list(account).map_or(0, BlockList::len);
+        let cost = MOST.min(REQUEST + OFFERED_FACT * list.len() as u32 + KEPT_FACT * kept as u32);
         let buckets = &mut self.leadership(shard)?.block_lists;
         if buckets.wait(account.into(), BURST, now.instant).is_some() {
             return Err(Reason::Unavailable.because("the block list is changing too often"));
         }
-        buckets.charge(account.into(), EVERY, BURST + EVERY, now.instant);
-        self.propose(shard, Action::Block(account, Arc::new(list)));
+        buckets.charge(account.into(), cost, BURST + MOST, now.instant);
+
+        let empty = BlockList::default();
+        let kept = self.state.block_list(account).unwrap_or(&empty);
+        let news = match list.version {
+            0 => Some(kept.news_in(&list)).filter(|it| !it.is_empty()),
+            version => (version > kept.version).then(|| difference(kept, list, now.wall_ms)),
+        };
+        match news {
+            Some(news) => self.propose(shard, Action::MergeBlocks(account, Arc::new(news))),
+            None => self.notify(origin, kept.clone()),
+        }
         Ok(())
     }
 
@@ -44,6 +56,17 @@ impl Sequencer {
         for device in self.state.account(account).valid_devices() {
             let notice = Box::new(list.clone().into());
             self.out.push_back(Output::Push { to: device.id, notice });
+            self.push.check_device_soon(device.id, self.now.instant);
         }
     }
+}
+
+/// What to merge into a list so that it has the wanted entries, which have no ids.
+fn difference(kept: &BlockList, wanted: BlockList, now_ms: u64) -> BlockList {
+    let key = |it: &Block| (it.account, it.group);
+    let [old, new] = [kept, &wanted].map(|it| BTreeSet::from_iter(it.entries.iter().map(key)));
+    let lifted = kept.entries.iter().filter(|it| !new.contains(&key(it))).cloned().collect();
+    let added = wanted.entries.into_iter().filter(|it| !old.contains(&key(it)));
+    let entries = added.map(|it| Block { id: now_ms % Block::FIRST_ID, ..it }).collect();
+    BlockList { entries, lifted, ..BlockList::default() }
 }

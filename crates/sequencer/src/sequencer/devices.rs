@@ -47,8 +47,9 @@ impl Sequencer {
             let from = hello.list_length.min(entries.len() as u64).saturating_sub(1);
             let list = list_from(device.account, entries, from);
             let blocks = self.state.block_list(device.account);
+            let differs = blocks.map_or(0, |it| it.version) != hello.block_version;
             Ok(Ready {
-                block_list: blocks.filter(|it| it.version > hello.block_version).cloned(),
+                block_list: differs.then(|| blocks.cloned().unwrap_or_default()),
                 time_ms: now.wall_ms,
                 shelf: device.shelf(now.wall_ms),
                 list,

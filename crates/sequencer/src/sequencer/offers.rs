@@ -138,7 +138,7 @@ impl Sequencer {
             } else if self.is_replacement(device, span.group) {
                 Source::OwnAccount
             } else {
-                let adder = self.adder(device, span.group, span.record);
+                let adder = self.adder(device, span.group);
                 *scan.sources.entry(adder).or_insert_with(|| {
                     lookups += scan.accepted.len();
                     self.source(device, adder, &scan.accepted)
@@ -160,7 +160,7 @@ impl Sequencer {
         let certificate = self.state.device(adder).map(|it| self.state.certificate(it));
         let certificate = certificate.unwrap_or_default();
         let (account, handle) = (certificate.account(), certificate.handle().into());
-        Seat { group, record, epoch, adder, account, handle, ..Seat::default() }
+        Seat { group, record, epoch, adder, account, handle, is_origin: true, ..Seat::default() }
     }
 
     /// The Seat for one of them instead, if it takes a place that was on the roll already.
@@ -170,10 +170,14 @@ impl Sequencer {
     }
 
     fn offer_to(&self, device: DeviceId, group: GroupId, record: u64, epoch: u64) -> Seat {
-        let is_replacement = self.is_replacement(device, group);
+        let seat = self.state.group(group).and_then(|it| it.find_seat(device));
+        let is_present = seat.is_some_and(|it| it.record <= record);
+        let place = self.place_of(device, group).filter(|_| is_present);
         Seat {
-            is_replacement,
-            ..self.offer_by(self.adder(device, group, record), group, record, epoch)
+            is_replacement: self.is_replacement(device, group),
+            since: place.map(|it| it.since),
+            is_origin: is_present && place.is_none_or(|it| it.adder.is_some()),
+            ..self.offer_by(self.adder(device, group), group, record, epoch)
         }
     }
 
@@ -204,14 +208,14 @@ impl Sequencer {
         Some(self.state.last_span_in(device, group, |span| span.record < record)?.record)
     }
 
-    /// Who reserved the place of the seat that began at this record, or else committed its addition.
-    /// That is not kept once the seat has ended, so the group's creator then stands in.
-    fn adder(&self, device: DeviceId, id: GroupId, record: u64) -> DeviceId {
-        let Some(group) = self.state.group(id) else { return DeviceId::default() };
-        let Some(seat) = group.seat(device).ok().filter(|seat| seat.record <= record) else {
-            return group.creator;
+    /// Who reserved a device's place, or else committed its addition. That is not kept once it has been
+    /// removed again, so the group's creator then stands in.
+    fn adder(&self, device: DeviceId, group: GroupId) -> DeviceId {
+        let adder = |group: &crate::state::Group| {
+            group.seat(device).map_or(group.creator, |seat| seat.adder)
         };
-        self.place_of(device, id).and_then(|place| place.adder).unwrap_or(seat.adder)
+        let reserver = self.place_of(device, group).and_then(|place| place.adder);
+        reserver.or_else(|| self.state.group(group).map(|group| adder(group))).unwrap_or_default()
     }
 
     fn source(&self, device: DeviceId, adder: DeviceId, accepted: &[GroupId]) -> Source {

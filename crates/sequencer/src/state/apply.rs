@@ -95,6 +95,10 @@ impl StateMachine {
                     return Ok(Applied::Blocked(account, list));
                 }
             }
+            Action::MergeBlocks(account, news) => {
+                let change = self.blocks.merge(account, &news, time_ms);
+                return Ok(Applied::Blocked(account, Arc::new(change)));
+            }
             Action::Checkpoint { group: id, epoch, checkpoint } => {
                 let group = state.groups.get_mut(&id).filter(|group| !group.is_disbanded());
                 if let Some(group) = group.filter(|group| group.epoch() == epoch) {

@@ -1,9 +1,9 @@
-//! The block lists of one shard's accounts. Devices edit them, and the shard keeps the latest of each.
+//! The block lists of one shard's accounts. The shard merges into each what its devices add.
 
 use std::sync::Arc;
 
 use hawser_protocol::wire::BlockList;
-use hawser_protocol::{AccountId, DeviceId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -22,6 +22,23 @@ impl BlockLists {
         }
         is_later
     }
+
+    /// Returns what the account's devices are to be told. The version follows the log's time, so
+    /// that none is used again after a rollback.
+    pub(super) fn merge(
+        &mut self,
+        account: AccountId,
+        news: &BlockList,
+        time_ms: u64,
+    ) -> BlockList {
+        let mut list = self.0.get(&account).map(|it| BlockList::clone(it)).unwrap_or_default();
+        let (base, version) = (Some(list.version), time_ms.max(list.version + 1));
+        list.merge(news);
+        list.version = version;
+        let (entries, lifted) = (list.entries.clone(), list.lifted.clone());
+        self.0.insert(account, Arc::new(list));
+        BlockList { version, entries, lifted, answers: news.answers.clone(), base }
+    }
 }
 
 impl State {
@@ -31,6 +48,13 @@ impl State {
 
     pub(crate) fn block_list(&self, account: AccountId) -> Option<&BlockList> {
         self.block_lists(self.layout.account_shard(account)).0.get(&account).map(Arc::as_ref)
+    }
+
+    /// Whether this person keeps the place in which she was given a seat at this epoch.
+    pub(crate) fn keeps_place(&self, person: AccountId, group: GroupId, epoch: u64) -> bool {
+        let place = self.group(group).and_then(|it| it.places.as_of(person, epoch));
+        let since = place.map_or(epoch, |it| it.since);
+        self.block_list(person).is_some_and(|list| list.keeps(group, since))
     }
 
     /// Whether this person has blocked the owner of that device.

@@ -32,7 +32,7 @@ use self::clerks::RevokedClerks;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
 use self::endings::KnownEndings;
-pub(crate) use self::group::{Group, stranger};
+pub(crate) use self::group::{Group, Seat, stranger};
 use self::memberships::Memberships;
 pub use self::memberships::Span;
 use self::push::PushState;

@@ -8,28 +8,28 @@ use super::{FRIEND, VICTIM, accept, add_to_new, decline, scene};
 use crate::recovery::numbered;
 use crate::world::{DAY_MS, World, account};
 
-const PEST: usize = 2;
+pub(super) const PEST: usize = 2;
 
-fn block(world: &mut World, phone: usize, person: &str) {
+pub(super) fn block(world: &mut World, phone: usize, person: &str) {
     world.phones[phone].device.block(account(person), person, world.now_ms).unwrap();
     world.pump(phone);
 }
 
-fn add_victim(world: &mut World, adder: usize, group: GroupId) {
+pub(super) fn add_victim(world: &mut World, adder: usize, group: GroupId) {
     world.grant(adder, group, Intent::AddPeople(vec!["p1".into()]));
     world.send(adder, group, "hello");
     world.run(10_000);
 }
 
-fn create(world: &mut World, phone: usize, policy: Policy) -> GroupId {
+pub(super) fn create(world: &mut World, phone: usize, policy: Policy) -> GroupId {
     world.phones[phone].device.create_group("junk", policy, world.now_ms).unwrap()
 }
 
-fn lists(world: &World, phone: usize, group: GroupId) -> bool {
+pub(super) fn lists(world: &World, phone: usize, group: GroupId) -> bool {
     world.phones[phone].device.groups().any(|it| it.id() == group)
 }
 
-fn has_ever_shown(world: &World, phone: usize, group: GroupId) -> bool {
+pub(super) fn has_ever_shown(world: &World, phone: usize, group: GroupId) -> bool {
     let mut events = world.phones[phone].events(group);
     lists(world, phone, group) || events.any(|it| !matches!(it, GroupEvent::Declined { .. }))
 }
@@ -137,7 +137,6 @@ fn edits_from_two_devices_all_count_through_lost_requests_and_a_crash() {
 
 /// Bug N490.
 #[test]
-#[should_panic(expected = "the new phone shows it")]
 fn a_replacement_does_not_show_a_group_that_a_blocked_person_added_its_predecessor_to() {
     let (mut world, real) = scene(1);
     block(&mut world, VICTIM, "stranger0");
@@ -179,7 +178,6 @@ fn a_block_costs_no_device_a_group_that_another_had_accepted() {
 
 /// Bug WP1.
 #[test]
-#[should_panic(expected = "the tablet has left")]
 fn the_device_that_blocks_keeps_a_request_that_another_has_accepted() {
     let (mut world, _) = scene(1);
     let tablet = world.enrol_sibling(VICTIM);

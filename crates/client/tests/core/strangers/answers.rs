@@ -1,0 +1,257 @@
+//! A person's devices agree on what she has blocked, declined and kept.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use hawser_client::{Intent, Status};
+use hawser_protocol::wire::{Block, BlockList, Policy, notice, request};
+
+use super::blocking::{PEST, add_victim, block, create, has_ever_shown, lists};
+use super::{FRIEND, QUOTA, VICTIM, accept, add_to_new, is_paused, requests, scene};
+use crate::recovery::numbered;
+use crate::world::{World, account};
+
+fn unblock(world: &mut World, phone: usize, person: &str) {
+    world.phones[phone].device.unblock(account(person), world.now_ms).unwrap();
+    world.run(10_000);
+}
+
+fn blocked(world: &World, phone: usize) -> Vec<&str> {
+    let mut handles =
+        Vec::from_iter(world.phones[phone].device.blocks().iter().map(|it| &*it.handle));
+    handles.sort_unstable();
+    handles
+}
+
+/// Bugs J4, U3, B6 and F5.
+#[test]
+fn a_queued_unblock_does_not_lift_a_later_block() {
+    let (mut world, _) = scene(0);
+    let laptop = world.enrol_sibling(VICTIM);
+    block(&mut world, VICTIM, "a");
+    world.settle();
+    world.go_offline(laptop);
+    unblock(&mut world, laptop, "a");
+    unblock(&mut world, VICTIM, "a");
+    block(&mut world, VICTIM, "a");
+    world.run(10_000);
+    world.go_online(laptop);
+    world.settle();
+    assert_eq!([VICTIM, laptop].map(|it| blocked(&world, it)), [["a"]; 2]);
+    let told =
+        [VICTIM, laptop, laptop].map(|it| world.phones[it].device.take_still_blocked().len());
+    assert_eq!(told, [0, 1, 0]);
+}
+
+/// Bug B2. The phone is told of a list that the relays never saved, as if they had since lost it.
+#[test]
+fn blocks_that_the_relays_have_lost_are_merged_with_later_ones() {
+    let (mut world, _) = scene(0);
+    let tablet = world.enrol_sibling(VICTIM);
+    world.settle();
+    let mut lost = BlockList { version: world.now_ms + 1_000_000, ..BlockList::default() };
+    world.intercept = Box::new(move |request| {
+        let Some(request::Kind::BlockList(news)) = &request.kind else { return None };
+        lost.merge(news);
+        Some(vec![lost.clone().into()])
+    });
+    block(&mut world, VICTIM, "lost");
+    world.settle();
+    world.go_offline(VICTIM);
+    world.intercept = Box::new(|_| None);
+    block(&mut world, tablet, "later");
+    world.run(10_000);
+    world.go_online(VICTIM);
+    world.settle();
+    assert_eq!([VICTIM, tablet].map(|it| blocked(&world, it)), [["later", "lost"]; 2]);
+}
+
+#[test]
+fn a_device_that_misses_a_change_asks_for_the_whole_list() {
+    let (mut world, _) = scene(1);
+    let tablet = world.enrol_sibling(VICTIM);
+    let group = create(&mut world, PEST, Policy::open());
+    add_victim(&mut world, PEST, group);
+    world.tamper = Box::new(move |phone, notice| match notice.kind {
+        Some(notice::Kind::BlockList(_)) if phone == tablet => Vec::new(),
+        _ => vec![notice],
+    });
+    accept(&mut world, VICTIM, group);
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    block(&mut world, VICTIM, "stranger0");
+    world.run(10_000);
+    assert_eq!(blocked(&world, tablet), ["stranger0"]);
+    assert_eq!(world.view(tablet, group).status(), Status::Member);
+}
+
+/// A device that has not been upgraded sends whole lists, and records no groups as kept.
+#[test]
+fn a_block_that_came_with_no_answers_hides_a_group_but_leaves_none() {
+    let (mut world, _) = scene(1);
+    let entries = vec![Block { account: account("stranger0"), ..Block::default() }];
+    let mut whole = Some(BlockList { version: u64::MAX, entries, ..BlockList::default() });
+    world.intercept = Box::new(move |request| {
+        if let Some(request::Kind::BlockList(list)) = &mut request.kind {
+            whole.take().into_iter().for_each(|whole| *list = whole);
+        }
+        None
+    });
+    block(&mut world, VICTIM, "a");
+    world.settle();
+    let group = create(&mut world, PEST, Policy::open());
+    add_victim(&mut world, PEST, group);
+    assert!(!has_ever_shown(&world, VICTIM, group));
+    unblock(&mut world, VICTIM, "stranger0");
+    assert_eq!(world.phones[VICTIM].heard(group), ["hello"]);
+}
+
+/// Bug G21.
+#[test]
+fn a_blocked_person_cannot_undo_a_leave_that_the_device_has_yet_to_read() {
+    let (mut world, real) = scene(0);
+    world.go_offline(FRIEND);
+    world.request_change(VICTIM, real, Intent::Leave);
+    block(&mut world, VICTIM, "p0");
+    world.run(10_000);
+    world.go_offline(VICTIM);
+    world.go_online(FRIEND);
+    world.run(10_000);
+    add_victim(&mut world, FRIEND, real);
+    world.go_online(VICTIM);
+    world.run(10_000);
+    assert!(world.phones[VICTIM].heard(real).is_empty());
+    assert_eq!(world.view(FRIEND, real).member_count(), 1);
+}
+
+/// Bug J5.
+#[test]
+fn each_membership_of_a_group_is_judged_by_who_gave_it() {
+    for (first, second) in [(FRIEND, PEST), (PEST, FRIEND)] {
+        let (mut world, _) = scene(1);
+        block(&mut world, VICTIM, "stranger0");
+        world.settle();
+        world.go_offline(VICTIM);
+        let group = create(&mut world, first, Policy::open());
+        world.grant(first, group, Intent::Add(vec![world.id(second)]));
+        accept(&mut world, second, group);
+        for adder in [first, second] {
+            world.grant(adder, group, Intent::AddPeople(vec!["p1".into()]));
+            world.send(adder, group, if adder == PEST { "junk" } else { "news" });
+            world.settle();
+            if adder == first {
+                world.grant(first, group, Intent::RemovePeople(vec!["p1".into()]));
+            }
+        }
+        world.go_online(VICTIM);
+        world.run(10_000);
+        assert_eq!(world.phones[VICTIM].heard(group), ["news"], "{first} was first");
+    }
+}
+
+#[test]
+fn seats_that_a_blocked_person_gives_and_ends_cost_a_bounded_number_of_trees() {
+    let (mut world, _) = scene(1);
+    block(&mut world, VICTIM, "stranger0");
+    world.settle();
+    let bytes = Rc::new(Cell::new(0));
+    let counter = Rc::clone(&bytes);
+    world.tamper = Box::new(move |phone, notice| {
+        if let (VICTIM, Some(notice::Kind::Entry(entry))) = (phone, &notice.kind) {
+            counter.set(counter.get() + entry.tree.len());
+        }
+        vec![notice]
+    });
+    let mut spent = Vec::new();
+    for _ in 0..8 {
+        world.go_offline(VICTIM);
+        for group in add_to_new(&mut world, PEST, 12) {
+            world.grant(PEST, group, Intent::Remove(vec![world.id(VICTIM)]));
+        }
+        world.crash(VICTIM);
+        world.go_online(VICTIM);
+        world.run(60_000);
+        spent.push(bytes.get());
+    }
+    assert!(spent[0] > 0 && spent[6] == spent[7] && spent[7] < QUOTA.bytes.each, "{spent:?}");
+    assert_eq!(requests(&world), (0, 0));
+}
+
+/// Bug WP8.
+#[test]
+fn what_was_declined_during_a_block_stays_declined_on_a_device_that_slept_through_it() {
+    let (mut world, _) = scene(0);
+    let tablet = world.enrol_sibling(VICTIM);
+    world.settle();
+    world.go_offline(tablet);
+    block(&mut world, VICTIM, "p0");
+    world.settle();
+    let group = create(&mut world, FRIEND, Policy::open());
+    add_victim(&mut world, FRIEND, group);
+    unblock(&mut world, VICTIM, "p0");
+    world.go_online(tablet);
+    world.run(10_000);
+    assert!(!has_ever_shown(&world, tablet, group));
+    add_victim(&mut world, FRIEND, group);
+    assert_eq!([VICTIM, tablet].map(|it| world.phones[it].heard(group).len()), [1; 2]);
+}
+
+/// Bug WP3.
+#[test]
+fn requests_stay_requests_on_a_new_phone() {
+    for is_blocked in [false, true] {
+        let (mut world, real) = scene(1);
+        let groups = add_to_new(&mut world, PEST, QUOTA.requests.each + 1);
+        [VICTIM, PEST].into_iter().for_each(|it| world.go_offline(it));
+        let code = numbered(&mut world, "p1", 1024, true);
+        let new = world.unbox(code);
+        world.go_online(new);
+        world.run(10_000);
+        if is_blocked {
+            block(&mut world, new, "stranger0");
+        }
+        world.go_online(PEST);
+        world.run(120_000);
+        assert_eq!(world.view(new, real).request(), None);
+        for group in groups {
+            assert_eq!(lists(&world, new, group), !is_blocked);
+            assert_eq!(world.view(new, group).request().is_some(), !is_blocked);
+        }
+    }
+}
+
+/// Bug J6.
+#[test]
+fn accepting_a_paused_request_lifts_its_pause_on_another_device() {
+    let (mut world, _) = scene(1);
+    let tablet = world.enrol_sibling(VICTIM);
+    let groups = [(); 3].map(|()| {
+        let group = create(&mut world, PEST, Policy::open());
+        add_victim(&mut world, PEST, group);
+        group
+    });
+    assert!(is_paused(&world, groups[2]) && world.phones[tablet].heard(groups[2]).is_empty());
+    accept(&mut world, VICTIM, groups[2]);
+    assert_eq!(world.phones[tablet].heard(groups[2]), ["hello"]);
+}
+
+/// Bug F23.
+#[test]
+fn who_is_a_contact_is_judged_once_the_accepted_groups_have_been_read() {
+    let (mut world, real) = scene(1);
+    world.go_offline(VICTIM);
+    world.grant(FRIEND, real, Intent::Add(vec![world.id(PEST)]));
+    world.grant(FRIEND, real, Intent::Leave);
+    let [by_newcomer, by_leaver] = [PEST, FRIEND].map(|it| add_to_new(&mut world, it, 1)[0]);
+    let is_late = Rc::new(Cell::new(true));
+    let late = Rc::clone(&is_late);
+    world.tamper = Box::new(move |_, notice| match &notice.kind {
+        Some(notice::Kind::Record(it)) if it.group == real && late.get() => Vec::new(),
+        _ => vec![notice],
+    });
+    world.go_online(VICTIM);
+    world.run(500);
+    is_late.set(false);
+    world.run(60_000);
+    let is_request = |group| world.view(VICTIM, group).request().is_some();
+    assert_eq!([by_newcomer, by_leaver].map(is_request), [false, true]);
+}

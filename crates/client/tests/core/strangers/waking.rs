@@ -1,0 +1,109 @@
+//! A device is woken for the groups that it would show as ordinary ones, and for no others.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use hawser_client::Intent;
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, Policy, request};
+use hawser_sequencer::PushOutcome::Accepted;
+
+use super::blocking::{PEST, add_victim, block, create};
+use super::{FRIEND, VICTIM, accept, add_to_new, decline, scene};
+use crate::push::{pushes, say, subscribe};
+use crate::recovery::numbered;
+use crate::world::World;
+
+fn sleep(world: &mut World, phone: usize) {
+    subscribe(world, phone, "first");
+    world.go_offline(phone);
+}
+
+fn wakes(world: &mut World, sender: usize, group: GroupId) -> bool {
+    say(world, sender, group, Payload::text("shift at six"));
+    !pushes(world, 60_000, Accepted).is_empty()
+}
+
+/// Bug F1.
+#[test]
+fn a_contacts_group_wakes_a_device_and_so_does_one_that_a_new_phone_took_over() {
+    let (mut world, real) = scene(0);
+    let group = add_to_new(&mut world, FRIEND, 1)[0];
+    sleep(&mut world, VICTIM);
+    assert!(wakes(&mut world, FRIEND, group));
+
+    let code = numbered(&mut world, "p1", 1024, true);
+    let new = world.unbox(code);
+    world.go_online(new);
+    world.run(120_000);
+    sleep(&mut world, new);
+    assert!(wakes(&mut world, FRIEND, real));
+}
+
+/// Bug U6.
+#[test]
+fn a_request_wakes_a_device_once_another_has_accepted_it_unless_it_is_muted() {
+    for is_muted in [false, true] {
+        let (mut world, _) = scene(1);
+        let tablet = world.enrol_sibling(VICTIM);
+        let group = create(&mut world, PEST, Policy::open());
+        add_victim(&mut world, PEST, group);
+        world.phones[tablet].device.set_push_muted(group, is_muted, world.now_ms);
+        sleep(&mut world, tablet);
+        assert!(!wakes(&mut world, PEST, group));
+        accept(&mut world, VICTIM, group);
+        assert_eq!(wakes(&mut world, PEST, group), !is_muted);
+    }
+}
+
+/// Bug Y6.
+#[test]
+fn a_blocked_person_wakes_nobody_through_a_group_that_was_left() {
+    let (mut world, real) = scene(0);
+    world.grant(VICTIM, real, Intent::Leave);
+    block(&mut world, VICTIM, "p0");
+    sleep(&mut world, VICTIM);
+    add_victim(&mut world, FRIEND, real);
+    assert!(!wakes(&mut world, FRIEND, real));
+}
+
+/// Bug Y7.
+#[test]
+fn a_group_that_was_declined_wakes_a_device_if_a_contact_adds_it_again() {
+    for adder in [FRIEND, PEST] {
+        let (mut world, _) = scene(1);
+        let group = create(&mut world, PEST, Policy::open());
+        world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
+        accept(&mut world, FRIEND, group);
+        add_victim(&mut world, PEST, group);
+        decline(&mut world, group);
+        world.run(10_000);
+        sleep(&mut world, VICTIM);
+        add_victim(&mut world, adder, group);
+        assert_eq!(wakes(&mut world, adder, group), adder == FRIEND);
+    }
+}
+
+/// Bug Y11.
+#[test]
+fn a_report_that_was_held_up_does_not_undo_a_later_one() {
+    let (mut world, real) = scene(0);
+    let old = Rc::new(RefCell::new(None));
+    let first = Rc::clone(&old);
+    world.intercept = Box::new(move |it| {
+        if let Some(request::Kind::PushReport(report)) = &mut it.kind {
+            let first = first.borrow_mut().get_or_insert_with(|| report.clone()).clone();
+            // It comes last, in place of the report that a device makes as it goes offline.
+            if !report.awake {
+                *report = first;
+            }
+        }
+        None
+    });
+    world.phones[VICTIM].device.set_push_muted(real, true, world.now_ms);
+    subscribe(&mut world, VICTIM, "first");
+    world.phones[VICTIM].device.set_push_muted(real, false, world.now_ms);
+    world.settle();
+    world.go_offline(VICTIM);
+    assert!(old.borrow().is_some() && wakes(&mut world, FRIEND, real));
+}
