@@ -4,10 +4,10 @@ Bug: F1
 
 Found by: the independent test of the leads from a review of the design at `414cbc76`.
 
-Open: No push comes for a contact's or a roster's group, nor for any after a recovery.
+**How it showed.** A closed app got no push, even for a mention, in a group that a contact or a roster had added it to, or that it had taken over in a recovery.
 
-**How it showed.** No push comes for a group that a contact or a clerk added you to, nor for any group of a new phone. It needs Python's Playwright and Chromium. HAWSER_WEB is the built web app, by default web/dist.
+**Cause.** Only groups that the user had made, accepted or written in were reported as worth a push. The others offer no Accept.
 
-**Not reached.** No fix has been tried.
+**Fix.** Every group that is shown as an ordinary one is.
 
-**Test.** [`f1_no_push_in_implied_groups.py`](../../audit/bugs/leads/f1_no_push_in_implied_groups.py), expected to fail.
+**Test.** `a_contacts_group_wakes_a_device_and_so_does_one_that_a_new_phone_took_over`.

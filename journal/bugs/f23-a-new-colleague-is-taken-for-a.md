@@ -4,10 +4,12 @@ Bug: F23
 
 Found by: the independent test of the leads from a review of the design at `414cbc76`.
 
-Open: A new colleague is taken for a stranger.
+**How it showed.** A device returned to a long backlog in which one member had left and another had come. The first one's new groups were ordinary, and the second's were requests.
 
-**How it showed.** F23 (Q178; docs/cli.md, "Requests"): whether an adder is a contact is judged before the device has read who is in its groups.
+**Cause.** Offers come before backlogs, so they were judged by old rosters, and the first verdict stood.
 
-**Not reached.** No fix has been tried.
+**Fix.** Such a verdict is provisional. It is reached again once the accepted groups have been read, and only then is a group recorded as kept.
 
-**Test.** [`f23_a_new_colleague_is_a_stranger.py`](../../audit/bugs/leads/f23_a_new_colleague_is_a_stranger.py), expected to fail.
+**Cost.** A former contact's groups may have been joined by then, beyond the eight of a stranger. They count against the quota from then on. Holding all new groups back behind a backlog would have delayed honest ones.
+
+**Test.** `who_is_a_contact_is_judged_once_the_accepted_groups_have_been_read`.

@@ -4,10 +4,10 @@ Bug: G10
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: Of two new devices that are seated together, the first takes its owner's groups for requests.
+**How it showed.** Ben enrolled a phone with his recovery code, and a tablet. Once both were seated, the phone took all his groups for requests, and left them if he had blocked whoever seated it.
 
-**How it showed.** If two new devices of one person are seated together, the earlier takes all her groups for strangers' requests.
+**Cause.** The relay called a device a replacement only if every other device in the place had ended or been superseded, and the tablet had not.
 
-**Tried.** A fix is [written but not merged](../runs/the-first-fixes-after-414cbc76.md).
+**Fix.** A device that was seated with it, or after it, does not count. The phone also reads which places were [kept](../decisions/answers-belong-to-the-person.md).
 
-**Test.** [`g10_two_new_devices.py`](../../audit/bugs/membership/g10_two_new_devices.py), expected to fail.
+**Test.** `a_new_phone_that_is_seated_with_another_device_keeps_its_owners_groups`.

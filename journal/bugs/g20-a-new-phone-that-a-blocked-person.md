@@ -4,10 +4,10 @@ Bug: G20
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: A new phone that a blocked person seats late leaves its owner's own group.
+**How it showed.** Ben recovered. On day 32 Eve, whom he had blocked, was the first member to connect, and seated his phone. It left the group, and she became its admin.
 
-**How it showed.** A new phone that is seated over 30 days after it enrolled, by a member whom its owner has blocked, leaves the group.
+**Cause.** A device counted as a replacement only for 30 days, and after that whoever seated it was taken for its adder.
 
-**Tried.** A fix is [written but not merged](../runs/the-first-fixes-after-414cbc76.md).
+**Fix.** The limit does not apply to a person's only device. Seating a device in an older place is never [proof](../decisions/answers-belong-to-the-person.md) enough to leave it.
 
-**Test.** [`g20_late_seat_is_declined.py`](../../audit/bugs/membership/g20_late_seat_is_declined.py), expected to fail.
+**Test.** `a_new_phone_that_is_seated_after_a_month_keeps_its_owners_groups`.

@@ -4,10 +4,12 @@ Bug: J1, B5, WP1
 
 Found by: the independent test of the record against every promise at `414cbc76`.
 
-Open: Blocking somebody can leave a group that you share with them, and erase its messages.
+**How it showed.** Ana wrote in Bram's group on her phone, and later blocked him. Her laptop, which had been closed, left the group and erased it. So did a phone that was put back from a backup, and a device on which a request had stayed open after she accepted it on another.
 
-**How it showed.** Blocking somebody takes the user's offline device out of a group that she shares with him, and erases its history.
+**Cause.** Consent was only on the device that gave it, but the block list reached them all. A device that lacked the consent took the group for a blocked person's request.
 
-**Tried.** A fix is [written but not merged](../runs/the-first-fixes-after-414cbc76.md).
+**Fix.** Each device records the places that it keeps in [the account's list](../decisions/answers-belong-to-the-person.md), and no device leaves one of those.
 
-**Test.** [`j1_block_costs_shared_group.py`](../../audit/bugs/record/j1_block_costs_shared_group.py) and [`b5_restored_phone_leaves_groups.py`](../../audit/bugs/upgrade/b5_restored_phone_leaves_groups.py), expected to fail.
+**Tried first.** Dating the list, and leaving only a place that began later. That could not tell the device which blocks that another had accepted, and it left a flooder's earlier groups standing.
+
+**Test.** `a_block_costs_no_device_a_group_that_another_had_accepted`, `the_device_that_blocks_keeps_a_request_that_another_has_accepted`, `a_block_that_came_with_no_answers_hides_a_group_but_leaves_none`.

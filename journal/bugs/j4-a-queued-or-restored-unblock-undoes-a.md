@@ -4,10 +4,10 @@ Bug: J4, U3, B6, F5
 
 Found by: the independent test of the record against every promise at `414cbc76`.
 
-Open: A queued or restored `unblock` undoes a later `block`.
+**How it showed.** An `unblock` was queued on an offline laptop, or in a backup. Ana blocked the person again on her phone. When the laptop connected, he was unblocked everywhere, and nothing said so.
 
-**How it showed.** An unblock that was queued on one device silently undoes a later, confirmed block from another.
+**Cause.** A device applied its queued edits to whatever list came, and an unblock removed every entry about the person.
 
-**Not reached.** No fix has been tried.
+**Fix.** Each entry has an id, and an unblock [lifts](../decisions/answers-belong-to-the-person.md) only those that its device had seen. The command line says when somebody is therefore still blocked.
 
-**Test.** [`j4_queued_unblock_undoes_later_block.py`](../../audit/bugs/record/j4_queued_unblock_undoes_later_block.py) and [`b6_restored_phone_unblocks_again.py`](../../audit/bugs/upgrade/b6_restored_phone_unblocks_again.py) and [`21`](../../crates/client/tests/stores/21) and [`install.spec.ts`](../../web/tests/install.spec.ts), expected to fail.
+**Test.** `a_queued_unblock_does_not_lift_a_later_block`.

@@ -4,10 +4,12 @@ Bug: J5
 
 Found by: the independent test of the record against every promise at `414cbc76`.
 
-Open: Blocking one person can discard the messages of a group that another added you to.
+**How it showed.** Ana had blocked Bram, who once made a group. A contact added her to it, wrote, and removed her, all while she was offline. She never got the message.
 
-**How it showed.** A seat that has ended is offered in the name of the wrong adder, so a block of somebody else discards its messages.
+**Cause.** Relays do not keep who gave a seat that has ended, and name the group's creator or the present seat's adder instead. The device declined on that word.
 
-**Tried.** A fix is [written but not merged](../runs/the-first-fixes-after-414cbc76.md).
+**Fix.** A Seat says whether its adder began the place. If not, the device hides the group, fetches the Entry, and judges each membership by its signature.
 
-**Test.** [`j5_ended_seat_is_blamed_on_creator.py`](../../audit/bugs/record/j5_ended_seat_is_blamed_on_creator.py), expected to fail.
+**Cost.** A tree for each ended seat that is offered in a blocked person's name, up to one stranger's 8 MiB. Beyond that such seats stay hidden and unfetched until he is unblocked.
+
+**Test.** `a_decline_does_not_discard_a_contacts_addition_that_has_ended`, `a_seat_that_has_ended_is_judged_by_who_gave_it`, `each_membership_of_a_group_is_judged_by_who_gave_it`, `seats_that_a_blocked_person_gives_and_ends_cost_a_bounded_number_of_trees`.

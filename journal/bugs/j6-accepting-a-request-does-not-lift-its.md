@@ -4,10 +4,10 @@ Bug: J6
 
 Found by: the independent test of the record against every promise at `414cbc76`.
 
-Open: Accepting a request does not lift its pause on your other devices.
+**How it showed.** Ana accepted a stranger's ninth group on her phone, and wrote there. On her laptop it stayed paused.
 
-**How it showed.** Writing in a request on one device does not lift its pause on another.
+**Cause.** Another device learnt of consent only by reading her message, and a paused group reads nothing.
 
-**Not reached.** No fix has been tried.
+**Fix.** Accepting records the place as [kept](../decisions/answers-belong-to-the-person.md), which her other devices hear at once.
 
-**Test.** [`j6_paused_request_ignores_other_device.py`](../../audit/bugs/record/j6_paused_request_ignores_other_device.py), expected to fail.
+**Test.** `accepting_a_paused_request_lifts_its_pause_on_another_device`.

@@ -4,10 +4,10 @@ Bug: U6
 
 Found by: the independent test of the public interfaces at `414cbc76`.
 
-Open: No push comes for a request that was accepted on another device.
+**How it showed.** Ana saw a request in the web app, closed it, and accepted on the command line. The app got no push from that group until she opened it.
 
-**How it showed.** A request that was answered on another device never wakes a closed app that had seen it.
+**Cause.** It had reported the request as `NOTHING`, and only it could change that.
 
-**Not reached.** No fix has been tried.
+**Fix.** A request has levels of its own, which hold only until [the list](../decisions/answers-belong-to-the-person.md) keeps the place.
 
-**Test.** [`u6_no_push_for_an_answered_request.py`](../../audit/bugs/public/u6_no_push_for_an_answered_request.py), expected to fail.
+**Test.** `a_request_wakes_a_device_once_another_has_accepted_it_unless_it_is_muted`.

@@ -4,10 +4,10 @@ Bug: Y6
 
 Found by: the independent test of push and the bindings at `414cbc76`.
 
-Open: A blocked person can wake a sleeping phone every minute.
+**How it showed.** Ben left Mal's group and blocked him. Mal added him again, and woke his phone with a mention every minute.
 
-**How it showed.** A group that a sleeping device has left keeps its old push level when the device is added again.
+**Cause.** The last report still listed the group, and blocks and the adder's ration applied only to groups that were not listed.
 
-**Not reached.** No fix has been tried.
+**Fix.** A cursor from before the present seat counts as no listing, apart from a mute.
 
-**Test.** [`y6_y7_added_again_while_asleep.py`](../../audit/bugs/connectors/y6_y7_added_again_while_asleep.py), expected to fail.
+**Test.** `a_blocked_person_wakes_nobody_through_a_group_that_was_left`.

@@ -4,10 +4,10 @@ Bug: Y7
 
 Found by: the independent test of push and the bindings at `414cbc76`.
 
-Open: After `decline`, a contact who adds you back cannot wake you.
+**How it showed.** Ben declined a request. A contact added him to that group again and mentioned him, and no push came.
 
-**How it showed.** A group that a sleeping device has left keeps its old push level when the device is added again.
+**Cause.** The report's `NOTHING` outlasted the seat, and the decline silenced the group whoever added him.
 
-**Not reached.** No fix has been tried.
+**Fix.** A level holds only for the seat that it was reported of. A decline silences only an adder who is in none of the device's ordinary groups.
 
-**Test.** [`y6_y7_added_again_while_asleep.py`](../../audit/bugs/connectors/y6_y7_added_again_while_asleep.py), expected to fail.
+**Test.** `a_group_that_was_declined_wakes_a_device_if_a_contact_adds_it_again`.

@@ -13,8 +13,8 @@ It must reach a phone that replaces a lost one, which shares no secret with any 
 | In the device list | Every enrolled device can look that up. Hashing hides nothing, as the directory can be listed. |
 | **In the account's shard, shown only to its devices** | Chosen. Relays learn whom a person blocks, which they could infer from her leaving each of his groups at once. |
 
-We first sketched a request for each change. A repeat that arrived late could then undo a later unblock. So a device sends the whole list with the next version, and the shard keeps the highest.
-The relay needs no rules for editing, and a burst of declines becomes two requests. A higher version, and not just the next, is taken so that a device can restore the list after a rollback.
+We first sketched a request for each change. A repeat that arrived late could then undo a later unblock. So a device sent the whole list with the next version, and the shard kept the highest.
+That lost edits in other ways, and lists are now [merged](answers-belong-to-the-person.md).
 
 ## Who the adder is
 

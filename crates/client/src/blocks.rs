@@ -26,8 +26,8 @@ struct Saved {
     /// The places that were left unseen. They are offered only with an unblock, as until then the
     /// block says as much, and so a blocked person causes no requests.
     unsent: BlockList,
-    /// The bytes of the trees that were fetched only to judge offers in each blocked person's name.
-    examined: BTreeMap<AccountId, usize>,
+    /// The bytes of the trees that were fetched only to judge offers, by whose allowance they took.
+    examined: BTreeMap<Option<AccountId>, usize>,
     /// Those whom a later block kept from being unblocked, until the user has been told.
     still_blocked: Vec<Person>,
 }
@@ -100,7 +100,7 @@ impl Blocks {
     pub(crate) fn lift(&mut self, person: AccountId, cx: &mut Context) {
         let lifted = self.list.entries.iter().filter(|it| it.account == person).cloned().collect();
         let unsent = std::mem::take(&mut self.saved.unsent);
-        self.saved.examined.remove(&person);
+        self.saved.examined.retain(|payer, _| payer.is_some_and(|it| it != person));
         self.saved.still_blocked.retain(|it| it.account != person);
         self.edit(&BlockList { lifted, ..unsent }, cx);
     }
@@ -139,16 +139,20 @@ impl Blocks {
 
     /// Counts a tree that was fetched for an offer in this person's name, and was of no use.
     pub(crate) fn charge(&mut self, person: AccountId, bytes: usize, cx: &mut Context) {
-        if self.list.blocks(person) {
-            *self.saved.examined.entry(person).or_default() += bytes;
-            cx.output.touch(Key::Blocks);
-        }
+        *self.saved.examined.entry(self.payer(person)).or_default() += bytes;
+        cx.output.touch(Key::Blocks);
     }
 
     /// Whether another such tree may be fetched.
     pub(crate) fn may_examine(&self, person: AccountId, bytes: Limit) -> bool {
         let examined = &self.saved.examined;
-        !bytes.is_reached(examined.get(&person).copied().unwrap_or(0), examined.values().sum())
+        let own = examined.get(&self.payer(person)).copied().unwrap_or(0);
+        !bytes.is_reached(own, examined.values().sum())
+    }
+
+    /// All who are not blocked share one allowance, for repeats of declined requests.
+    fn payer(&self, person: AccountId) -> Option<AccountId> {
+        self.list.blocks(person).then_some(person)
     }
 
     pub(crate) fn take_still_blocked(&mut self, cx: &mut Context) -> Vec<Person> {
@@ -224,7 +228,7 @@ impl Blocks {
         *pending = list.news_in(&self.list);
         *logged = list;
         unconfirmed.retain(|id| pending.entries.iter().any(|it| it.id == *id));
-        examined.retain(|person, _| self.list.blocks(*person));
+        examined.retain(|payer, _| payer.is_none_or(|it| self.list.blocks(it)));
         for it in self.list.entries.iter().filter(|it| it.group.is_none()) {
             let person = Person { account: it.account, person: it.handle.clone() };
             if unblocked.contains(&it.account) && !still_blocked.contains(&person) {

@@ -25,6 +25,8 @@ struct Evidence<'a> {
     adder: AccountId,
     /// Whether the adder began that place.
     is_proven: bool,
+    /// Whether he may yet turn out to be a contact.
+    may_be_contact: bool,
     admins: &'a [AccountId],
 }
 
@@ -110,9 +112,19 @@ impl Device {
         let is_asker = self.blocks.asker(id, since).is_some_and(|it| it.account == adder);
         let is_proven = pending.is_proven || pending.paused.is_some() || is_asker;
         let (epoch, admins) = (group.open_epochs().0, group.admins());
-        let verdict = self.judge(&Evidence { group: id, since, epoch, adder, is_proven, admins });
         let bytes = self.cx.config.unaccepted.unwrap_or_default().bytes;
         let may_examine = !is_proven && self.blocks.may_examine(adder, bytes);
+        let may_be_contact =
+            self.inbox.provisional.contains(&id) || (may_examine && group.awaits_examination());
+        let verdict = self.judge(&Evidence {
+            group: id,
+            since,
+            epoch,
+            adder,
+            is_proven,
+            may_be_contact,
+            admins,
+        });
         let is_hidden = matches!(verdict, Verdict::Hide | Verdict::Leave);
         self.groups.get_mut(&id)?.set_hidden(is_hidden, may_examine);
         Some(verdict)
@@ -138,12 +150,12 @@ impl Device {
             |person| self.blocks.confirmed().any(|it| it.account == person && is_firm(it));
         if list.keeps(group, request.since) {
             Verdict::Keep
-        } else if list.has_declined(group)
+        } else if (list.has_declined(group) && !request.may_be_contact)
             || list.answer(group, request.epoch, Standing::Declined).is_some()
             || (request.is_proven && is_theirs(&is_firmly_blocked))
         {
             Verdict::Leave
-        } else if is_theirs(&|person| list.blocks(person)) {
+        } else if list.has_declined(group) || is_theirs(&|person| list.blocks(person)) {
             Verdict::Hide
         } else {
             Verdict::Ask
@@ -155,7 +167,16 @@ impl Device {
         let id = entry.group;
         let Some((request, since, is_proven)) = self.as_request(entry, roster) else { return true };
         let (epoch, adder, admins) = (entry.epoch, request.account, &roster.policy().admins[..]);
-        let verdict = self.judge(&Evidence { group: id, since, epoch, adder, is_proven, admins });
+        let may_be_contact = self.inbox.provisional.contains(&id);
+        let verdict = self.judge(&Evidence {
+            group: id,
+            since,
+            epoch,
+            adder,
+            is_proven,
+            may_be_contact,
+            admins,
+        });
         if matches!(verdict, Verdict::Keep | Verdict::Ask) {
             return true;
         }

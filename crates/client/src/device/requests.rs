@@ -115,7 +115,7 @@ impl Device {
 
     /// Whether an accepted group is still being read, so that it is not known who the contacts are.
     fn are_contacts_stale(&self) -> bool {
-        let is_stale = |it: &Group| it.consent.is_given() && it.is_behind() && !it.is_paused();
+        let is_stale = |it: &Group| it.consent.is_given() && it.is_behind();
         self.unsettled.iter().filter_map(|id| self.groups.get(id)).any(|it| is_stale(it))
     }
 

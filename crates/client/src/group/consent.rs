@@ -113,12 +113,19 @@ impl Group {
         self.roster().map_or(&[], |it| &it.policy().admins)
     }
 
+    /// Whether it is a request whose Entry may show more than the offer did.
+    pub(crate) fn awaits_examination(&self) -> bool {
+        self.roster().is_none()
+            && self.has_seats()
+            && matches!(&self.consent, Consent::Pending(it) if !it.is_examined)
+    }
+
     pub(crate) fn set_hidden(&mut self, is_hidden: bool, may_examine: bool) {
-        let needs_entry = self.roster().is_none() && self.has_seats();
+        let is_examining = may_examine && self.awaits_examination();
         let Consent::Pending(pending) = &mut self.consent else { return };
         pending.visibility = match is_hidden {
             false => Visibility::Shown,
-            true if may_examine && needs_entry && !pending.is_examined => Visibility::Examining,
+            true if is_examining => Visibility::Examining,
             true => Visibility::Hidden,
         };
     }

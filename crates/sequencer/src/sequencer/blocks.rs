@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_protocol::wire::{Block, BlockList, Reason};
+use hawser_protocol::wire::{Block, BlockList, Message, Reason};
 use hawser_protocol::{AccountId, Denial};
 
 use super::Sequencer;
@@ -12,13 +12,12 @@ use crate::entry::Action;
 use crate::origin::Origin;
 use crate::output::Output;
 
-/// What a request takes from its person's token bucket, what each fact in it adds, and each that is
-/// already kept. No request takes more than [`MOST`], and eight of those may come at once.
+/// What a request takes from its person's token bucket, what each of its bytes adds, and each fact that
+/// is already kept, and the bucket's size.
 const REQUEST: Duration = Duration::from_millis(20);
-const OFFERED_FACT: Duration = Duration::from_millis(4);
+const OFFERED_BYTE: Duration = Duration::from_micros(40);
 const KEPT_FACT: Duration = Duration::from_micros(20);
-const MOST: Duration = Duration::from_secs(2);
-const BURST: Duration = MOST.saturating_mul(7);
+const BURST: Duration = Duration::from_secs(14);
 
 impl Sequencer {
     pub(super) fn take_block_list(
@@ -32,12 +31,12 @@ impl Sequencer {
         }
         let shard = self.state.layout.account_shard(account);
         let kept = self.state.block_list(account).map_or(0, BlockList::len);
-        let cost = MOST.min(REQUEST + OFFERED_FACT * list.len() as u32 + KEPT_FACT * kept as u32);
+        let cost = REQUEST + OFFERED_BYTE * list.encoded_len() as u32 + KEPT_FACT * kept as u32;
         let buckets = &mut self.leadership(shard)?.block_lists;
         if buckets.wait(account.into(), BURST, now.instant).is_some() {
             return Err(Reason::Unavailable.because("the block list is changing too often"));
         }
-        buckets.charge(account.into(), cost, BURST + MOST, now.instant);
+        buckets.charge(account.into(), cost, BURST + cost, now.instant);
 
         let empty = BlockList::default();
         let kept = self.state.block_list(account).unwrap_or(&empty);

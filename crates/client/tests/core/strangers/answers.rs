@@ -7,7 +7,7 @@ use hawser_client::{Intent, Status};
 use hawser_protocol::wire::{Block, BlockList, Policy, notice, request};
 
 use super::blocking::{PEST, add_victim, block, create, has_ever_shown, lists};
-use super::{FRIEND, QUOTA, VICTIM, accept, add_to_new, is_paused, requests, scene};
+use super::{FRIEND, QUOTA, VICTIM, accept, add_to_new, decline, is_paused, requests, scene};
 use crate::recovery::numbered;
 use crate::world::{World, account};
 
@@ -251,7 +251,63 @@ fn who_is_a_contact_is_judged_once_the_accepted_groups_have_been_read() {
     world.go_online(VICTIM);
     world.run(500);
     is_late.set(false);
+    world.send(PEST, real, "this shows what is missing");
     world.run(60_000);
+    assert!(world.view(VICTIM, real).member(world.id(PEST)).is_some());
     let is_request = |group| world.view(VICTIM, group).request().is_some();
     assert_eq!([by_newcomer, by_leaver].map(is_request), [false, true]);
+}
+
+/// Bug J5.
+#[test]
+fn a_decline_does_not_discard_a_contacts_addition_that_has_ended() {
+    let (mut world, _) = scene(1);
+    let group = create(&mut world, PEST, Policy::open());
+    world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
+    accept(&mut world, FRIEND, group);
+    add_victim(&mut world, PEST, group);
+    decline(&mut world, group);
+    world.run(10_000);
+    world.go_offline(VICTIM);
+    add_victim(&mut world, FRIEND, group);
+    world.grant(FRIEND, group, Intent::RemovePeople(vec!["p1".into()]));
+    world.go_online(VICTIM);
+    world.run(10_000);
+    assert_eq!(world.phones[VICTIM].heard(group).len(), 2);
+}
+
+/// Bug N490.
+#[test]
+#[should_panic(expected = "the new phone shows it")]
+fn a_replacement_does_not_show_a_place_that_a_blocked_person_gave_in_anothers_group() {
+    let (mut world, _) = scene(2);
+    block(&mut world, VICTIM, "stranger0");
+    let group = create(&mut world, 3, Policy::open());
+    world.grant(3, group, Intent::Add(vec![world.id(PEST)]));
+    world.go_offline(VICTIM);
+    add_victim(&mut world, PEST, group);
+    accept(&mut world, 3, group);
+    world.go_offline(PEST);
+    let code = numbered(&mut world, "p1", 1024, true);
+    let new = world.unbox(code);
+    world.go_online(new);
+    world.run(120_000);
+    assert!(!lists(&world, new, group), "the new phone shows it");
+}
+
+/// Bug K13.
+#[test]
+#[should_panic(expected = "the relay has made it leave")]
+fn a_block_that_a_relay_forges_leaves_no_group() {
+    let (mut world, _) = scene(1);
+    let forged = Block { account: account("stranger0"), id: Block::FIRST_ID, ..Block::default() };
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let (VICTIM, Some(notice::Kind::BlockList(list))) = (phone, &mut notice.kind) {
+            list.entries.push(forged.clone());
+        }
+        vec![notice]
+    });
+    let group = create(&mut world, PEST, Policy::open());
+    add_victim(&mut world, PEST, group);
+    assert_eq!(world.view(PEST, group).member_count(), 2, "the relay has made it leave");
 }

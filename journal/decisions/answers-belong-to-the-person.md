@@ -1,0 +1,35 @@
+# Answers belong to the person, and only proof leaves a group
+
+**The problem.** A [block list](relays-keep-the-block-list.md) reached all of a person's devices, but consent stayed on one, and the list with the highest version won.
+So a block cost other devices their groups (J1), a queued unblock undid a later block (J4), a rollback lost blocks (B2), and neither a second device, a new phone nor the pushes knew what she had accepted (J6, WP3, U6).
+
+## One list, which is merged
+
+It holds blocks and declines, each with an id; the ids that have been lifted; and for each group the latest epoch at which it was kept, declined or unanswered. An answer covers the places that began by its epoch, so it ends with a leave.
+A device sends only what the relays' list lacks, and the shard merges that in. Nothing is overwritten, so repeats, backups and rollbacks need no cases of their own.
+
+A device keeps every ordinary group as it enters it. We weighed keeping only what was accepted by hand, with exceptions written at the time of a block. That writes less, but fails whenever the device that blocks is not the one that has the group.
+
+Only the relays vouch for the list. So a place that is kept elsewhere counts as a contact's group, and its members do not become contacts. A captured relay could already have that by calling a seat a replacement's.
+
+## One verdict
+
+| Evidence, of which the first counts | Verdict |
+|---|---|
+| The place is kept | Ordinary |
+| The place is declined, or a stranger repeats a declined request | Leave |
+| The relays have a block of its adder or of all its admins, and it is known who began the place | Leave |
+| The same, but one of those is lacking | Hidden, and not fetched |
+| The adder is a contact, or the place was an earlier device's and is not recorded as unanswered | Ordinary, and then kept |
+| Otherwise | A request |
+
+A Seat says whether its adder began the place, so a blocked person's usual addition still costs no tree. A block that was made before devices recorded what they keep proves nothing by a missing record. It only hides, until the person is blocked again.
+
+**What failed.** We first dated blocks, and left only places that began later. That needs a tree for each addition, compares two shards' clocks, and leaves standing the groups for which a flooder was blocked.
+
+## Cost
+
+- A log entry and a notice to her devices for each group that a person enters, and for each request that is shown. Those of one round trip are one entry.
+- About 100 bytes of a relay's memory for each. The list holds 5,120 kept places, and 256 each of declined and unanswered ones. The unanswered make no room, so strangers cause at most that many changes.
+- Relays learn which groups a person keeps.
+- Devices store format 24. A list is stored as a sequence of facts whose first two variants are the old entries, so relays' logs and snapshots need no migration.
