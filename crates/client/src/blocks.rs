@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_protocol::limits::BLOCKS;
 use hawser_protocol::wire::{Answer, Block, BlockList, Refusal, Standing};
 use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
@@ -176,7 +177,12 @@ impl Blocks {
     pub(crate) fn advance(&mut self, cx: &mut Context) {
         let has_need = self.is_behind || !self.saved.pending.is_empty();
         if has_need && !std::mem::replace(&mut self.is_sent, true) {
-            cx.request(self.saved.pending.clone(), &mut self.repeat);
+            // Answers go first, as a block must not be logged before what was kept.
+            let mut news = self.saved.pending.clone();
+            news.answers.truncate(BLOCKS);
+            news.entries.truncate(BLOCKS - news.answers.len());
+            news.lifted.truncate(BLOCKS - news.answers.len() - news.entries.len());
+            cx.request(news, &mut self.repeat);
         }
     }
 
@@ -192,8 +198,9 @@ impl Blocks {
             _ if !list.fits() => return false,
             None => list,
             Some(base) if base == logged.version => {
-                let mut whole = BlockList { answers: logged.answers.clone(), base: None, ..list };
-                whole.merge(&BlockList { answers: list.answers, ..BlockList::default() });
+                let mut whole = logged.clone();
+                whole.merge(&list);
+                (whole.version, whole.entries) = (list.version, list.entries);
                 whole
             }
             Some(_) => {

@@ -33,6 +33,7 @@
 
 mod alerts;
 mod arrivals;
+mod blocks;
 mod catch_up;
 mod clerk;
 mod client;

@@ -287,21 +287,6 @@ impl Client {
         self.run(move |device, now| device.decline(group, now)).await
     }
 
-    /// See [`Device::block`]. The relays have it once the account has [caught up](Self::catch_up_on).
-    pub async fn block(&self, account: AccountId, handle: String) -> Result<(), Error> {
-        self.run(move |device, now| device.block(account, &handle, now)).await
-    }
-
-    /// See [`Device::unblock`].
-    pub async fn unblock(&self, account: AccountId) -> Result<(), Error> {
-        self.run(move |device, now| device.unblock(account, now)).await
-    }
-
-    /// See [`Device::take_still_blocked`].
-    pub async fn take_still_blocked(&self) -> Result<Vec<crate::Person>, Error> {
-        self.run(|device, _| Ok(device.take_still_blocked())).await
-    }
-
     /// See [`Device::retry_group`].
     pub async fn retry_group(&self, group: GroupId) -> Result<(), Error> {
         self.run(move |device, now| device.retry_group(group, now)).await

@@ -1,6 +1,6 @@
 //! A device has not caught up while the relay holds back seats that it would take.
 
-use hawser_client::{Intent, Quota, Status};
+use hawser_client::{Intent, Limit, Quota, Status};
 use hawser_protocol::limits::OFFERS_PER_STRANGER;
 use hawser_protocol::wire::{Policy, request};
 use hawser_protocol::{Clerk, Terms};
@@ -28,6 +28,18 @@ fn joined_when_settled(world: &mut World, phone: usize) -> usize {
     world.phones[phone].device.groups().filter(|it| it.status() == Status::Member).count()
 }
 
+/// Phone 0 is the clerk.
+fn invite_foreman(world: &mut World) -> usize {
+    world.enrol("clerk");
+    let clerk = Clerk::new(&world.authority, "fore", world.now_ms + DAY_MS, &mut world.rng);
+    let terms = Terms::new(account("foreman"), "foreman", world.now_ms);
+    let inviter = Some(account("clerk"));
+    let invitation = clerk.invite(world.federation.clone(), terms, inviter, &mut world.rng);
+    let foreman = world.unbox(invitation.unwrap());
+    world.go_online(foreman);
+    foreman
+}
+
 /// Bug F19.
 #[test]
 fn a_device_is_settled_only_once_it_has_taken_the_seats_that_were_held_back() {
@@ -41,13 +53,18 @@ fn a_device_is_settled_only_once_it_has_taken_the_seats_that_were_held_back() {
 fn a_relay_gives_a_devices_inviter_a_contacts_share_of_the_offers() {
     let mut world = World::new(1);
     world.config.unaccepted = Some(Quota::default());
-    world.enrol("clerk");
-    let clerk = Clerk::new(&world.authority, "fore", world.now_ms + DAY_MS, &mut world.rng);
-    let terms = Terms::new(account("foreman"), "foreman", world.now_ms);
-    let inviter = Some(account("clerk"));
-    let invitation = clerk.invite(world.federation.clone(), terms, inviter, &mut world.rng);
-    let foreman = world.unbox(invitation.unwrap());
-    world.go_online(foreman);
+    let foreman = invite_foreman(&mut world);
     assert_eq!(joined_when_settled(&mut world, foreman), GROUPS);
     assert!(!world.requests.iter().any(|it| matches!(it.1.kind, Some(request::Kind::Offers(_)))));
+}
+
+/// Bug K17.
+#[test]
+fn an_inviters_groups_are_no_requests_however_many_a_contact_may_have() {
+    let mut world = World::new(1);
+    let from_contacts = Limit { each: 3, total: GROUPS };
+    world.config.unaccepted = Some(Quota { from_contacts, ..Quota::default() });
+    let foreman = invite_foreman(&mut world);
+    assert_eq!(joined_when_settled(&mut world, foreman), GROUPS);
+    assert!(world.phones[foreman].device.groups().all(|it| it.request().is_none()));
 }

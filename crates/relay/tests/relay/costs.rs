@@ -10,15 +10,15 @@ use bytes::Bytes;
 use hawser_mls::{ContentType, Epoch, PrivateMessage, SigningKey};
 use hawser_protocol::limits::{
     ASK_REMOVALS, BLOCKS, COMMIT_BYTES, DEVICE_PROPOSALS, FREE_LIST_ENTRIES, HANDLE_BYTES,
-    KEPT_PLACES, KEY_PACKAGE_BYTES, MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS,
-    PROPOSAL_BYTES, RANGE_BYTES, SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
+    KEY_PACKAGE_BYTES, MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS, PROPOSAL_BYTES,
+    RANGE_BYTES, SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
 };
 use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::wire::{
-    Answer, Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost,
-    DeviceFrame, Enter, Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers,
-    Ping, Post, Propose, PushCursor, PushReport, PushSubscription, ReadRange, Record, Request,
-    Resume, Sleep, Standing, Stock, Unfollow, Upload, record::Body, request::Kind,
+    Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost, DeviceFrame,
+    Enter, Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers, Ping, Post,
+    Propose, PushCursor, PushReport, PushSubscription, ReadRange, Record, Request, Resume, Sleep,
+    Stock, Unfollow, Upload, record::Body, request::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, tagged_data};
 use hawser_relay::Charge;
@@ -136,20 +136,17 @@ fn costliest(
             )
         }
         Kind::BlockList(_) => {
-            let first = (place * MANY + nth + 1) * KEPT_PLACES;
+            let first = (place * MANY + nth + 1) * BLOCKS;
             let entry = |at| Block {
                 account: me.account(),
                 handle: "h".repeat(HANDLE_BYTES),
                 group: Some(group),
                 id: (first + at) as u64,
             };
-            let answer = |at| Answer::new(group, (first + at) as u64, Standing::Kept);
-            let list = BlockList {
-                entries: (0..BLOCKS).map(entry).collect(),
-                lifted: (BLOCKS..2 * BLOCKS).map(entry).collect(),
-                answers: (0..KEPT_PLACES).map(answer).collect(),
-                ..BlockList::default()
-            };
+            // Lifts are the costlier once there are entries, as the notice then has both.
+            let (facts, mut list) = ((0..BLOCKS).map(entry).collect(), BlockList::default());
+            *(if (place + nth).is_multiple_of(2) { &mut list.entries } else { &mut list.lifted }) =
+                facts;
             ("BlockList", 2, list.into())
         }
         Kind::Sleep(_) => ("Sleep", MANY, Sleep {}.into()),

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hawser_protocol::limits::BLOCKS;
 use hawser_protocol::wire::{Block, BlockList, Message, Reason};
 use hawser_protocol::{AccountId, Denial};
 
@@ -12,11 +13,12 @@ use crate::entry::Action;
 use crate::origin::Origin;
 use crate::output::Output;
 
-/// What a request takes from its person's token bucket, what each of its bytes adds, and each fact that
-/// is already kept, and the bucket's size.
+/// What a request takes from its person's token bucket; what is added for each of its bytes, each fact that
+/// is already kept, and each byte of a whole list in answer; and the bucket's size.
 const REQUEST: Duration = Duration::from_millis(20);
 const OFFERED_BYTE: Duration = Duration::from_micros(40);
 const KEPT_FACT: Duration = Duration::from_micros(20);
+const ANSWERED_BYTE: Duration = Duration::from_micros(5);
 const BURST: Duration = Duration::from_secs(14);
 
 impl Sequencer {
@@ -26,28 +28,31 @@ impl Sequencer {
         list: BlockList,
     ) -> Result<(), Denial> {
         let (account, now) = (self.state.vouched(origin.device)?.account, self.now);
-        if !list.fits() {
+        if !list.fits() || list.len() > BLOCKS {
             return Err(Reason::TooLarge.because("the block list is too large"));
         }
         let shard = self.state.layout.account_shard(account);
-        let kept = self.state.block_list(account).map_or(0, BlockList::len);
-        let cost = REQUEST + OFFERED_BYTE * list.encoded_len() as u32 + KEPT_FACT * kept as u32;
         let buckets = &mut self.leadership(shard)?.block_lists;
         if buckets.wait(account.into(), BURST, now.instant).is_some() {
             return Err(Reason::Unavailable.because("the block list is changing too often"));
         }
-        buckets.charge(account.into(), cost, BURST + cost, now.instant);
 
         let empty = BlockList::default();
         let kept = self.state.block_list(account).unwrap_or(&empty);
+        let mut cost =
+            REQUEST + OFFERED_BYTE * list.encoded_len() as u32 + KEPT_FACT * kept.len() as u32;
         let news = match list.version {
             0 => Some(kept.news_in(&list)).filter(|it| !it.is_empty()),
             version => (version > kept.version).then(|| difference(kept, list, now.wall_ms)),
         };
         match news {
             Some(news) => self.propose(shard, Action::MergeBlocks(account, Arc::new(news))),
-            None => self.notify(origin, kept.clone()),
+            None => {
+                cost += ANSWERED_BYTE * kept.encoded_len() as u32;
+                self.notify(origin, kept.clone());
+            }
         }
+        self.leadership(shard)?.block_lists.charge(account.into(), cost, BURST + cost, now.instant);
         Ok(())
     }
 

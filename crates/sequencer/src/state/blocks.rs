@@ -35,9 +35,9 @@ impl BlockLists {
         let (base, version) = (Some(list.version), time_ms.max(list.version + 1));
         list.merge(news);
         list.version = version;
-        let (entries, lifted) = (list.entries.clone(), list.lifted.clone());
+        let entries = list.entries.clone();
         self.0.insert(account, Arc::new(list));
-        BlockList { version, entries, lifted, answers: news.answers.clone(), base }
+        BlockList { version, entries, base, ..news.clone() }
     }
 }
 

@@ -1,0 +1,22 @@
+//! Blocking people, for a native program.
+
+use hawser_protocol::AccountId;
+
+use super::{Client, Error};
+
+impl Client {
+    /// See [`Device::block`](crate::Device::block). The relays have it once the account has [caught up](Self::catch_up_on).
+    pub async fn block(&self, account: AccountId, handle: String) -> Result<(), Error> {
+        self.run(move |device, now| device.block(account, &handle, now)).await
+    }
+
+    /// See [`Device::unblock`](crate::Device::unblock).
+    pub async fn unblock(&self, account: AccountId) -> Result<(), Error> {
+        self.run(move |device, now| device.unblock(account, now)).await
+    }
+
+    /// See [`Device::take_still_blocked`](crate::Device::take_still_blocked).
+    pub async fn take_still_blocked(&self) -> Result<Vec<crate::Person>, Error> {
+        self.run(|device, _| Ok(device.take_still_blocked())).await
+    }
+}
