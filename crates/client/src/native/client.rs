@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use hawser_protocol::wire::{Invitation, Payload, Policy};
-use hawser_protocol::{Account, AccountId, DeviceId, GroupId};
+use hawser_protocol::{Account, DeviceId, GroupId};
 use tokio::sync::watch;
 
 use super::driver::Opening;
