@@ -590,6 +590,8 @@ tests:
       - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x100 }
       - { series: 'hawser_pushes_accepted_total{job="hawser", instance="a"}', values: 0x30 0+100x60 }
       - { series: 'hawser_pushes_failed_total{job="hawser", instance="a"}', values: 0+100x30 3000x60 }
+      - { series: 'hawser_pushes_unusable_total{job="hawser", instance="a"}', values: 0x90 }
+      - { series: 'hawser_pushes_unusable_total{job="hawser", instance="b"}', values: 0x90 }
       - { series: 'hawser_pushes_rejected_total{job="hawser", instance="a"}', values: 0x90 }
       - { series: 'hawser_pushes_accepted_total{job="hawser", instance="b"}', values: 0+100x90 }
       - { series: 'hawser_pushes_failed_total{job="hawser", instance="b"}', values: 0+10x90 }

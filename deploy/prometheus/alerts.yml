@@ -175,6 +175,7 @@ groups:
         # A few devices with dead endpoints are usual, so this goes by the share of tries.
         expr: |
           rate(hawser_pushes_failed_total[20m]) + rate(hawser_pushes_rejected_total[20m])
+            + rate(hawser_pushes_unusable_total[20m])
             > rate(hawser_pushes_accepted_total[20m]) / 4 + 0.01
         for: 15m
         labels: { severity: ticket }

@@ -4,10 +4,10 @@ Bug: B3
 
 Found by: the independent test of upgrades at `414cbc76`.
 
-Open: `relay --check` does not try the UDP port.
-
 **How it showed.** `relay --check` does not try the UDP port, so it passes a relay that cannot start.
 
-**Not reached.** No fix has been tried.
+**Cause.** The check bound only TCP.
 
-**Test.** [`b3_check_misses_the_udp_port.py`](../../audit/bugs/upgrade/b3_check_misses_the_udp_port.py), expected to fail.
+**Fix.** It tries the UDP port too, unless the running relay holds that. Release 0.1.0 does not, and is known by having no record of its formats. The trial does not share the port, which would divert a running relay's packets. Both errors say UDP.
+
+**Test.** `a_check_finds_a_udp_port_that_another_program_holds`.

@@ -4,10 +4,10 @@ Bug: I7
 
 Found by: the independent test of stalls at `414cbc76`.
 
-Open: A dead QUIC connection stays open while anything is written to it.
-
 **How it showed.** Each write to a dead QUIC connection counts as activity, so `limits.idle_s` does not close it.
 
-**Not reached.** No fix has been tried.
+**Cause.** A write into the send buffer counted as activity, and nothing gave up on data that was never acknowledged.
 
-**Test.** [`i7_dead_quic_connections_never_idle.py`](../../audit/bugs/stalls/i7_dead_quic_connections_never_idle.py), expected to fail.
+**Fix.** A connection that answers nothing for `limits.idle_s` after a write ends. On Linux, TCP has the same limit, where the kernel's default was about 15 minutes.
+
+**Test.** `a_connection_that_answers_no_write_ends_however_often_it_is_written_to`. The limit for TCP has no test.

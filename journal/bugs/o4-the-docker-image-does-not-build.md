@@ -4,10 +4,10 @@ Bug: O4
 
 Found by: the independent test of what lies outside the product at `414cbc76`.
 
-Open: The Docker image does not build.
-
 **How it showed.** Whether Cargo can load the files that the Dockerfile is given. Nothing is compiled or downloaded.
 
-**Not reached.** No fix has been tried.
+**Cause.** The workspace gained `testing/*`, which the image's files left out. Cargo loads every member's manifest.
 
-**Test.** [`o4_docker_context.py`](../../audit/bugs/outside/o4_docker_context.py), expected to fail.
+**Fix.** The files include it. Docker itself has not been run.
+
+**Test.** `the_docker_images_files_hold_every_member_of_the_workspace`.

@@ -4,10 +4,10 @@ Bug: O7
 
 Found by: the independent test of what lies outside the product at `414cbc76`.
 
-Open: A push that its service keeps only briefly silences a group.
-
 **How it showed.** Real relays against a stand-in push service on loopback.
 
-**Not reached.** No fix has been tried.
+**Cause.** One push stood for all of a group's later messages, on the belief that its service would keep it for 28 days.
 
-**Test.** [`o5_o6_o7_push_answers.py`](../../audit/bugs/outside/o5_o6_o7_push_answers.py), expected to fail.
+**Fix.** It stands for them only as long as the answer's `TTL` says. See [A push stays due](../decisions/a-push-stays-due.md).
+
+**Test.** `a_push_that_its_service_keeps_only_briefly_does_not_stand_for_later_messages` and `a_push_stands_for_later_messages_only_while_its_service_keeps_it`.

@@ -4,10 +4,10 @@ Bug: O8
 
 Found by: the independent test of what lies outside the product at `414cbc76`.
 
-Open: Python's `multiprocessing` locks the device, or hangs.
-
 **How it showed.** Python programs that use the bindings in ordinary ways.
 
-**Not reached.** No fix has been tried.
+**Cause.** The folder's lock was let go only by closing its file, which a child of `fork` keeps open. The child also has none of the library's threads.
 
-**Test.** [`o3_o8_python_bots.py`](../../audit/bugs/outside/o3_o8_python_bots.py), expected to fail.
+**Fix.** The lock is let go explicitly. A call in a forked child fails with `Stopped`, and says to use `spawn`.
+
+**Test.** The second of `crates/ffi/tests/test_processes.py`.

@@ -4,10 +4,10 @@ Bug: S7
 
 Found by: the independent test of the operator's tools at `414cbc76`.
 
-Open: Relays do not log invitations, even those that hand over an account.
-
 **How it showed.** No relay logs an invitation, though one for another device or a recovery hands over an account.
 
-**Not reached.** No fix has been tried.
+**Cause.** That order alone had no line of logging.
 
-**Test.** [`s7_invitations_are_not_logged.py`](../../audit/bugs/operator/s7_invitations_are_not_logged.py), expected to fail.
+**Fix.** It logs the account, the invitation's public key, and whether it is a recovery code.
+
+**Test.** `every_invitation_is_logged`.

@@ -4,10 +4,10 @@ Bug: U8
 
 Found by: the independent test of the public interfaces at `414cbc76`.
 
-Open: An entry of `push.allow_hosts` that can match nothing passes the check.
-
 **How it showed.** An entry of push.allow_hosts that can match no host passes the check, and ends all pushes.
 
-**Not reached.** No fix has been tried.
+**Cause.** Entries were compared as typed with the end of a bare host, and never checked.
 
-**Test.** [`u8_allow_hosts_matches_nothing.py`](../../audit/bugs/public/u8_allow_hosts_matches_nothing.py), expected to fail.
+**Fix.** A config whose entry is not a bare host is refused, and the error names it.
+
+**Test.** `a_check_names_a_push_host_that_could_match_nothing`.

@@ -4,10 +4,12 @@ Bug: Y1
 
 Found by: the independent test of push and the bindings at `414cbc76`.
 
-Open: A failover silences a group for an app that is opened during it.
-
 **How it showed.** An app that is opened and closed while its shard's leader hangs or is cut off gets no more pushes from that group.
 
-**Not reached.** No fix has been tried.
+**Cause.** The word that a device has been and gone went to the dead leader. Other lost requests are repeated by their devices, but this one's has gone.
 
-**Test.** [`y1_a_failover_silences_a_group.py`](../../audit/bugs/connectors/y1_a_failover_silences_a_group.py), expected to fail.
+**Fix.** The device's node keeps each Sleep for 33 s, and for as long as the shard has no leader, and repeats it to each new one.
+
+**Cost.** If the device has come back meanwhile, the repeat can bring one needless push.
+
+**Test.** `a_sleep_is_repeated_to_each_new_leader_as_its_device_has_gone`.

@@ -4,10 +4,10 @@ Bug: Y8
 
 Found by: the independent test of push and the bindings at `414cbc76`.
 
-Open: Each change of leader renews an adder's allowance of pushes.
-
 **How it showed.** Each change of leader gives one adder eight more pushes to a sleeping device.
 
-**Not reached.** No fix has been tried.
+**Cause.** The allowance was only in the leader's memory.
 
-**Test.** [`y8_a_restart_renews_an_adders_pushes.py`](../../audit/bugs/connectors/y8_a_restart_renews_an_adders_pushes.py) and [`21`](../../crates/client/tests/stores/21), expected to fail.
+**Fix.** A leader rebuilds it from the times of the pushes that the log shows.
+
+**Test.** `a_new_leader_gives_an_adder_no_new_allowance`.

@@ -4,10 +4,10 @@ Bug: Z14
 
 Found by: the independent test of the guards against bad input at `414cbc76`.
 
-Open: Some lists in requests are decoded before their size is checked.
-
 **How it showed.** A BlockList's entries, and the Siblings in a commit's Warrants, are decoded without being weighed.
 
-**Not reached.** No fix has been tried.
+**Cause.** The tables that weigh a message before it is decoded lacked a BlockList's entries, and the lists inside a Removal that a commit carries.
 
-**Test.** [`z14_lists_that_are_not_weighed.py`](../../audit/bugs/guards/z14_lists_that_are_not_weighed.py), expected to fail.
+**Fix.** We went through every `repeated` field of the protocol, and added those, and a Turn's newcomers. The lists of bare ids in a notice swell only eightfold, and stay out.
+
+**Test.** `the_lists_of_a_removal_in_a_commit_are_weighed` and `a_frame_of_many_requests_of_empty_items_does_not_swell`.

@@ -4,10 +4,10 @@ Bug: Z5
 
 Found by: the independent test of the guards against bad input at `414cbc76`.
 
-Open: A QUIC connection with the largest idle timeout keeps a thread busy.
-
 **How it showed.** A QUIC client that declares the largest `max_idle_timeout` keeps a gateway thread at 100% of a core. Needs aioquic.
 
-**Not reached.** No fix has been tried.
+**Cause.** The peer's timeout became the connection's deadline. Its microseconds did not fit in 64 bits, so it wrapped into the past and was always due.
 
-**Test.** [`z5_idle_timeout_spins_a_gateway.py`](../../audit/bugs/guards/z5_idle_timeout_spins_a_gateway.py), expected to fail.
+**Fix.** No timer is set more than an hour ahead. One that falls due early is set again, as any may be.
+
+**Test.** `the_most_distant_deadline_that_a_peer_can_set_is_not_due_at_once`.

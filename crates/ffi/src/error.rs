@@ -36,7 +36,7 @@ pub enum HawserError {
     NoFile(String),
     /// The device's files could not be read or written.
     Storage(String),
-    /// The client has been stopped.
+    /// The client has been stopped, or this process is a fork of one that had used the library.
     Stopped(String),
 }
 

@@ -38,6 +38,9 @@ struct Pair {
     /// What the device has received, and the relay.
     down: Vec<Bytes>,
     up: Vec<u8>,
+    reorder: Reorder,
+    /// Whether the relay has found the connection ended.
+    has_ended: bool,
     failure: Option<io::Error>,
 }
 
@@ -58,8 +61,21 @@ impl Pair {
         let path = UdpSocket::bind(any).unwrap();
         path.set_nonblocking(true).unwrap();
         let client = dialer.dial(path.local_addr().unwrap(), "relay").unwrap();
-        let ((key, down, up, failure), loses) = (Default::default(), Box::new(|_| false));
-        let mut pair = Self { listener, key, table, path, loses, client, down, up, failure };
+        let ((key, down, up, reorder, has_ended, failure), loses) =
+            (Default::default(), Box::new(|_| false));
+        let mut pair = Self {
+            listener,
+            key,
+            table,
+            path,
+            loses,
+            client,
+            down,
+            up,
+            reorder,
+            has_ended,
+            failure,
+        };
         pair.until(|it| it.key.is_some());
         pair
     }
@@ -69,7 +85,11 @@ impl Pair {
         while let Some(event) = self.listener.poll_event() {
             match (event, &self.key) {
                 (Event::Incoming(it), _) => self.key = self.listener.accept(it, 0).ok(),
-                (_, Some(key)) => _ = self.listener.read(key, usize::MAX, |it| self.up.extend(it)),
+                (_, Some(key)) => {
+                    let put =
+                        |at, piece: &[u8]| self.reorder.put(at, piece, |it| self.up.extend(it));
+                    self.has_ended |= self.listener.read(key, usize::MAX, put).is_err();
+                }
                 (_, None) => {}
             }
         }
@@ -340,4 +360,31 @@ fn a_crowd_that_dials_at_once_is_served_and_leaves_nothing_behind() {
     }
     keys.into_iter().for_each(|key| listener.close(key));
     assert!(listener.counts().losses > 0 && listener.counts().connections == 0);
+}
+
+/// Bug Z9.
+#[test]
+fn bytes_that_come_ahead_of_a_gap_are_counted_until_it_is_filled() {
+    let mut pair = Pair::new();
+    let mut is_first = true;
+    pair.loses = Box::new(move |is_relays| is_relays || std::mem::take(&mut is_first));
+    let upload = Vec::from_iter((0..8000u32).map(|at| (at % 251) as u8));
+    pair.client.send(&upload);
+    pair.until(|it| it.reorder.held_bytes() > 5000 || !it.up.is_empty());
+    assert!(pair.reorder.held_bytes() > 5000);
+    pair.loses = Box::new(|_| false);
+    pair.until(|it| it.up.ends_with(&upload));
+    assert_eq!(pair.reorder.held_bytes(), 0);
+}
+
+/// Bug I7.
+#[test]
+fn a_connection_that_answers_no_write_ends_however_often_it_is_written_to() {
+    let mut pair = Pair::new();
+    pair.listener.set_silence_limit(Duration::from_millis(50));
+    pair.loses = Box::new(|_| true);
+    pair.until(|it| {
+        it.write(b"news", Ack::Prompt);
+        it.has_ended
+    });
 }

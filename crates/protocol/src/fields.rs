@@ -19,10 +19,11 @@ const ITEM_BYTES: usize = 16;
 struct Lists(&'static [(u64, Lists)]);
 
 const ITEM: Lists = Lists(&[]);
-const WARRANTS: Lists = Lists(&[(1, ITEM), (2, ITEM)]);
+const REMOVAL: Lists = Lists(&[(3, ITEM), (6, ITEM), (7, ITEM)]);
+const WARRANTS: Lists = Lists(&[(1, REMOVAL), (2, ITEM)]);
 const ROLL_NOTE: Lists = Lists(&[(12, ITEM)]);
 const RECORD: Lists = Lists(&[(5, Lists(&[(4, ITEM)])), (6, WARRANTS)]);
-const TURN: Lists = Lists(&[(4, ITEM), (6, WARRANTS), (10, ITEM), (13, ITEM)]);
+const TURN: Lists = Lists(&[(4, ITEM), (6, WARRANTS), (10, ITEM), (11, ITEM), (13, ITEM)]);
 const DEVICE_LIST: Lists = Lists(&[(3, ITEM)]);
 const FOUND: Lists = Lists(&[(2, DEVICE_LIST)]);
 const BLOCK_LIST: Lists = Lists(&[(2, ITEM)]);
@@ -213,6 +214,24 @@ mod tests {
     fn a_frame_that_is_cut_short_is_an_error() {
         for frame in [&b"\x0a\x05\x22"[..], b"\x0a", b"\x80"] {
             assert!(notices(&Bytes::from_static(frame)).next().unwrap().is_err());
+        }
+    }
+
+    /// Bug Z14.
+    #[test]
+    fn the_lists_of_a_removal_in_a_commit_are_weighed() {
+        use crate::wire::Removal;
+        let warrants = |removal| Warrants { removals: vec![removal], revocations: Vec::new() };
+        for (items, is_decoded) in [(FREE_ITEMS / 2, true), (20 * FREE_ITEMS, false)] {
+            for sent in [
+                Removal { siblings: vec![<_>::default(); items], ..Removal::default() },
+                Removal { targets: vec![<_>::default(); items], ..Removal::default() },
+                Removal { accounts: vec![<_>::default(); items], ..Removal::default() },
+            ]
+            .map(warrants)
+            {
+                assert_eq!(Warrants::in_data(&sent.encode_to_vec()) == sent, is_decoded);
+            }
         }
     }
 }

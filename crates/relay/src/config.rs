@@ -213,6 +213,10 @@ impl Config {
         {
             return Err(FileError::invalid(path, "`push.contact` must be a mailto: or https: URL"));
         }
+        if let Some(host) = file.push.allow_hosts.iter().find(|it| !EndpointPolicy::is_host(it)) {
+            let rule = "must be a bare host in ASCII, such as \"push.example.org\", which covers its subdomains and ports";
+            return Err(FileError::invalid(path, format!("{host:?} in `push.allow_hosts` {rule}")));
+        }
         let federation = load(&file.federation)?;
         let id = file.check(&federation).map_err(|problem| FileError::invalid(path, problem))?;
         let permit = Permit::new(path, &file.data_dir);

@@ -73,6 +73,11 @@ pub(crate) fn record(data_dir: &Path) -> io::Result<()> {
     File::open(data_dir)?.sync_all()
 }
 
+/// Whether a release later than 0.1.0 has started on a directory.
+pub(crate) fn is_recorded(data_dir: &Path) -> bool {
+    data_dir.join(FILE).exists()
+}
+
 fn recorded(data_dir: &Path) -> io::Result<Option<String>> {
     let bytes = match fs::read(data_dir.join(FILE)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),

@@ -40,7 +40,10 @@ fn push(data: &[u8]) {
         assert!(endpoint.origin().starts_with("https://"));
         assert!(host.parse().ok().is_none_or(|address| policy.allows(address)));
     }
-    outcome(hyper::StatusCode::TOO_MANY_REQUESTS, &text, std::time::UNIX_EPOCH);
+    if let Ok(value) = text.parse() {
+        let headers = hyper::HeaderMap::from_iter([(hyper::header::RETRY_AFTER, value)]);
+        outcome(hyper::StatusCode::TOO_MANY_REQUESTS, &headers, std::time::UNIX_EPOCH);
+    }
     drop(VapidKey::parse(data));
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use hawser_sequencer::{Push, PushOutcome};
-use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE};
+use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, HeaderMap, RETRY_AFTER};
 use hyper::{Request, StatusCode};
 use serde_json::json;
 
@@ -47,13 +47,19 @@ fn payload(push: &Push) -> String {
 }
 
 /// What a push service's answer means. A redirect is never followed.
-pub(crate) fn outcome(status: StatusCode, retry_after: &str, now: SystemTime) -> PushOutcome {
+pub(crate) fn outcome(status: StatusCode, headers: &HeaderMap, now: SystemTime) -> PushOutcome {
+    let header = |name| headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let retry_after = header(RETRY_AFTER.as_str());
     let until_date = || httpdate::parse_http_date(retry_after).ok()?.duration_since(now).ok();
     match status.as_u16() {
-        200..=299 => PushOutcome::Accepted,
+        200..=299 => match header("ttl").parse::<u32>().ok().filter(|kept_s| *kept_s < TTL_S) {
+            Some(kept_s) => PushOutcome::AcceptedFor(Duration::from_secs(kept_s.into())),
+            None => PushOutcome::Accepted,
+        },
         404 | 410 => PushOutcome::Gone,
         // The first two are about this node's key or clock, which its operator can mend.
-        401 | 403 | 408 | 429 | 500.. => {
+        // Microsoft's service throttles with 406.
+        401 | 403 | 406 | 408 | 429 | 500.. => {
             let seconds = retry_after.parse().ok().map(Duration::from_secs);
             PushOutcome::Failed(seconds.or_else(until_date).unwrap_or_default())
         }
@@ -75,12 +81,14 @@ mod tests {
             (410, "9", PushOutcome::Gone),
             (413, "", PushOutcome::Rejected),
             (401, "", failed(0)),
+            (406, "", failed(0)),
             (429, "120", failed(120)),
             (503, "Thu, 01 Jan 1970 00:01:00 GMT", failed(60)),
             (500, "soon", failed(0)),
         ] {
             let status = StatusCode::from_u16(status).unwrap();
-            assert_eq!(outcome(status, retry_after, SystemTime::UNIX_EPOCH), expected);
+            let headers = HeaderMap::from_iter([(RETRY_AFTER, retry_after.parse().unwrap())]);
+            assert_eq!(outcome(status, &headers, SystemTime::UNIX_EPOCH), expected);
         }
     }
 }

@@ -8,6 +8,7 @@
 //! A device is *armed* in a group if the next alert there would be pushed to it. A message disarms
 //! them all in one step, and they are checked later, in slices.
 
+mod adders;
 mod agenda;
 mod delivery;
 mod presence;
@@ -21,6 +22,7 @@ use hawser_protocol::push::GROUPS;
 use hawser_protocol::wire::{PushCursor, PushLevel, PushReport, PushSubscription, Reason};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
+use self::adders::Adders;
 use self::agenda::{Agenda, Task};
 pub use self::delivery::{Push, PushOutcome};
 use self::presence::Presence;
@@ -41,10 +43,6 @@ const REPORTED_GROUP: Duration = Duration::from_millis(1);
 const REPORT_BURST: Duration = Duration::from_secs(20);
 /// A report keeps this many groups that the device is not in, as this node may just be behind.
 const UNSEATED_GROUPS: usize = 16;
-/// Anyone can add a device to groups. In those that it has not listed, one adder gets it woken this
-/// often, and about eight times at once.
-const UNLISTED: Duration = Duration::from_hours(1);
-const UNLISTED_BURST: Duration = Duration::from_hours(7);
 
 /// One node's soft state for the devices whose shards it leads.
 pub(crate) struct Dispatcher {
@@ -54,7 +52,6 @@ pub(crate) struct Dispatcher {
     disarmed: VecDeque<(GroupId, BTreeSet<DeviceId>)>,
     agenda: Agenda,
     reports: Buckets,
-    unlisted: Buckets<(DeviceId, Owner)>,
     pub(crate) proposals: VecDeque<(DeviceId, PushAction)>,
     pub(crate) pushes: VecDeque<Push>,
 }
@@ -66,6 +63,10 @@ struct Leader {
     /// Each device's reports that are proposed but not applied, with whom to answer for each.
     unapplied: HashMap<DeviceId, VecDeque<Option<(Origin, u64)>>>,
     attempts: HashMap<(DeviceId, GroupId), Attempt>,
+    /// For each device that has had a push in an unlisted group since its last report.
+    adders: HashMap<DeviceId, Adders>,
+    /// Until when a push that its service keeps only briefly stands for later messages.
+    kept_until: HashMap<DeviceId, HashMap<GroupId, Instant>>,
     /// The first subscriber that has yet to be checked in this term.
     unreviewed: Option<DeviceId>,
 }
@@ -80,8 +81,8 @@ struct Attempt {
 impl Dispatcher {
     pub(crate) fn new(layout: Layout) -> Self {
         let leaders = (0..layout.shards()).map(|_| None).collect();
-        let (armed, disarmed, agenda, reports, unlisted, proposals, pushes) = Default::default();
-        Self { layout, leaders, armed, disarmed, agenda, reports, unlisted, proposals, pushes }
+        let (armed, disarmed, agenda, reports, proposals, pushes) = Default::default();
+        Self { layout, leaders, armed, disarmed, agenda, reports, proposals, pushes }
     }
 
     pub(crate) fn lead(&mut self, shard: ShardId, state: &State) {
@@ -116,6 +117,8 @@ impl Dispatcher {
 
         let Some(leader) = self.leader(device) else { return Ok(false) };
         leader.awake.remove(&device);
+        leader.kept_until.remove(&device);
+        leader.adders.remove(&device);
         let (logged, is_current) =
             (state.subscriber(device), !leader.unapplied.contains_key(&device));
         let Some(subscription) = subscription.map(Arc::from) else {
@@ -163,16 +166,20 @@ impl Dispatcher {
     }
 
     pub(crate) fn handle_outcome(&mut self, push: &Push, outcome: PushOutcome, now: Instant) {
-        let Push { device, group, record, is_mention, serial, alert_ms, .. } = *push;
+        let Push { device, group, record, is_mention, serial, mut alert_ms, .. } = *push;
         let Some(leader) = self.leader(device) else { return };
         let attempt = leader.attempts.get_mut(&(device, group));
         let Some(attempt) = attempt.filter(|it| it.serial == serial) else { return };
-        if let PushOutcome::Failed(retry_after) = outcome {
-            attempt.failures += 1;
-            attempt.retry_at = push.backoff(attempt.failures, retry_after).map(|wait| now + wait);
-            if let Some(at) = attempt.retry_at {
-                return self.agenda.add(at, Task::Group(device, group));
-            }
+        if let Some(retry_after) = outcome.retry_after() {
+            attempt.failures = attempt.failures.saturating_add(1);
+            let at = now + push.backoff(attempt.failures, retry_after);
+            attempt.retry_at = Some(at);
+            return self.agenda.add(at, Task::Group(device, group));
+        }
+        if let PushOutcome::AcceptedFor(kept) = outcome {
+            // The log will say that it stands for no later message, so a failover cannot lose one.
+            alert_ms = 0;
+            leader.kept_until.entry(device).or_default().insert(group, now + kept);
         }
         if matches!(outcome, PushOutcome::Gone | PushOutcome::Unusable) {
             self.proposals.push_back((device, PushAction::Drop { serial }));
@@ -315,6 +322,7 @@ impl Dispatcher {
 
     fn log_report(&mut self, device: DeviceId, action: PushAction, asker: Option<(Origin, u64)>) {
         if let Some(leader) = self.leader(device) {
+            leader.kept_until.remove(&device);
             leader.unapplied.entry(device).or_default().push_back(asker);
             self.proposals.push_back((device, action));
         }
@@ -430,6 +438,12 @@ impl Dispatcher {
             return None;
         };
 
+        let kept_until = self.leader(device)?.kept_until.get(&device).and_then(|it| it.get(&group));
+        if let Some(&until) = kept_until.filter(|until| mention.is_none() && now.instant < **until)
+        {
+            self.agenda.add(until, again);
+            return None;
+        }
         if let Some(presence) = self.presence(device, state, now.instant) {
             presence.expect_report(now.instant);
             let until = presence.until;
@@ -437,12 +451,12 @@ impl Dispatcher {
             return None;
         }
         if listed.is_none() && !is_retry {
-            let key = (device, Owner::of(state, seat.adder));
-            if let Some(wait) = self.unlisted.wait(key, UNLISTED_BURST, now.instant) {
+            let adders = self.leader(device)?.adders.entry(device);
+            let adders = adders.or_insert_with(|| Adders::from_log(device, subscriber, state));
+            if let Err(wait) = adders.spend(Owner::of(state, seat.adder), now.wall_ms) {
                 self.agenda.add(now.instant + wait, again);
                 return None;
             }
-            self.unlisted.charge(key, UNLISTED, UNLISTED_BURST + UNLISTED, now.instant);
         }
         let (subscription, serial) = (subscriber.subscription.clone(), subscriber.serial);
         let (is_mention, alert_ms) = (mention.is_some(), latest.time_ms);

@@ -26,7 +26,9 @@ impl Drop for Inputs {
 }
 
 impl Handle {
-    pub(super) async fn start(opening: Opening) -> Result<Self, Error> {
+    pub(super) async fn start(mut opening: Opening) -> Result<Self, Error> {
+        // The program may change its directory while the device is open.
+        opening.dir = std::path::absolute(&opening.dir).map_err(Error::file(&opening.dir))?;
         let (opened, answer) = oneshot::channel();
         let (inputs, state) = driver::spawn(opening, opened);
         let handle = Self { inputs: Inputs(inputs).into(), state };

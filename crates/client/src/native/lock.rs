@@ -60,6 +60,13 @@ impl Lock {
     }
 }
 
+/// Closing would not be enough, as a child of `fork` may share the files.
+impl Drop for Lock {
+    fn drop(&mut self) {
+        drop((self.device.unlock(), self.wanted.unlock()));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

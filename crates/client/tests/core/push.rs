@@ -371,3 +371,45 @@ fn devices_that_have_been_woken_add_nothing_to_the_cost_of_a_message() {
     });
     assert_eq!(costs[0], costs[1]);
 }
+
+/// Bug Y8.
+#[test]
+fn a_new_leader_gives_an_adder_no_new_allowance() {
+    let (mut world, _) = asleep();
+    for _ in 0..12 {
+        let group = world.phones[0].device.create_group("", Policy::open(), world.now_ms).unwrap();
+        world.grant(0, group, Intent::Add(vec![world.id(1)]));
+        say(&mut world, 0, group, Payload::text("hello"));
+    }
+    assert_eq!(pushes(&mut world, 1000, Accepted).len(), 8);
+    world.relay.fail_over();
+    assert_eq!(pushes(&mut world, 3_000_000, Accepted), NONE);
+    assert_eq!(pushes(&mut world, 1_000_000, Accepted), MESSAGE);
+}
+
+/// Bug K24.
+#[test]
+fn a_push_stays_due_until_its_service_takes_it() {
+    let (mut world, group) = asleep();
+    world.go_offline(2);
+    say(&mut world, 0, group, Payload::text("one"));
+    assert_eq!(pushes(&mut world, 1000, PushOutcome::Rejected), MESSAGE);
+    world.go_offline(0);
+    let tries = (0..130).flat_map(|_| pushes(&mut world, 1_000_000, Failed(Duration::ZERO)));
+    assert!(tries.count() > 120);
+    assert_eq!(pushes(&mut world, 36_000_000, Accepted), MESSAGE);
+}
+
+/// Bug O7.
+#[test]
+fn a_push_stands_for_later_messages_only_while_its_service_keeps_it() {
+    let (mut world, group) = asleep();
+    let briefly = PushOutcome::AcceptedFor(Duration::from_mins(1));
+    say(&mut world, 0, group, Payload::text("one"));
+    assert_eq!(pushes(&mut world, 1000, briefly), MESSAGE);
+    assert_eq!(text(&mut world, group, "two"), NONE);
+    assert_eq!(pushes(&mut world, 60_000, briefly), MESSAGE);
+    world.relay.fail_over();
+    assert_eq!(pushes(&mut world, 120_000, briefly), NONE);
+    assert_eq!(text(&mut world, group, "three"), MESSAGE);
+}

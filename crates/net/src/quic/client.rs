@@ -224,7 +224,7 @@ impl State {
 
     /// Returns whether there was anything to read.
     fn read(&mut self, limit: usize, arrived: &mut impl FnMut(Bytes)) -> bool {
-        let outcome = self.stream.read(usize::MAX, |mut input| {
+        let outcome = self.stream.read(usize::MAX, |_, mut input| {
             while !input.is_empty() {
                 match self.reassembler.read(&mut input, limit) {
                     Ok(frame) => frame.into_iter().for_each(|it| arrived(it.into())),

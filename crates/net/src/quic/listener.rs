@@ -98,6 +98,7 @@ struct Peers {
     queue: SendQueue,
     events: VecDeque<Event>,
     counts: Counts,
+    silence_limit: Option<Duration>,
 }
 
 struct Peer {
@@ -105,6 +106,8 @@ struct Peer {
     stream: Stream,
     rate: WriteRate,
     probe: Option<Probe>,
+    /// When it is given up, if it says nothing more. A write sets this, and any packet clears it.
+    answer_by: Option<Instant>,
     _reset: Option<Row>,
 }
 
@@ -116,13 +119,13 @@ impl Listener {
         let congestion = Arc::<congestion::Factory>::default();
         let server = config::server(tls, congestion.clone())?;
         let endpoint = Endpoint::new(config.into(), Some(server.into()), false, None);
-        let (all, timers, queue, events, counts) = Default::default();
+        let (all, timers, queue, events, counts, silence_limit) = Default::default();
         Ok(Self {
             address: udp.local_addr()?,
             resets,
             congestion,
             socket: Socket::new(udp, BUFFER_BYTES)?,
-            peers: Peers { endpoint, all, timers, queue, events, counts },
+            peers: Peers { endpoint, all, timers, queue, events, counts, silence_limit },
             receive_at: None,
             flush_at: None,
         })
@@ -136,6 +139,11 @@ impl Listener {
     /// Lists its connections in this table from now on.
     pub fn set_reset_table(&mut self, table: Option<Arc<ResetTable>>) {
         self.resets.table = table;
+    }
+
+    /// Ends each connection that answers nothing for so long after a write, as TCP would.
+    pub fn set_silence_limit(&mut self, limit: Duration) {
+        self.peers.silence_limit = Some(limit);
     }
 
     /// Takes in a bounded number of packets, and does whatever is due.
@@ -183,7 +191,8 @@ impl Listener {
         if peers.all.len() <= index {
             peers.all.resize_with(index + 1, || None);
         }
-        let peer = Peer { token, stream, rate: WriteRate::new(now), probe: None, _reset };
+        let peer =
+            Peer { token, stream, rate: WriteRate::new(now), probe: None, answer_by: None, _reset };
         peers.all[index] = Some(peer.into());
         peers.timers.set(now, index, now);
         Ok(Key(index))
@@ -210,8 +219,14 @@ impl Listener {
         self.peers.get(key).stream.connection.set_receive_window(FROM_DEVICE_BYTES.into());
     }
 
-    /// Hands over up to `most` bytes, and returns how many. An error is final.
-    pub fn read(&mut self, key: &Key, most: usize, take: impl FnMut(&[u8])) -> io::Result<usize> {
+    /// Hands over up to `most` bytes, and returns how many. They come [in any order](super::Reorder),
+    /// each piece with its offset. An error is final.
+    pub fn read(
+        &mut self,
+        key: &Key,
+        most: usize,
+        take: impl FnMut(u64, &[u8]),
+    ) -> io::Result<usize> {
         let len = self.peers.get(key).stream.read(most, take)?;
         self.peers.transmit(&self.socket, Instant::now(), key.0);
         Ok(len)
@@ -224,7 +239,11 @@ impl Listener {
 
     /// Sends [chunks](super::put_chunk) that ask for this acknowledgement, or queues them.
     pub fn write(&mut self, key: &Key, chunks: &[u8], ack: Ack) {
-        let (Peer { stream, probe, .. }, now) = (self.peers.get(key), Instant::now());
+        let (now, limit) = (Instant::now(), self.peers.silence_limit);
+        let Peer { stream, probe, answer_by, .. } = self.peers.get(key);
+        if !chunks.is_empty() {
+            *answer_by = answer_by.or(limit.map(|limit| now + limit));
+        }
         fit_send_window(&mut stream.connection);
         stream.write(Bytes::copy_from_slice(chunks));
         *probe = (ack == Ack::Prompt).then(|| Probe::new(now, stream.connection.rtt()));
@@ -288,7 +307,10 @@ impl Peers {
             None
         });
         let Some((index, event)) = routed else { return };
-        let Some(Peer { stream, probe, .. }) = self.all[index].as_deref_mut() else { return };
+        let Some(Peer { stream, probe, answer_by, .. }) = self.all[index].as_deref_mut() else {
+            return;
+        };
+        *answer_by = None;
         stream.connection.handle_event(event);
         *probe = probe.map(|it| it.restarted(now, stream.connection.rtt()));
         self.report(index);
@@ -296,7 +318,13 @@ impl Peers {
     }
 
     fn handle_timeout(&mut self, socket: &Socket, now: Instant, index: usize) {
-        let Some(Peer { stream, probe, .. }) = self.all[index].as_deref_mut() else { return };
+        let Some(Peer { stream, probe, answer_by, token, .. }) = self.all[index].as_deref_mut()
+        else {
+            return;
+        };
+        if answer_by.take_if(|at| *at <= now).is_some() && stream.time_out() {
+            self.events.push_back(Event::Readable(*token));
+        }
         if let Some(overdue) = probe.take_if(|it| it.due <= now) {
             self.counts.probes += 1;
             stream.connection.ping();
@@ -325,7 +353,9 @@ impl Peers {
 
     /// Queues all the packets that a connection has, and sets its timer.
     fn transmit(&mut self, socket: &Socket, now: Instant, index: usize) {
-        let Some(Peer { stream, probe, .. }) = self.all[index].as_deref_mut() else { return };
+        let Some(Peer { stream, probe, answer_by, .. }) = self.all[index].as_deref_mut() else {
+            return;
+        };
         // Its socket has gone, so an answer would only draw an ICMP error.
         if stream.is_closed_by_peer() {
             return;
@@ -334,9 +364,12 @@ impl Peers {
         let has_more = (0..MOST_TRANSMITS).all(|_| self.queue.push(socket, &mut next));
         match stream.connection.poll_timeout() {
             _ if has_more => self.timers.set(now, index, now),
-            Some(at) => self.timers.set(now, index, probe.map_or(at, |it| it.due.min(at))),
+            Some(at) => {
+                let others = probe.map(|it| it.due).into_iter().chain(*answer_by);
+                self.timers.set(now, index, others.fold(at, Instant::min));
+            }
             // Nothing is in flight.
-            None => *probe = None,
+            None => (*probe, *answer_by) = (None, None),
         }
     }
 }

@@ -30,6 +30,12 @@ pub(super) fn bind_shared(address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
+/// Finds whether a port is free. It does not share it, which would divert its holder's packets.
+pub fn try_port(address: SocketAddr) -> io::Result<()> {
+    let (socket, address) = crate::listener::open(address, socket2::Type::DGRAM)?;
+    socket.bind(&address.into())
+}
+
 pub(super) struct Socket {
     pub(super) udp: UdpSocket,
     state: UdpSocketState,

@@ -102,18 +102,28 @@ impl Stream {
         let _ = self.id.map(|id| self.connection.send_stream(id).finish());
     }
 
-    /// Hands over up to `most` bytes in order, and returns how many. The end of the stream or of
-    /// the connection is an error, which follows all that came before it.
-    pub(super) fn read(&mut self, most: usize, mut take: impl FnMut(&[u8])) -> io::Result<usize> {
-        let mut len = 0;
+    /// Ends the connection, which a read will report. Returns whether that is news.
+    pub(super) fn time_out(&mut self) -> bool {
+        self.failure.replace(ConnectionError::TimedOut).is_none()
+    }
+
+    /// Hands over up to `most` bytes with their offsets, and returns how many. A device gets them
+    /// in order, and a relay as they come. The end of the stream or of the connection is an error,
+    /// which follows all that came before it.
+    pub(super) fn read(
+        &mut self,
+        most: usize,
+        mut take: impl FnMut(u64, &[u8]),
+    ) -> io::Result<usize> {
+        let (mut len, is_ordered) = (0, self.connection.side().is_client());
         if let Some(id) = self.id {
             let mut stream = self.connection.recv_stream(id);
-            let mut chunks = stream.read(true).map_err(|_| ErrorKind::UnexpectedEof)?;
+            let mut chunks = stream.read(is_ordered).map_err(|_| ErrorKind::UnexpectedEof)?;
             while len < most {
                 match chunks.next(most - len) {
                     Ok(Some(chunk)) => {
                         len += chunk.bytes.len();
-                        take(&chunk.bytes);
+                        take(chunk.offset, &chunk.bytes);
                     }
                     Err(ReadError::Blocked) => break,
                     Ok(None) | Err(ReadError::Reset(_)) => {
@@ -200,13 +210,13 @@ mod tests {
             now += std::time::Duration::from_millis(50);
             device.send_to(&mut relay, now);
             relay.send_to(&mut device, now);
-            assert!(round > 20 || relay.stream().read(1, |_| {}).is_ok());
+            assert!(round > 20 || relay.stream().read(1, |_, _| {}).is_ok());
             if !device.stream().connection.is_handshaking() {
                 device.stream().connection.local_address_changed();
             }
         }
         let issued = relay.stream().connection.stats().frame_tx.new_connection_id;
         assert!((20..200).contains(&issued), "{issued} were issued");
-        assert!(relay.stream().read(1, |_| {}).is_err());
+        assert!(relay.stream().read(1, |_, _| {}).is_err());
     }
 }

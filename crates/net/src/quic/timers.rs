@@ -8,6 +8,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::{Duration, Instant};
 
+/// A peer chooses some deadlines, and can put them beyond what a clock can count.
+const FARTHEST: Duration = Duration::from_hours(1);
+
 #[derive(Default)]
 pub(super) struct Timers {
     heap: BinaryHeap<Reverse<(Instant, usize)>>,
@@ -24,6 +27,7 @@ impl Timers {
         if self.armed.len() <= index {
             self.armed.resize(index + 1, None);
         }
+        let at = at.min(now + FARTHEST);
         let slack = at.saturating_duration_since(now) / 8;
         if self.armed[index].is_none_or(|armed| at + slack < armed) {
             let origin = *self.origin.get_or_insert(now);
@@ -81,5 +85,13 @@ mod tests {
             timers.set(at(5300), index, at(deadline_ns));
             assert_eq!([timers.pop(at(5300)), timers.pop(at(7000))], [None, Some(index)]);
         }
+    }
+
+    /// Bug Z5.
+    #[test]
+    fn the_most_distant_deadline_that_a_peer_can_set_is_not_due_at_once() {
+        let (mut timers, start) = (Timers::default(), Instant::now());
+        timers.set(start, 0, start + Duration::from_millis((1 << 62) - 1));
+        assert_eq!(timers.pop(start + Duration::from_mins(1)), None);
     }
 }

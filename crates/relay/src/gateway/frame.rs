@@ -4,7 +4,7 @@ use bytes::{Buf, Bytes};
 use hawser_protocol::fields::{fields, take_delimited};
 use hawser_protocol::limits::{ASK_BYTES, REQUEST_FIELDS};
 use hawser_protocol::wire::{
-    AccountId, Addition, Follow, Message, PushCursor, Reason, Removal, Request, Sibling,
+    AccountId, Addition, Block, Follow, Message, PushCursor, Reason, Removal, Request, Sibling,
 };
 use hawser_protocol::{Denial, DeviceId};
 
@@ -39,6 +39,7 @@ const OFFERS: Lists = Lists(0, &[(1, item::<Follow>())]);
 const POST: Lists = Lists(0, &[(4, item::<DeviceId>())]);
 const DATED_POST: Lists = Lists(0, &[(1, POST)]);
 const PUSH_REPORT: Lists = Lists(0, &[(4, item::<PushCursor>())]);
+const BLOCK_LIST: Lists = Lists(0, &[(2, item::<Block>())]);
 const REQUEST: Lists = Lists(
     0,
     &[
@@ -51,6 +52,7 @@ const REQUEST: Lists = Lists(
         (22, DATED_POST),
         (24, OFFERS),
         (30, PUSH_REPORT),
+        (40, BLOCK_LIST),
     ],
 );
 

@@ -73,10 +73,10 @@ impl PushStats {
     pub(super) fn count(&mut self, outcome: PushOutcome) {
         self.in_flight -= 1;
         *match outcome {
-            PushOutcome::Accepted => &mut self.accepted,
+            PushOutcome::Accepted | PushOutcome::AcceptedFor(_) => &mut self.accepted,
             PushOutcome::Rejected => &mut self.rejected,
             PushOutcome::Gone => &mut self.gone,
-            PushOutcome::Unusable => &mut self.unusable,
+            PushOutcome::Unusable | PushOutcome::Forbidden => &mut self.unusable,
             PushOutcome::Failed(_) => &mut self.failed,
         } += 1;
     }

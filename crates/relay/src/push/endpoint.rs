@@ -53,6 +53,17 @@ pub(crate) struct Endpoint {
 }
 
 impl EndpointPolicy {
+    /// Whether an entry of `hosts` could match any URL.
+    pub(crate) fn is_host(listed: &str) -> bool {
+        let is_label = |it: &str| {
+            !it.is_empty() && it.chars().all(|it| it.is_ascii_alphanumeric() || "-_".contains(it))
+        };
+        match listed.strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
+            Some(address) => address.parse::<Ipv6Addr>().is_ok(),
+            None => listed.split('.').all(is_label),
+        }
+    }
+
     pub(crate) fn endpoint(&self, url: &str) -> Option<Endpoint> {
         let uri: Uri = url.parse().ok()?;
         let authority = uri.authority().filter(|it| !it.as_str().contains('@'))?;

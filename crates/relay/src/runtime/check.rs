@@ -46,9 +46,8 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
         warnings.push("`web.root` has no index.html, so browsers will find no app".into());
     }
     let archive = file.data_dir.join("archive");
-    check_writable(&file.data_dir)
-        .and_then(|()| check_writable(&archive))
-        .and_then(|()| formats::check(&file.data_dir))
+    check_folders(config)?;
+    formats::check(&file.data_dir)
         .and_then(|()| FileDisk::check(&archive))
         .map_err(|error| RelayError::Data(file.data_dir.clone(), error))?;
     // A start opens none of the archive's fragments, which are too many to look at.
@@ -88,6 +87,15 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
         if split_address(listed).is_some_and(|(_, port)| port != listen.port()) {
             warnings.push(format!("`listen.{key}` is {listen}, but others will dial {listed}"));
         }
+    }
+    // Release 0.1.0, which recorded no formats, holds no UDP port.
+    let holds_udp = formats::is_recorded(&file.data_dir)
+        && ours.first().is_some_and(|held| overlap(*held, file.listen.devices));
+    if !holds_udp
+        && let Err(error) = hawser_net::quic::try_port(file.listen.devices)
+        && error.kind() == io::ErrorKind::AddrInUse
+    {
+        return Err(RelayError::ListenForQuic(file.listen.devices, error));
     }
 
     let days = certificate.expires_s().saturating_sub(UnixTime::now().as_secs()) / DAY_S;
@@ -132,10 +140,26 @@ fn running_status(mut admin: SocketAddr) -> Option<Status> {
     serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
 }
 
+/// Checks that this user could write in `data_dir`, its archive and its log, or could make them.
+pub(super) fn check_folders(config: &Config) -> Result<(), RelayError> {
+    let data_dir = &config.file.data_dir;
+    [data_dir.clone(), data_dir.join("archive"), config.log_dir()]
+        .into_iter()
+        .try_for_each(|dir| check_writable(&dir).map_err(|error| RelayError::Data(dir, error)))
+}
+
 /// Checks that this user could write in a directory, or could make it.
 fn check_writable(dir: &Path) -> io::Result<()> {
     let dir = std::path::absolute(dir)?;
-    let nearest = dir.ancestors().find(|path| path.exists()).unwrap_or(&dir);
+    let nearest = dir.ancestors().find(|path| path.symlink_metadata().is_ok()).unwrap_or(&dir);
+    if let Ok(target) = nearest.read_link()
+        && !nearest.try_exists()?
+    {
+        let (link, target) = (nearest.display(), target.display());
+        return Err(io::Error::other(format!(
+            "{link} is a link to {target}, which does not exist"
+        )));
+    }
     if !nearest.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }

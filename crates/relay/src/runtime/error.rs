@@ -16,6 +16,9 @@ pub enum RelayError {
     /// The port that this key of the config names cannot be opened.
     #[error("cannot listen on {1} (`listen.{0}`): {2}")]
     Listen(&'static str, SocketAddr, io::Error),
+    /// Nor can the UDP port that has the number of the devices' TCP port.
+    #[error("cannot listen for QUIC on UDP {0} (`listen.devices`): {1}")]
+    ListenForQuic(SocketAddr, io::Error),
     /// The archive's directory cannot be used.
     #[error("cannot use {} (`data_dir`): {}", .0.display(), .1)]
     Data(PathBuf, io::Error),

@@ -28,6 +28,13 @@ impl Listener {
         Ok(Self { socket, failing: false })
     }
 
+    /// Ends each connection whose data goes unacknowledged for so long, where the system can.
+    pub(super) fn set_silence_limit(&self, limit: Duration) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        self.socket.set_tcp_user_timeout(Some(limit.min(Duration::from_hours(1))))?;
+        Ok(())
+    }
+
     /// The next connection, if one comes soon.
     pub(super) fn accept(&mut self) -> Option<TcpStream> {
         use ErrorKind::{ConnectionAborted, Interrupted, WouldBlock};

@@ -100,6 +100,8 @@ impl Relay {
         let sockets = devices::make_room(&mut config.file.limits.connections);
         let (listen, data_dir) = (&config.file.listen, &config.file.data_dir);
         let devices = Listener::bind("devices", listen.devices)?;
+        let idle = Duration::from_secs(config.file.limits.idle_s.into());
+        devices.set_silence_limit(idle)?;
         let admin = Listener::bind("admin", listen.admin)?;
         let dial = config.file.dial.clone();
         let run_dir = Some(config.file.cluster.run_dir.clone());
@@ -112,6 +114,7 @@ impl Relay {
             tls: peers_tls,
             formats: formats::for_peers(),
         };
+        check::check_folders(&config)?;
         formats::check(data_dir).map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         let (mut driver, cluster) = Driver::open(config.cluster(), site)?;
         let mut disk = formats::record(data_dir)
@@ -134,7 +137,8 @@ impl Relay {
             let (tls, app) = (devices_tls.clone(), app.clone());
             let mut udp = certificate
                 .listen_for_quic(listen.devices)
-                .map_err(|error| RelayError::Listen("devices", listen.devices, error))?;
+                .map_err(|error| RelayError::ListenForQuic(listen.devices, error))?;
+            udp.set_silence_limit(idle);
             udp.set_reset_table(RESETS.clone());
             servers.push(devices::Server::new(
                 index,

@@ -1,8 +1,10 @@
 //! The thread that sends pushes. The node never waits for it.
 //!
 //! Each try is made once, and its outcome goes back to the node, which decides on any retry. A try
-//! needs a permit of its person, of its push service and of the whole thread, so neither a slow
-//! service nor one person's endpoints can hold up the rest.
+//! needs a permit of its person at its push service, of that person, of that service and of the whole
+//! thread. So neither a slow service nor one person's endpoints can hold up the rest.
+
+mod people;
 
 use std::collections::HashMap;
 use std::error::Error;
@@ -12,11 +14,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use hawser_protocol::AccountId;
 use hawser_sequencer::{Push, PushOutcome};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::Uri;
-use hyper::header::RETRY_AFTER;
 use hyper_rustls::{HttpsConnectorBuilder, MaybeHttpsStream};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
@@ -32,12 +32,11 @@ use tower::timeout::Timeout;
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, service_fn};
 
+use self::people::People;
 use super::shared::{NodeMail, Shared};
 use super::threads::Threads;
 use crate::push::{self, Endpoint, EndpointPolicy, Vapid};
 
-/// The most requests at once for one person.
-const PER_PERSON: usize = 4;
 /// How many services that are not in use keep their connections.
 const IDLE_SERVICES: usize = 16;
 /// The most pushes that wait for one service.
@@ -94,7 +93,7 @@ struct Sender {
     policy: Arc<EndpointPolicy>,
     /// Made on first use, as that reads the system's root certificates.
     connector: Option<Connector>,
-    people: HashMap<AccountId, Arc<Semaphore>>,
+    people: People,
     /// By origin, each with when it was last used.
     services: HashMap<String, (Instant, Arc<Service>)>,
     all: Arc<Semaphore>,
@@ -119,15 +118,6 @@ impl Sender {
         let (connector, people, services) = Default::default();
         let (all, per_service) = (Semaphore::new(sockets.div_ceil(2)).into(), sockets.div_ceil(8));
         Self { vapid, policy, connector, people, services, all, per_service, shared }
-    }
-
-    fn person(&mut self, account: AccountId) -> Arc<Semaphore> {
-        // Idle people are dropped instead of growing the table, which takes amortised constant time.
-        if self.people.len() == self.people.capacity() {
-            self.people.retain(|_, it| Arc::strong_count(it) > 1);
-            self.people.reserve(self.people.len());
-        }
-        self.people.entry(account).or_insert_with(|| Semaphore::new(PER_PERSON).into()).clone()
     }
 
     fn service(&mut self, origin: &str) -> Arc<Service> {
@@ -170,17 +160,19 @@ impl Sender {
         &mut self,
         push: Push,
     ) -> Result<impl Future<Output = PushOutcome> + use<>, PushOutcome> {
-        let to = self.policy.endpoint(&push.subscription.endpoint).ok_or(PushOutcome::Unusable)?;
+        let to = self.policy.endpoint(&push.subscription.endpoint).ok_or(PushOutcome::Forbidden)?;
         let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let authorization = self.vapid.as_mut().ok_or(FAILED)?.authorization(to.origin(), now_s);
-        let (person, service) = (self.person(push.account), self.service(to.origin()));
+        let [here, anywhere] = self.people.permits(push.account, to.origin());
+        let service = self.service(to.origin());
         if Arc::strong_count(&service) > WAITING {
             return Err(FAILED);
         }
         let all = self.all.clone();
         Ok(async move {
             let permits = async {
-                (person.acquire().await, service.permits.acquire().await, all.acquire().await)
+                let person = (here.acquire().await, anywhere.acquire().await);
+                (person, service.permits.acquire().await, all.acquire().await)
             };
             let Ok(_permits) = timeout(QUEUE_TIMEOUT, permits).await else { return FAILED };
             // Boxed, so that a push which only waits takes little memory.
@@ -202,16 +194,15 @@ async fn post(client: &HttpClient, push: &Push, to: &Endpoint, authorization: &s
             let mut causes = std::iter::successors(error.source(), |cause| (*cause).source());
             let is_forbidden =
                 causes.any(|it| matches!(it.downcast_ref(), Some(ResolveError::Internal)));
-            return if is_forbidden { PushOutcome::Unusable } else { FAILED };
+            return if is_forbidden { PushOutcome::Forbidden } else { FAILED };
         }
         Err(_) => {
             tracing::debug!(service, "a push was not answered");
             return FAILED;
         }
     };
-    let retry_after = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok());
-    let outcome = push::outcome(response.status(), retry_after.unwrap_or(""), SystemTime::now());
-    if outcome != PushOutcome::Accepted {
+    let outcome = push::outcome(response.status(), response.headers(), SystemTime::now());
+    if !response.status().is_success() {
         tracing::debug!(service, status = response.status().as_u16(), "a push was not accepted");
     }
     drop(timeout(BODY_TIMEOUT, Limited::new(response.into_body(), BODY_BYTES).collect()).await);

@@ -128,7 +128,15 @@ fn a_frame_of_many_requests_of_empty_items_does_not_swell() {
             (|number| field(number, Vec::new()).repeat(count), vec![<_>::default(); count]);
         let removal = |removal| Ask { removals: vec![removal], ..Ask::default() }.into();
         let cursors = vec![Follow::default(); count];
-        let lists: [(Vec<u8>, Request); 9] = [
+        let lists: [(Vec<u8>, Request); 10] = [
+            (
+                field(40, empty(2)),
+                hawser_protocol::wire::BlockList {
+                    entries: vec![<_>::default(); count],
+                    version: 0,
+                }
+                .into(),
+            ),
             (
                 field(8, empty(3)),
                 Ask { removals: vec![<_>::default(); count], ..<_>::default() }.into(),

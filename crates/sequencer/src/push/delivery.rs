@@ -9,8 +9,8 @@ use hawser_protocol::{AccountId, DeviceId, GroupId};
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_mins(10);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_hours(6);
-/// With those waits, this many tries take about a day.
-const TRIES: u32 = 128;
+/// With those waits, this many tries take about a day. Later ones have the longest wait of all.
+const FREQUENT_TRIES: u32 = 128;
 
 /// A push to send.
 #[derive(Debug, Clone)]
@@ -36,21 +36,40 @@ pub struct Push {
 pub enum PushOutcome {
     /// The service took it.
     Accepted,
-    /// The service refused it, and would do so again.
+    /// The service took it, but keeps it only so long for a device that it cannot reach.
+    AcceptedFor(Duration),
+    /// The service refused it, and is likely to do so again.
     Rejected,
     /// The service no longer knows the subscription.
     Gone,
-    /// The subscription cannot be used: its endpoint is forbidden, or its key is not on the curve.
+    /// The subscription's key is not on the curve.
     Unusable,
+    /// This node's settings forbid the endpoint, or every address that its resolver gave.
+    Forbidden,
     /// It may succeed later, though no sooner than this.
     Failed(Duration),
 }
 
+impl PushOutcome {
+    /// The least wait before the next try, if the push is still due.
+    pub(super) fn retry_after(self) -> Option<Duration> {
+        match self {
+            Self::Failed(wait) => Some(wait),
+            Self::Forbidden => Some(Duration::ZERO),
+            Self::Rejected => Some(LONGEST_RETRY),
+            Self::Accepted | Self::AcceptedFor(_) | Self::Gone | Self::Unusable => None,
+        }
+    }
+}
+
 impl Push {
-    /// Exponential backoff after so many failures, or `None` to give up. Each device has its own jitter.
-    pub(super) fn backoff(&self, failures: u32, retry_after: Duration) -> Option<Duration> {
-        let wait = FIRST_RETRY.saturating_mul(1 << (failures - 1).min(16)).min(LONGEST_RETRY);
+    /// Exponential backoff after so many failures. Each device has its own jitter.
+    pub(super) fn backoff(&self, failures: u32, retry_after: Duration) -> Duration {
+        let wait = match failures < FREQUENT_TRIES {
+            true => FIRST_RETRY.saturating_mul(1 << (failures - 1).min(16)).min(LONGEST_RETRY),
+            false => LONGEST_RETRY_AFTER,
+        };
         let jitter = wait * (self.device.high % 128) as u32 / 256;
-        (failures < TRIES).then(|| wait.max(retry_after.min(LONGEST_RETRY_AFTER)) + jitter)
+        wait.max(retry_after.min(LONGEST_RETRY_AFTER)) + jitter
     }
 }

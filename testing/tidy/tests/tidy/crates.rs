@@ -65,3 +65,13 @@ fn every_dependency_is_used() {
     }
     assert_none(faults);
 }
+
+/// Bug O4. Cargo loads every member's manifest, whichever package it builds.
+#[test]
+fn the_docker_images_files_hold_every_member_of_the_workspace() {
+    let manifest: toml::Table = read("Cargo.toml").parse().unwrap();
+    let admitted = read("deploy/Dockerfile.dockerignore");
+    let members = manifest["workspace"]["members"].as_array().unwrap().iter();
+    let folders = members.map(|it| format!("!{}", it.as_str().unwrap().trim_end_matches("/*")));
+    assert_none(folders.filter(|folder| !admitted.lines().any(|line| line == folder)));
+}

@@ -254,3 +254,35 @@ fn a_service_is_reached_by_name_over_tls_and_http_2() {
     });
     await_metric(&fleet, "pushes_accepted_total", 1);
 }
+
+/// Bugs O5 and F10. The name has an internal address, as a filtering resolver would give it.
+#[test]
+fn a_push_that_a_nodes_settings_forbid_is_sent_once_they_are_mended() {
+    let (mut fleet, mut service) = (Fleet::start(1, ""), Service::new());
+    let [ada, bram, cleo] = dock(&fleet, ["ada", "bram", "cleo"]);
+    subscribe(&fleet, &bram, service.subscription("bram"));
+    let other = Service::new();
+    let by_name = other.subscription("cleo");
+    let endpoint = by_name.endpoint.replace("http://127.0.0.1", "https://localhost");
+    subscribe(&fleet, &cleo, PushSubscription { endpoint, ..by_name });
+    ada.ok(&["send", "Dock", "one"]);
+    await_metric(&fleet, "pushes_unusable_total", 4);
+    fleet.end(0, "TERM");
+    let path = fleet.path(0, "relay.toml");
+    fs::write(&path, format!("{}\n{LOOPBACK}", fs::read_to_string(&path).unwrap())).unwrap();
+    let _fleet = fleet.launched();
+    service.next("bram").answer(CREATED);
+    eventually("a dial by name", || (!other.is_quiet()).then_some(()));
+}
+
+/// Bug O7.
+#[test]
+fn a_push_that_its_service_keeps_only_briefly_does_not_stand_for_later_messages() {
+    let (fleet, mut service) = (Fleet::start(1, LOOPBACK), Service::new());
+    let [ada, bram] = dock(&fleet, ["ada", "bram"]);
+    subscribe(&fleet, &bram, service.subscription("bram"));
+    for words in ["one", "two"] {
+        ada.ok(&["send", "Dock", words]);
+        service.next("bram").answer("201 Created\r\nttl: 1");
+    }
+}

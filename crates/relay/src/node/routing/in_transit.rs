@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use hawser_protocol::push::REFRESH_MS;
-use hawser_protocol::wire::{Request, request::Kind};
+use hawser_protocol::wire::{Request, Sleep, request::Kind};
 use hawser_sequencer::Origin;
 
 use super::is_post;
@@ -17,6 +17,8 @@ const HELD_BYTES: usize = 4 << 20;
 const RECENT: Duration = Duration::from_secs(3);
 /// The same for one that it keeps in its memory. No device waits so long to repeat any request.
 const KEPT: Duration = RECENT.saturating_add(Duration::from_millis(REFRESH_MS));
+/// The most Sleeps that are kept for one shard.
+const SLEEPS: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct InTransit {
@@ -26,6 +28,8 @@ pub(super) struct InTransit {
     recent: VecDeque<(Instant, Origin)>,
     /// Those of requests that a leader keeps: push reports, and messages that it has queued.
     kept: VecDeque<(Instant, Origin)>,
+    /// Sleeps that a leader may not have logged. Their devices have gone, and cannot repeat them.
+    sleeps: VecDeque<(Instant, Origin)>,
 }
 
 impl InTransit {
@@ -33,6 +37,7 @@ impl InTransit {
     pub(super) fn note_sent(&mut self, now: Instant, origin: Origin, request: &Request) {
         match &request.kind {
             Some(Kind::PushReport(report)) if report.awake => self.note_kept(now, origin),
+            Some(Kind::Sleep(_)) => self.note_sleep(now, origin),
             _ => note(&mut self.recent, now, origin),
         }
     }
@@ -41,8 +46,18 @@ impl InTransit {
         note(&mut self.kept, now, origin);
     }
 
+    fn note_sleep(&mut self, now: Instant, origin: Origin) {
+        if self.sleeps.len() == SLEEPS {
+            self.sleeps.pop_front();
+        }
+        self.sleeps.push_back((now, origin));
+    }
+
     /// Takes a request for which there is no leader.
     pub(super) fn hold(&mut self, now: Instant, origin: Origin, request: Request) {
+        if matches!(request.kind, Some(Kind::Sleep(_))) {
+            return self.note_sleep(now, origin);
+        }
         // An upload must not take the room of a Post.
         if self.held_bytes >= HELD_BYTES || matches!(request.kind, Some(Kind::Upload(_))) {
             return note(&mut self.recent, now, origin);
@@ -56,6 +71,7 @@ impl InTransit {
         let memory = if is_leaderless { KEPT } else { RECENT };
         while self.recent.pop_front_if(|(at, _)| *at + memory < now).is_some() {}
         while self.kept.pop_front_if(|(at, _)| *at + KEPT < now).is_some() {}
+        while self.sleeps.pop_front_if(|(at, _)| !is_leaderless && *at + KEPT < now).is_some() {}
         while let Some((_, origin, request)) = self.held.pop_front_if(|(at, ..)| *at + HOLD < now) {
             self.held_bytes -= weight(&request);
             note(&mut self.recent, now, origin);
@@ -73,8 +89,10 @@ impl InTransit {
         self.held_bytes = 0;
         let held = self.held.drain(..).map(|(_, origin, request)| (origin, request));
         let will_retry = |it: &Origin| senders.binary_search_by_key(&key(it), key).is_ok();
-        let held = held.filter(|(origin, it)| !(is_post(it) && will_retry(origin))).collect();
-        (senders, held)
+        let held = held.filter(|(origin, it)| !(is_post(it) && will_retry(origin)));
+        let sleeps = self.sleeps.drain(..).map(|(_, origin)| (origin, Sleep {}.into()));
+        let requests = sleeps.chain(held).collect();
+        (senders, requests)
     }
 }
 
@@ -110,5 +128,20 @@ mod tests {
         (6..12).for_each(|second| transit.forget_old(at(second), true));
         [2, 4].into_iter().for_each(|it| transit.hold(at(11), origin(it), post.clone().into()));
         assert_eq!(transit.take(), ([1, 2, 3].map(origin).into(), vec![(origin(4), post.into())]));
+    }
+
+    /// Bug Y1.
+    #[test]
+    fn a_sleep_is_repeated_to_each_new_leader_as_its_device_has_gone() {
+        let (mut transit, start) = (InTransit::default(), Instant::now());
+        let (at, sleep) = (|s| start + Duration::from_secs(s), Request::from(Sleep {}));
+        transit.note_sent(at(0), origin(0), &sleep);
+        transit.forget_old(at(10), false);
+        transit.hold(at(10), origin(1), sleep.clone());
+        transit.forget_old(at(3600), true);
+        assert_eq!(transit.take().1, [0, 1].map(|it| (origin(it), sleep.clone())));
+        transit.note_sent(at(3600), origin(0), &sleep);
+        transit.forget_old(at(7200), false);
+        assert_eq!(transit.take().1, []);
     }
 }

@@ -88,7 +88,11 @@ pub(super) fn obey(
             }
             Err(error) => Some(Response::text(409, error)),
         },
-        Order::Register(grant) => submit(Event::Invited(grant.clone()), grant.into()),
+        Order::Register(grant) => {
+            let (account, key, recovery) = (grant.account, hex::encode(&grant.key), grant.recovery);
+            tracing::info!(%account, key, recovery, "an operator asked to register an invitation");
+            submit(Event::Invited(grant.clone()), grant.into())
+        }
         Order::Amend(amendment) => {
             let (account, action) = (amendment.account, &amendment.action);
             tracing::info!(%account, ?action, "an operator asked to change an account");

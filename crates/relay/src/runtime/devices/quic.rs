@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::time::Instant;
 
-use hawser_net::quic::{Ack, Incoming, Key, Listener, Reassembler, TooLarge, put_chunk};
+use hawser_net::quic::{Ack, Incoming, Key, Listener, Reassembler, Reorder, TooLarge, put_chunk};
 use hawser_protocol::wire::Reason;
 use hawser_sequencer::Now;
 
@@ -33,13 +33,19 @@ pub(super) struct Quic {
     stage: Stage,
     /// `None` once the device's bytes are ignored.
     reassembler: Option<Reassembler>,
+    reorder: Reorder,
     is_blocked: bool,
 }
 
 impl Quic {
     pub(super) fn new(incoming: Incoming) -> Self {
         let reassembler = Some(Reassembler::default());
-        Self { stage: Stage::Waiting(incoming), reassembler, is_blocked: false }
+        Self {
+            stage: Stage::Waiting(incoming),
+            reassembler,
+            reorder: Reorder::default(),
+            is_blocked: false,
+        }
     }
 
     pub(super) fn is_waiting(&self) -> bool {
@@ -66,11 +72,11 @@ impl Quic {
     }
 
     pub(super) fn held_bytes(&self) -> usize {
-        self.reassembler.as_ref().map_or(0, Reassembler::held_bytes)
+        self.reassembler.as_ref().map_or(0, Reassembler::held_bytes) + self.reorder.held_bytes()
     }
 
     pub(super) fn deafen(&mut self) {
-        self.reassembler = None;
+        (self.reassembler, self.reorder) = (None, Reorder::default());
     }
 
     pub(super) fn is_blocked(&self) -> bool {
@@ -92,7 +98,8 @@ impl Quic {
         let (Stage::Open(key) | Stage::Ending(key)) = &self.stage else {
             return Err(ErrorKind::InvalidData.into());
         };
-        let len = udp.read(key, most, |mut input| {
+        let is_deaf = self.reassembler.is_none();
+        let mut take = |mut input: &[u8]| {
             while let Some(reassembler) = &mut self.reassembler {
                 let limit = gateway.frame_limit(id);
                 match reassembler.read(&mut input, limit) {
@@ -104,6 +111,11 @@ impl Quic {
                         self.reassembler = None;
                     }
                 }
+            }
+        };
+        let len = udp.read(key, most, |offset, piece| {
+            if !is_deaf {
+                self.reorder.put(offset, piece, &mut take);
             }
         })?;
         Ok(len == most)
