@@ -29,13 +29,13 @@ class Processes(unittest.TestCase):
         await run(
             relays,
             """
-            import time
+            import threading, time
             async def main():
                 client, loop = await open_client(), asyncio.get_running_loop()
                 wake = loop.call_soon_threadsafe
                 def wake_and_linger(*args):
                     wake(*args)
-                    while stopping:
+                    while stopping and threading.get_ident() != threading.main_thread().ident:
                         time.sleep(0.001)
                 stopping, loop.call_soon_threadsafe = [], wake_and_linger
                 class Slow:
