@@ -4,10 +4,10 @@ Bug: Z12
 
 Found by: the independent test of the guards against bad input at `414cbc76`.
 
-Open: One lookup visits every handle that differs only in accents.
-
 **How it showed.** A Lookup by whole handle visits every account whose handle differs only in accents, and a clerk can make any number. The clerk is revoked before the lookups. They come from an ordinary device, five a second to each relay.
 
-**Not reached.** No fix has been tried.
+**Cause.** The index was by the handle without its accents, so a lookup decoded every account that shared that.
 
-**Test.** [`z12_one_lookup_visits_every_namesake.py`](../../audit/bugs/guards/z12_one_lookup_visits_every_namesake.py), expected to fail.
+**Fix.** The index's key goes on to the handle's stricter forms, so a whole handle is one short range. The index is rebuilt on loading, so no format changed.
+
+**Test.** `a_lookup_visits_no_handle_that_differs_only_in_accents_or_dots`.

@@ -1,6 +1,7 @@
 //! Sizes and times that are part of the protocol: a client may rely on them.
 
-pub(crate) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+/// A day.
+pub const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// How long a record is kept, from its time in the log, unless the authority has signed another
 /// [`Retention`](crate::wire::Retention).

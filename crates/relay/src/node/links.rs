@@ -3,11 +3,15 @@
 //! Forwarded requests wait there in front of the logs and of everybody else's. Without a share, one
 //! person who sends faster than the link can carry would fill it, and have all the others refused.
 
+mod answers;
+
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
 
 use bytes::Bytes;
 use hawser_cluster::{Lane, NodeId, SendError};
 
+use self::answers::Answers;
 use crate::consensus::Handle;
 use crate::queue_quota::{Charge, Payer, QueueQuota};
 
@@ -17,7 +21,10 @@ const FREE_BYTES: usize = 1 << 20;
 const SMALL_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
-pub(super) struct Links(BTreeMap<(NodeId, usize), Link>);
+pub(super) struct Links {
+    queues: BTreeMap<(NodeId, usize), Link>,
+    pub(super) answers: Answers,
+}
 
 #[derive(Default)]
 struct Link {
@@ -47,7 +54,7 @@ impl Links {
         if cluster.queued_bytes(to, lane) + len < FREE_BYTES {
             return cluster.send(to, lane, bytes);
         }
-        let link = self.0.entry((to, lane as usize)).or_default();
+        let link = self.queues.entry((to, lane as usize)).or_default();
         link.forget_sent(cluster, to, lane);
         if !link.queue_quota.admits_with(payer, len <= SMALL_BYTES) {
             return Err(SendError::Full);
@@ -58,8 +65,9 @@ impl Links {
         Ok(())
     }
 
-    pub(super) fn forget_idle(&mut self, cluster: &Handle) {
-        self.0.retain(|&(to, lane), link| {
+    pub(super) fn forget_idle(&mut self, cluster: &Handle, now: Instant) {
+        self.answers.forget_rested(now);
+        self.queues.retain(|&(to, lane), link| {
             link.forget_sent(cluster, to, Lane::ALL[lane]);
             link.queue_quota.forget_idle();
             !link.charges.is_empty()

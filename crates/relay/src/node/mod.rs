@@ -525,7 +525,7 @@ impl Node {
         self.review_traffic();
         self.forget_idle_transfers();
         self.reads.range_limit.forget_idle(self.now.instant);
-        self.links.forget_idle(&self.cluster);
+        self.links.forget_idle(&self.cluster, self.now.instant);
         self.complete_changes();
         self.abort_blocking_changes();
         self.review_balance();

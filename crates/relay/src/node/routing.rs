@@ -262,7 +262,13 @@ impl Node {
     pub(super) fn notify(&mut self, to: Origin, notice: Notice) {
         match NodeId(to.node as u16) {
             node if node == self.cluster.id() => self.tell(caller(to), notice),
-            node => _ = self.send(node, Datagram::Notice(caller(to), notice)),
+            node => {
+                let person = || self.sequencer.person(to.device);
+                match self.links.answers.admit(node, person, &notice, self.now.instant) {
+                    true => _ = self.send(node, Datagram::Notice(caller(to), notice)),
+                    false => self.stats.unsent_datagrams += 1,
+                }
+            }
         }
     }
 

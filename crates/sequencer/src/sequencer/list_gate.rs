@@ -5,6 +5,8 @@
 //! those. The leader may have been deposed, so it must log some that its copy refuses too, and those
 //! draw on a token bucket of the account's. A thief who empties that blocks no revocation.
 
+mod growth;
+
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -14,6 +16,7 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId};
 
+use self::growth::ClerkAllowances;
 use crate::job::ListRequest;
 use crate::origin::Now;
 use crate::owner::Owner;
@@ -37,6 +40,7 @@ pub(super) struct ListGate {
     /// Each account's entries that are proposed but not applied, as the devices that they revoke.
     in_flight: HashMap<AccountId, Vec<Option<DeviceId>>>,
     doubtful: Buckets,
+    clerks: ClerkAllowances,
     /// When the shard last started cold, or zero.
     pub(super) cold_start_ms: u64,
 }
@@ -80,6 +84,22 @@ impl ListGate {
         state.directory(id).check_handle(id, &request.skeleton)?;
         let mut account = self.take_account(id, state);
         let restored_ms = state.restored_ms().unwrap_or(0).max(self.cold_start_ms);
+        let growth = match &request.event {
+            Event::Amended(it) => growth::check_amendment(&account, it, now.wall_ms),
+            _ => Ok(()),
+        };
+        // An invitation is paid for once, as it enters the list.
+        let is_invited = match &request.event {
+            Event::Enrolled(it) => {
+                it.link.is_some()
+                    || Certificate::parse(it.certificate.clone()).is_ok_and(|it| {
+                        account
+                            .invitations(now.wall_ms)
+                            .any(|(listed, _)| listed.key == it.grant.key)
+                    })
+            }
+            _ => false,
+        };
         let verdict = check_not_forgotten(&account, sender, request, restored_ms)
             .and_then(|()| judge(&mut account, sender, request, now.wall_ms));
         // If the copy took the entry, it is no longer the list that has been applied.
@@ -89,6 +109,7 @@ impl ListGate {
         let verdict = verdict?;
         if !matches!(verdict, Verdict::Repeat) {
             state.shard(state.layout.account_shard(id)).revoked_clerks.check(&request.event)?;
+            growth?;
         }
         match verdict {
             Verdict::Repeat => return Ok(Admission::Repeat),
@@ -98,6 +119,9 @@ impl ListGate {
                 self.check_tokens(id, now.instant)?;
                 self.doubtful.charge(id.into(), DOUBTFUL, BURST + DOUBTFUL, now.instant);
             }
+        }
+        if !is_invited && matches!(verdict, Verdict::Accepted) {
+            self.clerks.spend(&request.event, state.layout.shards(), now.instant)?;
         }
         self.in_flight.entry(id).or_default().push(revoked);
         Ok(Admission::Log)

@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
-use hawser_protocol::handle::may_select;
 use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, TYPED_HANDLE_BYTES};
 use hawser_protocol::text::{fold_handle, search_key};
 use hawser_protocol::wire::{DeviceList, Found, Lookup, Reason};
 use hawser_protocol::{AccountId, Denial};
 
 use crate::state::State;
+use crate::state::handle_key::HandleKey;
 
 /// A search by prefix leaves out a list that is longer than this, so that one account cannot fill
 /// every answer. It can still be found by its whole handle.
@@ -23,21 +23,24 @@ pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
     }
     let (key, folded) = (search_key(&lookup.handle), fold_handle(&lookup.handle));
     let is_named = |id| state.directory(id).handle(id).is_some_and(|it| fold_handle(&it) == folded);
-    let onward = merge(state.directories().map(|it| it.search_from(&key)).collect());
+    let onward = |key: &str| merge(state.directories().map(|it| it.search_from(key)).collect());
     let accounts: Vec<_> = if lookup.prefix {
         let named = merge(state.directories().map(|it| it.search_names_from(&key)).collect());
         let (begins, mut seen) = (|it: &(&str, AccountId)| it.0.starts_with(&key), BTreeSet::new());
-        let all = onward.take_while(begins).chain(named.take_while(begins));
+        let all = onward(&key).take_while(begins).chain(named.take_while(begins));
         all.filter(|(_, id)| seen.insert(*id)).take(FOUND_ACCOUNTS + 1).collect()
     } else {
-        // Handles share a key only if they differ in accents, and only the authority makes them.
-        let fits = |id| state.directory(id).handle(id).is_some_and(|it| may_select(&folded, &it));
-        let alike = onward.take_while(|(other, _)| *other == key);
-        let mut alike = Vec::from_iter(alike.filter(|(_, id)| fits(*id)));
-        if alike.len() > 1 {
-            alike.retain(|(_, id)| is_named(*id));
+        // Failing the very name, it is the only handle that differs from that in its dots.
+        let key = HandleKey::of(&lookup.handle);
+        let named = onward(key.whole()).take_while(|(other, _)| *other == key.whole());
+        let mut accounts = Vec::from_iter(named.take(FOUND_ACCOUNTS + 1));
+        if accounts.is_empty() {
+            let alike = onward(key.first_alike()).take_while(|(other, _)| key.is_alike(other));
+            if let [only] = Vec::from_iter(alike.take(2))[..] {
+                accounts.push(only);
+            }
         }
-        alike
+        accounts
     };
     found.more = accounts.len() > FOUND_ACCOUNTS;
     for (_, id) in accounts.into_iter().take(FOUND_ACCOUNTS) {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::text::{name_keys, search_key};
+use hawser_protocol::text::name_keys;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
@@ -16,6 +16,7 @@ use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, Lis
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::device::Device;
+use super::handle_key::HandleKey;
 use crate::ending_mark::EndingMark;
 use crate::paged_map::PagedMap;
 
@@ -35,7 +36,7 @@ pub(crate) struct Directory {
     pub(super) last_ending: EndingMark,
     /// The accounts that had an open invitation when they last changed.
     inviting: PagedMap<AccountId, ()>,
-    /// By the [`search_key`] of the handle. It is not stored, so that the key may change.
+    /// By the [`HandleKey`] of the handle. It is not stored, so that the key may change.
     #[serde(skip)]
     search_index: PagedMap<(Arc<str>, AccountId), ()>,
     /// Likewise, by the [`name_keys`] of the display name. Anyone may take any name, so these are
@@ -189,7 +190,7 @@ impl Directory {
     }
 
     fn search_entry(&self, id: AccountId) -> (Arc<str>, AccountId) {
-        (search_key(&self.handle(id).unwrap_or_default()).into(), id)
+        (HandleKey::of(&self.handle(id).unwrap_or_default()).whole().into(), id)
     }
 
     /// The accounts that may have an open invitation, from this one on.

@@ -10,6 +10,7 @@ mod device;
 mod directory;
 mod endings;
 mod group;
+pub(crate) mod handle_key;
 mod memberships;
 mod messages;
 mod push;
