@@ -165,6 +165,9 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A change of phones loses neither a group nor queued work](decisions/changing-phones.md)
 - [Whatever connects reads every group's overdue records before it ends](decisions/every-connection-pays-the-oldest-debt.md)
 - [Only what can be seen counts, and a double tap acts once](decisions/only-what-is-seen-counts.md)
+- [A push stays due until its service takes it](decisions/a-push-stays-due.md)
+- [An account changes in one step](decisions/accounts-change-in-one-step.md)
+- [Time that was in doubt is logged, and expiry allows for its leaps](decisions/doubted-time-is-logged.md)
 
 ### Attack and overload
 
@@ -249,6 +252,7 @@ Measurements, soaks and independent checks.
 - [The relay's redesigns were checked independently](runs/the-relays-redesigns-were-checked.md)
 - [Catching up was checked independently](runs/catching-up-was-checked.md)
 - [The first fixes after 414cbc76, and what is left of them](runs/the-first-fixes-after-414cbc76.md)
+- [Do the arguments that no whole fix exists hold?](runs/four-arguments-checked.md)
 
 ## Bugs
 
@@ -261,7 +265,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A24: A deposed leader writes old-epoch messages after a removal](bugs/a24-a-deposed-leader-writes-old-epoch-messages.md) (not reached)
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (not reached)
 - [B2: After a rollback, a person's devices keep different block lists](bugs/b2-after-a-rollback-a-persons-devices-keep.md) (not reached)
-- [B3: `relay --check` does not try the UDP port](bugs/b3-relay-check-does-not-try-the-udp.md) (not reached)
 - [B4: A rename that was under way in 0.1.0 is reported as failed](bugs/b4-a-rename-that-was-under-way-in.md) (not reached)
 - [B7: Restoring a backup from before a restock of key packages loses unread messages](bugs/b7-restoring-a-backup-from-before-a-restock.md) (not reached)
 - [B8: A device that missed a rename under 0.1.0 never learns the name](bugs/b8-a-device-that-missed-a-rename-under.md) (not reached)
@@ -280,10 +283,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C7: A relay with a slow disk queues files in memory without bound](bugs/c7-a-relay-with-a-slow-disk-queues.md) (not reached)
 - [C8: A relay whose snapshot hangs stays ready](bugs/c8-a-relay-whose-snapshot-hangs-stays-ready.md) (not reached)
 - [C9: What a region missed in a long outage crosses to it several times](bugs/c9-what-a-region-missed-in-a-long.md) (not reached)
-- [C20: A clock that missed an outage makes messages expire early](bugs/c20-a-clock-that-missed-an-outage-makes.md) (tried)
 - [CA1: `admin remove` from three nodes to two can return while only one holds history](bugs/ca1-admin-remove-from-three-nodes-to-two.md) (not reached)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md) (not reached)
-- [F6: A roster can add somebody whose handle only resembles the row's](bugs/f6-a-roster-can-add-somebody-whose-handle.md) (tried)
 - [F8: A relay whose history thread has stopped stays ready](bugs/f8-a-relay-whose-history-thread-has-stopped.md) (not reached)
 - [F9: One damaged snapshot and one emptied disk stop a cluster of three](bugs/f9-one-damaged-snapshot-and-one-emptied-disk.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (not reached)
@@ -293,10 +294,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [G3: A roster that is applied from a clerk's other device makes every group again](bugs/g3-a-roster-that-is-applied-from-a.md) (not reached)
 - [G4: Anybody's group of the same name stops a roster](bugs/g4-anybodys-group-of-the-same-name-stops.md) (not reached)
 - [G5: A new group leaves out its founder's other devices](bugs/g5-a-new-group-leaves-out-its-founders.md) (not reached)
-- [G7: An unconfirmed group held a removal, and every roster](bugs/g7-an-unconfirmed-group-held-a-removal.md) (tried)
-- [G8: A clerk's roster can exit with 5, "nothing was done", after doing it](bugs/g8-a-clerks-roster-can-exit-with-5.md) (tried)
 - [G10: Of two new devices that are seated together, the first takes its owner's groups for requests](bugs/g10-of-two-new-devices-that-are-seated.md) (tried)
-- [G11: A roster fills a worker's own group if it has the right name](bugs/g11-a-roster-fills-a-workers-own-group.md) (tried)
 - [G16: A suspended admin can still remove people who have no device](bugs/g16-a-suspended-admin-can-still-remove-people.md) (not reached)
 - [G18: Linking skips an unconfirmed group](bugs/g18-linking-skips-an-unconfirmed-group-and-exits.md) (not reached)
 - [G19, F13: A roster says "nothing to do" of people who can never join](bugs/g19-a-roster-says-nothing-to-do-of.md) (not reached)
@@ -313,15 +311,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [I3: A reboot while another relay is regaining its vote delays a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md) (not reached)
 - [I4: `hawser-load` counts a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md) (not reached)
 - [I6: With round trips of over 0.75 s, catching up almost stops](bugs/i6-with-round-trips-of-over-0-75.md) (not reached)
-- [I7: A dead QUIC connection stays open while anything is written to it](bugs/i7-a-dead-quic-connection-stays-open-while.md) (not reached)
 - [J1, B5, WP1: Blocking somebody can leave a group that you share with them](bugs/j1-blocking-somebody-can-leave-a-group-that.md) (tried)
 - [J4, U3, B6, F5: A queued or restored `unblock` undoes a later `block`](bugs/j4-a-queued-or-restored-unblock-undoes-a.md) (not reached)
 - [J5: Blocking one person can discard the messages of a group that another added you to](bugs/j5-blocking-one-person-can-discard-the-messages.md) (tried)
 - [J6: Accepting a request does not lift its pause on your other devices](bugs/j6-accepting-a-request-does-not-lift-its.md) (not reached)
 - [J7, F17, F12: Clerks' commands and `enrol` can exit with 5 after the change was made](bugs/j7-clerks-commands-and-enrol-can-exit-with.md) (not reached)
-- [J8, F3, K6: A recovery code can be used up while the lost phone stays a member](bugs/j8-a-recovery-code-can-be-used-up.md) (not reached)
-- [J9, G13, F4: Two invitations for one person that are made at once share a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (not reached)
-- [J10, V19, F20: A group's name is resolved by stale names](bugs/j10-a-groups-name-is-resolved-by-stale.md) (tried)
 - [J11: Offline, `decline` exits with 0 although the device is still a member](bugs/j11-offline-decline-exits-with-0-although-the.md) (not reached)
 - [J13, V3: Two commands on one device can starve each other on a slow link](bugs/j13-two-commands-on-one-device-can-starve.md) (not reached)
 - [JA1: An admin who is over her quota cannot finish a removal](bugs/ja1-an-admin-who-is-over-her-quota.md) (not reached)
@@ -329,12 +323,14 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JA3: The last seated device's leave ends a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md) (not reached)
 - [JA4: On full disks or over quota, a recovery ends the old phone but says that it has not enrolled](bugs/ja4-on-full-disks-or-over-quota-a.md) (not reached)
 - [JA5: A device whose clock stood still accuses an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (not reached)
+- [JB1: One removal a second shuts out a slow sender for as long as it lasts](bugs/jb1-one-removal-a-second-shuts-out-a.md) (not reached)
+- [JB2: Somebody who was removed and added again between two commands is told that they are out](bugs/jb2-somebody-who-was-removed-and-added-again.md) (not reached)
+- [JB3: `read` gives up after 5 s in a moving backlog that spans many seats](bugs/jb3-read-gives-up-after-5-s-in.md) (not reached)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md) (not reached)
 - [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md) (not reached)
 - [K3: A revoked clerk's key can still reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md) (not reached)
 - [K4: `admin resume` from an old copy of the folder can fork a group](bugs/k4-admin-resume-from-an-old-copy-of.md) (not reached)
 - [K5: Somebody whose leave an operator's revocation overrode is seated again, unasked](bugs/k5-somebody-whose-leave-an-operators-revocation-overrode.md) (not reached)
-- [K7: Repeating a roster brings back people whom an admin has removed](bugs/k7-repeating-a-roster-brings-back-people-whom.md) (tried)
 - [K8: A stranger's groups can exceed the quota on downloads](bugs/k8-a-strangers-groups-can-exceed-the-quota.md) (not reached)
 - [K9: A device whose disk is put back from an image can lose messages unless it first runs `status`](bugs/k9-a-device-whose-disk-is-put-back.md) (not reached)
 - [K12: A device that sends ahead of its backlog can encrypt for a revoked phone, if its relay is captured](bugs/k12-a-device-that-sends-ahead-of-its.md) (not reached)
@@ -348,7 +344,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K23: Names and mentions that date from 0.1.0 can be wrong](bugs/k23-names-and-mentions-that-date-from-0.md) (not reached)
-- [K24: A failover delays a push by 12 s](bugs/k24-a-failover-delays-a-push-by-12.md) (not reached)
+- [K24: A failover delays a push by 12 s](bugs/k24-a-failover-delays-a-push-by-12.md) (tried)
 - [K25: Behind a backlog, refusals come late, previews are printed twice](bugs/k25-behind-a-backlog-refusals-come-late-previews.md) (not reached)
 - [K26: An operator's key cannot be revoked, a captured relay can replay an old removal](bugs/k26-an-operators-key-cannot-be-revoked-a.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
@@ -372,7 +368,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md) (not reached)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (not reached)
 - [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md) (not reached)
-- [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (not reached)
+- [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (tried)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
@@ -392,13 +388,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N671: The `send` of a member who has just been removed sometimes gives no advice](bugs/n671-the-send-of-a-member-who-has.md) (not reached)
 - [N672: `hawser-load follower` sometimes fails its set-up](bugs/n672-hawser-load-follower-sometimes-fails-its-set.md) (not reached)
 - [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md) (not reached)
-- [O1: `remove --from` skips rows](bugs/o1-remove-from-skips-rows-and-exits-with.md) (tried)
-- [O3: A Python program can abort as it exits](bugs/o3-a-python-program-can-abort-as-it.md) (not reached)
-- [O4: The Docker image does not build](bugs/o4-the-docker-image-does-not-build.md) (not reached)
-- [O5, F10: One filtered DNS answer](bugs/o5-one-filtered-dns-answer-or-one-nodes.md) (not reached)
-- [O6: One push service's way of throttling silences a group](bugs/o6-one-push-services-way-of-throttling-silences.md) (not reached)
-- [O7: A push that its service keeps only briefly silences a group](bugs/o7-a-push-that-its-service-keeps-only.md) (not reached)
-- [O8: Python's `multiprocessing` locks the device](bugs/o8-pythons-multiprocessing-locks-the-device-or-hangs.md) (not reached)
 - [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md) (not reached)
 - [O11: Any gateway reveals the reset token of another's QUIC connection](bugs/o11-any-gateway-reveals-the-reset-token-of.md) (not reached)
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md) (not reached)
@@ -409,7 +398,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [S4: `relay --check` counts a node with a full disk as spare](bugs/s4-relay-check-counts-a-node-with-a.md) (not reached)
 - [S5: Full disks keep a dead node from being replaced](bugs/s5-full-disks-keep-a-dead-node-from.md) (not reached)
 - [S6: An emptied node never rejoins if its peers have moved](bugs/s6-an-emptied-node-never-rejoins-if-its.md) (not reached)
-- [S7: Relays do not log invitations](bugs/s7-relays-do-not-log-invitations-even-those.md) (not reached)
 - [S8: After an interrupted `replace`, `admin` never asks the new nodes](bugs/s8-after-an-interrupted-replace-admin-never-asks.md) (not reached)
 - [S10: After a `move`, the browsers' certificate is checked against the old host](bugs/s10-after-a-move-the-browsers-certificate-is.md) (not reached)
 - [S11: After any history is lost, no node can be added until it expires](bugs/s11-after-any-history-is-lost-no-node.md) (not reached)
@@ -421,24 +409,23 @@ Each says whether a fix has been tried since `414cbc76`.
 - [S18: With one link down, status says that writes have stopped](bugs/s18-with-one-link-down-status-says-that.md) (not reached)
 - [S19: `call-off` leaves a waiting `declare-dead`](bugs/s19-call-off-leaves-a-waiting-declare-dead.md) (not reached)
 - [S20: Five small answers of the operator's commands are wrong](bugs/s20-five-small-answers-of-the-operators-commands.md) (not reached)
-- [S21: A slow clock makes a shorter retention take effect early](bugs/s21-a-slow-clock-makes-a-shorter-retention.md) (tried)
 - [S22: An abandoned `replace` can later remove a sound node](bugs/s22-an-abandoned-replace-can-later-remove-a.md) (not reached)
 - [SA1: After a rollback, one relay that is restored from the lost period can lead](bugs/sa1-after-a-rollback-one-relay-that-is.md) (not reached)
 - [SA2: Putting newer disks back on only some relays leaves the rest forked](bugs/sa2-putting-newer-disks-back-on-only-some.md) (not reached)
 - [SA3: A named successor who recovers her phone before any member connects is passed over](bugs/sa3-a-named-successor-who-recovers-her-phone.md) (not reached)
 - [SA4: Repeating a change of nodes that a rollback lost can stop sends](bugs/sa4-repeating-a-change-of-nodes-that-a.md) (not reached)
 - [SA5: A suspended person who tries to link or add can then neither send nor leave](bugs/sa5-a-suspended-person-who-tries-to-link.md) (not reached)
-- [T15: On a starved machine, a short connection can still leave another group's old messages to expire](bugs/t15-on-a-starved-machine-a-short-connection.md) (not reached)
+- [SB1: At relays of `414cbc76`, this release's `admin remove` returns before history is safe](bugs/sb1-at-relays-of-414cbc76-this-releases-admin.md) (not reached)
+- [SB2: Relays of `414cbc76` open disks that this release has upgraded](bugs/sb2-relays-of-414cbc76-open-disks-that-this.md) (not reached)
+- [SB3: During a handover, an order says that a cold start waits for nodes that are running](bugs/sb3-during-a-handover-an-order-says-that.md) (not reached)
 - [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md) (not reached)
 - [U4: Where TCP is dropped, one silent relay costs ten minutes offline](bugs/u4-where-tcp-is-dropped-one-silent-relay.md) (not reached)
 - [U5: After a mistyped code, the right one no longer works in that home](bugs/u5-after-a-mistyped-code-the-right-one.md) (not reached)
 - [U6: No push comes for a request that was accepted on another device](bugs/u6-no-push-comes-for-a-request-that.md) (not reached)
 - [U7: Some ordinary rosters are misread, with exit code 0](bugs/u7-some-ordinary-rosters-are-misread-with-exit.md) (not reached)
-- [U8: An entry of `push.allow_hosts` that can match nothing passes the check](bugs/u8-an-entry-of-push-allow-hosts-that.md) (not reached)
 - [U9: A later run of a roster strips the links from its invitations](bugs/u9-a-later-run-of-a-roster-strips.md) (not reached)
 - [U10: A recovery code is refused in the forms in which people keep it](bugs/u10-a-recovery-code-is-refused-in-the.md) (not reached)
 - [U11: One unfinished row stops a whole roster](bugs/u11-one-unfinished-row-stops-a-whole-roster.md) (not reached)
-- [U12: `relay --check` passes a `data_dir` that links to an unmounted volume](bugs/u12-relay-check-passes-a-data-dir-that.md) (not reached)
 - [V1: `read` into a pager takes the whole device off the network](bugs/v1-read-into-a-pager-takes-the-whole.md) (not reached)
 - [V2: Listeners wait in silence behind a suspended command](bugs/v2-listeners-wait-in-silence-behind-a-suspended.md) (not reached)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
@@ -446,12 +433,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [V10: `send --no-wait` can exit with 3 although earlier lines are sent](bugs/v10-send-no-wait-can-exit-with-3.md) (not reached)
 - [V11: A command panics if it cannot write to standard error](bugs/v11-a-command-panics-if-it-cannot-write.md) (not reached)
 - [V12: `fetch_file` returns the file of a message that has disappeared](bugs/v12-fetch-file-returns-the-file-of-a.md) (not reached)
-- [V13: A killed script had half a line sent, and its repeat called the whole line saved](bugs/v13-a-killed-script-sent-half-a-line.md) (tried)
 - [V17: `notify` misses a mention that an edit adds](bugs/v17-notify-misses-a-mention-that-an-edit.md) (not reached)
 - [V21: `attach` gives up on a file that another process is uploading](bugs/v21-attach-gives-up-on-a-file-that.md) (not reached)
-- [VA1: `chat` drops tabs and line feeds](bugs/va1-chat-drops-tabs-and-line-feeds-and.md) (not reached)
-- [VA2: `chat` stops in a paste of over 1 KiB](bugs/va2-chat-stops-in-a-paste-of-over.md) (not reached)
-- [VA3: `send`, `attach` and `edit` exit with 0 and send nothing if the words begin with `-h`](bugs/va3-send-attach-and-edit-exit-with-0.md) (not reached)
 - [VA4: In the web app, what is sent behind large files can lose its lifetime](bugs/va4-in-the-web-app-what-is-sent.md) (not reached)
 - [VA5: The web app does not warn that HEIC and MOV files may hold a location](bugs/va5-the-web-app-does-not-warn-that.md) (not reached)
 - [VA6: A mention that a dash follows alerts nobody](bugs/va6-a-mention-that-a-dash-follows-alerts.md) (not reached)
@@ -459,13 +442,17 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VA8: The bindings ignore the device's `disappear` setting](bugs/va8-the-bindings-ignore-the-devices-disappear-setting.md) (not reached)
 - [VA9: Some Korean and Japanese links are cut short](bugs/va9-some-korean-and-japanese-links-are-cut.md) (not reached)
 - [VA10: The web app cannot send a file whose original has been deleted, until it is reloaded](bugs/va10-the-web-app-cannot-send-a-file.md) (not reached)
-- [VA11: A client that was opened on a relative path fails once the program changes directory](bugs/va11-a-client-that-was-opened-on-a.md) (not reached)
 - [VA12: A cancelled `open` in Kotlin can leave a client that nothing can stop](bugs/va12-a-cancelled-open-in-kotlin-can-leave.md) (not reached)
 - [VA13: A queued edit undoes a later one from another device](bugs/va13-a-queued-edit-undoes-a-later-one.md) (not reached)
-- [VA14: `chat` sends the line after a `/remove` that it turned down](bugs/va14-chat-sends-the-line-after-a-remove.md) (not reached)
-- [VA15: A list of people to remove that has your own handle in another case removes your other devices](bugs/va15-a-list-of-people-to-remove-that.md) (not reached)
 - [VA16: A reply becomes a plain message, without a word, if its target disappears](bugs/va16-a-reply-becomes-a-plain-message-without.md) (not reached)
 - [VA17: Search ignores queued edits](bugs/va17-search-ignores-queued-edits.md) (not reached)
+- [VB1: Linking a new phone and revoking the old one turns a stranger's requests into ordinary groups](bugs/vb1-linking-a-new-phone-and-revoking-the.md) (not reached)
+- [VB2: `chat` exits with 0 in silence while a `/remove` is still queued](bugs/vb2-chat-exits-with-0-in-silence-while.md) (not reached)
+- [VB3: A program that revokes its own device is told that it failed](bugs/vb3-a-program-that-revokes-its-own-device.md) (not reached)
+- [VB4: A `stop` whose wait is cancelled leaves the client running](bugs/vb4-a-stop-whose-wait-is-cancelled-leaves.md) (not reached)
+- [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (not reached)
+- [VB6: A change that is asked for with no signal undoes a later one, if the signal returns within 15 s](bugs/vb6-a-change-that-is-asked-for-with.md) (not reached)
+- [VB7: A message that waits for an offline removal reaches its target, if others have removed and added them meanwhile](bugs/vb7-a-message-that-waits-for-an-offline.md) (not reached)
 - [WA1: Rebuilding a damaged index can erase a disappearing message early](bugs/wa1-rebuilding-a-damaged-index-can-erase-a.md) (not reached)
 - [WA2: One damaged entry can undo an edit](bugs/wa2-one-damaged-entry-can-undo-an-edit.md) (not reached)
 - [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md) (not reached)
@@ -495,27 +482,15 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WT12: The actions sheet and the reply bar show words from before an edit](bugs/wt12-the-actions-sheet-and-the-reply-bar.md) (not reached)
 - [WT14: Several small displays in a chat are wrong](bugs/wt14-several-small-displays-in-a-chat-are.md) (not reached)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
-- [Y1: A failover silences a group for an app that is opened during it](bugs/y1-a-failover-silences-a-group-for-an.md) (not reached)
 - [Y2: A clock that leaps forward erases disappearing messages that were never shown](bugs/y2-a-clock-that-leaps-forward-erases-disappearing.md) (not reached)
-- [Y3: A command dismissed an app's failed removal](bugs/y3-a-command-dismissed-an-apps-failed-removal.md) (tried)
 - [Y4: After a year, one unused device makes every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (not reached)
-- [Y5: One hung push service holds up the same person's other pushes](bugs/y5-one-hung-push-service-holds-up-the.md) (not reached)
 - [Y6: A blocked person can wake a sleeping phone every minute](bugs/y6-a-blocked-person-can-wake-a-sleeping.md) (not reached)
 - [Y7: After `decline`, a contact who adds you back cannot wake you](bugs/y7-after-decline-a-contact-who-adds-you.md) (not reached)
-- [Y8: Each change of leader renews an adder's allowance of pushes](bugs/y8-each-change-of-leader-renews-an-adders.md) (not reached)
 - [Y10: `connection` calls a device offline while another process runs it](bugs/y10-connection-calls-a-device-offline-while-another.md) (not reached)
 - [Y11: A delayed report of what to push undoes a later one](bugs/y11-a-delayed-report-of-what-to-push.md) (not reached)
 - [Y12: While a restock waits, a connected device says that no relay answers](bugs/y12-while-a-restock-waits-a-connected-device.md) (not reached)
 - [Y13: After `decline`, a leave's ticket succeeds unproved](bugs/y13-after-decline-a-leaves-ticket-succeeds-unproved.md) (not reached)
-- [Z3: A clerk can fill a person's device list for good](bugs/z3-a-clerk-can-fill-a-persons-device.md) (not reached)
-- [Z5: A QUIC connection with the largest idle timeout keeps a thread busy](bugs/z5-a-quic-connection-with-the-largest-idle.md) (not reached)
-- [Z7: A device's stale block lists can fill the links between relays](bugs/z7-a-devices-stale-block-lists-can-fill.md) (not reached)
-- [Z8: A clerk can grow every relay's memory for good](bugs/z8-a-clerk-can-grow-every-relays-memory.md) (not reached)
-- [Z9: Out-of-order QUIC data counts against no limit](bugs/z9-out-of-order-quic-data-counts-against.md) (not reached)
-- [Z11: A clerk can break `revoke-clerk` and `admin people` for good](bugs/z11-a-clerk-can-break-revoke-clerk-and.md) (not reached)
-- [Z12: One lookup visits every handle that differs only in accents](bugs/z12-one-lookup-visits-every-handle-that-differs.md) (not reached)
 - [Z13: A member can mark another person's open invitation or recovery code as spent](bugs/z13-a-member-can-mark-another-persons-open.md) (not reached)
-- [Z14: Some lists in requests are decoded before their size is checked](bugs/z14-some-lists-in-requests-are-decoded-before.md) (not reached)
 
 ### Fixed
 
@@ -543,14 +518,20 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A22: An admin who was being removed still added a stranger](bugs/a22-an-admin-who-was-going-still-added.md)
 - [A23: Two handles could be drawn alike, or differ only in case](bugs/a23-handles-that-are-drawn-alike.md)
 - [B1: After an upgrade that kept the votes, a restore let revoked phones back in](bugs/b1-a-restore-after-a-warm-upgrade.md)
+- [B3: `relay --check` does not try the UDP port](bugs/b3-relay-check-does-not-try-the-udp.md)
 - [B13: `enrol` deleted an enrolled device](bugs/b13-enrol-deleted-an-enrolled-device.md)
 - [B17: The lead encrypted under a commit that the relays had lost](bugs/b17-the-lead-sent-under-a-lost-commit.md)
 - [C3: A relay with no neighbour was never ready again while people kept writing](bugs/c3-a-lone-relay-never-draws-level.md)
+- [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-clock-that-missed-an-outage-makes.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
+- [F6: A roster added the wrong person](bugs/f6-a-roster-can-add-somebody-whose-handle.md)
 - [F7: One flipped bit stopped every group](bugs/f7-one-flipped-bit-stopped-every-group.md)
 - [F19: Catching up ended after sixteen groups](bugs/f19-catching-up-ended-after-sixteen-groups.md)
 - [G6, Z10: A clerk's Reservations were refused as padding, and their addition never ended](bugs/g6-long-handles-jammed-a-clerks-device.md)
+- [G7: An unconfirmed group held a removal, and every roster](bugs/g7-an-unconfirmed-group-held-a-removal.md)
+- [G8: A roster denied work that it had queued](bugs/g8-a-clerks-roster-can-exit-with-5.md)
 - [G9: Revoking the old phone from itself cost its owner every quiet group](bugs/g9-changing-phones-lost-quiet-groups.md)
+- [G11: A roster filled a worker's group](bugs/g11-a-roster-fills-a-workers-own-group.md)
 - [G12: An old addition undid a removal, if the person's phone had just been revoked](bugs/g12-an-old-addition-undid-a-removal.md)
 - [G15: A returner never believed that its old seat had gone](bugs/g15-a-returner-never-believed-its-removal.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
@@ -571,9 +552,14 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H16: A long history stopped the web app](bugs/h16-a-long-history-stops-the-web-app.md)
 - [H17: The web app stopped or went blank](bugs/h17-the-web-app-stopped-or-went-blank.md)
 - [I5: `hawser-load` passed a run in which a relay crashed](bugs/i5-a-run-passed-although-a-relay-crashed.md)
+- [I7: A dead QUIC connection stays open while anything is written to it](bugs/i7-a-dead-quic-connection-stays-open-while.md)
 - [J2, G1: Of a new phone and a device that it had linked, only one ever joined](bugs/j2-a-linked-device-took-the-phones-seat.md)
 - [J3, G14, WK6: A device's revocation of itself dropped its queued removals and messages](bugs/j3-revoke-this-dropped-queued-work.md)
+- [J8, F3, K6: A recovery code could be used up while the lost phone stayed a member](bugs/j8-a-recovery-code-can-be-used-up.md)
+- [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md)
+- [J10, V19, F20: A stale name picked the wrong group](bugs/j10-a-groups-name-is-resolved-by-stale.md)
 - [J12, G17: Beside another command, `remove` sat out its timeout before it queued anything](bugs/j12-a-removal-waited-beside-another-command.md)
+- [K7: Repeating a roster undid a removal](bugs/k7-repeating-a-roster-brings-back-people-whom.md)
 - [K10: Connections of 64 KiB never reached the commits](bugs/k10-short-connections-never-reached-the-commits.md)
 - [K11: The library's removal of `ipek` succeeded, and `İpek` read on](bugs/k11-a-removal-by-a-near-name-succeeded.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
@@ -815,6 +801,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N610, I1: A member on a quick link hid those on slow ones](bugs/n610-a-quick-member-hid-the-slow-ones.md)
 - [N611: A late answer doubled every later fetch](bugs/n611-a-late-answer-doubled-every-fetch.md)
 - [N650: A crowd that was catching up thrashed the page cache](bugs/n650-a-crowd-thrashed-the-page-cache.md)
+- [O1: A list of people lost rows](bugs/o1-remove-from-skips-rows-and-exits-with.md)
+- [O3: A Python program can abort as it exits](bugs/o3-a-python-program-can-abort-as-it.md)
+- [O4: The Docker image does not build](bugs/o4-the-docker-image-does-not-build.md)
+- [O5, F10: One filtered DNS answer](bugs/o5-one-filtered-dns-answer-or-one-nodes.md)
+- [O6: One push service's way of throttling silences a group](bugs/o6-one-push-services-way-of-throttling-silences.md)
+- [O7: A push that its service keeps only briefly silences a group](bugs/o7-a-push-that-its-service-keeps-only.md)
+- [O8: Python's `multiprocessing` locks the device](bugs/o8-pythons-multiprocessing-locks-the-device-or-hangs.md)
 - [R1: Nodes that were only cut off were counted as lost, and a minority then lost history](bugs/r1-cut-off-nodes-were-written-off.md)
 - [R2: During a replacement, a shard could shrink to one voter](bugs/r2-voters-were-a-mixture-of-two-lists.md)
 - [R4: A second `declare-dead` destroyed history without `--accept-loss`, and status called it readable](bugs/r4-declare-dead-destroyed-history-unasked.md)
@@ -834,18 +827,30 @@ Each says whether a fix has been tried since `414cbc76`.
 - [R18: One shard's stamp proved a rollback of another](bugs/r18-one-shards-stamp-proved-anothers-rollback.md)
 - [R19: `relay --check` did not read the directory key](bugs/r19-the-check-skipped-the-directory-key.md)
 - [R20: A replacement that was ordered in an outage could not be called off](bugs/r20-an-order-in-an-outage-could-not-be-called-off.md)
+- [S7: Relays do not log invitations](bugs/s7-relays-do-not-log-invitations-even-those.md)
 - [S9: A new node was ready before it held any history](bugs/s9-a-new-node-is-ready-without-its-share.md)
+- [S21: One slow clock brought a shortening of retention forward](bugs/s21-a-slow-clock-makes-a-shorter-retention.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
+- [T15: Just after an outage, a short connection left another group's old messages to expire](bugs/t15-on-a-starved-machine-a-short-connection.md)
 - [U1, O2: A limit on a nearly full disk stopped the device](bugs/u1-a-limit-on-a-full-disk-stopped-the-device.md)
+- [U8: An entry of `push.allow_hosts` that can match nothing passes the check](bugs/u8-an-entry-of-push-allow-hosts-that.md)
+- [U12: `relay --check` passes a `data_dir` that links to an unmounted volume](bugs/u12-relay-check-passes-a-data-dir-that.md)
 - [V6: A bookmark was the read mark](bugs/v6-a-bookmark-was-the-read-mark.md)
 - [V7: Failures used up the storage limit](bugs/v7-failures-used-up-the-storage-limit.md)
 - [V8: The limit erased an edit in silence](bugs/v8-the-limit-erased-an-edit-in-silence.md)
 - [V9: Saved files passed the limit](bugs/v9-saved-files-passed-the-limit.md)
+- [V13: A killed script had half a line sent, and its repeat called the whole line saved](bugs/v13-a-killed-script-sent-half-a-line.md)
 - [V14, F18: A device that connected every day lost its other groups' messages](bugs/v14-daily-commands-lost-other-groups.md)
 - [V15, F21: `send` never carried out what was queued in another group](bugs/v15-send-left-other-groups-work-queued.md)
 - [V16: The limit went by the order of fetching](bugs/v16-the-limit-went-by-order-of-fetching.md)
 - [V18: `read -n` marked what it had left out](bugs/v18-read-marked-what-it-left-out.md)
 - [V20: A fetch pushed out its own message](bugs/v20-a-fetch-pushed-out-its-own-message.md)
+- [VA1: `chat` sent other words than were typed](bugs/va1-chat-drops-tabs-and-line-feeds-and.md)
+- [VA2: `chat` stopped in a paste of over 1 KiB](bugs/va2-chat-stops-in-a-paste-of-over.md)
+- [VA3: Words that began with `-h` exited with 0, and were not sent](bugs/va3-send-attach-and-edit-exit-with-0.md)
+- [VA11: A client that was opened on a relative path fails once the program changes directory](bugs/va11-a-client-that-was-opened-on-a.md)
+- [VA14: `chat` sent the line after a `/remove` that it had turned down](bugs/va14-chat-sends-the-line-after-a-remove.md)
+- [VA15: A list of people to remove took the user's own other devices](bugs/va15-a-list-of-people-to-remove-that.md)
 - [WK1: The limit wiped a whole chat](bugs/wk1-the-limit-wiped-a-whole-chat.md)
 - [WK2: Failed files used up the limit](bugs/wk2-failed-files-used-up-the-limit.md)
 - [WK3: A browser deleted newer messages first](bugs/wk3-a-browser-deleted-newer-messages-first.md)
@@ -864,8 +869,20 @@ Each says whether a fix has been tried since `414cbc76`.
 - [X4: One member's key packages made every reseat outlast its lease](bugs/x4-unfit-packages-multiplied-a-reseat.md)
 - [X5: A member kept others out of a reseat by copying their public keys](bugs/x5-a-copied-key-kept-a-member-out.md)
 - [X6: Nobody was told who had made a poisoned commit](bugs/x6-nobody-was-told-who-poisoned.md)
+- [Y1: A failover silences a group for an app that is opened during it](bugs/y1-a-failover-silences-a-group-for-an.md)
+- [Y3: A command dismissed an app's failed removal](bugs/y3-a-command-dismissed-an-apps-failed-removal.md)
+- [Y5: One hung push service holds up the same person's other pushes](bugs/y5-one-hung-push-service-holds-up-the.md)
+- [Y8: Each change of leader renews an adder's allowance of pushes](bugs/y8-each-change-of-leader-renews-an-adders.md)
 - [Y9: The bindings hid people who had a place but no device](bugs/y9-the-bindings-hid-people-with-no-device.md)
 - [Z1: A roll that every member accepted could not be loaded](bugs/z1-a-roll-that-could-not-be-loaded.md)
 - [Z2: One QUIC connection grew a relay's memory until it died](bugs/z2-retired-connection-ids-fill-a-relay.md)
+- [Z3: A clerk can fill a person's device list for good](bugs/z3-a-clerk-can-fill-a-persons-device.md)
 - [Z4: A due device's unfit key package had members commit without end](bugs/z4-an-unfit-package-caused-endless-commits.md)
+- [Z5: A QUIC connection with the largest idle timeout keeps a thread busy](bugs/z5-a-quic-connection-with-the-largest-idle.md)
 - [Z6: One commit took 2.8 GB before it was refused](bugs/z6-one-commit-exhausted-a-leaders-memory.md)
+- [Z7: A device's stale block lists can fill the links between relays](bugs/z7-a-devices-stale-block-lists-can-fill.md)
+- [Z8: A clerk can grow every relay's memory for good](bugs/z8-a-clerk-can-grow-every-relays-memory.md)
+- [Z9: Out-of-order QUIC data counts against no limit](bugs/z9-out-of-order-quic-data-counts-against.md)
+- [Z11: A clerk can break `revoke-clerk` and `admin people` for good](bugs/z11-a-clerk-can-break-revoke-clerk-and.md)
+- [Z12: One lookup visits every handle that differs only in accents](bugs/z12-one-lookup-visits-every-handle-that-differs.md)
+- [Z14: Some lists in requests are decoded before their size is checked](bugs/z14-some-lists-in-requests-are-decoded-before.md)

@@ -4,6 +4,8 @@ Bug: N516
 
 Found by: [an independent check](../runs/checking-quic-fetching-and-the-roll.md).
 
+Open: under piled-up faults, an addition or a removal has taken over a minute.
+
 With `SEED=169308020 audit/promises/load.sh BIN pile-up`, three runs had a join of up to 88 s and a removal of 68 s, against 7 and 42 s at `a34cc86`.
 In one of them, device 170's messages to group 7 also waited from 25 s, just after a region's power cut, until 93 s.
 
