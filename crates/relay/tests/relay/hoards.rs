@@ -133,7 +133,7 @@ fn a_frame_of_many_requests_of_empty_items_does_not_swell() {
                 field(40, empty(2)),
                 hawser_protocol::wire::BlockList {
                     entries: vec![<_>::default(); count],
-                    version: 0,
+                    ..<_>::default()
                 }
                 .into(),
             ),
