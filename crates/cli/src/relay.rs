@@ -3,10 +3,12 @@
 mod logging;
 pub(crate) mod resets;
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
-use anyhow::Result;
-use hawser_relay::{Config, Relay, RelayError};
+use anyhow::{Context, Result};
+use hawser_relay::{Config, Relay, RelayError, divergence};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -43,8 +45,23 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     }
     logging::start(&config.file.log)?;
     let outcome = serve(&config);
+    let error = outcome.as_ref().err().and_then(|error| error.downcast_ref());
+    if error.is_some_and(divergence::has_diverged) {
+        return start_afresh(&config);
+    }
     logging::finish(outcome.is_err().into());
     outcome
+}
+
+/// Replaces this process with a relay that has an empty disk. It returns only if that fails.
+fn start_afresh(config: &Config) -> Result<()> {
+    let moved = divergence::set_data_aside(config).inspect(|place| {
+        tracing::error!(moved_to = %place.display(), "rejoining with an empty log and archive");
+    });
+    logging::finish(1);
+    moved.context("this node's history is not the cluster's, so empty its `data_dir`")?;
+    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    Err(error).context("cannot start the relay again")
 }
 
 fn serve(config: &Config) -> Result<()> {

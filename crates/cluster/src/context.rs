@@ -305,9 +305,9 @@ impl Context {
     }
 
     /// Takes up a list from this node's own log. An emptied node may have believed another cluster's
-    /// list before it had a log, and that gives way.
-    pub(crate) fn learn_from_log(&mut self, node_list: &NodeList) {
-        if ![0, self.node_list.lineage].contains(&node_list.lineage) {
+    /// list before it had a log, or one that the log has since disowned, and that gives way.
+    pub(crate) fn learn_from_log(&mut self, node_list: &NodeList, is_disowned: bool) {
+        if is_disowned || ![0, self.node_list.lineage].contains(&node_list.lineage) {
             (self.node_list.version, self.node_list.lineage) = (0, 0);
         }
         self.learn(node_list);

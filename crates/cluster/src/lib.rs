@@ -41,6 +41,7 @@
 compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
 
 mod adaptive_timeout;
+mod branch;
 mod clock;
 mod cluster;
 mod codec;

@@ -8,13 +8,16 @@ use std::time::Duration;
 
 use raft::eraftpb::{ConfState, Entry, EntryType};
 
+use crate::branch::Branch;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId};
 use crate::node_list::NodeList;
 
 /// A stored membership begins with a zero and this number. Format 6, which release 0.1.0 wrote,
-/// begins with its count of voters, which is never zero. Both are read, and nothing is rewritten.
-const FORMAT: u8 = 7;
+/// begins with its count of voters, which is never zero. All are read, and nothing is rewritten.
+const FORMAT: u8 = 8;
+/// It lacks the branches.
+const V7: u8 = 7;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Membership {
@@ -26,6 +29,8 @@ pub(crate) struct Membership {
     pub(crate) node_list: NodeList,
     /// Drawn when the shard was founded, to tell its logs from another cluster's. Never zero.
     pub(crate) lineage: u64,
+    /// The cold starts in the log up to here.
+    pub(crate) branch: Branch,
     /// Whether a cold start made this. It then binds its voters as soon as they hold it.
     pub(crate) cold: bool,
     /// See [`Cluster::last_cold_start`](crate::Cluster::last_cold_start). Format 6 has none.
@@ -75,6 +80,16 @@ impl Membership {
         self.spare(present) >= 0
     }
 
+    /// Whether another branch of this log, which is shard 0's, made a list of nodes.
+    pub(crate) fn disowns(&self, list: &NodeList) -> bool {
+        let passes = |branch: &Branch, version: u64, other: &Branch| {
+            branch.first_lacked(other).is_some_and(|mark| version > mark.list_version)
+        };
+        self.node_list.lineage == list.lineage
+            && (passes(&list.branch, list.version, &self.branch)
+                || passes(&self.branch, self.node_list.version, &list.branch))
+    }
+
     pub(crate) fn conf_state(&self) -> ConfState {
         ConfState {
             voters: self.voters.iter().map(|id| id.0).collect(),
@@ -111,24 +126,31 @@ impl Membership {
         out.byte(self.cold.into());
         out.millis(self.last_cold_start.unwrap_or_default());
         out.millis(self.founded_at);
+        self.branch.encode(out);
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let is_v6 = input.0.first() != Some(&0);
-        if !is_v6 && [input.byte()?, input.byte()?] != [0, FORMAT] {
-            return Err(Malformed("membership format"));
-        }
+        let format = (!is_v6).then(|| input.byte().and_then(|_zero| input.byte())).transpose()?;
+        let decode_list = match format {
+            None => NodeList::decode_v6,
+            Some(V7) => NodeList::decode_v7,
+            Some(FORMAT) => NodeList::decode,
+            Some(_) => return Err(Malformed("membership format")),
+        };
         let replica = |input: &mut Reader| input.node().and_then(|node| input.nonce(node));
         let voters: BTreeSet<_> = input.list(replica)?;
         if voters.is_empty() {
             return Err(Malformed("membership"));
         }
         let outgoing = input.list(replica)?;
-        let node_list = if is_v6 { NodeList::decode_v6(input)? } else { NodeList::decode(input)? };
+        let node_list = decode_list(input)?;
         let (lineage, cold) = (input.varint()?, input.flag()?);
         let last_cold_start = (!is_v6).then(|| input.millis()).transpose()?;
         let founded_at = if is_v6 { Duration::ZERO } else { input.millis()? };
-        Ok(Self { voters, outgoing, node_list, lineage, cold, last_cold_start, founded_at })
+        let branch =
+            if format == Some(FORMAT) { Branch::decode(input)? } else { Branch::default() };
+        Ok(Self { voters, outgoing, node_list, lineage, branch, cold, last_cold_start, founded_at })
     }
 }
 

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::branch::Branch;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::NodeId;
 
@@ -117,6 +118,8 @@ pub(crate) struct NodeList {
     pub(crate) version: u64,
     /// Drawn with the first version, to tell this cluster's lists from another's. Zero before that.
     pub(crate) lineage: u64,
+    /// That of shard 0's log when this version was made.
+    pub(crate) branch: Branch,
     pub(crate) nodes: BTreeMap<NodeId, (Node, NodeState)>,
     /// The last version that recorded a change of each node, which need not be on the list.
     touched: BTreeMap<NodeId, u64>,
@@ -333,9 +336,15 @@ impl NodeList {
             out.node(*node);
             out.millis(*time);
         }
+        self.branch.encode(out);
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let head = Self::decode_v7(input)?;
+        Ok(Self { branch: Branch::decode(input)?, ..head })
+    }
+
+    pub(crate) fn decode_v7(input: &mut Reader) -> Result<Self, Malformed> {
         let head = Self::decode_nodes(input)?;
         Ok(Self {
             touched: input.list(|it| Ok((it.node()?, it.varint()?)))?,

@@ -87,6 +87,8 @@ pub enum ColdStart {
     Emptied(Vec<NodeId>),
     /// These nodes' disks come from a cluster that was founded separately.
     Foreign(Vec<NodeId>),
+    /// Since a restore, these nodes' logs and this node's have had different entries.
+    Diverged(Vec<NodeId>),
     /// No node has a log, and this one may not found a cluster.
     Unfounded,
     /// Every node is here, but their list is older than its [lifetime](crate::Timing::list_lifetime).
@@ -111,6 +113,11 @@ impl ColdStart {
             Self::Foreign(nodes) => {
                 format!("the logs on {} are another cluster's: empty the wrong disks", list(nodes))
             }
+            Self::Diverged(nodes) => format!(
+                "since a restore, the logs on {} and this node's have had different entries: \
+                 empty the disks whose history is not to be kept",
+                list(nodes)
+            ),
             Self::Unfounded => "no node has a log, and this one has no `may-found` file with which to found a new cluster".into(),
             Self::Expired => "down for so long that the disks may be old backups: if they are the latest, run `hawser admin resume`".into(),
             Self::Resuming => {

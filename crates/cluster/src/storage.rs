@@ -92,6 +92,10 @@ pub enum DiskError {
     /// The hypervisor says that the machine has been loaded from saved state, which may be old.
     #[error("this machine has been resumed from a snapshot or migrated, so it must start afresh")]
     Resumed,
+    /// A restore has made two logs of one, and most nodes have the other. This node can rejoin once
+    /// its log, and all that the application has made from it, are [set aside](crate::Driver::set_aside).
+    #[error("since a restore, this node's log and most other nodes' have had different entries")]
+    Diverged,
 }
 
 impl From<Malformed> for DiskError {

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
 use self::fetch::FetchItem;
+use crate::branch::Branch;
 use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId, ShardId};
@@ -21,7 +22,7 @@ use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::request::Request;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 13;
+pub(crate) const VERSION: u8 = 14;
 
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),
@@ -51,6 +52,8 @@ pub(crate) enum ShardItem {
     /// The entry at this position is committed. Needs no answer.
     Commit(Position),
     Report(Report),
+    /// Answers a report of a log that has [diverged](crate::branch) from the sender's.
+    Diverged,
     /// Asks a replica to give up its id and pledge to a cold start.
     RecoveryVoteRequest {
         envelope: Envelope,
@@ -123,6 +126,8 @@ pub(crate) struct Report {
     pub(crate) commit: Position,
     /// Zero if no membership has been applied.
     pub(crate) lineage: u64,
+    /// As of the end of the log.
+    pub(crate) branch: Branch,
     pub(crate) whole: bool,
     /// Whether its application knows that it lacks something.
     pub(crate) lacking: bool,
@@ -157,7 +162,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 /// Tags from here on are Raft messages, in the order above.
-const FIRST_RAFT_TAG: u8 = 14;
+const FIRST_RAFT_TAG: u8 = 15;
 
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -254,6 +259,7 @@ impl ShardItem {
             Self::PayloadRequest(_) => 11,
             Self::PayloadProbe(_) => 12,
             Self::PayloadPending(_) => 13,
+            Self::Diverged => 14,
             Self::Raft(message) => {
                 let position = RAFT_TYPES.iter().position(|kind| *kind == message.msg_type);
                 FIRST_RAFT_TAG + position.expect("we provoke no other kind of message") as u8
@@ -265,6 +271,7 @@ impl ShardItem {
         match self {
             Self::Commit(position) => position.encode(out),
             Self::Report(report) => report.encode(out),
+            Self::Diverged => {}
             Self::RecoveryVoteRequest { envelope, founding } => {
                 envelope.encode(out);
                 out.byte((*founding).into());
@@ -308,6 +315,7 @@ impl ShardItem {
             11 => Self::PayloadRequest(PayloadId::decode(input)?),
             12 => Self::PayloadProbe(PayloadId::decode(input)?),
             13 => Self::PayloadPending(PayloadId::decode(input)?),
+            14 => Self::Diverged,
             _ => {
                 let kind = RAFT_TYPES.get(usize::from(tag - FIRST_RAFT_TAG));
                 Self::Raft(decode_raft(*kind.ok_or(Malformed("tag"))?, input, route)?)
@@ -353,6 +361,7 @@ impl Report {
         self.end.encode(out);
         self.commit.encode(out);
         out.varint(self.lineage);
+        self.branch.encode(out);
         out.byte(self.whole.into());
         out.byte(self.lacking.into());
         out.byte(self.used.into());
@@ -373,6 +382,7 @@ impl Report {
             end: Position::decode(input)?,
             commit: Position::decode(input)?,
             lineage: input.varint()?,
+            branch: Branch::decode(input)?,
             whole: input.flag()?,
             lacking: input.flag()?,
             used: input.flag()?,

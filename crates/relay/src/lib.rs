@@ -22,6 +22,7 @@ mod clock;
 pub mod config;
 pub mod consensus;
 mod credentials;
+pub mod divergence;
 pub mod federation;
 mod file;
 pub mod flow;

@@ -238,3 +238,24 @@ fn a_device_that_enrolled_and_was_ended_in_a_lost_period_does_not_enrol_again() 
     enrol(&tablet, &link());
     Member::enrol(&fleet, "chidi", 0);
 }
+
+/// Bug SA1.
+#[test]
+fn a_relay_that_is_put_back_from_a_lost_period_rejoins_with_the_clusters_history() {
+    let mut fleet = Fleet::start(3, "");
+    let [ada, bram] = [("ada", 0), ("bram", 2)].map(|(name, at)| Member::enrol(&fleet, name, at));
+    let chidi = Member::enrol(&fleet, "chidi", 0);
+    ada.ok(&["create", "Quay", "bram"]);
+    chidi.ok(&["create", "Yard"]);
+    copy_folders(&mut fleet, &NODES, "data", "monday");
+    chidi.ok(&["send", "Yard", "lost"]);
+    copy_folders(&mut fleet, &NODES, "data", "tuesday");
+    copy_folders(&mut fleet, &NODES, "monday", "data");
+    let sent = ["one", "two", "three"];
+    sent.iter().for_each(|text| _ = ada.ok(&["send", "Quay", text]));
+
+    copy_folders(&mut fleet, &[2], "tuesday", "data");
+    assert!(fleet.path(2, "data/log/damaged/diverged-1/archive").exists(), "{}", fleet.log(2));
+    fleet.end(0, "KILL");
+    bram.expect("Quay", &sent.map(|text| format!("ada: {text}")));
+}

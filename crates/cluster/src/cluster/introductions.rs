@@ -64,7 +64,8 @@ impl Cluster {
             return drop(self.context.claims.insert(from, node_list));
         }
         let (own, offered) = (&self.context.node_list, &mut self.introductions.offered);
-        if self.introductions.had_leader || !node_list.succeeds(own) {
+        let is_later = node_list.succeeds(own) && !self.shards[0].disowns(&node_list);
+        if self.introductions.had_leader || !is_later {
             return;
         }
         match own.standing(from) {

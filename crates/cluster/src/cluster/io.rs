@@ -62,6 +62,7 @@ impl Cluster {
                     news |= self.clock.is_news(&node_heartbeat.clock);
                 }
                 Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
+                Item::NodeList(node_list) if self.shards[0].disowns(&node_list) => {}
                 Item::NodeList(node_list) => context.learn(&node_list),
                 Item::Leavers(nodes) => context.leavers.extend(nodes),
                 Item::Request(request) => self.shards[0].change_node_list(&request, context),

@@ -10,7 +10,7 @@
 //! ```
 
 use std::collections::{BTreeMap, VecDeque};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
@@ -98,6 +98,19 @@ pub(super) fn recover(
         }
         outcome => outcome,
     }
+}
+
+/// This deletes nothing, as a log that has diverged is sound, and may be the one that was wanted.
+pub(super) fn set_aside(dir: &Path, derived: &Path) -> io::Result<PathBuf> {
+    let mut places = (1..).map(|number| dir.join(format!("damaged/diverged-{number}")));
+    let place = places.find(|it| !it.exists()).expect("the numbers do not run out");
+    fs::create_dir_all(&place)?;
+    // After a crash between these, the log is found to have diverged again.
+    for from in [derived, &dir.join("log")] {
+        fs::rename(from, place.join(from.file_name().unwrap_or_default()))?;
+        [&place, from.parent().unwrap_or(dir)].into_iter().try_for_each(sync_dir)?;
+    }
+    Ok(place)
 }
 
 /// Whether a node could start from its data directory, as far as can be told without locking it.

@@ -11,9 +11,9 @@ use crate::config::Config;
 use crate::storage::DiskError;
 
 /// The version of everything in the directory.
-const FORMAT: u8 = 7;
-/// Release 0.1.0's, which differs only in its memberships, and those are still read. Any other is refused.
-const V6: u8 = 6;
+const FORMAT: u8 = 8;
+/// Release 0.1.0's. The formats since differ only in their memberships, which are all still read.
+const OLDEST: u8 = 6;
 const FILE: &str = "identity";
 
 /// Checks that `dir` holds this node's log, and says whether it holds any.
@@ -34,7 +34,7 @@ fn stored_format(dir: &Path, config: &Config) -> Result<Option<u8>, DiskError> {
     if text != with_checksum(found) {
         return Err(damaged("fails its checksum"));
     }
-    match [FORMAT, V6].into_iter().find(|format| found == describe(config, *format)) {
+    match (OLDEST..=FORMAT).find(|format| found == describe(config, *format)) {
         None => Err(DiskError::Unsuitable(format!(
             "it is for {found}, not {}",
             describe(config, FORMAT)

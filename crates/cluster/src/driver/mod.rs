@@ -139,6 +139,12 @@ impl Driver {
         disk::has_damaged_log(data_dir)
     }
 
+    /// Moves a stopped node's log to where a damaged one would go, so that it starts with none. A
+    /// directory of what the application has `derived` from the log goes there first.
+    pub fn set_aside(data_dir: &Path, derived: &Path) -> io::Result<PathBuf> {
+        disk::set_aside(data_dir, derived)
+    }
+
     /// Sends and writes what `cluster` has ready.
     pub fn flush(&mut self, cluster: &mut Cluster) {
         let now = Instant::now();

@@ -24,13 +24,14 @@ use std::time::Duration;
 use super::Replica;
 use super::adapter::RaftNode;
 use super::leader::Phase;
+use crate::branch::Mark;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
 use crate::membership::{Membership, majority};
 use crate::node_list::NodeState;
 use crate::status::ColdStart;
-use crate::wire::{Envelope, Item, Report, ShardItem};
+use crate::wire::{Envelope, Item, Position, Report, ShardItem};
 
 /// A shard that looks able to elect a leader, and has not in this many timeouts, starts cold.
 const TIMEOUT: u32 = 12;
@@ -175,6 +176,11 @@ impl Replica {
                 Some(report) => drop(reports.insert(node, report.clone())),
                 None => missing.push(node),
             }
+        }
+        let has_diverged = |node: &NodeId| self.divergences.contains(*node, context);
+        let diverged = Vec::from_iter(missing.iter().copied().filter(has_diverged));
+        if !diverged.is_empty() {
+            return Err(ColdStart::Diverged(diverged));
         }
         if !missing.is_empty() {
             return Err(ColdStart::Missing(missing));
@@ -346,10 +352,16 @@ impl Replica {
         let last_cold_start = is_suspect.then(|| context.expiry.now());
         let is_dated = context.expiry.is_on() && last.lineage == 0;
         let founded_at = if is_dated { context.expiry.now() } else { last.founded_at };
+        let mut branch = last.branch.clone();
+        if last.lineage != 0 {
+            let position = Position { term: self.node.term(), index: self.end().index + 1 };
+            branch.push(Mark { id: self.id().0, position, list_version: newest.version });
+        }
         let membership = Membership {
             voters,
             node_list,
             lineage,
+            branch,
             cold: true,
             last_cold_start,
             founded_at,

@@ -205,6 +205,7 @@ impl Replica {
             end: self.end(),
             commit: Position { term: self.log().term_at(commit), index: commit },
             lineage: self.log().membership_at(commit).lineage,
+            branch: self.log().membership_at(self.end().index).branch.clone(),
             whole: self.state.whole,
             lacking: context.completeness == Completeness::Lacking,
             used: self.log().is_used(),

@@ -7,6 +7,7 @@
 //! - `delayed_ack`: how long a write or an acknowledgement can wait;
 //! - `election`: giving up on a leader, and standing in turn;
 //! - `cold_start`: resuming when no election can be won;
+//! - `divergence`: keeping out a log from a period that a restore has lost;
 //! - `leader`, `replication`, `reconfiguration`: leading, feeding followers, and changing who votes
 //!   and who leads;
 //! - `dissemination`: how large entries reach a region through one of its nodes;
@@ -21,6 +22,7 @@ mod catch_up;
 mod cold_start;
 mod delayed_ack;
 mod dissemination;
+mod divergence;
 mod election;
 mod feed;
 mod following;
@@ -45,6 +47,7 @@ use raft::eraftpb::{Message, MessageType};
 use self::adapter::{HeartbeatFields, HeartbeatResponseFields, RaftNode};
 use self::cold_start::Ballot;
 use self::delayed_ack::DelayedAck;
+use self::divergence::Divergences;
 use self::election::Election;
 use self::feed::Feed;
 use self::health::Freshness;
@@ -89,6 +92,7 @@ pub(crate) struct Replica {
     snapshots: Snapshots,
     election: Election,
     ballot: Option<Ballot>,
+    divergences: Divergences,
     leadership: Option<Leadership>,
     /// How many `Leading` events the application has yet to poll.
     unpolled_leadings: usize,
@@ -141,6 +145,7 @@ impl Replica {
             snapshots: Snapshots::new(snapshot, context),
             election: Election::default(),
             ballot: None,
+            divergences: Divergences::default(),
             leadership: None,
             unpolled_leadings: 0,
             leader: None,
@@ -179,6 +184,11 @@ impl Replica {
                     feed.overdue.note_pending(id.index, context.now);
                 }
             }
+            ShardItem::Report(report) if self.diverges_from(&report) => {
+                context.send(from, self.shard, ShardItem::Diverged);
+                self.note_divergence(from, context);
+            }
+            ShardItem::Diverged => self.note_divergence(from, context),
             ShardItem::Report(report) => {
                 self.take_on(&report, context);
                 self.hear_report(report, context);

@@ -67,6 +67,9 @@ impl Replica {
             }
             if self.shard.0 == 0 {
                 context.expiry.renew(&mut next.node_list);
+                if next.node_list.version != current.node_list.version {
+                    next.node_list.branch = current.branch.clone();
+                }
             }
             let voters = self.rightful_voters(context);
             if voters != current.voters {

@@ -11,7 +11,7 @@ use bytes::{Buf, BufMut, Bytes};
 use hawser_cluster::{Cluster, Event, ShardId};
 
 /// The state after each entry that any node has applied. All of them count as acknowledged.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct History(BTreeMap<u64, u64>);
 
 impl History {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Buf;
-use hawser_cluster::sim::Hardware;
+use hawser_cluster::sim::{Backup, Hardware};
 use hawser_cluster::*;
 
 use crate::history::{History, Replica};
@@ -60,6 +60,8 @@ pub(crate) struct World {
     /// A planted bug: restart nodes under their old replica ids.
     pub(crate) reuses_ids: bool,
     ended: BTreeMap<NodeId, Process>,
+    /// The nodes that have set their disks aside and started again, as a relay does.
+    pub(crate) diverged: Vec<NodeId>,
     /// How many `Leading` events there have been.
     pub(crate) elections: u64,
     /// The longest that each shard has gone without a new entry, and when its last came.
@@ -96,6 +98,7 @@ impl World {
             clock_offsets: BTreeMap::new(),
             reuses_ids: false,
             ended: BTreeMap::new(),
+            diverged: Vec::new(),
             elections: 0,
             stalls: vec![(Duration::ZERO, now); shards.into()],
             started: now,
@@ -287,8 +290,12 @@ impl World {
         }
         let cluster = &mut self.processes.get_mut(&id).unwrap().cluster;
         self.hardware.collect(cluster);
-        if cluster.failure().is_some() {
-            self.stop(id);
+        let Some(failure) = cluster.failure().cloned() else { return };
+        self.stop(id);
+        if failure == DiskError::Diverged {
+            self.diverged.push(id);
+            self.hardware.disk(id).restore(Backup::default());
+            self.start(id);
         }
     }
 
