@@ -169,8 +169,8 @@ impl<'a> Redundancy<'a> {
     pub(crate) fn is_exposed(&self, layout: &Layout, holds: impl Fn(NodeId) -> bool) -> bool {
         let next = self.node_list.next();
         has_lost_rows(layout, next)
-            && !outlasts(layout, next, holds)
-            && (outlasts(layout, next, |id| self.usable.contains(&id)) || self.is_unsafe(layout))
+            && !is_secure(layout, next, holds)
+            && (is_secure(layout, next, |id| self.usable.contains(&id)) || self.is_unsafe(layout))
     }
 
     /// Whether fewer nodes will be running once the change of the list is complete.
@@ -247,6 +247,13 @@ pub(crate) fn outlasts(layout: &Layout, list: List, holds: impl Fn(NodeId) -> bo
         >= usize::from(layout.needed) + list.minority()
 }
 
+/// Like [`outlasts`], but with a second holder too. A minority of two nodes is none, yet either may
+/// have its disk changed.
+fn is_secure(layout: &Layout, list: List, holds: impl Fn(NodeId) -> bool) -> bool {
+    outlasts(layout, list, &holds)
+        && list.count(|id| holds(id) && layout.includes(id)) >= list.count(|_| true).min(2)
+}
+
 /// Whether the next list may take over from the present one, as far as this layout goes.
 ///
 /// Every node that joins must hold its fragments first, since it is ready as soon as it votes.
@@ -269,5 +276,5 @@ pub(crate) fn allows_change(
         && after >= before.max(layout.needed.into())
         && layout.rows_of(|id| holds(id) && next.contains(id)) == after;
     joining.all(|id| holds(id) && layout.includes(id))
-        && (outlasts(layout, next, &holds) || takes_only_lost_nodes)
+        && (is_secure(layout, next, &holds) || takes_only_lost_nodes)
 }
