@@ -37,6 +37,8 @@ pub struct Config {
     pub scrub_bytes_per_s: u64,
     /// The rest between one pass over all fragments and the next. The first begins at start.
     pub scrub_rest: Duration,
+    /// Whether other files on this disk have been found damaged, so that a sample will not do at the start.
+    pub is_disk_suspect: bool,
 }
 
 impl Default for Config {
@@ -55,6 +57,7 @@ impl Default for Config {
             repair_bytes_per_s: 32 << 20,
             scrub_bytes_per_s: 8 << 20,
             scrub_rest: Duration::from_secs(24 * 3600),
+            is_disk_suspect: false,
         }
     }
 }

@@ -17,6 +17,7 @@ use crate::membership::majority;
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::peer::Peer;
 use crate::placement::Placement;
+use crate::read_times::ReadTimes;
 use crate::request::{Action, Request};
 use crate::slowness::Slowness;
 use crate::storage::{DiskError, Job};
@@ -64,6 +65,7 @@ pub(crate) struct Context {
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
     pub(crate) sync_times: SyncTimes,
+    pub(crate) read_times: ReadTimes,
     /// The application's own work on the disk is overdue.
     pub(crate) storage_is_slow: bool,
     /// How far behind the application is with the events that it has polled.
@@ -110,6 +112,7 @@ impl Context {
             leaving: false,
             disk_is_slow: false,
             sync_times: SyncTimes::default(),
+            read_times: ReadTimes::default(),
             storage_is_slow: false,
             application_lag: Duration::ZERO,
             application_pause: Duration::ZERO,

@@ -30,6 +30,8 @@ pub enum Event {
         /// What some node gave to `save_snapshot`.
         snapshot: Bytes,
     },
+    /// The shard's snapshot cannot be read. Save another soon, even if nothing has been applied since.
+    SnapshotDamaged(ShardId),
     /// This node leads the shard, and every application entry in its log has been applied.
     ///
     /// From here until `NotLeading`, the log grows only by this node's own proposals, in order,

@@ -70,8 +70,8 @@ pub enum Done {
         shard: ShardId,
         /// The last entry that it covers.
         index: u64,
-        /// The application's bytes.
-        data: Bytes,
+        /// The application's bytes, unless they are damaged.
+        data: Option<Bytes>,
     },
     /// A job failed. The node takes itself out.
     Failed(DiskError),

@@ -94,6 +94,8 @@ pub(crate) struct NodeHeartbeat {
     pub(crate) slow: bool,
     /// Whether it is far behind on some shard, and so would rather fetch them all.
     pub(crate) catching_up: bool,
+    /// Whether its disk is [slow to read](crate::read_times).
+    pub(crate) slow_reads: bool,
 }
 
 /// A place in a log. The better of two logs is the one whose end is greater.
@@ -189,6 +191,7 @@ impl Item {
                 }
                 out.byte(node_heartbeat.slow.into());
                 out.byte(node_heartbeat.catching_up.into());
+                out.byte(node_heartbeat.slow_reads.into());
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
@@ -237,6 +240,7 @@ impl Item {
                 lag: Duration::from_millis(input.short()?.into()),
                 slow: input.flag()?,
                 catching_up: input.flag()?,
+                slow_reads: input.flag()?,
             }),
             1 => Self::Datagram(input.bytes()?),
             2 => Self::NodeList(NodeList::decode(input)?),

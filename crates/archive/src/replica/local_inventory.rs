@@ -168,9 +168,8 @@ impl LocalInventory {
         if context.own_fragment(fragment.segment) != Some(fragment) {
             return;
         }
-        if matches!(flaw, Flaw::Damaged | Flaw::Failing) && self.damaged.insert(fragment) {
-            tracing::warn!(path = fragment.path(), "a fragment is damaged, and will be rebuilt");
-            context.stats.fragments_damaged += 1;
+        if matches!(flaw, Flaw::Damaged | Flaw::Failing) {
+            note_damage(&mut self.damaged, fragment, context);
         }
         // What is known to be lacking is asked for without end, and must not keep a pass from ending.
         if !self.lacks(fragment.segment) {
@@ -218,6 +217,11 @@ impl LocalInventory {
             .filter_map(|number| context.own_fragment(SegmentId { shard, number }))
             .filter(|fragment| !is_sound(fragment))
             .collect();
+        // A file gets its name only once it is whole, so one of the wrong length is damaged.
+        let is_cut = |it: &&Fragment| found.binary_search(&(**it, false)).is_ok();
+        for fragment in lacking.iter().filter(is_cut) {
+            note_damage(&mut self.damaged, *fragment, context);
+        }
         local_inventory.pass.remove(&bucket);
         local_inventory.lacking.remove(&bucket);
         if !lacking.is_empty() {
@@ -233,6 +237,13 @@ impl LocalInventory {
         }
         local_inventory.list_from(bucket + 1, shard, context);
         lacking
+    }
+}
+
+fn note_damage(damaged: &mut BTreeSet<Fragment>, fragment: Fragment, context: &mut Context) {
+    if damaged.insert(fragment) {
+        tracing::warn!(path = fragment.path(), "a fragment is damaged, and will be rebuilt");
+        context.stats.fragments_damaged += 1;
     }
 }
 

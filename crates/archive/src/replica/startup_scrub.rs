@@ -57,7 +57,8 @@ impl StartupScrub {
         local_inventory: &LocalInventory,
         context: &mut Context,
     ) -> bool {
-        if self.stride > 1 && context.stats.fragments_damaged > 0 {
+        let is_damaged = context.stats.fragments_damaged > 0 || context.config.is_disk_suspect;
+        if self.stride > 1 && is_damaged {
             tracing::warn!("the disk is damaged, so all of it is read before this node is ready");
             (self.stride, self.place) = (1, (0, 0));
         }

@@ -253,3 +253,24 @@ fn history_is_recoded_over_links_too_slow_for_one_fragment_in_a_placements_time(
     world.finish_change();
     world.check_minority_loss(&[NodeId(0)]);
 }
+
+/// Bug C6. Three files are too few for a sample to be sure of finding.
+#[test]
+fn a_disk_with_a_cut_fragment_or_a_damaged_log_is_read_in_full() {
+    let (mut world, [_, a, b, ..]) = five(Config { seal_bytes: 1, ..uncached() }, 0, 6);
+    for _ in 0..600 {
+        world.chatter(SHARD, 3);
+        world.cluster.run_for(seconds(3) / 10);
+    }
+    world.store_all();
+    world.cluster.config.scrub_bytes_per_s = 1;
+    for (node, is_cut) in [(a, true), (b, false)] {
+        let disk = world.cluster.disks[&node].clone();
+        assert!([100, 200, 300].into_iter().all(|file| disk.corrupt(file)));
+        assert!(!is_cut || disk.tear(400));
+        world.cluster.config.is_disk_suspect = !is_cut;
+        world.swap_disk(node, disk);
+        await_share(&mut world, &[node], 9, |_| {});
+        assert_eq!(world.cluster.archive(node).stats().fragments_damaged, 3 + u64::from(is_cut));
+    }
+}

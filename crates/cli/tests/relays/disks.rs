@@ -197,6 +197,23 @@ fn one_disk_that_something_else_fills_stops_nothing_even_across_a_restart() {
     ada.ok(&["send", "Quay", "it votes again"]);
 }
 
+/// Bug C5.
+#[test]
+fn a_relay_that_is_stopped_while_its_log_waits_for_room_keeps_its_votes() {
+    let run_dir = tempfile::TempDir::new_in("/dev/shm").unwrap();
+    let fleet = Fleet::init(3, &format!("[cluster]\nrun_dir = {:?}", run_dir.path()));
+    let Some(volumes) = volumes(&fleet, 64) else { return };
+    let mut fleet = fleet.launched();
+    let [ada, _bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    talk_until_blocked(&fleet, 0, &ada, &volumes[0]);
+    assert!(fleet.end(0, "TERM").success());
+    volumes[0].clear();
+    fleet.launch(0);
+    fleet.await_ready(0);
+    assert!(fleet.log(0).contains("keeps its votes"), "{}", fleet.log(0));
+}
+
 #[test]
 fn a_node_with_no_room_for_messages_is_not_counted_as_spare() {
     let fleet = Fleet::init(3, FORGETFUL);

@@ -326,6 +326,7 @@ impl Cluster {
             lag: context.slowness.lag(),
             slow: context.slowness.is_slow(),
             catching_up: self.is_catching_up,
+            slow_reads: context.read_times.is_slow(context.awake),
         };
         let votes = |node: &NodeId| self.shards.iter().any(|shard| shard.has_voter_on(*node));
         let leavers = Vec::from_iter(context.node_list.removed().filter(votes));

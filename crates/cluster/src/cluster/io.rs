@@ -6,11 +6,13 @@ use bytes::Bytes;
 
 use super::{Cluster, Frame};
 use crate::codec::Malformed;
+use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, LinkState};
 use crate::node_list::Node;
 use crate::peer::Peer;
+use crate::read_times::Queue;
 use crate::replica::Replica;
 use crate::storage::{DiskError, Done, Job, Write};
 use crate::wire::{Item, Route, ShardItem};
@@ -106,12 +108,16 @@ impl Cluster {
                 }
             }
             Done::Read(read, entries) => {
+                let bytes = entries.iter().flatten().map(|entry| entry.data.len()).sum();
+                context.read_times.end(Queue::Entries, Some(bytes), context.awake);
                 self.shards[usize::from(read.shard.0)].entries_read(read, entries, context);
             }
             Done::SnapshotSaved { shard, index } => {
                 self.shards[usize::from(shard.0)].snapshot_saved(index, context);
             }
             Done::SnapshotLoaded { shard, index, data } => {
+                let bytes = data.as_ref().map(Bytes::len);
+                context.read_times.end(Queue::Snapshots, bytes, context.awake);
                 self.shards[usize::from(shard.0)].snapshot_loaded(index, data, context);
             }
             Done::Failed(error) => self.halt(error),
@@ -196,7 +202,12 @@ impl Cluster {
                 return Some(Job::Write(Write { parts, ids }));
             }
         }
-        self.context.jobs.pop_front()
+        let Context { jobs, read_times, awake, .. } = &mut self.context;
+        jobs.pop_front().inspect(|job| match job {
+            Job::Read(_) => read_times.begin(Queue::Entries, *awake),
+            Job::LoadSnapshot { .. } => read_times.begin(Queue::Snapshots, *awake),
+            _ => {}
+        })
     }
 
     fn write_due(&self) -> Option<Instant> {

@@ -180,11 +180,15 @@ impl Disk {
         let (reads, read_queue) = mpsc::channel::<Read>();
         let (reader, answer_read) = (engine.clone(), answer.clone());
         let read = move || read_queue.iter().for_each(|read| answer_read(read.perform(&*reader)));
+        let log_files = files.clone();
         let log = move || {
             if let Err(error) =
                 write_log(writer, also_restart_marker.as_deref(), &write_queue, &answer)
             {
-                also_restart_marker.inspect(|file| file.destroy());
+                // Nothing was promised on a write that a stop gave up, and the disk is sound.
+                if !log_files.has_given_up() {
+                    also_restart_marker.inspect(|file| file.destroy());
+                }
                 answer(Done::Failed(error));
             }
         };
@@ -278,7 +282,14 @@ fn tend(
         match queue.recv_timeout(PURGE_INTERVAL.saturating_sub(purged.elapsed()).min(longest)) {
             Ok(Job::SaveSnapshot { shard, index, data }) => unsaved.push_back((shard, index, data)),
             Ok(Job::LoadSnapshot { shard, index }) => {
-                answer(Done::SnapshotLoaded { shard, index, data: snapshots.load(shard, index)? });
+                let data = match snapshots.load(shard, index) {
+                    Err(error @ DiskError::Damaged(_)) => {
+                        tracing::error!(%error, "making another snapshot");
+                        None
+                    }
+                    data => Some(data?),
+                };
+                answer(Done::SnapshotLoaded { shard, index, data });
             }
             Ok(Job::DropSnapshots { shard, below }) => snapshots.drop_below(shard, below)?,
             Ok(Job::Write(_) | Job::Read(_)) => unreachable!("those have queues of their own"),

@@ -41,12 +41,19 @@ pub(super) struct RetryingFiles(Arc<Flags>);
 struct Flags {
     retries: AtomicBool,
     found_full: AtomicBool,
+    given_up: AtomicBool,
 }
 
 impl RetryingFiles {
     /// Writes wait only while the node runs, so that starting and stopping cannot hang.
     pub(super) fn set_retrying(&self, retrying: bool) {
+        self.0.given_up.fetch_and(!retrying, Relaxed);
         self.0.retries.store(retrying, Relaxed);
+    }
+
+    /// Whether a write has failed for lack of room since retrying ended.
+    pub(super) fn has_given_up(&self) -> bool {
+        self.0.given_up.load(Relaxed)
     }
 
     /// Whether a write has found no room since the last call.
@@ -62,7 +69,10 @@ impl RetryingFiles {
                     std::thread::sleep(RETRY_INTERVAL);
                 }
                 // The engine knows its own wording, and would answer it by starting another file.
-                Err(error) if is_full(&error) => return Err(error.kind().into()),
+                Err(error) if is_full(&error) => {
+                    self.0.given_up.store(true, Relaxed);
+                    return Err(error.kind().into());
+                }
                 outcome => return outcome,
             }
         }

@@ -128,12 +128,21 @@ impl CatchUp {
 
     /// The peer to ask now, if any.
     pub(super) fn choose(&mut self, need: Need, context: &Context) -> Option<NodeId> {
-        let sources = self.sources(need, context);
-        let is_far = sources.first().is_some_and(|node| !context.is_neighbour(*node));
-        if is_far && self.has_better_importer(need, context) {
-            return None;
-        }
-        let is_pinned = need.begun_from.is_some_and(|node| sources.contains(&node));
+        // Sending a snapshot is enough to make a source look slow, and another would begin it again.
+        let since = context.now.checked_sub(context.config.timing.touch_timeout());
+        let is_there = |node: &NodeId| context.is_live(*node) || context.was_heard_lately(*node);
+        let is_hung = |node: &NodeId| reads_slowly(*node, context) && self.progressed < since;
+        let sources = match need.begun_from.filter(|it| is_there(it) && !is_hung(it)) {
+            Some(node) => vec![node],
+            None => {
+                let sources = self.sources(need, context);
+                let is_far = sources.first().is_some_and(|node| !context.is_neighbour(*node));
+                if is_far && self.has_better_importer(need, context) {
+                    return None;
+                }
+                sources
+            }
+        };
         let offer = |node: NodeId| {
             let room = context.fetch_windows.room(node)?;
             let time = context.config.timing.heartbeat + context.peers.get(&node)?.distance()?;
@@ -141,8 +150,7 @@ impl CatchUp {
             let order = node.0.wrapping_sub(context.config.id.0);
             Some((u128::from(room) / time.as_millis().max(1), order, node))
         };
-        let sources = sources.into_iter().filter(|it| !is_pinned || need.begun_from == Some(*it));
-        let (.., node) = sources.filter_map(offer).max()?;
+        let (.., node) = sources.into_iter().filter_map(offer).max()?;
         self.asked = Some((context.now, node));
         Some(node)
     }
@@ -155,7 +163,8 @@ impl CatchUp {
             // A neighbour that is fetching and has a later snapshot will never import these entries.
             let is_near = context.is_neighbour(node);
             let is_last_resort = is_trimmed && !(is_near && it.is_fetching);
-            ((is_last_resort, is_slow(node, context), !is_near, is_trimmed), node)
+            let is_slow = is_slow(node, context);
+            ((reads_slowly(node, context), is_last_resort, is_slow, !is_near, is_trimmed), node)
         });
         let least = match next <= self.announced[PATIENCE_BEATS] {
             true => costs.clone().map(|(cost, _)| cost).min().unwrap_or_default(),
@@ -175,6 +184,10 @@ impl CatchUp {
             holding.is_some_and(|(_, it)| it.can_import && (least..need.next).contains(&it.last))
         })
     }
+}
+
+fn reads_slowly(node: NodeId, context: &Context) -> bool {
+    context.peers.get(&node).and_then(Peer::node_heartbeat).is_some_and(|it| it.slow_reads)
 }
 
 fn is_slow(node: NodeId, context: &Context) -> bool {

@@ -106,6 +106,7 @@ impl Replica {
     fn is_beyond_election(&self, context: &Context) -> bool {
         let timeout = TIMEOUT * context.config.timing.election_timeout;
         self.is_stranded(context)
+            || self.is_stuck_behind_commit(context)
             || self.election.failing_for(context) >= timeout && !self.can_elect(context)
     }
 
@@ -122,6 +123,20 @@ impl Replica {
     fn is_stranded(&self, context: &Context) -> bool {
         let running = |id| self.end_of(id, context).is_some();
         !self.log().memberships_from(self.state.commit).any(|it| it.has_quorum(running))
+    }
+
+    /// Whether the ids still running make a quorum only of memberships that nobody can come to go by.
+    /// That takes a commit, and with every node heard from, none is known or can be made.
+    fn is_stuck_behind_commit(&self, context: &Context) -> bool {
+        let running = |id| self.end_of(id, context).is_some();
+        let is_heard =
+            |node| node == context.config.id || self.election.report(node, context).is_some();
+        let commit = self.known_commit(context);
+        let (log, committed) = (self.log(), self.log().membership_at(commit));
+        self.election.reports(context).all(|it| it.commit.index <= commit)
+            && log.memberships_from(commit).all(|it| it.replicas().all(|id| is_heard(id.node())))
+            && !committed.has_quorum(running)
+            && !log.memberships_from(commit).any(|it| it.cold && it.has_quorum(running))
     }
 
     /// Whether Raft could be restarted from the log without losing anything.

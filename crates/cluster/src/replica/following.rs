@@ -165,6 +165,9 @@ impl Replica {
             _ => None,
         };
         self.feed.iter_mut().for_each(|feed| feed.catch_up.note_answer(last));
+        if !matches!(answer, FetchAnswer::SnapshotPart(_)) {
+            self.feed.iter_mut().for_each(|feed| feed.download.abandon(from));
+        }
         match answer {
             FetchAnswer::Entries(previous, entries) => {
                 context.note_fetched(from, number, size(&entries));
@@ -201,9 +204,10 @@ impl Replica {
         let (range, max_bytes) =
             (request.first..request.last.min(matched) + 1, request.max_bytes as usize);
         let asker = Asker { node: to, leader, number: request.number, end: range.end };
-        if range.is_empty() {
+        let needs_snapshot = range.start <= self.log().base();
+        if range.is_empty() || needs_snapshot && self.snapshots.is_damaged {
             self.send_answer(asker, FetchAnswer::Refusal, context);
-        } else if range.start <= self.log().base() {
+        } else if needs_snapshot {
             self.send_snapshot(to, leader, request, context);
         } else if let Some(evicted) = self.log().evicted(range.clone()) {
             let (shard, range, asker) = (self.shard, evicted, Some(asker));

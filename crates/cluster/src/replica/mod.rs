@@ -142,7 +142,7 @@ impl Replica {
             delayed_ack: DelayedAck::default(),
             read_ahead: ReadAhead::default(),
             feed: None,
-            snapshots: Snapshots::new(snapshot, context),
+            snapshots: Snapshots::new(shard, snapshot, context),
             election: Election::default(),
             ballot: None,
             divergences: Divergences::default(),
@@ -209,6 +209,7 @@ impl Replica {
         self.step_feed(context);
         self.advance(context);
         self.trim(context);
+        self.scrub_snapshot(context);
         if context.disk_is_full {
             // No election has been tried meanwhile, so none has failed.
             return self.election.lack_quorum(context);

@@ -13,7 +13,7 @@ use super::Replica;
 use super::snapshot_transfer::Upload;
 use crate::context::Context;
 use crate::event::Event;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, ShardId};
 use crate::payload::Leader;
 use crate::storage::{Job, ShardWrite, SnapshotMeta};
 use crate::wire::Envelope;
@@ -21,10 +21,18 @@ use crate::wire::fetch::FetchRequest;
 
 /// The longest that a replica puts off trimming for another.
 const MAX_HOLD: Duration = Duration::from_secs(30);
+/// How often a snapshot is read back, so that damage is found before a peer needs it.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub(super) struct Snapshots {
     /// The newest whose bytes are durable.
     latest: Option<SnapshotMeta>,
+    /// Names its bytes among all that this node has had.
+    latest_id: u64,
+    /// Whether it has failed to load. The application has then been asked for another.
+    pub(super) is_damaged: bool,
+    /// When to read it back, on the waking clock.
+    scrub_at: Duration,
     /// Those given to the disk, in order.
     saving: VecDeque<(SnapshotMeta, Option<(Envelope, Bytes)>)>,
     upload: Option<Upload>,
@@ -33,10 +41,28 @@ pub(super) struct Snapshots {
 }
 
 impl Snapshots {
-    pub(super) fn new(latest: Option<SnapshotMeta>, context: &Context) -> Self {
+    pub(super) fn new(shard: ShardId, latest: Option<SnapshotMeta>, context: &Context) -> Self {
         // The entries that it covers may still be on the disk.
         let trims = latest.iter().map(|meta| (context.awake, meta.index)).collect();
-        Self { latest, saving: VecDeque::new(), upload: None, trims }
+        let turn = SCRUB_INTERVAL * u32::from(shard.0) / context.config.homes.len() as u32;
+        Self {
+            latest,
+            latest_id: context.stamp(),
+            is_damaged: false,
+            scrub_at: SCRUB_INTERVAL + turn,
+            saving: VecDeque::new(),
+            upload: None,
+            trims,
+        }
+    }
+
+    fn set_latest(&mut self, meta: SnapshotMeta) {
+        (self.latest, self.latest_id, self.is_damaged) = (Some(meta), self.latest_id + 1, false);
+    }
+
+    /// Whether a snapshot of this node's own would be an improvement.
+    fn wants(&self, index: u64) -> bool {
+        index > self.index() || self.is_damaged && index == self.index()
     }
 
     fn index(&self) -> u64 {
@@ -47,8 +73,8 @@ impl Snapshots {
 impl Replica {
     pub(crate) fn save_snapshot(&mut self, index: u64, data: Bytes, context: &mut Context) {
         assert!(index <= self.delivered, "a snapshot cannot cover entries that were never applied");
-        let saving = self.snapshots.saving.iter().map(|(meta, _)| meta.index);
-        if index > saving.fold(self.snapshots.index(), u64::max) {
+        let mut saving = self.snapshots.saving.iter();
+        if self.snapshots.wants(index) && saving.all(|(meta, _)| index > meta.index) {
             let (term, membership) = (self.log().term_at(index), self.log().membership_at(index));
             let meta = SnapshotMeta { index, term, membership: membership.clone() };
             self.snapshots.saving.push_back((meta, None));
@@ -85,9 +111,9 @@ impl Replica {
             Some((meta, Some((envelope, data)))) => {
                 self.offer_to_raft(envelope, meta, data, context);
             }
-            Some((meta, None)) if index > self.snapshots.index() => {
+            Some((meta, None)) if self.snapshots.wants(index) => {
                 self.writes.next().snapshot = Some(meta.clone());
-                self.snapshots.latest = Some(meta);
+                self.snapshots.set_latest(meta);
             }
             _ => {}
         }
@@ -127,7 +153,7 @@ impl Replica {
         context.events.push_back(Event::Restore { shard: self.shard, index: meta.index, snapshot });
         let snapshot = Some(meta.clone());
         *self.writes.next() = ShardWrite { clear: true, snapshot, ..ShardWrite::default() };
-        self.snapshots.latest = Some(meta);
+        self.snapshots.set_latest(meta);
         self.snapshots.trims.clear();
     }
 
@@ -173,18 +199,42 @@ impl Replica {
         request: FetchRequest,
         context: &mut Context,
     ) {
-        let (base, Snapshots { latest, upload, .. }) =
+        let (base, Snapshots { latest, latest_id, upload, .. }) =
             (self.node.log().base(), &mut self.snapshots);
         let Some(latest) = latest else { return };
         upload.take_if(|it| it.index() < base && it.id() != request.resume.0);
-        let upload =
-            upload.get_or_insert_with(|| Upload::load(self.shard, latest.clone(), context));
+        let upload = upload
+            .get_or_insert_with(|| Upload::load(self.shard, *latest_id, latest.clone(), context));
         upload.answer((to, leader, request), context);
     }
 
-    pub(crate) fn snapshot_loaded(&mut self, index: u64, data: Bytes, context: &mut Context) {
-        if let Some(upload) = self.snapshots.upload.as_mut().filter(|it| it.index() == index) {
-            upload.set_data(data, context);
+    pub(super) fn scrub_snapshot(&mut self, context: &mut Context) {
+        let Snapshots { latest, scrub_at, .. } = &mut self.snapshots;
+        if context.awake >= *scrub_at {
+            *scrub_at += SCRUB_INTERVAL;
+            let load = |it: &SnapshotMeta| Job::LoadSnapshot { shard: self.shard, index: it.index };
+            context.jobs.extend(latest.as_ref().map(load));
+        }
+    }
+
+    /// The application has in memory all that a damaged snapshot held, so nothing is lost yet.
+    pub(crate) fn snapshot_loaded(
+        &mut self,
+        index: u64,
+        data: Option<Bytes>,
+        context: &mut Context,
+    ) {
+        let snapshots = &mut self.snapshots;
+        if let Some(data) = data {
+            if let Some(upload) = snapshots.upload.as_mut().filter(|it| it.index() == index) {
+                upload.set_data(data, context);
+            }
+            return;
+        }
+        snapshots.upload.take_if(|it| it.index() == index);
+        if index == snapshots.index() {
+            snapshots.is_damaged = true;
+            context.events.push_back(Event::SnapshotDamaged(self.shard));
         }
     }
 }

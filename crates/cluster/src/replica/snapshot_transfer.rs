@@ -25,6 +25,11 @@ impl Download {
         self.0.as_ref().map(|(node, ..)| *node)
     }
 
+    /// Drops the parts from a node that has answered with something else.
+    pub(super) fn abandon(&mut self, node: NodeId) {
+        self.0.take_if(|(source, ..)| *source == node);
+    }
+
     /// Where `node` is to go on from. Another node's parts are dropped.
     pub(super) fn resume(&mut self, node: NodeId) -> (u64, u64) {
         self.0.take_if(|(source, ..)| *source != node);
@@ -65,9 +70,9 @@ pub(super) struct Upload {
 }
 
 impl Upload {
-    pub(super) fn load(shard: ShardId, meta: SnapshotMeta, context: &mut Context) -> Self {
+    /// `id` names the bytes, so that a peer can go on where it was if they are loaded again.
+    pub(super) fn load(shard: ShardId, id: u64, meta: SnapshotMeta, context: &mut Context) -> Self {
         context.jobs.push_back(Job::LoadSnapshot { shard, index: meta.index });
-        let id = context.rng.u64(1..);
         Self { shard, id, meta, data: None, requests: Vec::new(), expires: Duration::MAX }
     }
 

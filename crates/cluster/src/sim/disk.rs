@@ -28,6 +28,10 @@ pub struct Disk {
     pub latency: Duration,
     /// What every write of the log takes besides that.
     pub sync_time: Duration,
+    /// What every read of entries takes besides that.
+    pub read_time: Duration,
+    /// The shards whose snapshots fail to load, until they are saved again.
+    pub damaged_snapshots: Vec<ShardId>,
     /// Whether every job fails, and every read after the first such job.
     pub broken: bool,
     /// A job that would take the contents beyond this many bytes waits for room.
@@ -96,6 +100,8 @@ impl Default for Disk {
         Self {
             latency,
             sync_time: Duration::ZERO,
+            read_time: Duration::ZERO,
+            damaged_snapshots: Vec::new(),
             broken,
             capacity_bytes,
             skips_sync,
@@ -211,13 +217,15 @@ impl Disk {
             }
             Job::Read(_) => unreachable!("it has been done"),
             Job::SaveSnapshot { shard, index, data } => {
+                self.damaged_snapshots.retain(|it| *it != shard);
                 snapshots.insert((shard, index), without_copy(data));
                 Some(Done::SnapshotSaved { shard, index })
             }
             Job::LoadSnapshot { shard, index } => Some(Done::SnapshotLoaded {
                 shard,
                 index,
-                data: snapshots[&(shard, index)].clone(),
+                data: Some(snapshots[&(shard, index)].clone())
+                    .filter(|_| !self.damaged_snapshots.contains(&shard)),
             }),
             Job::DropSnapshots { shard, below } => {
                 assert!(below <= shards[&shard].snapshot_index(), "the snapshot is still needed");

@@ -367,8 +367,11 @@ impl Hardware {
         while let Some(job) = cluster.poll_job(clock) {
             let latency = self.disk(node).latency;
             let mut at = now + self.up_to(latency);
+            let read_time = self.disk(node).read_time;
             if matches!(job, Job::Write(_)) {
                 at += self.disk(node).sync_time;
+            } else if matches!(job, Job::Read(_)) && !read_time.is_zero() {
+                at += read_time;
             } else {
                 let free = self.machine(node).files_free.get_or_insert(now);
                 at = at.max(*free);

@@ -310,6 +310,10 @@ impl World {
                 assert!(last < Some(number), "a datagram came twice, or out of order");
             }
             Event::SyncTimeChanged(time) => process.sync_time = time,
+            Event::SnapshotDamaged(shard) => {
+                let replica = &process.replicas[usize::from(shard.0)];
+                process.cluster.save_snapshot(shard, replica.index, replica.snapshot(0));
+            }
             Event::Applied { shard, .. }
             | Event::Restore { shard, .. }
             | Event::Leading(shard)

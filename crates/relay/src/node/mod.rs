@@ -437,6 +437,7 @@ impl Node {
                     }
                 }
             }
+            Event::SnapshotDamaged(ShardId(shard)) => self.replace_snapshot(shard),
             Event::SyncTimeChanged(time) => self.base_delay.set_sync_time(time),
             Event::NodesChanged => self.list_nodes(),
         }

@@ -103,6 +103,7 @@ impl Node {
             {
                 let ShardSnapshot { sequencer, archive, stored_at, .. } = *capture?;
                 self.shards[usize::from(shard)].stored_at = stored_at;
+                self.shards[usize::from(shard)].snapshots.applied = Some(restore.index);
                 self.archive.restore(hawser_archive::ShardId(shard), archive);
                 self.sequencer.restore(self.now, shard, sequencer);
                 self.drain_sequencer();

@@ -32,14 +32,16 @@ const REPLAY_BYTES: usize = 4 << 30;
 /// How far one shard is towards its next snapshot.
 #[derive(Default)]
 pub(super) struct Schedule {
-    /// The last entry that was applied since a restore.
-    applied: Option<u64>,
+    /// The last entry that was applied, unless a restore is under way.
+    pub(super) applied: Option<u64>,
     /// Bytes applied since the last capture.
     log_bytes: usize,
     /// The size of the last snapshot. Saving one for less log than that would not pay.
     snapshot_bytes: usize,
     /// History has expired since the last capture, and the log may still hold some of it.
     pub(super) expired: bool,
+    /// The last snapshot cannot be read.
+    is_damaged: bool,
     captured: Option<Box<ShardSnapshot>>,
     /// When this node's turn to encode the capture comes. It is set once the capture is safe.
     turn: Option<Instant>,
@@ -60,7 +62,7 @@ impl Node {
 
     fn snapshot_is_due(&self, shard: u16, enough: usize) -> bool {
         let schedule = &self.shards[usize::from(shard)].snapshots;
-        (schedule.log_bytes >= enough.max(1) || schedule.expired)
+        (schedule.log_bytes >= enough.max(1) || schedule.expired || schedule.is_damaged)
             && schedule.captured.is_none()
             && !schedule.encoding
             && !self.is_saving_snapshot(shard)
@@ -88,7 +90,7 @@ impl Node {
                 (self.sequencer.snapshot(shard), self.stored_at(shard).clone());
             let capture = ShardSnapshot { index, sequencer, archive, stored_at };
             let schedule = &mut self.shards[usize::from(shard)].snapshots;
-            (schedule.log_bytes, schedule.expired) = (0, false);
+            (schedule.log_bytes, schedule.expired, schedule.is_damaged) = (0, false, false);
             schedule.captured = Some(Box::new(capture));
             self.queue_if_safe(shard);
         }
@@ -101,6 +103,12 @@ impl Node {
         if self.snapshot_is_due(shard, self.snapshot_interval(shard)) {
             self.archive.seal_soon(ShardId(shard));
         }
+    }
+
+    /// Takes another snapshot, however short the log is.
+    pub(super) fn replace_snapshot(&mut self, shard: u16) {
+        self.shards[usize::from(shard)].snapshots.is_damaged = true;
+        self.hasten_snapshot(shard);
     }
 
     pub(super) fn queue_if_safe(&mut self, shard: u16) {

@@ -147,3 +147,18 @@ fn an_emptied_majority_is_noticed_by_a_node_that_saw_only_the_founding() {
     world.run(secs(10));
     assert_eq!(world.cluster(NodeId(2)).status().cold_start, Some(ColdStart::Emptied(ids(0..2))));
 }
+
+/// Bug I3. One of these moments falls between the two steps that give the first node its vote back.
+#[test]
+fn a_reboot_while_another_vote_is_being_given_back_delays_no_cold_start() {
+    for delay in (0..1500).step_by(30) {
+        let mut world = World::serving(22, 3, 1);
+        world.stop(NodeId(1));
+        world.start(NodeId(1));
+        world.run(ms(delay));
+        world.stop(NodeId(2));
+        world.start(NodeId(2));
+        world.run(secs(1));
+        world.drain(&ids(0..3), secs(4));
+    }
+}
