@@ -148,6 +148,10 @@ impl Outbox {
         self.queued_bytes
     }
 
+    pub(crate) fn session(&self) -> u64 {
+        self.session
+    }
+
     pub(crate) fn offered_bytes(&self) -> u64 {
         self.offered_bytes
     }
@@ -285,10 +289,20 @@ pub(crate) struct Inbox {
     sessions: VecDeque<(u64, u64)>,
     /// An unfinished batch, and the session that it is from.
     partial: Option<(u64, BytesMut)>,
+    /// The session and number of the last frame, if it had come before, and how many in a row had.
+    repeats: Option<(u64, u64, u32)>,
 }
 
 impl Inbox {
     const REMEMBERED_SESSIONS: usize = 8;
+    /// No network repeats this many frames in order, and delivers nothing else meanwhile.
+    const REPEATS: u32 = 16;
+
+    /// The session of a sender that is numbering its frames all over again, as a process does that
+    /// has been put back with its memory. Nothing more is taken from it.
+    pub(crate) fn rewound_session(&self) -> Option<u64> {
+        self.repeats.filter(|(.., count)| *count >= Self::REPEATS).map(|(session, ..)| session)
+    }
 
     pub(crate) fn has_partial_batch(&self) -> bool {
         self.partial.is_some()
@@ -300,8 +314,15 @@ impl Inbox {
         let flags = input.byte()?;
         let session = input.0.try_get_u64_le().map_err(|_| Malformed("frame"))?;
         let (number, express) = (input.varint()?, input.bytes()?);
+        let repeats =
+            self.repeats.take().filter(|it| (it.0, it.1) == (session, number.wrapping_sub(1)));
         let last = self.last_number(session);
         if number <= *last {
+            let count = repeats.map_or(1, |(.., count)| count.saturating_add(1));
+            if count >= Self::REPEATS {
+                *last = u64::MAX;
+            }
+            self.repeats = Some((session, number, count));
             return Ok(Vec::new());
         }
         let follows = std::mem::replace(last, number) + 1 == number;

@@ -33,6 +33,8 @@ pub(crate) enum Item {
     Request(Request),
     /// The removed nodes that still vote, and so may lead, for a peer whose log may not show that.
     Leavers(Vec<NodeId>),
+    /// The receiver is [repeating the frames](crate::lane::Inbox::rewound_session) of this session.
+    Rewound(u64),
     Replica(ShardId, ShardItem),
 }
 
@@ -164,7 +166,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 /// Tags from here on are Raft messages, in the order above.
-const FIRST_RAFT_TAG: u8 = 15;
+const FIRST_RAFT_TAG: u8 = 16;
 
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -206,6 +208,10 @@ impl Item {
                 out.varint(nodes.len() as u64);
                 nodes.iter().for_each(|node| out.node(*node));
             }
+            Self::Rewound(session) => {
+                out.byte(15);
+                out.varint(*session);
+            }
             Self::Request(request) => {
                 out.byte(3);
                 request.encode(out);
@@ -246,6 +252,7 @@ impl Item {
             2 => Self::NodeList(NodeList::decode(input)?),
             3 => Self::Request(Request::decode(input)?),
             8 => Self::Leavers(input.list(Reader::node)?),
+            15 => Self::Rewound(input.varint()?),
             tag => Self::Replica(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
     }

@@ -337,7 +337,9 @@ impl Cluster {
             node_heartbeat.held_ms = peer.held(context.now).as_millis() as u64;
             let behind = peer.live
                 && theirs.is_some_and(|it| it.node_list_version < node_heartbeat.node_list_version);
+            let rewound = peer.inbox(Lane::Log).rewound_session();
             let outbox = peer.outbox(Lane::Log);
+            rewound.into_iter().for_each(|session| outbox.push_express(&Item::Rewound(session)));
             outbox.push_express(&Item::NodeHeartbeat(node_heartbeat));
             if behind {
                 outbox.push_express(&Item::NodeList(context.node_list.clone()));

@@ -66,6 +66,11 @@ impl Cluster {
                 Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
                 Item::NodeList(node_list) if self.shards[0].disowns(&node_list) => {}
                 Item::NodeList(node_list) => context.learn(&node_list),
+                Item::Rewound(session) => {
+                    if context.outbox(from, Lane::Log).is_some_and(|it| it.session() == session) {
+                        self.shards.iter_mut().for_each(|it| it.halt(DiskError::Resumed, context));
+                    }
+                }
                 Item::Leavers(nodes) => context.leavers.extend(nodes),
                 Item::Request(request) => self.shards[0].change_node_list(&request, context),
                 // Raft allows any message to be lost. Taking these would only fill memory.

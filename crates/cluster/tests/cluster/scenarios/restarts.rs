@@ -162,3 +162,31 @@ fn a_reboot_while_another_vote_is_being_given_back_delays_no_cold_start() {
         world.drain(&ids(0..3), secs(4));
     }
 }
+
+/// Bug N44. Node 2 has heard node 1 since the snapshot, but lacks what it then acknowledged.
+#[test]
+fn a_running_process_that_is_put_back_is_stopped_by_any_peer_that_has_heard_it_since() {
+    let id = NodeId(1);
+    let [mut snapshot, mut world] = [(); 2].map(|()| {
+        let mut world = World::serving(23, 3, 1);
+        world.load = None;
+        world.run(secs(1));
+        world
+    });
+    world.run(secs(5));
+    world.partition(&ids(2..3), true, true);
+    world.load = Some(ms(20));
+    world.run(secs(2));
+    world.load = None;
+    world.run(secs(1));
+    world.cut_power(NodeId(0));
+
+    world.hardware.disk(id).restore(snapshot.hardware.disk(id).backup());
+    world.processes.extend(snapshot.processes.remove_entry(&id));
+    world.hardware.heal();
+    world.load = Some(ms(20));
+    world.run(secs(30));
+    assert!(!world.processes.contains_key(&id) && world.leader(0).is_none());
+    ids(0..2).into_iter().for_each(|id| world.start(id));
+    world.drain(&ids(0..3), secs(10));
+}
