@@ -11,7 +11,7 @@ use raft::eraftpb::{ConfState, Entry, EntryType};
 use crate::branch::Branch;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId};
-use crate::node_list::NodeList;
+use crate::node_list::{NodeList, NodeState};
 
 /// A stored membership begins with a zero and this number. Format 6, which release 0.1.0 wrote,
 /// begins with its count of voters, which is never zero. All are read, and nothing is rewritten.
@@ -80,12 +80,14 @@ impl Membership {
         self.spare(present) >= 0
     }
 
-    /// Whether another branch of this log, which is shard 0's, made a list of nodes.
-    pub(crate) fn disowns(&self, list: &NodeList) -> bool {
+    /// Whether another branch of this log, which is shard 0's, made a list of nodes. One on which this
+    /// node is dead stands all the same, as the operator has gone on without this log.
+    pub(crate) fn disowns(&self, list: &NodeList, me: NodeId) -> bool {
         let passes = |branch: &Branch, version: u64, other: &Branch| {
             branch.first_lacked(other).is_some_and(|mark| version > mark.list_version)
         };
         self.node_list.lineage == list.lineage
+            && list.standing(me) != Some(NodeState::Dead)
             && (passes(&list.branch, list.version, &self.branch)
                 || passes(&self.branch, self.node_list.version, &list.branch))
     }

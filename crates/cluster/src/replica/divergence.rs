@@ -52,6 +52,6 @@ impl Replica {
 
     /// Whether a list of nodes was made on another branch. For shard 0 only.
     pub(crate) fn disowns(&self, node_list: &NodeList) -> bool {
-        self.log().membership_at(self.state.commit).disowns(node_list)
+        self.log().membership_at(self.state.commit).disowns(node_list, self.id().node())
     }
 }

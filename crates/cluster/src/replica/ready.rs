@@ -225,7 +225,7 @@ impl Replica {
     pub(super) fn follow_membership(&mut self, context: &mut Context) {
         let (id, log) = (self.id(), self.node.log());
         let applied = log.membership_at(self.applied);
-        let is_disowned = self.shard.0 == 0 && applied.disowns(&context.node_list);
+        let is_disowned = self.shard.0 == 0 && applied.disowns(&context.node_list, id.node());
         context.learn_from_log(&applied.node_list, is_disowned);
         let later = log.memberships_from(self.applied);
         let named = later.clone().any(|membership| membership.contains(id));

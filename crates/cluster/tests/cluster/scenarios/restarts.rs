@@ -180,6 +180,7 @@ fn a_running_process_that_is_put_back_is_stopped_by_any_peer_that_has_heard_it_s
     world.load = None;
     world.run(secs(1));
     world.cut_power(NodeId(0));
+    world.run(secs(1));
 
     world.hardware.disk(id).restore(snapshot.hardware.disk(id).backup());
     world.processes.extend(snapshot.processes.remove_entry(&id));
