@@ -6,7 +6,6 @@
 //! Two logs have *diverged* if one has gone past the place of a mark that only the other has.
 
 use crate::codec::{Malformed, Reader, Writer};
-use crate::wire::Position;
 
 /// How many cold starts are remembered.
 const MARKS: usize = 256;
@@ -16,8 +15,10 @@ const MARKS: usize = 256;
 pub(crate) struct Mark {
     /// The replica id that its leader drew for it.
     pub(crate) id: u64,
+    /// Later marks have higher terms.
+    pub(crate) term: u64,
     /// Of its first entry.
-    pub(crate) position: Position,
+    pub(crate) index: u64,
     /// The newest version of the list of nodes that was made before it.
     pub(crate) list_version: u64,
 }
@@ -36,27 +37,28 @@ impl Branch {
 
     /// The first mark of `other` that this has never had.
     pub(crate) fn first_lacked(&self, other: &Self) -> Option<Mark> {
-        let oldest = self.0.first().filter(|_| self.0.len() >= MARKS).map(|it| it.position);
+        let oldest = self.0.first().filter(|_| self.0.len() >= MARKS).map(|it| it.term);
         let has = |mark: &Mark| {
-            let found = self.0.binary_search_by_key(&mark.position, |it| it.position);
+            let found = self.0.binary_search_by_key(&mark.term, |it| it.term);
             found.is_ok_and(|at| self.0[at] == *mark)
         };
-        other.0.iter().copied().find(|mark| Some(mark.position) >= oldest && !has(mark))
+        other.0.iter().copied().find(|mark| Some(mark.term) >= oldest && !has(mark))
     }
 
     pub(crate) fn encode(&self, out: &mut Writer) {
         out.varint(self.0.len() as u64);
         for mark in &self.0 {
             out.varint(mark.id);
-            mark.position.encode(out);
+            out.varint(mark.term);
+            out.varint(mark.index);
             out.varint(mark.list_version);
         }
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let mark = |input: &mut Reader| {
-            let (id, position) = (input.varint()?, Position::decode(input)?);
-            Ok(Mark { id, position, list_version: input.varint()? })
+            let (id, term, index) = (input.varint()?, input.varint()?, input.varint()?);
+            Ok(Mark { id, term, index, list_version: input.varint()? })
         };
         input.list(mark).map(Self)
     }
@@ -69,11 +71,7 @@ mod tests {
     fn branch(terms: std::ops::Range<u64>) -> Branch {
         let mut branch = Branch::default();
         for term in terms {
-            branch.push(Mark {
-                id: term,
-                position: Position { term, index: term },
-                list_version: 1,
-            });
+            branch.push(Mark { id: term, term, index: term, list_version: 1 });
         }
         branch
     }

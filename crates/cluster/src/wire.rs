@@ -192,8 +192,8 @@ impl Item {
                     out.varint(delay.as_millis().min(u16::MAX.into()) as u64);
                 }
                 out.byte(node_heartbeat.slow.into());
-                out.byte(node_heartbeat.catching_up.into());
-                out.byte(node_heartbeat.slow_reads.into());
+                let NodeHeartbeat { catching_up, slow_reads, .. } = *node_heartbeat;
+                out.byte(u8::from(catching_up) | u8::from(slow_reads) << 1);
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
@@ -226,28 +226,7 @@ impl Item {
 
     pub(crate) fn decode(input: &mut Reader, route: Route) -> Result<Self, Malformed> {
         Ok(match input.byte()? {
-            0 => Self::NodeHeartbeat(NodeHeartbeat {
-                stamp: input.varint()?,
-                echo: input.varint()?,
-                held_ms: input.varint()?,
-                clock: Telling {
-                    time: Duration::from_millis(input.varint()?),
-                    set_ago: Duration::from_millis(input.varint()?),
-                    read_ago: Duration::from_millis(input.varint()?),
-                },
-                current: input.flag()?,
-                fit: input.flag()?,
-                slow_disk: input.flag()?,
-                sync_time: input.short()?.checked_sub(1).map(|ms| Duration::from_millis(ms.into())),
-                node_list_version: input.varint()?,
-                nodes_per_leader: input.byte()?,
-                degree: input.short()?.into(),
-                link_delay: Duration::from_millis(input.short()?.into()),
-                lag: Duration::from_millis(input.short()?.into()),
-                slow: input.flag()?,
-                catching_up: input.flag()?,
-                slow_reads: input.flag()?,
-            }),
+            0 => Self::NodeHeartbeat(NodeHeartbeat::decode(input)?),
             1 => Self::Datagram(input.bytes()?),
             2 => Self::NodeList(NodeList::decode(input)?),
             3 => Self::Request(Request::decode(input)?),
@@ -255,6 +234,34 @@ impl Item {
             15 => Self::Rewound(input.varint()?),
             tag => Self::Replica(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
+    }
+}
+
+impl NodeHeartbeat {
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let head = Self {
+            stamp: input.varint()?,
+            echo: input.varint()?,
+            held_ms: input.varint()?,
+            clock: Telling {
+                time: Duration::from_millis(input.varint()?),
+                set_ago: Duration::from_millis(input.varint()?),
+                read_ago: Duration::from_millis(input.varint()?),
+            },
+            current: input.flag()?,
+            fit: input.flag()?,
+            slow_disk: input.flag()?,
+            sync_time: input.short()?.checked_sub(1).map(|ms| Duration::from_millis(ms.into())),
+            node_list_version: input.varint()?,
+            nodes_per_leader: input.byte()?,
+            degree: input.short()?.into(),
+            link_delay: Duration::from_millis(input.short()?.into()),
+            lag: Duration::from_millis(input.short()?.into()),
+            slow: input.flag()?,
+            ..Self::default()
+        };
+        let bits = input.byte()?;
+        Ok(Self { catching_up: bits & 1 != 0, slow_reads: bits & 2 != 0, ..head })
     }
 }
 

@@ -31,7 +31,7 @@ use crate::lane::Lane;
 use crate::membership::{Membership, majority};
 use crate::node_list::NodeState;
 use crate::status::ColdStart;
-use crate::wire::{Envelope, Item, Position, Report, ShardItem};
+use crate::wire::{Envelope, Item, Report, ShardItem};
 
 /// A shard that looks able to elect a leader, and has not in this many timeouts, starts cold.
 const TIMEOUT: u32 = 12;
@@ -369,8 +369,8 @@ impl Replica {
         let founded_at = if is_dated { context.expiry.now() } else { last.founded_at };
         let mut branch = last.branch.clone();
         if last.lineage != 0 {
-            let position = Position { term: self.node.term(), index: self.end().index + 1 };
-            branch.push(Mark { id: self.id().0, position, list_version: newest.version });
+            let (term, index) = (self.node.term(), self.end().index + 1);
+            branch.push(Mark { id: self.id().0, term, index, list_version: newest.version });
         }
         let membership = Membership {
             voters,

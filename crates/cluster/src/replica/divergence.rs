@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Replica;
+use crate::branch::Mark;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::node_list::NodeList;
@@ -29,13 +30,12 @@ impl Replica {
     pub(super) fn diverges_from(&self, theirs: &Report) -> bool {
         let (log, end, commit) = (self.log(), self.end(), self.state.commit);
         let own = &log.membership_at(end.index).branch;
-        let passes = |end: Position, commit: u64, mark: Position| {
-            end.term >= mark.term || commit >= mark.index
-        };
+        let passes =
+            |end: Position, commit: u64, mark: Mark| end.term >= mark.term || commit >= mark.index;
         let we_have_passed =
-            own.first_lacked(&theirs.branch).is_some_and(|it| passes(end, commit, it.position));
+            own.first_lacked(&theirs.branch).is_some_and(|it| passes(end, commit, it));
         let they_have_passed = (theirs.branch.first_lacked(own))
-            .is_some_and(|it| passes(theirs.end, theirs.commit.index, it.position));
+            .is_some_and(|it| passes(theirs.end, theirs.commit.index, it));
         theirs.lineage != 0
             && theirs.lineage == log.membership_at(commit).lineage
             && (we_have_passed || they_have_passed)
