@@ -1,124 +1,19 @@
-//! Naming, making, listing and showing groups.
+//! Making, listing and showing groups.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use hawser_client::native::CatchUp;
 use hawser_client::preferences::Unread;
-use hawser_client::{Device, GroupView, Intent, Status};
-use hawser_protocol::GroupId;
-use hawser_protocol::text::fold;
+use hawser_client::{Device, GroupView, Intent};
 use hawser_protocol::wire::{Policy, Who};
+use hawser_protocol::{GroupId, handle};
 use serde_json::json;
 
 use super::json as shape;
-use super::session::{POLL, Session};
+use super::naming::matching;
+use super::session::Session;
 use super::text::{self, BOLD, count, line, names, short, table};
 use crate::exit::{in_part, usage};
-
-#[derive(clap::Args)]
-pub(crate) struct Which {
-    /// The group's name, or the start of its id
-    pub(super) group: String,
-}
-
-impl Which {
-    /// Anyone can give a group any name, so a name that fits two groups picks neither.
-    /// From here on, the session waits for no other group.
-    pub(super) async fn find(&self, session: &Session) -> Result<GroupId> {
-        let search = || {
-            let wanted = fold(&self.group);
-            session.client.inspect(move |device| matching(device, &wanted))
-        };
-        let mut found = search().await?;
-        // The name may be in a Welcome, or else in any group's backlog.
-        for on in [CatchUp::Welcomes, CatchUp::All] {
-            if found.is_empty() {
-                let is_fresh = tokio::select! {
-                    is_fresh = session.try_catch_up(on) => is_fresh?,
-                    Ok(()) = self.look_ahead(session), if matches!(on, CatchUp::All) => true,
-                };
-                found = search().await?;
-                if !is_fresh {
-                    break;
-                }
-            }
-        }
-        session.named.set(found.first().copied());
-        let name = &self.group;
-        match found[..] {
-            [group] => Ok(group),
-            [] => Err(usage(format!("you have no group \"{name}\"; `hawser groups` lists them"))),
-            _ => {
-                let ids: Vec<_> = found.iter().map(GroupId::to_string).collect();
-                Err(usage(format!(
-                    "\"{name}\" fits several groups; use an id: {}",
-                    ids.join(" or ")
-                )))
-            }
-        }
-    }
-
-    /// The same, for a command that needs a seat. A device that has lost its own, or has a leave
-    /// queued, may have been added again, so it asks the relays before the command is refused.
-    /// So does one that has been away for longer than the relays remember a seat that has ended.
-    pub(super) async fn find_seat(&self, session: &Session) -> Result<GroupId> {
-        let may_be_going = |group: &GroupView, device: &Device| {
-            group.is_leaving(device.id())
-                || device.unread_age_ms(group.id()) > Some(device.kept_ms())
-        };
-        self.find_fresh(session, may_be_going).await
-    }
-
-    /// The same, for a removal or a leave. A queued leave refuses neither, and must not go first.
-    pub(super) async fn find_seat_to_remove(&self, session: &Session) -> Result<GroupId> {
-        let group = self.find_fresh(session, |group, me| group.is_departing(me.id())).await?;
-        session.connect().await;
-        Ok(group)
-    }
-
-    /// Ends if the backlogs' commits give some group this name, once they have all been seen.
-    async fn look_ahead(&self, session: &Session) -> Result<()> {
-        session.client.look_ahead().await?;
-        loop {
-            let wanted = fold(&self.group);
-            let is_found = move |device: &Device| {
-                !device.groups().any(|it| it.is_looking_ahead())
-                    && !matching(device, &wanted).is_empty()
-            };
-            if session.client.inspect(is_found).await? {
-                return Ok(());
-            }
-            tokio::time::sleep(POLL).await;
-        }
-    }
-
-    async fn find_fresh(
-        &self,
-        session: &Session,
-        is_going: fn(&GroupView, &Device) -> bool,
-    ) -> Result<GroupId> {
-        let group = self.find(session).await?;
-        let is_out = move |me: &Device| {
-            me.group(group).is_some_and(|it| it.status() == Status::Removed || is_going(&it, me))
-        };
-        if session.client.inspect(is_out).await? {
-            session.freshen().await?;
-        }
-        Ok(group)
-    }
-}
-
-fn matching(device: &Device, wanted: &str) -> Vec<GroupId> {
-    if let Ok(id) = wanted.parse() {
-        return device.group(id).iter().map(GroupView::id).collect();
-    }
-    let fits = |group: &GroupView| {
-        (!wanted.is_empty() && fold(group.latest_name()) == wanted)
-            || (wanted.len() >= 6 && group.id().to_string().starts_with(wanted))
-    };
-    device.groups().filter(fits).map(|group| group.id()).collect()
-}
 
 /// Make a group, with you as its admin
 ///
@@ -133,7 +28,7 @@ pub(crate) struct Create {
 
 pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
     let (client, name) = (&session.client, args.name.trim());
-    let wanted = fold(name);
+    let wanted = name.to_owned();
     if name.is_empty() || !client.inspect(move |it| matching(it, &wanted)).await?.is_empty() {
         return Err(usage("give the group a name that none of your others has"));
     }
@@ -150,11 +45,26 @@ pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
     if let Some(addition) = addition {
         let added = session.finish(session.outcome(addition)).await;
         added.map_err(in_part).context("the group is made, but not everyone is in it")?;
-        company = format!(" with {}", names(&args.people));
+        company = format!(" with {}", names(&as_added(group, args.people.clone(), session).await?));
     }
     let text = format!("Made \"{}\" ({}){company}.", line(name), short(group));
     session.say(session.view(group, shape::group).await?, text)?;
     session.tell_of_awaited(group, args.people).await
+}
+
+/// These names, with the handle that the directory found for each that only [may
+/// select](handle::may_select) a member.
+pub(super) async fn as_added(
+    group: GroupId,
+    people: Vec<String>,
+    session: &Session,
+) -> Result<Vec<String>> {
+    let members = session.view(group, |it| it.handles()).await?;
+    let found = |typed: String| match members.contains(&typed) {
+        true => typed,
+        false => members.iter().find(|it| handle::may_select(&typed, it)).cloned().unwrap_or(typed),
+    };
+    Ok(people.into_iter().map(found).collect())
 }
 
 pub(super) async fn list(session: &Session) -> Result<()> {
