@@ -1,13 +1,16 @@
-# A relay catches up only from its neighbour
+# A relay caught up only from its neighbour
 
 Bug: C2
 
 Found by: the independent test of the core at `414cbc76`.
 
-Open: A relay catches up only from its neighbour, even if that one's disk has hung.
+**How it showed.** A relay restarted while the other of its region read slowly, or not at all. It was not ready after 100 s, with three sound relays in reach.
 
-**How it showed.** A relay fetches only from its region's other relay, however slow or hung that one's disk is. Three minutes a case.
+**Cause.** Any neighbour was preferred to any distant peer, and only a slow link or a lag counted against it.
 
-**Not reached.** No fix has been tried.
+**Fix.** A node [times the reads](../../crates/cluster/src/read_times.rs) that its peers cause, and its heartbeats say when they are slow or hung. It is then the last to be asked.
+Having the fetcher judge by its own progress was not built, as that would blame every source for its own thin link.
 
-**Test.** [`c2_sick_neighbour.py`](../../audit/bugs/core/c2_sick_neighbour.py), expected to fail.
+**Cost.** For ten seconds after a slow read, what a neighbour has missed may cross the wide area. `hawser admin status` still names only a disk whose writes are slow.
+
+**Test.** `a_node_does_not_wait_for_a_neighbour_whose_reads_are_slow_or_hung`.

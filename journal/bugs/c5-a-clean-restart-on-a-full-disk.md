@@ -1,13 +1,13 @@
-# A clean restart on a full disk costs a relay its votes
+# A clean restart on a full disk cost a relay its votes
 
 Bug: C5
 
 Found by: the independent test of the core at `414cbc76`.
 
-Open: A clean restart on a full disk costs a relay its votes.
+**How it showed.** A relay whose log was waiting for room was stopped with SIGTERM, and started with no votes. After `kill -9` it kept them.
 
-**How it showed.** A clean restart of a relay whose disk is full throws away its votes, though `kill -9` keeps them.
+**Cause.** A stop gives up the waiting write, and the log's thread took that error for a failed disk, and destroyed the restart marker.
 
-**Not reached.** No fix has been tried.
+**Fix.** The marker stays if the write was given up for lack of room. Nothing had been promised on it.
 
-**Test.** [`c5_restart_on_a_full_disk.py`](../../audit/bugs/core/c5_restart_on_a_full_disk.py), expected to fail.
+**Test.** `a_relay_that_is_stopped_while_its_log_waits_for_room_keeps_its_votes`.

@@ -1,13 +1,15 @@
-# `admin remove` from three nodes to two can return while only one holds history
+# `admin remove` from three nodes to two returned while only one held history
 
 Bug: CA1
 
 Found by: the independent test of the fixes to relays.
 
-Open: `admin remove` from three nodes to two can return while only one holds history.
+**How it showed.** One relay of three had been frozen while 30 MB were sent. `remove` of another returned after 4 s, though the repair took 22 s more.
 
-**How it showed.** `remove` from three nodes to two returns while only one holds history, so changing that one's disk loses it.
+**Cause.** A change waited for history to outlast a minority of the next list, and a minority of two is none.
 
-**Not reached.** No fix has been tried.
+**Fix.** A change also waits for a second holder, as new segments already did. History with only one counts as exposed.
 
-**Test.** [`ca1_remove_down_to_two_leaves_one_holder.py`](../../audit/bugs/durability/ca1_remove_down_to_two_leaves_one_holder.py), expected to fail.
+**Cost.** Such a removal waits for the repair, and so for room on both disks.
+
+**Test.** `three_nodes_become_two_only_once_both_hold_history`.

@@ -1,13 +1,13 @@
-# A reboot while another relay is regaining its vote delays a cold start
+# A reboot while another relay was regaining its vote delayed a cold start
 
 Bug: I3
 
 Found by: the independent test of stalls at `414cbc76`.
 
-Open: A reboot while another relay is regaining its vote delays a cold start.
+**How it showed.** A relay rebooted while another's vote was half given back. With all up, none served for 11 s, against 2.6 s otherwise.
 
-**How it showed.** If a relay reboots while another's vote is half given back, no relay serves for 12 election timeouts, with all up.
+**Cause.** The running ids were a quorum of the last membership in the log, so the shard looked able to elect. But that membership could come into force only by a commit, which needed a quorum of the joint one before it.
 
-**Not reached.** No fix has been tried.
+**Fix.** A shard starts cold at once if every node has reported, none knows of a later commit, and the running ids are no quorum of the committed membership.
 
-**Test.** [`i3_a_half_returned_vote_delays_a_cold_start.py`](../../audit/bugs/stalls/i3_a_half_returned_vote_delays_a_cold_start.py), expected to fail.
+**Test.** `a_reboot_while_another_vote_is_being_given_back_delays_no_cold_start`.

@@ -4,7 +4,7 @@ Bug: N44
 
 Found by: the simulator, during the fix of R21; by whom is not recorded.
 
-Open: If a relay's machine is resumed from a snapshot that includes its memory, the relay cannot read a `/dev/vmclock0` that reports this, and its vote is needed before any leader has reached it, acknowledged messages can be lost and a group can fork; boot from the snapshot's disk instead.
+Open: If a relay's machine is resumed from a snapshot that includes its memory, the relay cannot read a `/dev/vmclock0` that reports this, and its vote is needed by relays that have not heard from that process since the snapshot, acknowledged messages can be lost and a group can fork; boot from the snapshot's disk instead.
 
 **How it shows.** It was found in the simulator, while [making restarts safe](r21-a-restart-stops-a-bare-majority.md). Two nodes of three hold the latest entries. One goes down, and the other is put back
 with the disk and the memory that it had before them. It then elects the third node, which lacks them.
@@ -21,10 +21,12 @@ with the disk and the memory that it had before them. It then elects the third n
 The better-known VM Generation ID was not used. Linux keeps that id to itself, and at most sends an event some time after the machine has resumed, by when the node may have voted.
 
 **Why the rest cannot be fixed.** With no word from outside, the node holds exactly what it would if it had been paused since the snapshot, and the third node hears the same from it in both cases. After a pause the two must go on, since only a minority is down.
-Two signs within the protocol were considered, and neither was built.
+Two signs within the protocol were considered.
 
-- *A leap of a clock, or a long gap.* A pause shows the same. Giving up the ids on it would let one paused node, or one step of a clock, stop a bare majority, and would still miss a recent snapshot.
-- *A peer that remembers a later word from the same process.* That would catch some cases. But the nodes that heard the forgotten acknowledgements are the ones that are down, and the third node may have been cut off since before the snapshot.
+- *A leap of a clock, or a long gap,* was not built. A pause shows the same. Giving up the ids on it would let one paused node, or one step of a clock, stop a bare majority, and would still miss a recent snapshot.
+- *A peer that remembers a later word from the same process* was built. Peers already dropped frames whose numbers they had seen, but only until the numbers caught up, and the node then voted.
+  Now a peer that gets 16 such frames in a row takes no more from that process, and tells it to halt. `a_running_process_that_is_put_back_is_stopped_by_any_peer_that_has_heard_it_since` shows that, in the simulator.
+  It misses a snapshot of under two seconds ago, one that was taken while no relay ran, and a third node that has restarted or been cut off since the snapshot.
 
 So the guide still forbids such snapshots. A node that a leader's heartbeat shows to have forgotten entries stops, and comes back under new ids.
 

@@ -1,13 +1,13 @@
-# Putting newer disks back on only some relays leaves the rest forked
+# Putting newer disks back on only some relays left the rest forked
 
 Bug: SA2
 
 Found by: the independent test of the operator's tools at `414cbc76`.
 
-Open: Putting newer disks back on only some relays leaves the rest forked, or stops all writes.
+**How it showed.** After a rollback, the newer disks were put back on two relays of three. The third served the other history or, if its terms were later, won the cold start and stopped all writes.
 
-**How it showed.** After a rollback, the newer disks are put back on two relays of three.
+**Cause.** The best log was chosen by term and index, among logs that had diverged.
 
-**Not reached.** No fix has been tried.
+**Fix.** By [a rule](../decisions/cold-starts-mark-the-log.md), the history that a majority have prevails. If none has a majority, the cold start waits and names the nodes.
 
-**Test.** [`sa2_one_newer_disk_is_missing.py`](../../audit/bugs/restores/sa2_one_newer_disk_is_missing.py), expected to fail.
+**Tests.** `newer_disks_that_are_put_back_on_a_majority_prevail_over_later_terms` and `two_branches_of_which_neither_has_a_majority_wait_for_the_operator`.

@@ -1,13 +1,13 @@
-# Repeating a change of nodes that a rollback lost can stop sends
+# Repeating a change of nodes that a rollback had lost stopped sends
 
 Bug: SA4
 
 Found by: the independent test of the operator's tools at `414cbc76`.
 
-Open: Repeating a change of nodes that a rollback lost can stop sends, or remove another node.
+**How it showed.** After a rollback, the operator added again a node that had joined in the lost period. Its group's sends failed while status was green, and `add` removed a node that nobody had named.
 
-**How it showed.** After a rollback, the operator adds again a node that had joined in the lost period.
+**Cause.** The node brought the lost log, and the lost list of nodes, whose version was higher.
 
-**Not reached.** No fix has been tried.
+**Fix.** Lists bear the log's marks too, so [a rule](../decisions/cold-starts-mark-the-log.md) keeps out both. The node sets its data aside, and joins empty.
 
-**Test.** [`sa4_adding_a_node_again_after_a_rollback.py`](../../audit/bugs/restores/sa4_adding_a_node_again_after_a_rollback.py), expected to fail.
+**Test.** `a_node_that_joined_in_a_lost_period_brings_neither_its_log_nor_its_list`.
