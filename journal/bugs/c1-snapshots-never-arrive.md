@@ -13,6 +13,8 @@ Also, a download began again elsewhere whenever its source looked slow, as sendi
 
 The first of those was tried alone. Peers then still sent 100 to 245 MB for 29 MB, and of five relays the one behind had 40 snapshots after 153 s.
 
+With all three, it had all 42 after 81 s, and of three relays after 87 s. Peers still sent 109 and 98 MB, and we did not trace what the excess is.
+
 **Cost.** Other shards wait at that peer for as long as one snapshot takes, and a snapshot is finished over a thin link though a better one may have come up.
 
 **Tests.** `it_finishes_its_snapshots_though_each_takes_several_fetches` and `a_snapshot_that_fills_a_link_is_finished_from_where_it_was_begun`.
