@@ -12,6 +12,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
 use self::fetch::FetchItem;
+use crate::branch::Branch;
 use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId, ShardId};
@@ -21,7 +22,7 @@ use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::request::Request;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 13;
+pub(crate) const VERSION: u8 = 14;
 
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),
@@ -32,6 +33,8 @@ pub(crate) enum Item {
     Request(Request),
     /// The removed nodes that still vote, and so may lead, for a peer whose log may not show that.
     Leavers(Vec<NodeId>),
+    /// The receiver is [repeating the frames](crate::lane::Inbox::rewound_session) of this session.
+    Rewound(u64),
     Replica(ShardId, ShardItem),
 }
 
@@ -51,6 +54,8 @@ pub(crate) enum ShardItem {
     /// The entry at this position is committed. Needs no answer.
     Commit(Position),
     Report(Report),
+    /// Answers a report of a log that has [diverged](crate::branch) from the sender's.
+    Diverged,
     /// Asks a replica to give up its id and pledge to a cold start.
     RecoveryVoteRequest {
         envelope: Envelope,
@@ -91,6 +96,8 @@ pub(crate) struct NodeHeartbeat {
     pub(crate) slow: bool,
     /// Whether it is far behind on some shard, and so would rather fetch them all.
     pub(crate) catching_up: bool,
+    /// Whether its disk is [slow to read](crate::read_times).
+    pub(crate) slow_reads: bool,
 }
 
 /// A place in a log. The better of two logs is the one whose end is greater.
@@ -123,6 +130,8 @@ pub(crate) struct Report {
     pub(crate) commit: Position,
     /// Zero if no membership has been applied.
     pub(crate) lineage: u64,
+    /// As of the end of the log.
+    pub(crate) branch: Branch,
     pub(crate) whole: bool,
     /// Whether its application knows that it lacks something.
     pub(crate) lacking: bool,
@@ -157,7 +166,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 /// Tags from here on are Raft messages, in the order above.
-const FIRST_RAFT_TAG: u8 = 14;
+const FIRST_RAFT_TAG: u8 = 16;
 
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -183,7 +192,8 @@ impl Item {
                     out.varint(delay.as_millis().min(u16::MAX.into()) as u64);
                 }
                 out.byte(node_heartbeat.slow.into());
-                out.byte(node_heartbeat.catching_up.into());
+                let NodeHeartbeat { catching_up, slow_reads, .. } = *node_heartbeat;
+                out.byte(u8::from(catching_up) | u8::from(slow_reads) << 1);
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
@@ -197,6 +207,10 @@ impl Item {
                 out.byte(8);
                 out.varint(nodes.len() as u64);
                 nodes.iter().for_each(|node| out.node(*node));
+            }
+            Self::Rewound(session) => {
+                out.byte(15);
+                out.varint(*session);
             }
             Self::Request(request) => {
                 out.byte(3);
@@ -212,33 +226,42 @@ impl Item {
 
     pub(crate) fn decode(input: &mut Reader, route: Route) -> Result<Self, Malformed> {
         Ok(match input.byte()? {
-            0 => Self::NodeHeartbeat(NodeHeartbeat {
-                stamp: input.varint()?,
-                echo: input.varint()?,
-                held_ms: input.varint()?,
-                clock: Telling {
-                    time: Duration::from_millis(input.varint()?),
-                    set_ago: Duration::from_millis(input.varint()?),
-                    read_ago: Duration::from_millis(input.varint()?),
-                },
-                current: input.flag()?,
-                fit: input.flag()?,
-                slow_disk: input.flag()?,
-                sync_time: input.short()?.checked_sub(1).map(|ms| Duration::from_millis(ms.into())),
-                node_list_version: input.varint()?,
-                nodes_per_leader: input.byte()?,
-                degree: input.short()?.into(),
-                link_delay: Duration::from_millis(input.short()?.into()),
-                lag: Duration::from_millis(input.short()?.into()),
-                slow: input.flag()?,
-                catching_up: input.flag()?,
-            }),
+            0 => Self::NodeHeartbeat(NodeHeartbeat::decode(input)?),
             1 => Self::Datagram(input.bytes()?),
             2 => Self::NodeList(NodeList::decode(input)?),
             3 => Self::Request(Request::decode(input)?),
             8 => Self::Leavers(input.list(Reader::node)?),
+            15 => Self::Rewound(input.varint()?),
             tag => Self::Replica(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
+    }
+}
+
+impl NodeHeartbeat {
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let head = Self {
+            stamp: input.varint()?,
+            echo: input.varint()?,
+            held_ms: input.varint()?,
+            clock: Telling {
+                time: Duration::from_millis(input.varint()?),
+                set_ago: Duration::from_millis(input.varint()?),
+                read_ago: Duration::from_millis(input.varint()?),
+            },
+            current: input.flag()?,
+            fit: input.flag()?,
+            slow_disk: input.flag()?,
+            sync_time: input.short()?.checked_sub(1).map(|ms| Duration::from_millis(ms.into())),
+            node_list_version: input.varint()?,
+            nodes_per_leader: input.byte()?,
+            degree: input.short()?.into(),
+            link_delay: Duration::from_millis(input.short()?.into()),
+            lag: Duration::from_millis(input.short()?.into()),
+            slow: input.flag()?,
+            ..Self::default()
+        };
+        let bits = input.byte()?;
+        Ok(Self { catching_up: bits & 1 != 0, slow_reads: bits & 2 != 0, ..head })
     }
 }
 
@@ -254,6 +277,7 @@ impl ShardItem {
             Self::PayloadRequest(_) => 11,
             Self::PayloadProbe(_) => 12,
             Self::PayloadPending(_) => 13,
+            Self::Diverged => 14,
             Self::Raft(message) => {
                 let position = RAFT_TYPES.iter().position(|kind| *kind == message.msg_type);
                 FIRST_RAFT_TAG + position.expect("we provoke no other kind of message") as u8
@@ -265,6 +289,7 @@ impl ShardItem {
         match self {
             Self::Commit(position) => position.encode(out),
             Self::Report(report) => report.encode(out),
+            Self::Diverged => {}
             Self::RecoveryVoteRequest { envelope, founding } => {
                 envelope.encode(out);
                 out.byte((*founding).into());
@@ -308,6 +333,7 @@ impl ShardItem {
             11 => Self::PayloadRequest(PayloadId::decode(input)?),
             12 => Self::PayloadProbe(PayloadId::decode(input)?),
             13 => Self::PayloadPending(PayloadId::decode(input)?),
+            14 => Self::Diverged,
             _ => {
                 let kind = RAFT_TYPES.get(usize::from(tag - FIRST_RAFT_TAG));
                 Self::Raft(decode_raft(*kind.ok_or(Malformed("tag"))?, input, route)?)
@@ -353,6 +379,7 @@ impl Report {
         self.end.encode(out);
         self.commit.encode(out);
         out.varint(self.lineage);
+        self.branch.encode(out);
         out.byte(self.whole.into());
         out.byte(self.lacking.into());
         out.byte(self.used.into());
@@ -373,6 +400,7 @@ impl Report {
             end: Position::decode(input)?,
             commit: Position::decode(input)?,
             lineage: input.varint()?,
+            branch: Branch::decode(input)?,
             whole: input.flag()?,
             lacking: input.flag()?,
             used: input.flag()?,

@@ -129,16 +129,25 @@ fn costliest(
             let cursor = |it: Follow| PushCursor { group: it.group, next: u64::MAX, level: 0 };
             let cursors = cursors().into_iter().take(GROUPS).map(cursor).collect();
             let subscription = Some(subscription.into());
-            ("PushReport", 2, PushReport { id, subscription, awake: true, cursors }.into())
+            (
+                "PushReport",
+                2,
+                PushReport { id, subscription, awake: true, cursors, time_ms: 0 }.into(),
+            )
         }
         Kind::BlockList(_) => {
-            let entry = Block {
+            let first = (place * MANY + nth + 1) * BLOCKS;
+            let entry = |at| Block {
                 account: me.account(),
                 handle: "h".repeat(HANDLE_BYTES),
                 group: Some(group),
+                id: (first + at) as u64,
             };
-            let version = (place * MANY + nth + 1) as u64;
-            ("BlockList", 2, BlockList { version, entries: vec![entry; BLOCKS] }.into())
+            // Lifts are the costlier once there are entries, as the notice then has both.
+            let (facts, mut list) = ((0..BLOCKS).map(entry).collect(), BlockList::default());
+            *(if (place + nth).is_multiple_of(2) { &mut list.entries } else { &mut list.lifted }) =
+                facts;
+            ("BlockList", 2, list.into())
         }
         Kind::Sleep(_) => ("Sleep", MANY, Sleep {}.into()),
         Kind::Fetch(_) => ("Fetch", MANY, Fetch { group, digest, ..Fetch::default() }.into()),

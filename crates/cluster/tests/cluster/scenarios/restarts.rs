@@ -147,3 +147,47 @@ fn an_emptied_majority_is_noticed_by_a_node_that_saw_only_the_founding() {
     world.run(secs(10));
     assert_eq!(world.cluster(NodeId(2)).status().cold_start, Some(ColdStart::Emptied(ids(0..2))));
 }
+
+/// Bug I3. One of these moments falls between the two steps that give the first node its vote back.
+#[test]
+fn a_reboot_while_another_vote_is_being_given_back_delays_no_cold_start() {
+    for delay in (0..1500).step_by(30) {
+        let mut world = World::serving(22, 3, 1);
+        world.stop(NodeId(1));
+        world.start(NodeId(1));
+        world.run(ms(delay));
+        world.stop(NodeId(2));
+        world.start(NodeId(2));
+        world.run(secs(1));
+        world.drain(&ids(0..3), secs(4));
+    }
+}
+
+/// Bug N44. Node 2 has heard node 1 since the snapshot, but lacks what it then acknowledged.
+#[test]
+fn a_running_process_that_is_put_back_is_stopped_by_any_peer_that_has_heard_it_since() {
+    let id = NodeId(1);
+    let [mut snapshot, mut world] = [(); 2].map(|()| {
+        let mut world = World::serving(23, 3, 1);
+        world.load = None;
+        world.run(secs(1));
+        world
+    });
+    world.run(secs(5));
+    world.partition(&ids(2..3), true, true);
+    world.load = Some(ms(20));
+    world.run(secs(2));
+    world.load = None;
+    world.run(secs(1));
+    world.cut_power(NodeId(0));
+    world.run(secs(1));
+
+    world.hardware.disk(id).restore(snapshot.hardware.disk(id).backup());
+    world.processes.extend(snapshot.processes.remove_entry(&id));
+    world.hardware.heal();
+    world.load = Some(ms(20));
+    world.run(secs(30));
+    assert!(!world.processes.contains_key(&id) && world.leader(0).is_none());
+    ids(0..2).into_iter().for_each(|id| world.start(id));
+    world.drain(&ids(0..3), secs(10));
+}
