@@ -309,7 +309,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let admins = vec![phone.device.account()];
             let (add, post) = (who(announcements).into(), who(announcements).into());
             let policy = Policy { add, remove: Who::Admins.into(), post, admins };
-            let group = phone.device.create_group(&name, policy, now_ms)?;
+            let group = phone.device.create_shared_group(&name, policy, now_ms)?;
             phone.notes.operations.note(group, Operation::Creation, "make this group");
             let group = group.to_string();
             if !people.is_empty() {

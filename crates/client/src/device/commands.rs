@@ -25,8 +25,7 @@ use crate::roster::Roster;
 pub const PAYLOAD_BYTES: usize = MESSAGE_BYTES - 512;
 
 impl Device {
-    /// Makes a group, ordered from the device's region, and queues the addition of this person's other
-    /// devices, but for any whose [announcement](Self::announcements) stands. It can be used at once, and is
+    /// Makes a group of one, ordered from the device's region. It can be used at once, and is
     /// [entered](crate::GroupEvent::Entered) when the relay has saved it.
     ///
     /// If the policy leaves something to admins and names none, the creator is its admin. So with
@@ -52,9 +51,7 @@ impl Device {
         let me = cx.identity.mls();
         let keys =
             hawser_mls::Group::create(&id.to_bytes(), extensions, &me, &cx.trust, cx.rng.rng());
-        let group = self.take_group(&texts, keys.map_err(Denial::from)?, true, now_ms)?;
-        self.add_own_devices(group);
-        Ok(group)
+        self.take_group(&texts, keys.map_err(Denial::from)?, true, now_ms)
     }
 
     /// Puts on the relay a group whose keys were made elsewhere, with whatever members it has.

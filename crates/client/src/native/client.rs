@@ -186,10 +186,11 @@ impl Client {
         self.handle.read(|store| Ok(store.note(RESTORED)? == Some(1))).await
     }
 
-    /// Makes a group of one, which can be used at once.
+    /// Makes a group, which can be used at once, and [adds](Device::create_shared_group) this person's other devices.
     pub async fn create_group(&self, name: &str, policy: Policy) -> Result<Ticket, Error> {
         let name = name.to_owned();
-        let group = self.run(move |device, now| device.create_group(&name, policy, now)).await?;
+        let group =
+            self.run(move |device, now| device.create_shared_group(&name, policy, now)).await?;
         Ok(Ticket { group, operation: Operation::Creation })
     }
 

@@ -1,5 +1,6 @@
 //! Carrying out the [orders](crate::shares) to add the person's other devices.
 
+use hawser_protocol::wire::Policy;
 use hawser_protocol::{DeviceId, GroupId};
 
 use crate::device::Device;
@@ -34,9 +35,16 @@ impl Device {
         (order.stage == Stage::Standing).then(|| additions.collect())
     }
 
-    /// Adds the person's other devices to a group that this one has just made. An order that is still
-    /// waiting for key packages covers its device.
-    pub(in crate::device) fn add_own_devices(&mut self, id: GroupId) {
+    /// [Makes a group](Self::create_group), and queues the addition of this person's other devices, but
+    /// for any whose [announcement](Self::announcements) stands. This is what an app should call.
+    pub fn create_shared_group(
+        &mut self,
+        name: &str,
+        policy: Policy,
+        now_ms: u64,
+    ) -> Result<GroupId, CommandError> {
+        let id = self.create_group(name, policy, now_ms)?;
+        // An order that is still waiting for key packages covers its device.
         let orders = &self.account.shares.orders;
         let is_left_out = |it: &DeviceId| {
             *it == self.id()
@@ -48,6 +56,7 @@ impl Device {
             self.tell(id, |group, cx| _ = group.add_sibling(other, cx));
             self.hurry();
         }
+        Ok(id)
     }
 
     pub(super) fn advance_shares(&mut self) {

@@ -15,7 +15,8 @@ fn a_new_group_has_its_founders_other_devices_but_none_that_she_has_not_been_tol
     let (mut world, _) = World::with_group(2);
     let tablet = link(&mut world, 0);
     let unannounced = link(&mut world, tablet);
-    let group = world.phones[0].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    let group =
+        world.phones[0].device.create_shared_group("", Policy::open(), world.now_ms).unwrap();
     world.run(5000);
     assert_eq!([tablet, unannounced].map(|it| is_in(&world, it, group)), [true, false]);
 }
