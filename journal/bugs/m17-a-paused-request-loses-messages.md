@@ -4,7 +4,7 @@ Bug: M17
 
 Found by: the independent review of `48cb672` (the promises, checked from outside). Its ledger of known faults lists all or part of it too.
 
-Open: If a stranger adds you to more than eight groups, or sends more than 8 MiB in them, the rest waits until you accept, and what the relays expire before then (after 30 days) is lost even if your device connects every day; the apps warn of this.
+Open: If a stranger sends more than 8 MiB in groups that you have not accepted, or adds you to more than 64, the rest waits until you accept, and what the relays expire before then (after 30 days) is lost even if your device connects every day; the apps warn of this.
 
 **How it showed.** A dispatcher added a new worker to ten groups. The worker's device connected on days 1, 15 and 29, and the worker accepted on day 33. Two of the groups had
 lost their first messages, and nothing had said that they would.
@@ -19,9 +19,11 @@ error, and the web app says so in the request's banner.
 
 **Cost.** A stranger can put one line after every command, until the user declines.
 
-**Tests.** `every_command_warns_that_a_paused_request_will_lose_messages`. The loss itself is shown by `a_device_that_connects_daily_loses_nothing_of_a_paused_request` for too many groups, and by
-`a_device_that_connects_daily_loses_nothing_of_a_request_that_has_used_its_share` for too many bytes. Both are expected to fail.
+**Tests.** `every_command_warns_that_a_paused_request_will_lose_messages`. `a_device_that_connects_daily_loses_nothing_of_a_paused_request` now passes. The loss that is left is shown by
+`a_device_that_connects_daily_loses_nothing_of_a_request_that_has_used_its_share`, which is expected to fail.
 
 At first the web app warned only someone who opened the request. The list of groups now does too, as "the list of groups warns of a request that has paused" shows in `web/tests/answers.spec.ts`.
 
-**Narrowed.** The clerk who invited a person is now her contact, so up to 128 groups of a [roster](../decisions/clerks-and-rosters.md) are no requests. Anybody else's still are.
+**Tried.** In plain use it is the number of groups that pauses a request, and not their bytes, which are what a phone really pays. So once a person's requests have waited for a thirtieth of the retention period,
+the device joins up to 64 of them, and 256 in all, within the same bytes. A flood still gets only eight at first, and a day in which to be blocked. The dispatcher's case now loses nothing.
+A device that first hears of a request on the last day before its messages expire still can. A clerk's groups are [no requests](k17-a-clerks-groups-beyond-128-and-a.md) at all.

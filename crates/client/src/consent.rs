@@ -13,7 +13,8 @@ use crate::peer::Peer;
 /// What the groups that the user has not accepted may take of a device.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Quota {
-    /// How many requests are joined. The rest wait, unopened.
+    /// How many requests are joined. The rest wait, unopened. Once a person's have waited for a day, or
+    /// a thirtieth of the retention period, eight times as many are joined, lest their messages expire.
     pub requests: Limit,
     /// How many bytes are downloaded for those, and so stored, before they pause. The frame that
     /// crosses the limit is finished, and a tree is one frame.

@@ -268,6 +268,9 @@ impl Device {
         // The answer may be in or behind a long frame, and a repeat would only fetch another.
         self.repeats_held = self.mid_frame || self.connection.is_probing();
         self.repeat_requests();
+        if self.inbox.review_ms.take_if(|due_ms| *due_ms <= self.cx.now_ms).is_some() {
+            self.stirred.extend(self.inbox.requests());
+        }
         let is_leading =
             |id: &&_| self.groups.get(*id).is_some_and(|it| it.lead_deadline().is_some());
         self.stirred.extend(self.unsettled.iter().filter(is_leading));
@@ -413,6 +416,7 @@ impl Device {
             }
             self.repeat_by(self.isolation.deadline());
             self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);
+            self.wake_by(self.inbox.review_ms);
             self.ask_for_offers();
             self.check_for_welcomes();
             // Key packages get it seated, and a device that it replaces could still remove it.

@@ -1,19 +1,24 @@
 //! Admission control for the groups that others add a device to.
 //!
-//! Each group holds its own [`Consent`]. The inbox decides it, and shares the [`Quota`] out among
+//! Each group holds its own [`Consent`]. The inbox decides it, and shares the [`Quota`](crate::Quota) out among
 //! the requests, person by person.
+
+mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
 use hawser_protocol::{AccountId, GroupId};
 
-use crate::consent::{Consent, Quota, Visibility};
+use self::waiting::Waiting;
+use crate::consent::{Consent, Visibility};
 use crate::context::Context;
 use crate::event::GroupEvent;
 use crate::group::Group;
 use crate::peer::Peer;
 
+/// So many times as many requests are joined for people who have [waited](waiting).
+const AFTER_WAITING: usize = 8;
 /// The relay is asked for the offers that it held back at most this often.
 const ASKING_MS: u64 = 1000;
 /// A request for offers that the device is waiting for is repeated this much later still.
@@ -36,6 +41,9 @@ pub(crate) struct Inbox {
     entering: Option<GroupId>,
     /// The groups that were classified by rosters that may be out of date.
     pub(crate) provisional: BTreeSet<GroupId>,
+    pub(crate) waiting: Waiting,
+    /// When the next person will have waited long enough.
+    pub(crate) review_ms: Option<u64>,
     pub(crate) backlog: Backlog,
 }
 
@@ -133,6 +141,9 @@ impl Inbox {
         // Without a quota, these are requests that were saved while the device had one.
         let quota = cx.config.unaccepted.unwrap_or_default();
         let (mut by_person, mut total) = self.usage(groups);
+        // Places that were had by waiting keep out nobody else's first requests.
+        let mut prompt = by_person.values().map(|it| it.groups.min(quota.requests.each)).sum();
+        self.review_ms = None;
         let is_entering =
             |id: &GroupId| self.requests.contains(id) && groups[id].is_fetching_tree();
         self.entering = self.entering.filter(is_entering);
@@ -142,11 +153,21 @@ impl Inbox {
             let needs_tree = group.is_fetching_tree();
             let Consent::Pending(pending) = &mut group.consent else { continue };
             let own = by_person.entry(pending.adder.account).or_default();
-            let paused = pending.visibility == Visibility::Hidden
-                || is_spent(quota, *own, total, pending.bytes.is_some());
+            let mut paused = pending.visibility == Visibility::Hidden
+                || quota.bytes.is_reached(own.bytes, total.bytes);
+            if !paused && pending.bytes.is_none() && quota.requests.is_reached(own.groups, prompt) {
+                let left_ms = self.waiting.left_ms(pending.adder.account, cx);
+                let due_ms = left_ms.filter(|it| *it > 0).map(|it| cx.now_ms + it);
+                self.review_ms = self.review_ms.into_iter().chain(due_ms).min();
+                paused = left_ms != Some(0)
+                    || quota
+                        .requests
+                        .is_reached(own.groups / AFTER_WAITING, total.groups / AFTER_WAITING);
+            }
             let running = !paused && (!needs_tree || *self.entering.get_or_insert(*id) == *id);
             if running && pending.bytes.is_none() {
                 pending.bytes = Some(0);
+                prompt += usize::from(own.groups < quota.requests.each);
                 (own.groups, total.groups) = (own.groups + 1, total.groups + 1);
             }
             if paused {
@@ -203,12 +224,6 @@ impl Inbox {
             self.backlog.exists = true;
         }
     }
-}
-
-/// Whether a request must wait, given what its adder and everybody have used.
-fn is_spent(quota: Quota, own: Usage, total: Usage, has_place: bool) -> bool {
-    quota.bytes.is_reached(own.bytes, total.bytes)
-        || (!has_place && quota.requests.is_reached(own.groups, total.groups))
 }
 
 impl Backlog {

@@ -64,6 +64,7 @@ impl Device {
                 }
                 Key::Push => device.push.settings = decode(value)?,
                 Key::Shares => device.account.shares = decode(value)?,
+                Key::Waiting => device.inbox.waiting = decode(value)?,
                 Key::Blocks => device.blocks.load(value)?,
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
@@ -169,6 +170,7 @@ impl Device {
             }
             Key::Push => Some(encode(&self.push.settings)),
             Key::Shares => Some(encode(&self.account.shares)),
+            Key::Waiting => Some(encode(&self.inbox.waiting)),
             Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),

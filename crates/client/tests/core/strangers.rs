@@ -12,6 +12,7 @@ use crate::world::{DAY_MS, World};
 
 mod answers;
 mod blocking;
+mod waiting;
 mod waking;
 
 const FRIEND: usize = 0;
@@ -377,8 +378,8 @@ fn a_decline_that_is_lost_is_repeated_on_the_same_connection() {
     assert_eq!(world.phones[1].dials, dials);
 }
 
+/// Bug M17.
 #[test]
-#[should_panic(expected = "accepted on day 33")]
 fn a_device_that_connects_daily_loses_nothing_of_a_paused_request() {
     for days in [29, 33] {
         let (mut world, _) = scene(1);
