@@ -23,6 +23,7 @@ mod restored;
 mod roster;
 mod send;
 mod session;
+mod showing;
 mod storage;
 mod targets;
 mod text;

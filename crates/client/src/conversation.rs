@@ -141,6 +141,14 @@ impl Conversation {
         timer.inspect(|timer| self.set_timer(position, timer.shown(now_ms))).is_some()
     }
 
+    /// The last edit of the message at a position cannot be read, so its earlier words are not to be shown.
+    #[cfg(feature = "native")]
+    pub(crate) fn doubt_words(&mut self, position: Position) {
+        if let Some(said) = self.said_at(position).filter(|it| it.text().is_some()) {
+            said.words = Words::Unreadable;
+        }
+    }
+
     /// For a driver that keeps no timers: each message up to a position was shown at its entry's time.
     pub fn mark_read(&mut self, position: Position) {
         let read = self.items.iter().take_while(|item| item.position <= position);
@@ -177,9 +185,9 @@ impl Conversation {
                 continue;
             };
             said.record.and_then(|record| self.by_record.remove(&record));
-            let gap = said.is_unshown().then(|| Kind::Gap {
+            let gap = said.timer().and_then(Timer::loss).map(|how| Kind::Gap {
                 from: said.record.unwrap_or_default(),
-                reason: format!("one from {} disappeared before it was read", said.sender.person),
+                reason: format!("one from {} {how}", said.sender.person),
             });
             // Whoever sent it from this device may yet ask where it was saved.
             let (record, epoch) = (said.record, said.epoch);

@@ -97,6 +97,8 @@ pub struct Device {
     mid_frame: bool,
     /// Whether repeats wait for the next whole frame, whatever their timers say.
     repeats_held: bool,
+    /// Whether a relay has given its time since the device's last leapt.
+    knows_skew: bool,
     window: ReceiveWindow,
     chunks: ChunkReceiver,
     /// The time in the last Ready, from which packed messages are dated.
@@ -200,6 +202,7 @@ impl Device {
             relays_full: false,
             mid_frame: false,
             repeats_held: false,
+            knows_skew: false,
             window: ReceiveWindow::default(),
             chunks: ChunkReceiver::default(),
             ready_ms: 0,
@@ -324,6 +327,7 @@ impl Device {
     fn set_time(&mut self, now_ms: u64) {
         /// How long a relay has to correct the clock of a device that has just been loaded.
         const GREETING_MS: u64 = 4000;
+        self.knows_skew &= now_ms <= self.cx.now_ms.saturating_add(LEAP_MS);
         self.cx.now_ms = self.cx.now_ms.max(now_ms);
         self.cx.clock_trusted_ms = self.cx.clock_trusted_ms.min(now_ms.saturating_add(GREETING_MS));
     }

@@ -62,6 +62,10 @@ pub struct History {
     is_queue_dirty: bool,
     /// Whether [`Self::trim`] has more to do.
     is_trimming: bool,
+    /// The sizes of the copies of files that go only with their messages, and the times that are
+    /// known of messages with copies.
+    last_copies: BTreeMap<Position, u64>,
+    copy_times: BTreeMap<Position, u64>,
     erased: Vec<Position>,
     mentioned: BTreeSet<GroupId>,
     /// The time of the last [`Self::advance`].

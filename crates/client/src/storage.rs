@@ -1,8 +1,9 @@
 //! The user's limit on the history that a device stores. Keys and unsent messages do not count.
 //!
-//! Every driver keeps it by one rule. What is never deleted does not count. Copies of files go first,
-//! so no copy ever costs a message. Then each group loses entries from its start, the [oldest](Age) of
-//! all groups first, one at a time until the rest fits.
+//! Every driver keeps it by one rule. What is never deleted does not count. Copies of files that can
+//! be fetched again go first, so they cost no message. Then each group loses entries from its start, the
+//! [oldest](Age) of all groups first, one at a time until the rest fits. A file's last copy goes with
+//! its message.
 
 use crate::timeline::{Kind, Position};
 
@@ -11,7 +12,8 @@ use crate::timeline::{Kind, Position};
 pub struct Storage {
     /// About how much they take.
     pub used_bytes: u64,
-    /// Beyond this, copies are deleted, and then the oldest messages of any group, read or not.
+    /// Beyond this, copies of files that the relays still keep are deleted, and then the oldest
+    /// messages of any group, read or not.
     pub limit_bytes: Option<u64>,
 }
 

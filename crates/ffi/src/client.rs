@@ -201,6 +201,7 @@ impl Client {
     ///
     /// A repeat with the same `once` sends nothing, and returns the first ticket. Those keys are kept
     /// for good, and are not sealed. With a lifetime, members erase it so long after reading it.
+    /// Without one it has the lifetime that `hawser disappear` has set, if any. With 0 it stays.
     #[uniffi::method(default(reply_to = None, lifetime_s = None, once = None))]
     pub async fn send(
         &self,
@@ -210,7 +211,7 @@ impl Client {
         lifetime_s: Option<u32>,
         once: Option<String>,
     ) -> Result<Ticket> {
-        let payload = draft(text, reply_to, lifetime_s).into();
+        let payload = draft(&self.0, group, text, reply_to, lifetime_s).await?.into();
         match once {
             Some(key) => call(self.0.send_once(group, &key, &payload)).await,
             None => call(self.0.send(group, &payload)).await,
@@ -231,7 +232,7 @@ impl Client {
         once: Option<String>,
     ) -> Result<Ticket> {
         let file = Some(describe_file(name.as_ref(), &content));
-        let text = Text { file, ..draft(caption, reply_to, lifetime_s) };
+        let text = Text { file, ..draft(&self.0, group, caption, reply_to, lifetime_s).await? };
         call(self.0.send_file(group, once.as_deref(), text, content.into())).await
     }
 
@@ -303,7 +304,10 @@ impl Client {
     }
 }
 
-fn draft(body: String, reply_to: Option<u64>, lifetime_s: Option<u32>) -> Text {
-    let (reply_to, lifetime_s) = (reply_to.unwrap_or(0), lifetime_s.unwrap_or(0));
-    Text { body, reply_to, lifetime_s, ..Text::default() }
+async fn draft(client: &native::Client, group: GroupId, body: String, reply_to: Option<u64>, lifetime_s: Option<u32>) -> Result<Text> {
+    let lifetime_s = match lifetime_s {
+        Some(lifetime_s) => lifetime_s,
+        None => call(client.preferences(group)).await?.lifetime_s,
+    };
+    Ok(Text { body, reply_to: reply_to.unwrap_or(0), lifetime_s, ..Text::default() })
 }

@@ -161,7 +161,8 @@ impl Phone {
         }
         self.history.advance(self.clock(wall_ms))?;
         let limit_bytes = self.notes.limit_bytes.unwrap_or(u64::MAX);
-        let excess = self.history.excess_copies(limit_bytes, &self.counted_copies());
+        let (copies, horizon_ms) = (self.counted_copies(), self.device.file_horizon_ms(wall_ms));
+        let excess = self.history.excess_copies(limit_bytes, &copies, horizon_ms)?;
         self.files.copies.extend(excess.into_iter().map(|position| (position, None)));
         self.history.trim(limit_bytes)
     }

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use super::groups::Which;
 use super::json as shape;
 use super::session::Session;
+use super::showing;
 use super::text::{self, DIM};
 use crate::exit::usage;
 
@@ -71,6 +72,9 @@ pub(super) async fn search(args: Search, session: &Session) -> Result<()> {
             }
         }
     }
+    if search.has_met_damage() {
+        eprintln!("hawser: this leaves out entries that are damaged on this device's disk");
+    }
     if !streams {
         found.reverse();
     }
@@ -91,9 +95,13 @@ async fn print(group: GroupId, items: impl Iterator<Item = Item>, session: &Sess
             "reply_to": said.reply_to,
             "reactions": said.reactions,
         });
+        if said.is_unshown() && showing::withholds(session) {
+            session.options.say_aside(showing::WITHHELD)?;
+            continue;
+        }
         session.say(object, text::said(item.time_ms, said))?;
         if said.is_unshown() {
-            session.client.mark_shown(group, [item.position..=item.position]).await?;
+            showing::start(session, group, item.position).await?;
         }
     }
     Ok(())

@@ -11,6 +11,7 @@ use super::follow::Follower;
 use super::groups::Which;
 use super::json;
 use super::session::Session;
+use super::showing;
 use super::text::{self, DIM};
 
 pub(super) const PAGE: usize = 500;
@@ -109,23 +110,34 @@ struct Printer<'a> {
 
 impl Printer<'_> {
     async fn print(&mut self, position: Position, entry: &Entry) -> Result<()> {
-        let text = text::entry(entry).unwrap_or_default();
-        self.session.say(json::entry(position, entry), text)?;
+        let session = self.session;
+        if showing::withholds(session) && self.unshown(entry).await?.is_some() {
+            self.mark().await?;
+            (self.moves_mark, self.printed) = (false, position);
+            return session.options.say_aside(showing::WITHHELD);
+        }
+        session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())?;
         self.printed = position;
         // The next line may never be printed, if the command is interrupted.
         if entry.has_lifetime() {
-            self.session.client.mark_shown(self.group, [position..=position]).await?;
-        }
-        // An edit shows the words of a disappearing message that was left out.
-        if self.start > 0
-            && let Some(record) = edited_record(entry)
-            && let Some(item) = self.session.client.message(self.group, record).await?
-            && item.position <= self.start
-            && item.said().is_some_and(|it| it.is_unshown())
+            showing::start(session, self.group, position).await?;
+        } else if self.start > 0
+            && let Some(left_out) = self.unshown(entry).await?
         {
-            self.session.client.mark_shown(self.group, [item.position..=item.position]).await?;
+            showing::start(session, self.group, left_out).await?;
         }
         Ok(())
+    }
+
+    /// The position of the unshown message that an entry is, or is an edit of.
+    async fn unshown(&self, entry: &Entry) -> Result<Option<Position>> {
+        let record = match &entry.kind {
+            Kind::Message(message) if entry.has_lifetime() => message.record,
+            _ => edited_record(entry),
+        };
+        let Some(record) = record else { return Ok(None) };
+        let item = self.session.client.message(self.group, record).await?;
+        Ok(item.filter(|it| it.said().is_some_and(|it| it.is_unshown())).map(|it| it.position))
     }
 
     async fn mark(&self) -> Result<(), Error> {

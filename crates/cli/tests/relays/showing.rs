@@ -73,13 +73,28 @@ async fn a_bookmark_is_no_mark_of_the_devices_own_whatever_its_name() {
     }
 }
 
-/// Bug K18, which is open: a command cannot tell how much of its output a pager has shown.
+/// Bug K18.
 #[test]
-#[should_panic(expected = "it went unseen")]
 fn a_message_that_a_pager_never_shows_is_kept() {
+    let (fleet, ada, bram) = scene();
+    let record = ada.ok(&["send", "Quay", "--disappear=1h", "a secret"])[0]["record"].to_string();
+    ada.ok(&["edit", "Quay", &record, "the secret"]);
+    for args in [["read", "Quay", "--new"], ["search", "Quay", "secret"]] {
+        let terminal = std::fs::File::open("/dev/ptmx").unwrap();
+        let paged = String::from_utf8(bram.plain(&args).stdin(terminal).output().unwrap().stdout).unwrap();
+        assert!(paged.contains("a disappearing message") && !paged.contains("secret"), "{paged}");
+    }
+    fleet.skip_to(0.1);
+    assert_eq!(said(&bram.ok(&["read", "Quay", "--new"]))[0], "ada: a secret");
+}
+
+/// Bug K18. The pager may be on another machine.
+#[test]
+fn a_message_that_went_to_a_pipe_with_no_terminal_in_sight_leaves_a_gap() {
     let (fleet, ada, bram) = scene();
     ada.ok(&["send", "Quay", "--disappear=1h", "a secret"]);
     bram.plain(&["read", "Quay", "--new"]).output().unwrap();
     fleet.skip_to(0.1);
-    assert_eq!(bram.ok(&["search", "Quay", "secret"]).len(), 1, "it went unseen");
+    let entries = bram.ok(&["read", "Quay", "--all"]);
+    assert!(said(&entries).is_empty() && entries.iter().any(|it| it["kind"] == "gap"));
 }

@@ -125,7 +125,7 @@ impl MessageView {
 
     /// Whether it is to disappear, and has yet to be shown.
     pub fn is_unshown(&self) -> bool {
-        self.unshown_s.is_some()
+        self.timer().is_some_and(Timer::is_unshown)
     }
 
     /// Its words, if it has any.

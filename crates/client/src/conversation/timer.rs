@@ -23,7 +23,7 @@ pub struct Clock {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timer {
     pub(super) expires_ms: u64,
-    /// The message's lifetime, until it has been shown.
+    /// The message's lifetime, until it has been shown. It is 0 once it has been [passed on](Self::passed_on).
     pub(super) unshown_s: Option<u32>,
 }
 
@@ -63,8 +63,21 @@ impl Timer {
 
     /// The timer once its message has been shown at this time. Only the first showing counts.
     pub fn shown(self, now_ms: u64) -> Self {
-        let Some(lifetime_s) = self.unshown_s else { return self };
+        let Some(lifetime_s @ 1..) = self.unshown_s else { return self };
         Self { expires_ms: after(now_ms, lifetime_s), unshown_s: None }
+    }
+
+    /// The same, if its words went to something that may never have shown them. It will leave a gap.
+    pub fn passed_on(self, now_ms: u64) -> Self {
+        if self.is_unshown() { Self { unshown_s: Some(0), ..self.shown(now_ms) } } else { self }
+    }
+
+    /// What the gap that its message leaves is to say, unless that was shown.
+    pub(super) fn loss(self) -> Option<&'static str> {
+        self.unshown_s.map(|lifetime_s| match lifetime_s {
+            0 => "disappeared after it was printed to a pipe or a file, and may not have been read",
+            _ => "disappeared before it was read",
+        })
     }
 
     /// Whether its message is to be erased.
@@ -74,13 +87,19 @@ impl Timer {
 
     /// Whether its message has yet to be shown.
     pub fn is_unshown(self) -> bool {
-        self.unshown_s.is_some()
+        matches!(self.unshown_s, Some(1..))
     }
 
     /// One that has started, and runs out at this time.
     #[cfg(feature = "native")]
     pub(crate) fn until(expires_ms: u64) -> Self {
         Self { expires_ms, unshown_s: None }
+    }
+
+    /// As release 0.1.0 set it, which counted from a message's time whether or not that was shown.
+    #[cfg(feature = "native")]
+    pub(crate) fn released(self, time_ms: u64) -> Self {
+        Self { expires_ms: self.shown(time_ms).expires_ms, ..self }
     }
 
     /// When it runs out. Showing its message for the first time brings that forward.

@@ -294,9 +294,14 @@ impl Device {
             && self.groups().all(|group| group.trouble().is_none())
     }
 
-    /// How far the relays' clock is ahead of the device's. That is `None` until a relay has greeted it.
-    pub fn clock_skew_ms(&self, _now_ms: u64) -> Option<i64> {
-        (self.cx.clock_trusted_ms == 0).then_some(self.cx.skew_ms)
+    /// How far the relays' clock is ahead of the device's. That is `None` until a relay has greeted
+    /// it, and again after its time has leapt, as it cannot tell a suspension from a clock that was set.
+    pub fn clock_skew_ms(&self, now_ms: u64) -> Option<i64> {
+        let skew_ms = match now_ms.abs_diff(self.cx.now_ms) {
+            ..=LEAP_MS => Some(self.cx.skew_ms),
+            _ => self.cx.log_ms().checked_signed_diff(now_ms),
+        };
+        skew_ms.filter(|_| self.knows_skew)
     }
 
     /// Whether the relays have turned down its invitation, so that nothing is lost by discarding it. Any

@@ -23,6 +23,14 @@ use crate::store::Key;
 const QUEUED_BYTES: usize = 4 * FILE_BYTES;
 
 impl Device {
+    /// A copy of a file may be the last if its message is older than this. That is a day or two on the
+    /// safe side of the relays' retention, and changes once a day.
+    pub fn file_horizon_ms(&self, now_ms: u64) -> u64 {
+        const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+        let now_ms = now_ms.saturating_add_signed(self.clock_skew_ms(now_ms).unwrap_or(0));
+        (self.retention().horizon_ms(now_ms) / DAY_MS + 2) * DAY_MS
+    }
+
     /// Queues a file, as [`Self::send`] does a message. `text` is its caption, and `text.file`
     /// says what is known of it: its name, type, dimensions and thumbnail. Returns the payload too.
     ///

@@ -261,6 +261,7 @@ impl Device {
         self.ready_ms = ready.time_ms;
         self.connection.set_idle_limit(ready.idle_s);
         self.cx.clock_trusted_ms = 0;
+        self.knows_skew = true;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
         if let Some(relay) = self.connection.relay() {
             self.cx.output.event(Event::Connected { relay });

@@ -18,26 +18,56 @@ impl History {
     }
 
     /// The copies of files that must go for the rest to fit in a limit beside the history. It takes
-    /// each one's position and size, in the order in which they were made.
-    pub fn excess_copies(&self, limit_bytes: u64, copies: &[(Position, u64)]) -> Vec<Position> {
+    /// each one's position and size, in the order in which they were made. Those from before the
+    /// [horizon](crate::Device::file_horizon_ms) are left to [`Self::trim`].
+    pub fn excess_copies(
+        &mut self,
+        limit_bytes: u64,
+        copies: &[(Position, u64)],
+        horizon_ms: u64,
+    ) -> Result<Vec<Position>, Missing> {
         let mut used_bytes = self.size_bytes() + copies.iter().map(|(_, bytes)| bytes).sum::<u64>();
-        let excess = copies.iter().take_while(|(_, bytes)| {
-            let is_over = used_bytes > limit_bytes;
-            used_bytes -= bytes;
-            is_over
-        });
-        excess.map(|(position, _)| *position).collect()
+        let mut excess = Vec::new();
+        self.last_copies.clear();
+        for &(position, bytes) in copies {
+            if used_bytes <= limit_bytes {
+                break;
+            } else if self.copy_time_ms(position)?.is_some_and(|it| it < horizon_ms) {
+                self.last_copies.insert(position, bytes);
+            } else {
+                excess.push(position);
+                used_bytes -= bytes;
+            }
+        }
+        Ok(excess)
+    }
+
+    /// The time of the message at a position, unless that has gone.
+    fn copy_time_ms(&mut self, position: Position) -> Result<Option<u64>, Missing> {
+        if self.erased.contains(&position) {
+            self.copy_times.remove(&position);
+            return Ok(None);
+        } else if let Some(time_ms) = self.copy_times.get(&position) {
+            return Ok(Some(*time_ms));
+        }
+        let around = self.summaries.iter().filter(|(_, it)| (it.first..=it.last).contains(&position));
+        let mut ids = around.map(|(id, _)| id);
+        self.require(ids.clone().copied())?;
+        let time_ms = ids.find_map(|id| Some(self.resident[id].item(position)?.time_ms));
+        self.copy_times.extend(time_ms.map(|it| (position, it)));
+        Ok(time_ms)
     }
 
     /// Deletes the oldest messages, in any group, until it takes no more than this. A group that
     /// loses any begins with a gap. It takes one step for each save, so call it before every save.
     pub fn trim(&mut self, limit_bytes: u64) -> Result<(), Missing> {
-        self.is_trimming = self.size_bytes() > limit_bytes;
+        let used_bytes = self.size_bytes() + self.last_copies.values().sum::<u64>();
+        self.is_trimming = used_bytes > limit_bytes;
         // A segment's size is known once it has been saved.
         if !self.is_trimming || !self.dirty.is_empty() {
             return Ok(());
         }
-        let excess_bytes = self.size_bytes() - limit_bytes;
+        let excess_bytes = used_bytes - limit_bytes;
         let fronts = self.fronts()?;
         let nearest = fronts.values().take(excess_bytes.div_ceil(LEAST_MESSAGE_BYTES) as usize);
         self.require(nearest.flat_map(|id| self.with_previous(*id)))?;
@@ -79,7 +109,9 @@ impl History {
         {
             let (items, count) = (self.resident[&id].items(), counts.entry(id).or_default());
             *count += 1 + items[*count..].iter().position(may_go).expect("it has an age");
-            bytes = bytes.saturating_sub(encode(&items[*count - 1]).len() as u64);
+            let item = &items[*count - 1];
+            let copy_bytes = self.last_copies.get(&item.position).unwrap_or(&0);
+            bytes = bytes.saturating_sub(encode(item).len() as u64 + copy_bytes);
             match age(&items[*count..]) {
                 Some(age) => _ = fronts.insert(age, id),
                 None if self.ids(self.summaries[&id].group).last() == Some(&id) => {}

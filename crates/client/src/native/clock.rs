@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use super::wall_clock::wall_ms;
+
 /// Starts at the wall clock's time and never goes back. On Linux it counts a suspension.
+#[derive(Debug, Clone, Copy)]
 pub(super) struct BootClock {
     wall: Duration,
     began: Instant,
@@ -21,6 +24,17 @@ impl BootClock {
 
     pub(super) fn now_ms(&self) -> u64 {
         (self.wall + self.elapsed()).as_millis() as u64
+    }
+
+    /// One that is so far ahead of this.
+    pub(super) fn shifted(self, ms: i64) -> Self {
+        let wall_ms = (self.wall.as_millis() as u64).saturating_add_signed(ms);
+        Self { wall: Duration::from_millis(wall_ms), ..self }
+    }
+
+    /// How far it is ahead of the wall clock, which may have been set since it started.
+    pub(super) fn lead_ms(self) -> i64 {
+        self.now_ms().checked_signed_diff(wall_ms()).unwrap_or_default()
     }
 }
 

@@ -6,10 +6,11 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::Reason;
 
 use super::client::PAGE;
-use super::store::Store;
+use super::clock::BootClock;
+use super::store::{Store, is_damage};
 use super::wall_clock::wall_ms;
 use super::{Client, Error};
-use crate::conversation::{Clock, Conversation, Item};
+use crate::conversation::{Body, Clock, Conversation, Item};
 use crate::preferences::Unread;
 use crate::timeline::Position;
 use crate::{CommandError, Storage};
@@ -23,6 +24,7 @@ pub struct Search {
     before: Position,
     /// Oldest first.
     hits: Vec<Item>,
+    has_met_damage: bool,
 }
 
 impl Search {
@@ -33,6 +35,11 @@ impl Search {
         self
     }
 
+    /// Whether it has passed an entry that is damaged on the disk, and might have matched.
+    pub fn has_met_damage(&self) -> bool {
+        self.has_met_damage
+    }
+
     /// The next message that matches, as it now reads. Dropping the future loses none.
     pub async fn next(&mut self) -> Result<Option<Item>, Error> {
         while self.hits.is_empty() && self.before > 0 {
@@ -40,13 +47,17 @@ impl Search {
             let clock = self.client.clock(wall_ms());
             let step = move |store: &Store| {
                 let found = store.messages(|it| it.before(group, before, clock))?;
-                let Some((first, messages)) = found else { return Ok((0, Vec::new())) };
-                let Some(words) = words else { return Ok((first, messages.into_items())) };
+                let Some((first, messages)) = found else { return Ok((0, Vec::new(), false)) };
+                let is_lost = |it: &Item| matches!(&it.body, Body::Notice(kind) if is_damage(kind));
+                let is_damaged = messages.items().iter().any(is_lost);
+                let Some(words) = words else { return Ok((first, messages.into_items(), is_damaged)) };
                 let mut hits = Vec::from_iter(messages.search(&words).cloned());
                 hits.reverse();
-                Ok((first, hits))
+                Ok((first, hits, is_damaged))
             };
-            (self.before, self.hits) = self.client.handle.read(step).await?;
+            let is_damaged;
+            (self.before, self.hits, is_damaged) = self.client.handle.read(step).await?;
+            self.has_met_damage |= is_damaged;
             self.hits.retain(|item| item.said().is_some());
         }
         Ok(self.hits.pop())
@@ -63,7 +74,7 @@ impl Client {
     /// A group's messages, newest first: those that [hold these words](Conversation::search), or all.
     pub fn search(&self, group: GroupId, words: Option<&str>) -> Search {
         let (client, words) = (self.clone(), words.map(String::from));
-        Search { client, group, words, before: Position::MAX, hits: Vec::new() }
+        Search { client, group, words, before: Position::MAX, hits: Vec::new(), has_met_damage: false }
     }
 
     /// A group's whole timeline as it now reads, after [erasing](Self::erase_expired_in) what has
@@ -109,6 +120,12 @@ impl Client {
     ) -> Result<(), Error> {
         let positions = Vec::from_iter(positions);
         self.handle.read(move |store| store.mark_shown(group, positions, wall_ms())).await
+    }
+
+    /// The same for a message whose words went to something that may not show them, such as a pipe.
+    /// It leaves a gap when it goes.
+    pub async fn mark_passed_on(&self, group: GroupId, position: Position) -> Result<(), Error> {
+        self.handle.read(move |store| store.mark_passed_on(group, position, wall_ms())).await
     }
 
     /// Erases the messages whose time is up, in every group. Deleted ones are erased at once.
@@ -159,7 +176,7 @@ impl Client {
         self.handle.read(move |store| store.set_limit(limit_bytes)).await
     }
 
-    fn clock(&self, now_ms: u64) -> Clock {
-        Clock { now_ms, skew_ms: self.handle.state.borrow().clock_skew_ms }
+    pub(super) fn clock(&self, now_ms: u64) -> Clock {
+        Clock { now_ms, skew_ms: self.handle.state.borrow().relay_clock.map(BootClock::lead_ms) }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use hawser_protocol::GroupId;
 
 use super::Error;
+use super::clock::BootClock;
 use crate::timeline::Position;
 use crate::{MessageId, Transfer, Trouble};
 
@@ -37,6 +38,8 @@ pub struct State {
     pub announcements: usize,
     /// See [`Device::clock_skew_ms`](crate::Device::clock_skew_ms).
     pub clock_skew_ms: Option<i64>,
+    /// The relays' time, which goes on from their greeting however the wall clock is set.
+    pub(super) relay_clock: Option<BootClock>,
     /// Why nothing more will come from the relays, if nothing will.
     pub failure: Option<Error>,
 }

@@ -25,6 +25,7 @@ use hawser_protocol::GroupId;
 use rusqlite::{Connection, OptionalExtension, Row, Transaction, TransactionBehavior, params};
 use zeroize::Zeroizing;
 
+pub(super) use self::damage::is_damage;
 pub(super) use self::messages::{Amendments, Messages};
 use self::timeline::TimelineEditor;
 use super::Error;
@@ -35,7 +36,7 @@ use crate::timeline::{Entry, Operation, Position};
 use crate::{Config, Device, LoadError, page_key_prefix};
 
 const FILE: &str = "device.db";
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// That of release 0.1.0, which had no index.
 const RELEASED_VERSION: u32 = 2;
 /// The note that holds the digest of the last save's marks.
@@ -49,6 +50,8 @@ pub(super) const RESTORED: &str = "restored";
 const UNINDEXED: &str = "unindexed";
 /// The note that holds about how much counts towards the [limit](crate::storage).
 const HISTORY_BYTES: &str = "history bytes";
+/// The note that holds the time before which the relays may have dropped a message's file.
+pub(super) const HORIZON: &str = "file horizon";
 /// About what one of their rows takes besides its sealed value: its seed, keys and indexes.
 const ROW_BYTES: i64 = 110;
 /// How many entries are read at once.

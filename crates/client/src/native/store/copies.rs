@@ -5,18 +5,23 @@ use hawser_protocol::wire::Attachment;
 use rusqlite::{OptionalExtension, params};
 
 use super::limit::is_disk_full;
-use super::{ROW_BYTES, Store};
+use super::{HORIZON, ROW_BYTES, Store};
+use crate::conversation::Clock;
 use crate::native::Error;
 use crate::native::seal::Seed;
 use crate::storage::trimmed_gap;
-use crate::timeline::Position;
+use crate::timeline::{Entry, Position};
 
 impl Store {
-    /// The file that the entry at this position describes.
+    /// The file that the entry at this position describes, unless its time is up.
     pub(in crate::native) fn attachment(
         &self,
         position: Position,
+        clock: Clock,
     ) -> Result<(GroupId, Attachment), Error> {
+        if let Some(entry) = self.entry_at(position)?.filter(Entry::has_lifetime) {
+            self.erase_expired(entry.group, clock)?;
+        }
         self.entry_at(position)?
             .and_then(|entry| Some((entry.group, entry.file()?)))
             .ok_or(Error::NoFile)
@@ -55,7 +60,7 @@ impl Store {
         let Some(entry) = self.entry_at(position)?.filter(|it| it.kind != trimmed_gap()) else {
             return Ok(());
         };
-        if !self.has_room_for(entry.file().ok_or(Error::NoFile)?.size.into())? {
+        if !self.has_room_for(position, entry.file().ok_or(Error::NoFile)?.size.into())? {
             return Ok(());
         }
         let (seed, sealed) = self.seal.seal(&place(position, part), bytes);
@@ -69,26 +74,48 @@ impl Store {
         Ok(tx.commit()?)
     }
 
-    fn has_room_for(&self, file_bytes: u64) -> Result<bool, Error> {
+    /// Whether a file fits beside all that cannot be fetched again.
+    fn has_room_for(&self, position: Position, file_bytes: u64) -> Result<bool, Error> {
         let storage = self.storage()?;
         let Some(limit_bytes) = storage.limit_bytes else { return Ok(true) };
-        let select = "SELECT coalesce(sum(length(sealed) + ?), 0) FROM copies";
-        let copies_bytes: u64 = self.db.query_one(select, [ROW_BYTES], |row| row.get(0))?;
-        let messages_bytes = storage.used_bytes.saturating_sub(copies_bytes);
-        Ok(storage.may_keep_file(file_bytes) && messages_bytes + file_bytes <= limit_bytes)
+        let mut kept_bytes = storage.used_bytes;
+        for (other, bytes) in self.copies()? {
+            if other == position || self.is_fetchable(other)? {
+                kept_bytes = kept_bytes.saturating_sub(bytes);
+            }
+        }
+        Ok(storage.may_keep_file(file_bytes) && kept_bytes + file_bytes <= limit_bytes)
     }
 
-    /// Frees about so much, of the parts that have been kept longest. Returns whether there were any.
+    /// Each copy's position and size, from the one that has been kept longest.
+    fn copies(&self) -> Result<Vec<(Position, u64)>, Error> {
+        let mut select = self.db.prepare_cached(
+            "SELECT position, sum(length(sealed) + ?) FROM copies GROUP BY position ORDER BY min(rowid)",
+        )?;
+        select.query_and_then([ROW_BYTES], |row| Ok(row.try_into()?))?.collect()
+    }
+
+    /// Whether the relays still keep the file at a position.
+    fn is_fetchable(&self, position: Position) -> Result<bool, Error> {
+        let horizon_ms = self.note(HORIZON)?.unwrap_or(0);
+        Ok(self.entry_at(position)?.is_none_or(|it| it.time_ms >= horizon_ms))
+    }
+
+    /// Frees about so much, of the parts that can be fetched again and have been kept longest. Returns
+    /// whether there were any.
     pub(super) fn drop_oldest_copies(&self, bytes: u64) -> Result<bool, Error> {
         let mut delete = self.db.prepare_cached(
-            "DELETE FROM copies WHERE rowid = (SELECT min(rowid) FROM copies)
+            "DELETE FROM copies WHERE rowid = (SELECT min(rowid) FROM copies WHERE position = ?)
              RETURNING length(sealed)",
         )?;
         let mut freed_bytes = 0;
-        while freed_bytes < bytes as i64
-            && let Some(length) = delete.query_one([], |row| row.get::<_, i64>(0)).optional()?
-        {
-            freed_bytes += length + ROW_BYTES;
+        for (position, _) in self.copies()? {
+            while freed_bytes < bytes as i64
+                && self.is_fetchable(position)?
+                && let Some(length) = delete.query_one([position], |row| row.get::<_, i64>(0)).optional()?
+            {
+                freed_bytes += length + ROW_BYTES;
+            }
         }
         self.note_growth(-freed_bytes)?;
         Ok(freed_bytes > 0)

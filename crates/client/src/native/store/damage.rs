@@ -1,20 +1,30 @@
 //! Keeping damage to the history where it is.
 //!
 //! An entry that does not open reads as a notice that says so. The index is derived from the timeline,
-//! so a group's is made afresh when any of it does not open, or does not match the timeline.
+//! so a group's is made afresh when any of it does not open, or does not match the timeline. Two
+//! things are not derived, and are carried over: timers, and what a damaged entry was.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::GroupId;
 use rusqlite::Row;
 
+use super::index::{MessageSlot, Slot};
 use super::timeline::TimelineEditor;
-use super::{End, PAGE, Store, operation};
+use super::{End, PAGE, Store, operation, preferences};
 use crate::LoadError;
+use crate::conversation::Timer;
 use crate::native::Error;
 use crate::native::seal::Seed;
 use crate::native::wall_clock::wall_ms;
 use crate::timeline::{Entry, Kind, Position};
+
+const DAMAGED: &str = "an entry is damaged on this device's disk";
+
+/// Whether this is the notice that stands for a damaged entry.
+pub(in crate::native) fn is_damage(kind: &Kind) -> bool {
+    matches!(kind, Kind::Gap { reason, .. } | Kind::Unknown { reason, .. } if reason == DAMAGED)
+}
 
 impl Store {
     /// The entry in a whole row of the timeline, or the notice that stands for it.
@@ -24,7 +34,7 @@ impl Store {
             return Ok((position, entry));
         }
         let ends = row.get::<_, Option<u64>>(2)?.map(operation);
-        let reason = "an entry is damaged on this device's disk".into();
+        let reason = DAMAGED.into();
         let kind = match ends {
             Some(_) => Kind::Unknown { reason, payload: None },
             None => Kind::Gap { from: 0, reason },
@@ -33,7 +43,7 @@ impl Store {
     }
 
     /// The same, or `None` if it is damaged.
-    pub(super) fn sound_entry(&self, row: &Row) -> Result<Option<Entry>, Error> {
+    fn sound_entry(&self, row: &Row) -> Result<Option<Entry>, Error> {
         let (position, seed): (Position, Seed) = (row.get(0)?, row.get(3)?);
         let bytes = self.seal.open(&position.to_be_bytes(), &seed, row.get(4)?).ok();
         Ok(bytes.map(|it| Entry::from_bytes(&it)).transpose()?)
@@ -66,8 +76,9 @@ impl TimelineEditor<'_> {
     /// Makes a group's index afresh, from its entries before a position.
     pub(super) fn reindex(&mut self, group: GroupId, end: Position, me: &str) -> Result<(), Error> {
         let store = self.messages.store;
-        let timers = BTreeMap::from_iter(self.messages.index.clear(group)?);
-        let mut next = 0;
+        let slots = self.messages.index.clear(group)?;
+        let edited = edited_messages(&slots);
+        let (mut next, read) = (0, preferences::load(store, group)?.read);
         loop {
             let page = store.entries(Some(group), next..end, End::Oldest, PAGE)?;
             let Some((last, _)) = page.last() else { return Ok(()) };
@@ -75,13 +86,55 @@ impl TimelineEditor<'_> {
             // A request was erased when it was declined.
             let page = page.into_iter().filter(|(_, it)| !matches!(it.kind, Kind::Declined { .. }));
             for (position, entry) in page {
-                let timer = match timers.get(&position) {
-                    Some(timer) => Some(*timer),
-                    None => store.timer_by_read_mark(position, &entry, wall_ms())?,
+                let old = match slots.get(&position) {
+                    Some(Slot::Message(slot)) => *slot,
+                    _ => MessageSlot::default(),
                 };
+                if is_damage(&entry.kind) {
+                    self.index_damaged(group, position, old, edited.get(&position).copied())?;
+                    continue;
+                }
+                // With both copies lost, a lifetime begins again rather than end early.
+                let is_read = position <= read;
+                let afresh = || Timer::on_arrival(&entry, wall_ms().into());
+                let afresh = || afresh().map(|it| if is_read { it.shown(wall_ms()) } else { it });
+                let timer = old.timer.or_else(afresh);
                 self.index(position, entry, timer, me)?;
             }
             self.messages.index.save()?;
         }
     }
+
+    /// Gives a damaged entry its former slot, so that whatever reads past it meets its notice.
+    fn index_damaged(
+        &mut self,
+        group: GroupId,
+        position: Position,
+        old: MessageSlot,
+        edited: Option<Position>,
+    ) -> Result<(), Error> {
+        let index = &mut self.messages.index;
+        if let Some(target) = edited
+            && let Some(Slot::Message(mut slot)) = index.get(group, target)?
+        {
+            let previous = slot.last_edit.replace(position);
+            index.set(group, target, Some(slot))?;
+            return index.push(group, position, Slot::Amendment(previous));
+        }
+        let slot = MessageSlot { record: old.record, ..<_>::default() };
+        index.push(group, position, Slot::Message(slot))
+    }
+}
+
+/// The position of each edit's message.
+fn edited_messages(slots: &BTreeMap<Position, Slot>) -> BTreeMap<Position, Position> {
+    let previous = |edit: &Position| match slots.get(edit) {
+        Some(Slot::Amendment(previous)) => *previous,
+        _ => None,
+    };
+    let edits = slots.iter().flat_map(|(target, slot)| {
+        let last = if let Slot::Message(it) = slot { it.last_edit } else { None };
+        std::iter::successors(last, previous).map(|edit| (edit, *target))
+    });
+    edits.collect()
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hawser_protocol::GroupId;
 use rusqlite::{OptionalExtension, Row, params};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Store, clamp};
@@ -190,6 +191,7 @@ impl<'a> Index<'a> {
             }
             // Its range of records narrows when it loses messages.
             let block = Block::new(block.slots);
+            self.store.copy_timers(first, &block)?;
             let Some(summary) = block.summary() else {
                 db.prepare_cached("DELETE FROM blocks WHERE first = ?")?.execute([first])?;
                 db.prepare_cached("DELETE FROM summaries WHERE group_id = ? AND first = ?")?
@@ -207,19 +209,22 @@ impl<'a> Index<'a> {
         Ok(())
     }
 
-    /// Deletes all of a group's blocks. Returns the timers in those that open, which the timeline lacks.
-    pub(super) fn clear(&mut self, group: GroupId) -> Result<Vec<(Position, Timer)>, Error> {
+    /// Deletes all of a group's blocks. Returns the slots of those that open, and the timers of the rest.
+    pub(super) fn clear(&mut self, group: GroupId) -> Result<BTreeMap<Position, Slot>, Error> {
         self.save()?;
-        let (db, mut timers) = (&self.store.db, Vec::new());
+        let (db, mut slots) = (&self.store.db, BTreeMap::new());
         let mut delete = db.prepare("DELETE FROM summaries WHERE group_id = ? RETURNING first")?;
         let firsts = delete.query_map([group.to_bytes()], |row| row.get(0))?;
         for first in firsts.collect::<Result<Vec<Position>, _>>()? {
-            let block = self.store.block(first)?;
-            let messages = block.iter().flat_map(Block::messages);
-            timers.extend(messages.filter_map(|(position, it)| Some((position, it.timer?))));
+            let timers: Option<Vec<(Position, Timer)>> = self.store.part("timers", TIMERS, first)?;
+            slots.extend(timers.into_iter().flatten().map(|(position, timer)| {
+                (position, Slot::Message(MessageSlot { timer: Some(timer), ..<_>::default() }))
+            }));
+            slots.extend(self.store.block(first)?.into_iter().flat_map(|it| it.slots));
             db.execute("DELETE FROM blocks WHERE first = ?", [first])?;
+            db.execute("DELETE FROM timers WHERE first = ?", [first])?;
         }
-        Ok(timers)
+        Ok(slots)
     }
 
     fn place(
@@ -246,11 +251,36 @@ impl<'a> Index<'a> {
 impl Store {
     /// `None` if it is missing or damaged.
     fn block(&self, first: Position) -> Result<Option<Block>, Error> {
-        let mut select =
-            self.db.prepare_cached("SELECT seed, sealed FROM blocks WHERE first = ?")?;
+        Ok(self.part("blocks", BLOCK, first)?.map(Block::new))
+    }
+
+    /// The same for a block's row in any table.
+    fn part<T: DeserializeOwned>(&self, table: &str, kind: &[u8], first: Position) -> Result<Option<T>, Error> {
+        let select = format!("SELECT seed, sealed FROM {table} WHERE first = ?");
+        let mut select = self.db.prepare_cached(&select)?;
         let row: Option<(Seed, _)> = select.query_one([first], |row| row.try_into()).optional()?;
-        let open = |(seed, sealed)| self.seal.open(&place(BLOCK, first), &seed, sealed).ok();
-        Ok(row.and_then(open).map(|bytes| decode(&bytes)).transpose()?.map(Block::new))
+        let open = |(seed, sealed)| self.seal.open(&place(kind, first), &seed, sealed).ok();
+        Ok(row.and_then(open).map(|bytes| decode(&bytes)).transpose()?)
+    }
+
+    fn copy_timers(&self, first: Position, block: &Block) -> Result<(), Error> {
+        let timers = Vec::from_iter(block.messages().filter_map(|(at, it)| Some((at, it.timer?))));
+        self.db.prepare_cached("DELETE FROM timers WHERE first = ?")?.execute([first])?;
+        if !timers.is_empty() {
+            let (seed, sealed) = self.seal.seal(&place(TIMERS, first), &encode(&timers));
+            let mut insert = self.db.prepare_cached("INSERT INTO timers VALUES (?, ?, ?)")?;
+            insert.execute(params![first, seed, sealed])?;
+        }
+        Ok(())
+    }
+
+    /// Before format 5, timers were only in the blocks.
+    pub(super) fn copy_all_timers(&self) -> Result<(), Error> {
+        let mut select = self.db.prepare("SELECT first FROM blocks")?;
+        select.query_map([], |row| row.get(0))?.try_for_each(|first| {
+            let first = first?;
+            self.block(first)?.map_or(Ok(()), |block| self.copy_timers(first, &block))
+        })
     }
 
     /// The summaries of a group's blocks, from the one that holds a position on.
@@ -337,6 +367,7 @@ impl Block {
 }
 
 const BLOCK: &[u8] = b"block/";
+const TIMERS: &[u8] = b"timers/";
 const SUMMARY: &[u8] = b"summary/";
 
 fn place(kind: &[u8], first: Position) -> Vec<u8> {

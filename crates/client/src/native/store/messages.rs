@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use hawser_protocol::GroupId;
 use rusqlite::params;
 
-use super::Store;
+use super::{Store, is_damage};
 use super::index::{Index, MessageSlot, Slot};
 use crate::conversation::{Clock, Conversation, Item, Timer};
 use crate::native::Error;
@@ -52,6 +52,10 @@ impl Messages<'_> {
         let Some((position, slot)) = self.index.find(group, record)? else { return Ok(None) };
         let mut conversation =
             self.fold(group, position, slot, Amendments::LastEditAndReactions)?;
+        // An edit is an item of its own only if it is damaged.
+        if slot.last_edit.and_then(|at| conversation.item(at)).is_some() {
+            conversation.doubt_words(position);
+        }
         conversation.expire(clock);
         Ok(conversation.message(record).cloned())
     }
@@ -102,7 +106,14 @@ impl Messages<'_> {
             for (at, entry) in
                 self.amendments(group, last, slot, Amendments::LastEditAndReactions)?
             {
-                conversation.push(at, entry);
+                if !is_damage(&entry.kind) {
+                    conversation.push(at, entry);
+                }
+            }
+            if let Some(edit) = slot.last_edit
+                && is_damage(&self.entry(group, edit)?.kind)
+            {
+                conversation.doubt_words(position);
             }
         }
         conversation.expire(clock);
@@ -199,10 +210,10 @@ impl Messages<'_> {
         Ok(entries)
     }
 
-    fn entry(&self, group: GroupId, position: Position) -> Result<Entry, Error> {
+    pub(super) fn entry(&self, group: GroupId, position: Position) -> Result<Entry, Error> {
         let select = "SELECT * FROM timeline WHERE position = ?";
         let mut select = self.store.db.prepare_cached(select)?;
-        let found = select.query_and_then([position], |row| self.store.sound_entry(row))?.next();
-        found.transpose()?.flatten().ok_or_else(|| self.store.damaged_index(group))
+        let found = select.query_and_then([position], |row| self.store.entry(row))?.next();
+        Ok(found.transpose()?.ok_or_else(|| self.store.damaged_index(group))?.1)
     }
 }

@@ -9,14 +9,14 @@ impl Store {
     pub(super) fn migrate(&self) -> Result<(), Error> {
         let tx = self.transaction()?;
         let found = version(&tx)?;
+        tx.execute_batch(include_str!("schema.sql"))?;
         if found == RELEASED_VERSION {
-            tx.execute_batch(include_str!("schema.sql"))?;
             if self.newest()? > 0 {
                 self.index_released(0, &self.person()?)?;
             }
             self.set_note(UNINDEXED, self.newest()? + 1)?;
         }
-        if found < VERSION {
+        if found < 4 {
             self.discount_spared()?;
             // Callers' bookmarks shared their names with the device's own marks, so each may be either.
             tx.execute_batch(
@@ -24,6 +24,9 @@ impl Store {
                  WHERE name GLOB 'bookmark/*';
                  DELETE FROM notes WHERE name = 'trimmed'",
             )?;
+        }
+        if found < VERSION {
+            self.copy_all_timers()?;
             tx.pragma_update(None, "user_version", VERSION)?;
         }
         Ok(tx.commit()?)

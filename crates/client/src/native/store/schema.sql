@@ -42,3 +42,8 @@ CREATE TABLE IF NOT EXISTS summaries (
     group_id BLOB NOT NULL, first INTEGER NOT NULL, lowest INTEGER NOT NULL, highest INTEGER NOT NULL,
     seed BLOB NOT NULL, sealed BLOB NOT NULL, PRIMARY KEY (group_id, first)
 ) STRICT, WITHOUT ROWID;
+
+-- A second copy of the timers in each block that has any, as they cannot be had from the timeline.
+CREATE TABLE IF NOT EXISTS timers (
+    first INTEGER PRIMARY KEY, seed BLOB NOT NULL, sealed BLOB NOT NULL
+) STRICT;

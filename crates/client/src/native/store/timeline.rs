@@ -12,7 +12,7 @@ use rusqlite::{Row, params};
 
 use super::index::{BlockId, Index, MessageSlot, Slot};
 use super::messages::{Amendments, Messages};
-use super::{End, PAGE, ROW_BYTES, Store, code, preferences};
+use super::{End, PAGE, ROW_BYTES, Store, code, is_damage, preferences};
 use crate::conversation::{BLANK, Clock, Conversation, Timer, amended_record};
 use crate::native::Error;
 use crate::preferences::GroupPreferences;
@@ -21,6 +21,9 @@ use crate::timeline::{Entry, Kind, Operation, Position};
 
 /// How many blocks one transaction erases from or marks as shown.
 const BLOCKS_AT_ONCE: usize = 16;
+/// Why an edit is lost.
+const TRIMMED: &str = "was deleted with its message, to keep within this device's storage limit";
+const ORPHANED: &str = "is lost with its message, which is damaged on this device's disk";
 
 /// It must be [finished](Self::finish) within the transaction in which it was made.
 pub(super) struct TimelineEditor<'a> {
@@ -120,14 +123,29 @@ impl<'a> TimelineEditor<'a> {
     /// Forgets an entry that is about to be deleted. A message's edits are erased, as nothing could
     /// find them afterwards, and the last leaves a gap.
     pub(super) fn unindex(&mut self, group: GroupId, position: Position) -> Result<(), Error> {
-        if let Some(Slot::Message(slot)) = self.messages.index.remove(group, position)? {
-            let mut edits =
-                self.messages.amendments(group, position, slot, Amendments::AllEdits)?;
-            let last = edits.pop_last().map(|(at, edit)| (at, trimmed_edit(edit)));
-            let earlier = edits.into_iter().map(|(at, edit)| (at, Entry { kind: BLANK, ..edit }));
-            self.erase(earlier.chain(last).collect())?;
+        match self.messages.index.remove(group, position)? {
+            Some(Slot::Message(slot)) => self.erase_edits(group, position, slot, TRIMMED),
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    fn erase_edits(&mut self, group: GroupId, position: Position, slot: MessageSlot, why: &str) -> Result<(), Error> {
+        let mut edits = self.messages.amendments(group, position, slot, Amendments::AllEdits)?;
+        let last = edits.pop_last().map(|(at, edit)| (at, lost_edit(edit, why)));
+        let earlier = edits.into_iter().map(|(at, edit)| (at, Entry { kind: BLANK, ..edit }));
+        self.erase(earlier.chain(last).collect())
+    }
+
+    /// If a message is damaged, erases its edits, as nothing tells any more who may delete them.
+    /// Returns whether it is.
+    fn give_up_damaged(&mut self, group: GroupId, position: Position, slot: MessageSlot) -> Result<bool, Error> {
+        let is_damaged = is_damage(&self.messages.entry(group, position)?.kind);
+        if is_damaged {
+            self.erase_edits(group, position, slot, ORPHANED)?;
+            let slot = MessageSlot { record: slot.record, ..<_>::default() };
+            self.messages.index.set(group, position, Some(slot))?;
+        }
+        Ok(is_damaged)
     }
 
     fn amend(
@@ -142,11 +160,17 @@ impl<'a> TimelineEditor<'a> {
             conversation.push(position, entry.clone());
             (conversation.take_erasures(), conversation)
         };
-        let Some((target, mut slot)) = self.messages.index.find(group, record)? else {
+        let found = self.messages.index.find(group, record)?;
+        let is_damaged = match found {
+            Some((target, slot)) => self.give_up_damaged(group, target, slot)?,
+            None => false,
+        };
+        let Some((target, mut slot)) = found.filter(|_| !is_damaged) else {
             // Only an edit is erased for want of its message.
             let (erased, _) = erasures(Conversation::new(group));
-            if !erased.is_empty() && self.messages.store.is_trimmed(group, record)? {
-                return self.erase(vec![(position, trimmed_edit(entry))]);
+            if !erased.is_empty() && (is_damaged || self.messages.store.is_trimmed(group, record)?) {
+                let why = if is_damaged { ORPHANED } else { TRIMMED };
+                return self.erase(vec![(position, lost_edit(entry, why))]);
             }
             return self.erase(erased);
         };
@@ -212,7 +236,7 @@ impl Store {
     fn erase_due(&self, group: GroupId, clock: Clock) -> Result<(), Error> {
         let due = self.summaries(group, 0)?.into_iter().filter(|(_, it)| it.is_due(clock));
         self.revise(due.map(|(id, _)| id).collect(), |editor, position, slot| {
-            if slot.is_due(clock) {
+            if slot.is_due(clock) && !editor.give_up_damaged(group, position, slot)? {
                 let mut message =
                     editor.messages.fold(group, position, slot, Amendments::AllEdits)?;
                 message.expire(clock);
@@ -230,14 +254,19 @@ impl Store {
         now_ms: u64,
     ) -> Result<(), Error> {
         let ranges = Vec::from_iter(ranges);
-        self.mending(|| self.start_timers(group, &ranges, now_ms))
+        self.mending(|| self.start_timers(group, &ranges, |it| it.shown(now_ms)))
+    }
+
+    /// The same for one whose words were [passed on](Timer::passed_on).
+    pub(in crate::native) fn mark_passed_on(&self, group: GroupId, position: Position, now_ms: u64) -> Result<(), Error> {
+        self.mending(|| self.start_timers(group, &[position..=position], |it| it.passed_on(now_ms)))
     }
 
     fn start_timers(
         &self,
         group: GroupId,
         ranges: &[RangeInclusive<Position>],
-        now_ms: u64,
+        start: impl Fn(Timer) -> Timer,
     ) -> Result<(), Error> {
         let mut parts = BTreeMap::<BlockId, Vec<_>>::new();
         self.snapshot(|| {
@@ -254,7 +283,7 @@ impl Store {
             if slot.timer.is_some_and(Timer::is_unshown)
                 && ranges.into_iter().flatten().any(|it| it.contains(&position))
             {
-                let timer = slot.timer.map(|it| it.shown(now_ms));
+                let timer = slot.timer.map(&start);
                 editor.messages.index.set(group, position, Some(MessageSlot { timer, ..slot }))?;
             }
             Ok(())
@@ -283,7 +312,7 @@ impl Store {
     }
 
     /// Makes the index and the timers that release 0.1.0 did not keep, from a position on. It counted a
-    /// lifetime from its entry's time, and a message that it had marked as read still does.
+    /// lifetime from its entry's time, and what it received still does.
     pub(super) fn index_released(&self, first: Position, me: &str) -> Result<(), Error> {
         let sizes = "SELECT coalesce(sum(length(sealed) + ?1), 0) FROM
             (SELECT sealed FROM timeline WHERE position >= ?2
@@ -296,26 +325,19 @@ impl Store {
             next = last + 1;
             let mut editor = TimelineEditor::new(self);
             for (position, entry) in page {
-                let timer = self.timer_by_read_mark(position, &entry, entry.time_ms)?;
+                let timer = self.released_timer(position, &entry)?;
                 editor.index(position, entry, timer, me)?;
             }
             editor.finish()?;
         }
     }
 
-    /// The timer of a message for which none is stored. One that was sent or read here counts from its
-    /// entry's time, and any other has yet to be shown.
-    pub(super) fn timer_by_read_mark(
-        &self,
-        position: Position,
-        entry: &Entry,
-        arrived_ms: u64,
-    ) -> Result<Option<Timer>, Error> {
+    /// Release 0.1.0 kept no trace of what a search had shown. So a message beyond the read mark goes
+    /// when it would have, but as one that was never shown: by the relays' time, and with a gap.
+    fn released_timer(&self, position: Position, entry: &Entry) -> Result<Option<Timer>, Error> {
         let Some(timer) = Timer::on_arrival(entry, entry.time_ms.into()) else { return Ok(None) };
-        if !timer.is_unshown() || position <= preferences::load(self, entry.group)?.read {
-            return Ok(Some(timer.shown(entry.time_ms)));
-        }
-        Ok(Timer::on_arrival(entry, arrived_ms.max(entry.time_ms).into()))
+        let is_read = position <= preferences::load(self, entry.group)?.read;
+        Ok(Some(if is_read { timer.shown(entry.time_ms) } else { timer.released(entry.time_ms) }))
     }
 
     fn counted_bytes_at(&self, position: Position) -> Result<i64, Error> {
@@ -330,16 +352,13 @@ fn counted_bytes(entry: &Entry, sealed_bytes: usize) -> i64 {
     if is_spared(entry) { 0 } else { sealed_bytes as i64 + ROW_BYTES }
 }
 
-/// What is left of an edit whose message the limit has taken. A reader may have seen that message, and
+/// What is left of an edit whose message is lost. A reader may have seen that message, and
 /// be past the gap that it left, so another device's edit leaves a gap of its own.
-fn trimmed_edit(edit: Entry) -> Entry {
+fn lost_edit(edit: Entry, why: &str) -> Entry {
     let kind = match &edit.kind {
         Kind::Message(it) | Kind::Reapplied(it) if edit.ends.is_none() => Kind::Gap {
             from: it.record.unwrap_or_default(),
-            reason: format!(
-                "an edit from {} was deleted with its message, to keep within this device's storage limit",
-                it.sender.person
-            ),
+            reason: format!("an edit from {} {why}", it.sender.person),
         },
         _ => BLANK,
     };

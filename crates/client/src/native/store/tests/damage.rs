@@ -66,3 +66,49 @@ fn a_damaged_entry_reads_as_a_gap_and_can_be_trimmed() {
         (0, 1)
     );
 }
+
+/// Bug WA1.
+#[test]
+fn a_damaged_block_changes_no_lifetime_even_in_a_store_of_format_4() {
+    for is_converted in [false, true] {
+        let ((_dir, store), [group, _]) = (scene(), GROUPS);
+        let timers = || store.messages(|it| it.timers(group)).unwrap();
+        let before = timers();
+        if is_converted {
+            store.db.execute_batch("DROP TABLE timers; PRAGMA user_version = 4").unwrap();
+            store.migrate().unwrap();
+        }
+        ["first = 1", "first = 33"].iter().for_each(|it| damage(&store, "blocks", it));
+        assert_eq!(timers(), before);
+    }
+}
+
+/// Bug WA2.
+#[test]
+fn a_damaged_edit_brings_back_no_earlier_words_even_in_a_new_index() {
+    let ((_dir, mut store), [group, _]) = (scene(), GROUPS);
+    let edit = |record, words| vec![entry(group, 0, message("eve", record, Payload::edit(39, words)))];
+    let words = |store: &Store| {
+        let item = store.messages(|it| it.get(group, 39, 0.into())).unwrap().unwrap();
+        assert_eq!(face(&indexed(store, group, 0)[38]), face(&item));
+        item.said().unwrap().text().map(String::from)
+    };
+    append(&mut store, edit(41, "berth 7"), 0);
+    damage(&store, "timeline", "position = 41");
+    assert_eq!(words(&store), None);
+    damage(&store, "blocks", "first = 1");
+    assert_eq!([words(&store), words(&store)], [None, None]);
+    append(&mut store, edit(42, "berth 9"), 0);
+    assert_eq!(words(&store).unwrap(), "berth 9");
+}
+
+/// Bug WA2.
+#[test]
+fn an_edit_of_a_damaged_message_leaves_a_gap() {
+    let ((_dir, mut store), [group, _]) = (scene(), GROUPS);
+    damage(&store, "timeline", "position = 39");
+    damage(&store, "blocks", "first = 1");
+    indexed(&store, group, 0);
+    append(&mut store, vec![entry(group, 0, message("eve", 41, Payload::edit(39, "new")))], 0);
+    assert_eq!(gaps(&store, group, 40), 1);
+}

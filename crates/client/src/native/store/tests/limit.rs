@@ -115,3 +115,34 @@ fn a_failure_to_make_room_stops_no_save_and_sets_no_limit() {
     append(&mut store, Vec::new(), 0);
     assert_eq!(store.storage().unwrap().excess_bytes(), 0);
 }
+
+fn file_at(group: GroupId, record: u64, bytes: &[u8], lifetime_s: u32) -> Vec<Entry> {
+    let mut file = Attachment::default();
+    file.seal(bytes, &mut ChaCha8Rng::seed_from_u64(1));
+    let text = Text { file: Some(file), lifetime_s, ..Text::default() };
+    vec![entry(group, record, message("eve", record, text.into()))]
+}
+
+/// Bug WA4.
+#[test]
+fn the_last_copy_of_a_file_outlasts_older_messages() {
+    let ((_dir, mut store), [group, _], bytes) = (limited_store(), GROUPS, vec![7; 200_000]);
+    append(&mut store, [filler(group, 1..500), file_at(group, 500, &bytes, 0)].concat(), 0);
+    store.keep_copy(500, 0, &bytes).unwrap();
+    store.set_note(HORIZON, 501).unwrap();
+    append(&mut store, filler(group, 501..800), 0);
+    assert!(store.copy(500, 0).unwrap().is_some() && gaps(&store, group, 0) == 1);
+    append(&mut store, filler(group, 800..1250), 0);
+    assert_eq!((store.copy(500, 0).unwrap(), store.storage().unwrap().excess_bytes()), (None, 0));
+    assert_eq!(indexed(&store, group, 0)[0].position, 501);
+}
+
+/// Bug V12.
+#[test]
+fn a_file_is_not_to_be_had_once_its_time_is_up() {
+    let ((_dir, mut store), [group, _]) = (new_store(), GROUPS);
+    append(&mut store, file_at(group, 1, b"plan", 2), 0);
+    store.mark_shown(group, [1..=1], 0).unwrap();
+    assert!(store.attachment(1, 1999.into()).is_ok());
+    assert!(matches!(store.attachment(1, 2000.into()), Err(Error::NoFile)));
+}

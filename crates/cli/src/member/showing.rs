@@ -1,0 +1,31 @@
+//! Whether printing a disappearing message's words shows them to anybody.
+
+use std::io::{IsTerminal, stderr, stdin, stdout};
+
+use anyhow::Result;
+use hawser_client::timeline::Position;
+use hawser_protocol::GroupId;
+
+use super::session::Session;
+
+/// What is printed in place of words that are [withheld](withholds).
+pub(super) const WITHHELD: &str =
+    "(a disappearing message, which is shown only on a terminal or with --json)";
+
+/// Whether the words of an unshown message are left out. A pager reads ahead of what it shows, so it
+/// would start lifetimes unseen. Any pipe that a person at a terminal has made may be one.
+pub(super) fn withholds(session: &Session) -> bool {
+    !is_direct(session) && (stdin().is_terminal() || stderr().is_terminal())
+}
+
+/// Starts the lifetime of a message whose words have just been printed.
+pub(super) async fn start(session: &Session, group: GroupId, position: Position) -> Result<()> {
+    match is_direct(session) {
+        true => Ok(session.client.mark_shown(group, [position..=position]).await?),
+        false => Ok(session.client.mark_passed_on(group, position).await?),
+    }
+}
+
+fn is_direct(session: &Session) -> bool {
+    session.options.json || stdout().is_terminal()
+}
