@@ -133,6 +133,18 @@ impl Shelf {
             cx.output.event(Event::Stocked);
         }
         self.stocked = shelf;
+        if self.stock.is_none() && self.is_offering_spent() {
+            self.write_off();
+        }
+    }
+
+    /// Whether the relay would hand out a package again, as after a restore that has lost its claim.
+    /// It hands them out in order, so those that it has are the last that were made.
+    fn is_offering_spent(&self) -> bool {
+        let numbers = (1..=self.ledger.packages_made).rev().map(|it| self.packages.get(&it));
+        let one_time = numbers.filter(|it| !it.is_some_and(|it| it.last_resort));
+        self.stocked.batch == self.ledger.batch
+            && one_time.take(self.stocked.one_time as usize).any(|it| it.is_none_or(Package::is_spent))
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {

@@ -43,14 +43,8 @@ pub(crate) struct Args {
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (group, client) = (args.which.find(session).await?, &session.client);
-    match args {
-        Args { follow: true, .. } => {}
-        Args { all: false, new: false, after: None, last, .. } => {
-            if super::preview::print_or_catch_up(session, group, last).await? {
-                return Ok(());
-            }
-        }
-        _ => session.freshen().await?,
+    if !args.follow {
+        session.freshen().await?;
     }
     session.warn(group).await?;
     let end = client.newest().await?;

@@ -5,14 +5,15 @@ use hawser_client::native::CatchUp;
 
 use super::session::Session;
 
-/// A restored device learns that it must rejoin a group only by reading it, and cannot decrypt what is
-/// sent before it has. So it stays for every group, whichever one the command named. A preview
-/// is enough, as it shows that the device has the group's latest keys.
+/// A restored device cannot decrypt what is sent to a group before it has rejoined that, and nothing
+/// on its disk need show that it is one. So every command holds each group's keys against the log's
+/// commits, and stays for the groups in which they fall short, whichever one it named.
 pub(super) async fn catch_up(session: &Session) -> Result<()> {
     let is_connected = session.client.state().borrow().relay.is_some();
-    if is_connected && session.client.may_be_restored().await? {
-        session.named.take();
-        session.try_catch_up(CatchUp::Newest(None)).await?;
+    if !is_connected {
+        return Ok(());
     }
-    Ok(())
+    session.named.take();
+    let on = if session.client.may_be_restored().await? { CatchUp::All } else { CatchUp::Keys };
+    session.try_catch_up(on).await.map(drop)
 }

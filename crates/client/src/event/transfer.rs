@@ -1,11 +1,12 @@
 //! What a device says of files on their way.
 
 use hawser_protocol::{BadPart, Denial, GroupId};
+use serde::{Deserialize, Serialize};
 
 use super::{FetchId, MessageId};
 
 /// How far a file has come.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfer {
     /// Whose file it is.
     pub group: GroupId,
@@ -18,7 +19,7 @@ pub struct Transfer {
 }
 
 /// What a [`Transfer`] is for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Task {
     /// Sending this message.
     Sending(MessageId),

@@ -22,4 +22,7 @@ pub enum Trouble {
     /// commands, and what was saved is left as it is, for a version that can load it.
     #[error("what this device saved of it is damaged")]
     Damaged,
+    /// See [`RelayMisbehaviour::RolledBack`](crate::RelayMisbehaviour::RolledBack).
+    #[error("the relays have lost part of it, so nothing can be sent or read here unless they get that back")]
+    RolledBack,
 }

@@ -347,7 +347,7 @@ pub(super) fn external_commit(
         let info = GroupInfo::from_bytes(&turn.group_info)?;
         let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
         let (me, trust, rng) = (device.identity.mls(), &device.trust, device.rng.rng());
-        let (public, data) = (roster.public(), name.commit_data(None));
+        let (public, data) = (roster.public(), name.rejoin_data());
         let built = hawser_mls::Group::external_commit(public, &info, &me, &data, now, trust, rng)?;
         Draft::check(built, Vec::new(), false, roster, cx)?.offer(
             basis,

@@ -198,7 +198,7 @@ impl Group {
         let (Some(roster), sender) = (self.roster().cloned(), at.author.device) else { return };
         match content {
             Content::Revocation(revocation) => self.hear_of(&[*revocation], cx),
-            Content::Label(texts) => self.name.hear(&texts, at.epoch, &roster, cx),
+            Content::Label(texts) => self.name.hear(&texts, at, &roster, cx),
             Content::Name(name) if could_rename.unwrap_or_else(|| roster.may_rename(sender)) => {
                 let set = self.name.hear_signed(name, at, &roster, cx);
                 self.intents.refuse_renames(|_, half| Some(half) == set, &overtaken(), cx);

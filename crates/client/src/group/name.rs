@@ -179,6 +179,18 @@ impl Name {
         LabelNote { is_lacking, sealed }.encode_to_vec()
     }
 
+    /// The same for a rejoin. No digest tells whether a signed text was replaced in the gap.
+    pub(super) fn rejoin_data(&self) -> Vec<u8> {
+        match self.has_signed() {
+            true => LabelNote { is_lacking: true, ..<_>::default() }.encode_to_vec(),
+            false => self.commit_data(None),
+        }
+    }
+
+    fn has_signed(&self) -> bool {
+        self.halves.iter().any(|it| matches!(it, Half::Signed { .. }))
+    }
+
     /// Takes a commit, with the `keys` of the epoch that it ends if the device has them.
     pub(super) fn note_commit(
         &mut self,
@@ -200,13 +212,25 @@ impl Name {
         }
     }
 
-    /// Takes a repeat that was sent in this epoch.
-    pub(super) fn hear(&mut self, texts: &LabelTexts, epoch: u64, roster: &Roster, cx: &Scope) {
+    /// Takes a repeat. No signature covers a signed text's place in the log, so only a member that may
+    /// name the group can replace one with a later one, or spare the others their repeats of it.
+    pub(super) fn hear(&mut self, texts: &LabelTexts, at: &Heading, roster: &Roster, cx: &mut Scope) {
+        let may_rename = roster.may_rename(at.author.device);
+        for (half, name) in texts.signed_halves().into_iter().enumerate() {
+            if let Some(name) = name.filter(|it| may_rename && it.fits() && place(it) == half)
+                && is_authorised(name, cx.group, roster)
+                && matches!(&self.halves[half], Half::Signed { name: held, verified: true }
+                    if held.record < name.record && held.text != name.text)
+            {
+                self.hear_signed(name.clone(), at, roster, cx);
+            }
+        }
         self.learn(texts, cx.group, roster);
         let mut heard = Self::default();
         heard.learn(texts, cx.group, roster);
-        if heard.label() == self.label() {
-            self.wanted_in.take_if(|wanted_in| *wanted_in <= epoch);
+        let is_needed = !may_rename && self.has_signed() && roster.may_rename(cx.device.id);
+        if heard.label() == self.label() && !is_needed {
+            self.wanted_in.take_if(|wanted_in| *wanted_in <= at.epoch);
         }
     }
 

@@ -526,6 +526,11 @@ impl PendingMessage {
         self.fingerprints.iter().any(|it| it.starts_with(&summary.digest))
     }
 
+    /// Its ciphertext goes too, or that would be sent as the blank.
+    pub(super) fn blank_out(&mut self) {
+        (self.content, self.sealed) = (Content::Blank, None);
+    }
+
     fn epoch(&self) -> Option<u64> {
         self.sealed.as_ref().map(|(epoch, _)| *epoch)
     }

@@ -35,7 +35,8 @@ impl Handle {
 
     /// Stops, but first catches up on what is overdue if it is connected.
     pub(super) async fn stop(&self) {
-        if self.state.borrow().relay.is_some() {
+        let is_connected = |it: &State| it.running && it.relay.is_some();
+        if is_connected(&self.state.borrow()) {
             drop(self.catch_up_on_overdue().await);
         }
         self.stop_at_once().await;

@@ -100,6 +100,11 @@ impl Links {
         news
     }
 
+    /// Whether there is none, not even one that is being dialled.
+    pub(super) fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
     /// The links on which bytes have moved since the last call.
     pub(super) fn take_active(&self) -> impl Iterator<Item = LinkId> {
         self.open

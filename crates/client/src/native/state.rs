@@ -14,9 +14,10 @@ use crate::{MessageId, Transfer, Trouble};
 pub struct State {
     /// The last entry of the timeline.
     pub newest: Position,
-    /// Whether this process runs the device at present. If not, another does.
+    /// Whether this process runs the device at present. If not, another does, and the relay, the
+    /// failed dials, the backlogs and the transfers are that one's.
     pub running: bool,
-    /// The name of the relay that serves this process. One that is stalled does not.
+    /// The name of the relay that serves the device. One that is stalled does not.
     pub relay: Option<String>,
     /// Whether any relay has served this process.
     pub has_connected: bool,
@@ -32,7 +33,7 @@ pub struct State {
     pub acknowledged: BTreeMap<GroupId, MessageId>,
     /// The groups that are in [trouble](crate::GroupView::trouble).
     pub troubled: BTreeMap<GroupId, Trouble>,
-    /// The files that this process is sending or fetching.
+    /// The files that the device is sending or fetching.
     pub transfers: Vec<Transfer>,
     /// How many [announcements](crate::Device::announcements) the user has yet to see.
     pub announcements: usize,
@@ -45,7 +46,7 @@ pub struct State {
 }
 
 impl State {
-    /// Why no relay serves this process, in one line, if more is known than that none has answered.
+    /// Why no relay serves the device, in one line, if more is known than that none has answered.
     /// Each reason is given once, with one of its addresses.
     pub fn why_offline(&self) -> Option<String> {
         let mut addresses = BTreeMap::<_, Vec<_>>::new();
@@ -57,6 +58,13 @@ impl State {
             more => format!("{} and {more} more: {reason}", addresses[0]),
         });
         Some(Vec::from_iter(lines).join("; ")).filter(|it| self.relay.is_none() && !it.is_empty())
+    }
+
+    /// Forgets what ends with a spell of running the device, or of watching another run it.
+    pub(super) fn hand_over(&mut self, running: bool) {
+        let Self { newest, has_connected, clock_skew_ms, relay_clock, .. } = *self;
+        let failure = self.failure.take();
+        *self = Self { newest, running, has_connected, clock_skew_ms, relay_clock, failure, ..<_>::default() };
     }
 
     pub(super) fn differs_from(&self, other: &Self) -> bool {

@@ -127,6 +127,10 @@ impl Store {
         Ok(store)
     }
 
+    pub(super) fn seal(&self) -> &Seal {
+        &self.seal
+    }
+
     /// The device's person, for a process that may not be running it.
     fn person(&self) -> Result<String, Error> {
         let pairs = self.pairs()?.into_iter().filter(|(key, _)| key != OPERATIONS);

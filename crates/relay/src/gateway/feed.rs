@@ -143,12 +143,16 @@ impl Feed {
         let Position { cursor, head, epoch, sequence, access } = position;
         let (group, next) = (cursor.group, cursor.next);
         let asked = |it: &&mut Subscription| it.progress == Progress::Locating && it.next == next;
-        let Some(subscription) = session.subscription(group).filter(asked) else { return };
         let about = About { subject: Subject::Follow, group, number: 0 };
+        let rollback = || about.refuse(Reason::RolledBack.because("the log has lost records that were read"));
+        // A device that has been removed follows nothing, but the log may have lost its removal.
+        if access == Access::RolledBack && session.find(group).is_err() {
+            return session.push_notice(rollback());
+        }
+        let Some(subscription) = session.subscription(group).filter(asked) else { return };
         (subscription.progress, subscription.end) = match access {
             Access::RolledBack => {
-                let denial = Reason::RolledBack.because("the log has lost records that were read");
-                session.push_notice(about.refuse(denial));
+                session.push_notice(rollback());
                 return self.unsubscribe(session, group);
             }
             // Seats may begin or end before this node reaches the cursor, so ask again then.

@@ -93,7 +93,7 @@ impl World {
             },
             lead_after_records: match reads_ahead(index) {
                 true => 2,
-                false => Config::default().lead_after_records,
+                false => 1024,
             },
             key_packages: Some(self.shape.key_packages),
             unaccepted: Some(self.shape.quota(index)),

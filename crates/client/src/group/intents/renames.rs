@@ -34,7 +34,7 @@ impl Intents {
                 && name.record == 0
             {
                 self.push_rename(&name.text, Asked::at(0), pending.id, cx);
-                pending.content = Content::Blank;
+                pending.blank_out();
                 cx.touch(Part::PendingMessage(pending.id));
             }
         }

@@ -3,7 +3,7 @@
 use super::*;
 
 const PHONES: usize = 30;
-/// This phone has the default `lead_after_records`, of 1,024.
+/// This phone has a `lead_after_records` of 1,024.
 const SENDER: usize = 3;
 /// Each of a relay's ten devices then has a turn every 1.6 s, as on the slowest of forty VMs.
 const FULL_LINK: Duration = Duration::from_millis(160);
