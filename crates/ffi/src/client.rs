@@ -1,6 +1,6 @@
 //! The one object that other languages hold.
 
-use hawser_client::native::{self, Enrolment, Error, Preference, Ticket, describe_file};
+use hawser_client::native::{self, Draft, Enrolment, Error, Preference, Ticket, describe_file};
 use hawser_client::{Announcement, Device, GroupView, Intent, Peer, Person};
 use hawser_protocol::wire::{Policy, Text};
 use hawser_protocol::{DeviceId, GroupId};
@@ -211,11 +211,8 @@ impl Client {
         lifetime_s: Option<u32>,
         once: Option<String>,
     ) -> Result<Ticket> {
-        let payload = draft(&self.0, group, text, reply_to, lifetime_s).await?.into();
-        match once {
-            Some(key) => call(self.0.send_once(group, &key, &payload)).await,
-            None => call(self.0.send(group, &payload)).await,
-        }
+        let draft = Draft { text: words(text, reply_to), lifetime_s, file: None };
+        call(self.0.send_draft(group, once.as_deref(), draft)).await
     }
 
     /// Queues a message with a file. Later messages to the group wait behind it.
@@ -232,8 +229,9 @@ impl Client {
         once: Option<String>,
     ) -> Result<Ticket> {
         let file = Some(describe_file(name.as_ref(), &content));
-        let text = Text { file, ..draft(&self.0, group, caption, reply_to, lifetime_s).await? };
-        call(self.0.send_file(group, once.as_deref(), text, content.into())).await
+        let text = Text { file, ..words(caption, reply_to) };
+        let draft = Draft { text, lifetime_s, file: Some(content.into()) };
+        call(self.0.send_draft(group, once.as_deref(), draft)).await
     }
 
     /// The file of the message at this position, from the device's copy or else from the relays.
@@ -304,10 +302,6 @@ impl Client {
     }
 }
 
-async fn draft(client: &native::Client, group: GroupId, body: String, reply_to: Option<u64>, lifetime_s: Option<u32>) -> Result<Text> {
-    let lifetime_s = match lifetime_s {
-        Some(lifetime_s) => lifetime_s,
-        None => call(client.preferences(group)).await?.lifetime_s,
-    };
-    Ok(Text { body, reply_to: reply_to.unwrap_or(0), lifetime_s, ..Text::default() })
+fn words(body: String, reply_to: Option<u64>) -> Text {
+    Text { body, reply_to: reply_to.unwrap_or(0), ..Text::default() }
 }

@@ -98,3 +98,16 @@ fn a_message_that_went_to_a_pipe_with_no_terminal_in_sight_leaves_a_gap() {
     let entries = bram.ok(&["read", "Quay", "--all"]);
     assert!(said(&entries).is_empty() && entries.iter().any(|it| it["kind"] == "gap"));
 }
+
+/// Bug K23.
+#[test]
+fn a_message_with_no_room_to_say_whom_it_mentions_is_settled_by_its_reader() {
+    let (fleet, ada, bram) = scene();
+    Member::enrol(&fleet, "bram de vries", 0);
+    bram.ok(&["add", "Quay", "bram de vries"]);
+    ada.ok(&["status"]);
+    // Its two headers take four bytes each.
+    let filler = "x".repeat(hawser_client::PAYLOAD_BYTES - 8 - "@bram de vries ".len());
+    ada.ok(&["send", "Quay", "@bram de vries", &filler]);
+    assert_eq!(bram.ok(&["search", "Quay", "--mentions"]).len(), 0);
+}

@@ -8,6 +8,7 @@ use hawser_protocol::{AccountId, DeviceId, GroupId};
 use super::gaps::OpenGaps;
 use super::{Cause, Entry, Kind, Message, Operation, RollChange};
 use crate::device::Device;
+use crate::mentions::disambiguate;
 use crate::event::{
     Change, Entered, Event, Failure, GapCause, GroupEvent, MessageId, Peer, Person, Received, Via,
 };
@@ -101,7 +102,10 @@ impl TimelineWriter {
             GroupEvent::Received(received @ Received { author, .. }) => {
                 time_ms = received.time_ms;
                 self.people.entry(author.device).or_insert_with(|| author.clone());
-                Kind::Message(message(received))
+                // Release 0.1.0 settled no mentions, and a message of the greatest size has no room to.
+                let message = message(received);
+                let payload = disambiguate(message.payload, device.group(group), usize::MAX);
+                Kind::Message(Message { payload, ..message })
             }
             &GroupEvent::Saved { id, epoch, record, time_ms: at } => {
                 (time_ms, ends) = (at, Some(Operation::Message(id)));
