@@ -10,9 +10,6 @@ use crate::group::GroupView;
 /// The payload with [`Payload::not_mentioned`] filled in, if it needs that and still fits in `limit`
 /// bytes. Any other comes back as it is.
 pub(crate) fn disambiguate(bytes: Bytes, group: Option<GroupView>, limit: usize) -> Bytes {
-    if !bytes.contains(&b'@') {
-        return bytes;
-    }
     let payload = Payload::parse(&bytes).filter(|it| it.not_mentioned.is_empty());
     let mentions = Mentions::of(payload.as_ref().and_then(Payload::words).unwrap_or_default());
     let Some(group) = group.filter(|_| !mentions.is_empty()) else { return bytes };
