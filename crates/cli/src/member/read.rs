@@ -8,8 +8,8 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, payload};
 
 use super::follow::Follower;
-use super::groups::Which;
 use super::json;
+use super::naming::Which;
 use super::session::Session;
 use super::showing;
 use super::text::{self, DIM};

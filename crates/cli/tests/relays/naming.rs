@@ -1,0 +1,35 @@
+//! A group's name is resolved as it stands now, and to exactly one group.
+
+use crate::fleet::Fleet;
+use crate::member::{Member, said, text};
+
+fn create(member: &Member, args: &[&str]) -> String {
+    text(&member.ok(&[&["create"], args].concat())[0]["group"]).into()
+}
+
+#[test]
+fn a_name_means_the_group_that_has_it_now() {
+    let fleet = Fleet::start(1, "");
+    let [ana, ben, eve] = ["ana", "ben", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+    let old = create(&ana, &["Stewards", "ben", "eve"]);
+    ben.ok(&["accept", "Stewards"]);
+    ana.ok(&["rename", &old, "Committee"]);
+    let new = create(&ana, &["Stewards", "ben"]);
+    assert_eq!(ben.ok(&["send", "Stewards", "we strike"])[0]["group"], new);
+
+    create(&eve, &["Stewards", "ben"]);
+    ben.fails(&["send", "Stewards", "on Monday"], 2, "fits several groups");
+    assert!(said(&eve.timeline(&old)).is_empty());
+}
+
+#[test]
+fn a_name_that_is_not_checked_picks_no_request() {
+    let fleet = Fleet::start(1, "");
+    let [ana, ben, mallory] = ["ana", "ben", "mallory"].map(|it| Member::enrol(&fleet, it, 0));
+    let group = create(&mallory, &["Payroll", "ben"]);
+    ben.ok(&["requests"]);
+    create(&ana, &["Payroll", "ben"]);
+    ben.fails(&["send", "--no-wait", "Payroll", "wages"], 2, "is a request from mallory");
+    ben.fails(&["send", "Payroll", "wages"], 2, "fits several groups");
+    assert!(said(&mallory.timeline(&group)).is_empty());
+}
