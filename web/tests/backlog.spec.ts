@@ -81,7 +81,7 @@ test("a saved key change opens the messages after it once the relays' copy has e
   await expect(ada.page.locator(".remark.alarm")).toHaveCount(1);
 });
 
-test("the newest messages show and a reply is sent before a long backlog is read", async ({
+test("a reply waits until a long backlog has been read", async ({
   harbor,
   phone,
 }) => {
@@ -100,22 +100,13 @@ test("the newest messages show and a reply is sent before a long backlog is read
     await ada.sees(/You were added/);
     await deviceWorker(ada.page).evaluate(withholdBacklog, undefined);
   });
-  const newest = ada.page
-    .getByRole("log", { name: "Newest messages" })
-    .locator("[data-record] .words");
-  await expect(newest.last()).toHaveText("Who can take berth 4?");
-  await expect(newest.nth(-2)).toHaveText("A disappearing message");
-  await ada.say("I can");
-  await expect(newest.last()).toHaveText("I can");
   await expect(ada.page.getByRole("progressbar", { name: "Catching up" })).toBeVisible();
-  await ada.tap("Show earlier");
-  await ada.sees(/^Sent/);
-  await ada.tap("Show newest");
+  await ada.say("I can");
+  expect((await eve(["read", GROUP, "-n1"]))[0].text).toBe("Who can take berth 4?");
+  await expect(ada.page.getByRole("log", { name: "Newest messages" })).toHaveCount(0);
 
   await ada.offline(() => deviceWorker(ada.page).evaluate("withholding = false"));
   await expect(ada.saved().last()).toHaveText("I can");
   await expect(ada.saved().last()).toBeInViewport();
   await ada.sees("Gate code 4411");
-  await ada.tap("999+ unread");
-  await expect(ada.page.getByText(/You were added/)).toBeInViewport();
 });

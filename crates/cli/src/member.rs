@@ -17,7 +17,6 @@ mod offline;
 mod options;
 mod policy;
 mod preferences;
-mod preview;
 mod read;
 mod requests;
 mod restored;
@@ -131,7 +130,9 @@ impl Enrolled {
 }
 
 pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // The links have a thread of their own, as a pager can block this one for as long as it likes.
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let outcome = runtime.block_on(async {
         match command {
             Command::Enrol(args) => enrol::run(args, options).await,
@@ -148,8 +149,6 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                 // A command that leaves its work queued has given up on the relays already.
                 if !outcome.as_ref().is_err_and(is_queued) {
                     drop(session.stay_for_leftovers().await);
-                }
-                if outcome.is_ok() {
                     drop(restored::catch_up(&session).await);
                 }
                 let given = outcome.as_ref().err().and_then(|error| error.downcast_ref());

@@ -45,6 +45,9 @@ use crate::uploads::Uploads;
 pub use commands::PAYLOAD_BYTES;
 pub use frame_queue::{Arrival, FrameQueue, VerifyJob};
 
+/// A device that is running is given the time far more often than this.
+const LEAP_MS: u64 = 60 * 60 * 1000;
+
 /// A relay that answers pings, but has ignored this many repeats of one request, is left.
 const SILENCES: u8 = 4;
 

@@ -144,7 +144,9 @@ impl Shelf {
         let numbers = (1..=self.ledger.packages_made).rev().map(|it| self.packages.get(&it));
         let one_time = numbers.filter(|it| !it.is_some_and(|it| it.last_resort));
         self.stocked.batch == self.ledger.batch
-            && one_time.take(self.stocked.one_time as usize).any(|it| it.is_none_or(Package::is_spent))
+            && one_time
+                .take(self.stocked.one_time as usize)
+                .any(|it| it.is_none_or(Package::is_spent))
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {

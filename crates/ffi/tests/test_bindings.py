@@ -132,6 +132,15 @@ class Bindings(unittest.TestCase):
         self.assertEqual(texts([fleeting, *await heard(bram, group, 1)]), ["fleeting", "lasting"])
 
     @scene
+    async def test_a_message_takes_the_lifetime_that_the_command_line_has_set(self, relays):
+        ada, bram = await relays.enrol("ada"), await relays.enrol("bram")
+        group = await make_group(ada, "bram")
+        relays.run_as("ada", "disappear", "Quay", "1h")
+        await asyncio.gather(ada.send(group, "fleeting"), ada.send(group, "lasting", lifetime_s=0))
+        messages = await heard(bram, group, 2)
+        self.assertEqual([(it.text, bool(it.expires_ms)) for it in messages], [("fleeting", True), ("lasting", False)])
+
+    @scene
     async def test_each_error_has_its_class_and_says_why(self, relays):
         ada, bram = await relays.enrol("ada"), await relays.enrol("bram")
         group, key = await make_group(ada, "bram"), Secret.KEY_FILE(relays.key_file)

@@ -32,39 +32,23 @@ fn a_command_ends_without_another_groups_backlog_and_a_timeout_ends_the_wait_for
     assert!(String::from_utf8_lossy(&read.stderr).contains("may be out of date"));
 }
 
+/// Bug K12. Only the timeline's own entries show that the backlog has been read.
 #[test]
-fn the_newest_lines_and_a_reply_come_ahead_of_a_long_backlog_which_is_then_read_in_order() {
+fn the_newest_lines_and_a_reply_wait_for_a_long_backlog() {
     let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
-    // A command stays for the backlog, so each needs a member who has yet to read it.
-    let members =
-        ["ada", "bram", "chidi", "dana", "eli", "fay"].map(|name| Member::enrol(&fleet, name, 0));
-    let [ada, bram, chidi, dana, eli, fay] = &members;
-    ada.ok(&["create", "Busy", "bram", "chidi", "dana", "eli", "fay"]);
-    for member in &members[1..] {
-        member.ok(&["accept", "Busy"]);
-    }
-    fill(ada, "Busy", 40_000, 10);
-    ada.ok(&["rotate", "Busy"]);
-    ada.ok(&["send", "Busy", "taken back"]);
-    let newest = |member: &Member| {
-        let read = member.plain(&["read", "Busy", "-n3"]).output().unwrap();
-        assert!(String::from_utf8_lossy(&read.stderr).contains("newest of many unread"));
-        String::from_utf8(read.stdout).unwrap()
-    };
-    let last = chidi.plain(&["--json", "read", "Busy", "-n1"]).output().unwrap();
-    let last: serde_json::Value = serde_json::from_slice(&last.stdout).unwrap();
-    assert_eq!((&last["text"], &last["preview"]), (&"taken back".into(), &true.into()));
-    ada.ok(&["delete", "Busy", &last["record"].to_string()]);
-    assert!(!newest(dana).contains("taken back"));
+    let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Busy", "bram", "chidi"]);
+    [&bram, &chidi].iter().for_each(|it| drop(it.ok(&["accept", "Busy"])));
+    fill(&ada, "Busy", 40_000, 10);
+    ada.ok(&["send", "Busy", "the end"]);
+    let last = &chidi.ok(&["read", "Busy", "-n1"])[0];
+    assert!(last["text"] == "the end" && last["position"].as_u64() > Some(40_000), "{last}");
 
-    bram.ok(&["send", "Busy", "here"]);
-    assert_eq!(said(&ada.ok(&["read", "Busy", "-n1"])), ["bram: here"]);
-    assert!(newest(eli).contains("here"));
-    // Only the timeline can time a disappearing message.
-    ada.ok(&["send", "Busy", "--disappear=1h", "fleeting"]);
-    assert_eq!(said(&fay.ok(&["read", "Busy", "-n1"])), ["ada: fleeting"]);
-    let all = said(&bram.ok(&["read", "Busy", "--new"]));
-    assert_eq!(all, said(&ada.ok(&["read", "Busy", "--all"])));
+    let send = bram.spawn(&["send", "Busy", "here"]);
+    send.next();
+    send.kill();
+    let read = bram.ok(&["read", "Busy", "-n2", "--timeout=1ms"]);
+    assert_eq!(said(&read), ["ada: the end", "bram: here"]);
 }
 
 /// Bug N410.
@@ -126,7 +110,7 @@ fn a_command_that_goes_ahead_of_a_backlog_stays_for_it_even_if_it_cannot_print()
 
 /// A device saves all that it has read before it sends, and this one's files cannot grow that much.
 #[test]
-fn a_message_goes_out_from_a_device_that_cannot_store_the_backlog_before_it() {
+fn a_message_waits_on_a_device_that_cannot_store_the_backlog_before_it_and_then_goes() {
     let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     bram.ok(&["create", "Busy", "ada"]);
@@ -138,7 +122,10 @@ fn a_message_goes_out_from_a_device_that_cannot_store_the_backlog_before_it() {
     limited.arg(send.get_program()).args(send.get_args());
     limited.envs(send.get_envs().filter_map(|(name, value)| Some((name, value?))));
     let sent = limited.output().unwrap();
-    assert_eq!(said(&ada.ok(&["read", "Busy", "-n1"])), ["bram: here"], "{sent:?}");
+    let newest = || said(&ada.ok(&["read", "Busy", "-n1"]));
+    assert!(!sent.status.success() && newest() != ["bram: here"], "{sent:?}");
+    bram.ok(&["status"]);
+    assert_eq!(newest(), ["bram: here"]);
     assert_eq!(said(&bram.timeline("Busy")), said(&ada.timeline("Busy")));
 }
 
@@ -171,4 +158,26 @@ fn a_restored_device_has_rejoined_every_group_when_its_first_command_ends() {
     bram.ok(&["send", "Quiet", "I am back"]);
     ada.ok(&["send", "Busy", "welcome"]);
     assert_eq!(said(&bram.ok(&["read", "Busy", "-n1"])), ["ada: welcome"]);
+}
+
+/// Bugs K9 and F22.
+#[test]
+fn a_restore_that_leaves_no_trace_is_found_in_the_log_even_by_a_command_that_fails() {
+    let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    for name in ["Busy", "Quiet"] {
+        bram.ok(&["create", name, "ada"]);
+    }
+    let copy = Member::at(&fleet, "copy");
+    assert!(
+        Command::new("cp").arg("-a").args([&bram.home, &copy.home]).status().unwrap().success()
+    );
+    // With this the copy has proved its keys, and takes itself for the only one.
+    copy.ok(&["status"]);
+    fill(&ada, "Busy", 20_000, 100);
+    bram.ok(&["rotate", "Busy"]);
+
+    copy.fails(&["add", "Quiet", "nobody"], 3, "nobody");
+    ada.ok(&["send", "Busy", "welcome"]);
+    assert_eq!(said(&copy.ok(&["read", "Busy", "-n1"])), ["ada: welcome"]);
 }

@@ -238,3 +238,26 @@ fn a_device_that_enrolled_and_was_ended_in_a_lost_period_does_not_enrol_again() 
     enrol(&tablet, &link());
     Member::enrol(&fleet, "chidi", 0);
 }
+
+/// Bugs B12 and N670.
+#[test]
+fn a_device_whose_removal_was_lost_says_so_and_a_group_that_was_lost_can_be_left() {
+    let mut fleet = Fleet::start(3, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.ok(&["send", "Quay", "hello"]);
+    copy_folders(&mut fleet, &NODES, "data", "backup");
+    ada.ok(&["create", "Lost"]);
+    ada.ok(&["remove", "Quay", "bram"]);
+    bram.sees("Quay", "status", "removed");
+    copy_folders(&mut fleet, &NODES, "backup", "data");
+
+    bram.ok(&["status"]);
+    assert_operator_is_told(&fleet);
+    assert_alarmed_once(&bram, "Quay");
+    ada.fails(&["--timeout=1s", "send", "Quay", "held"], 4, "the relays have lost part of it");
+    for group in ["Quay", "Lost"] {
+        ada.ok(&["leave", group]);
+        ada.sees(group, "status", "removed");
+    }
+}

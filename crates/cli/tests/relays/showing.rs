@@ -81,7 +81,8 @@ fn a_message_that_a_pager_never_shows_is_kept() {
     ada.ok(&["edit", "Quay", &record, "the secret"]);
     for args in [["read", "Quay", "--new"], ["search", "Quay", "secret"]] {
         let terminal = std::fs::File::open("/dev/ptmx").unwrap();
-        let paged = String::from_utf8(bram.plain(&args).stdin(terminal).output().unwrap().stdout).unwrap();
+        let paged =
+            String::from_utf8(bram.plain(&args).stdin(terminal).output().unwrap().stdout).unwrap();
         assert!(paged.contains("a disappearing message") && !paged.contains("secret"), "{paged}");
     }
     fleet.skip_to(0.1);

@@ -11,7 +11,7 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
-use super::Device;
+use super::{Device, LEAP_MS};
 use crate::account::Announcement;
 use crate::consent::Consent;
 use crate::context::Scope;

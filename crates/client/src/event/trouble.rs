@@ -23,6 +23,8 @@ pub enum Trouble {
     #[error("what this device saved of it is damaged")]
     Damaged,
     /// See [`RelayMisbehaviour::RolledBack`](crate::RelayMisbehaviour::RolledBack).
-    #[error("the relays have lost part of it, so nothing can be sent or read here unless they get that back")]
+    #[error(
+        "the relays have lost part of it, so nothing can be sent or read here unless they get that back"
+    )]
     RolledBack,
 }

@@ -214,7 +214,13 @@ impl Name {
 
     /// Takes a repeat. No signature covers a signed text's place in the log, so only a member that may
     /// name the group can replace one with a later one, or spare the others their repeats of it.
-    pub(super) fn hear(&mut self, texts: &LabelTexts, at: &Heading, roster: &Roster, cx: &mut Scope) {
+    pub(super) fn hear(
+        &mut self,
+        texts: &LabelTexts,
+        at: &Heading,
+        roster: &Roster,
+        cx: &mut Scope,
+    ) {
         let may_rename = roster.may_rename(at.author.device);
         for (half, name) in texts.signed_halves().into_iter().enumerate() {
             if let Some(name) = name.filter(|it| may_rename && it.fits() && place(it) == half)

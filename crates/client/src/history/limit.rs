@@ -50,7 +50,8 @@ impl History {
         } else if let Some(time_ms) = self.copy_times.get(&position) {
             return Ok(Some(*time_ms));
         }
-        let around = self.summaries.iter().filter(|(_, it)| (it.first..=it.last).contains(&position));
+        let around =
+            self.summaries.iter().filter(|(_, it)| (it.first..=it.last).contains(&position));
         let mut ids = around.map(|(id, _)| id);
         self.require(ids.clone().copied())?;
         let time_ms = ids.find_map(|id| Some(self.resident[id].item(position)?.time_ms));

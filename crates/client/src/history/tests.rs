@@ -503,3 +503,20 @@ fn a_limit_deletes_by_time_and_no_more_than_it_must() {
     assert!(!driver.holds("box 1.") && driver.holds("box 4.") && driver.holds("box 900."));
     assert!(Some(driver.history.size_bytes()) <= driver.limit_bytes);
 }
+
+/// Bug WA4.
+#[test]
+fn a_limit_takes_older_messages_before_the_last_copy_of_a_file() {
+    let (mut driver, [group, _]) = (Driver::default(), GROUPS);
+    driver.restart();
+    for at in 1..=100 {
+        driver.history.push(entry(group, at, message("eve", at, text(format!("box {at}."), 0))));
+    }
+    driver.finish();
+    let (limit_bytes, copies) = (driver.history.size_bytes() + 4500, [(50, 5000)]);
+    assert_eq!(driver.history.excess_copies(limit_bytes, &copies, 50), Ok(vec![50]));
+    assert_eq!(driver.history.excess_copies(limit_bytes, &copies, 51), Ok(vec![]));
+    driver.limit_bytes = Some(limit_bytes);
+    driver.finish();
+    assert!(!driver.holds("box 1.") && driver.holds("box 50."));
+}

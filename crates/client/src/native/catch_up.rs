@@ -29,6 +29,8 @@ pub enum CatchUp {
     Group(GroupId),
     /// One group, or every group, as far as a [preview](super::Client::preview) if its backlog is long.
     Newest(Option<GroupId>),
+    /// Every group's commits, and all of a group whose keys cannot follow them, as after a restore.
+    Keys,
     /// The Welcomes that are waiting, and not the messages after them.
     Welcomes,
     /// Every group as far as its [latest name](GroupView::latest_name), which takes only its commits.
@@ -51,6 +53,7 @@ impl CatchUp {
             Self::Names => {
                 !(is_read(*group) || group.has_latest_name() || group.trouble().is_some())
             }
+            Self::Keys => group.has_unproved_keys() && group.trouble().is_none(),
             Self::Welcomes => group.status() == Status::Joining,
         });
         let is_previewed = move |group: &GroupView| {
@@ -62,9 +65,9 @@ impl CatchUp {
             .filter(move |it| !is_caught_up(device, *it) && !is_previewed(it))
     }
 
-    /// Asks for the previews or the names that this waits for.
+    /// Asks for the previews or the commits that this waits for.
     pub(super) fn begin(self, device: &mut Device, now_ms: u64) {
-        if self == Self::Names {
+        if let Self::Names | Self::Keys = self {
             device.look_ahead(now_ms);
         } else if let Self::Newest(_) = self {
             let groups = Vec::from_iter(self.pending(device).map(|it| it.id()));
@@ -81,7 +84,9 @@ impl CatchUp {
                 device.is_account_settled() || device.group(id).is_some_and(is_busy)
             }
             Self::Welcomes | Self::Names => true,
-            Self::Newest(None) => device.is_account_settled() || device.groups().any(is_busy),
+            Self::Newest(None) | Self::Keys => {
+                device.is_account_settled() || device.groups().any(is_busy)
+            }
             Self::Account => device.is_account_settled(),
         };
         let lacks_groups = matches!(self, Self::All | Self::Welcomes | Self::Newest(None))

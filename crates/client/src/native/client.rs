@@ -174,7 +174,9 @@ impl Client {
             Question::Seats(session.device.lookup(&person, false, session.now_ms()), on, reply)
         });
         asking.await?;
-        if matches!(on, CatchUp::All | CatchUp::Newest(None)) && self.may_be_restored().await? {
+        if matches!(on, CatchUp::All | CatchUp::Newest(None) | CatchUp::Keys)
+            && self.may_be_restored().await?
+        {
             self.handle.read(|store| store.set_note(RESTORED, 0)).await?;
         }
         Ok(())
@@ -583,7 +585,7 @@ impl Client {
     }
 }
 
-fn queue(
+pub(super) fn queue(
     session: &mut DeviceSession,
     store: &Store,
     group: GroupId,

@@ -14,7 +14,9 @@ use hawser_protocol::wire::Invitation;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use super::lease::Lease;
 use super::lock::Lock;
+use super::presence::Presence;
 use super::session::{DeviceSession, Program, Reply};
 use super::store::Store;
 use super::{Error, Secret, State, catch_up};
@@ -22,7 +24,7 @@ use super::{Error, Secret, State, catch_up};
 /// How often to look at what other processes are doing, and how often while waiting on one.
 const GLANCE: Duration = Duration::from_millis(50);
 const URGENT_GLANCE: Duration = Duration::from_millis(2);
-/// How long to wait for another process to hand over the device.
+/// How long to wait for the device while the process that has it gives no sign of life.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Work for the device, or the reason why it cannot be had.
@@ -50,6 +52,9 @@ struct Driver {
     session: Option<DeviceSession>,
     store: Store,
     lock: Lock,
+    presence: Presence,
+    /// For the next spell.
+    lease: Lease,
     /// Commands that wait for the device, and since when.
     waiting: Vec<Command>,
     waiting_since: Instant,
@@ -83,6 +88,7 @@ impl Driver {
         let Opening { dir, secret, enrol, program, awaits_intents } = opening;
         let open = if enrol.is_some() { Store::create } else { Store::open };
         let (mut store, mut lock) = (open(&dir, &secret)?, Lock::new(&dir)?);
+        let presence = Presence::new(&dir)?;
         if store.is_empty()? {
             let (invitation, region) = enrol.ok_or(Error::NotEnrolled(dir))?;
             if !lock.take(false)? {
@@ -96,6 +102,8 @@ impl Driver {
             session: None,
             store,
             lock,
+            presence,
+            lease: Lease::default(),
             waiting,
             waiting_since,
             program,
@@ -116,7 +124,7 @@ impl Driver {
         loop {
             let began = Instant::now();
             self.turn(&mut state, calls_until.is_none())?;
-            if calls_until.is_none() && !state.backlogs.is_empty() {
+            if calls_until.is_none() && state.running && !state.backlogs.is_empty() {
                 calls_until = Some(Instant::now() + began.elapsed());
             }
             state.newest = self.store.newest()?;
@@ -155,35 +163,35 @@ impl Driver {
             let bell = self.bell.clone();
             let bell = Arc::new(move || drop(bell.send(Input::Bell)));
             let runtime = self.runtime.clone();
-            self.session = Some(DeviceSession::begin(
+            let mut session = DeviceSession::begin(
                 &self.store,
                 self.program,
                 self.awaits_intents,
                 runtime,
                 bell,
-            )?);
-            state.running = true;
+            )?;
+            session.lease = std::mem::take(&mut self.lease);
+            self.session = Some(session);
+            state.hand_over(true);
         }
         let Some(session) = &mut self.session else {
-            if self.waiting_since.elapsed() > TIMEOUT {
+            self.presence.look(state, &self.store);
+            if self.waiting_since.elapsed().min(self.presence.silence()) > TIMEOUT {
                 self.waiting.drain(..).for_each(|command| command(Err(Error::Busy)));
             }
             return Ok(());
         };
+        session.has_callers |= !self.waiting.is_empty();
         self.waiting.drain(..).for_each(|command| command(Ok((session, &self.store))));
         if listens {
             session.supply_page(&self.store)?;
             session.listen();
         }
         session.turn(&mut self.store, state, listens)?;
-        if session.may_end() && self.lock.is_wanted()? {
-            self.session = None;
-            *state = State {
-                failure: state.failure.take(),
-                clock_skew_ms: state.clock_skew_ms,
-                has_connected: state.has_connected,
-                ..State::default()
-            };
+        self.presence.show(state, &self.store);
+        if self.lock.is_wanted()? && session.may_end() {
+            self.lease = self.session.take().map(DeviceSession::end).unwrap_or_default();
+            state.hand_over(false);
             self.lock.release()?;
         }
         Ok(())

@@ -9,9 +9,22 @@ use bytes::Bytes;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Attachment, Text};
 
+use super::client::queue;
 use super::session::Question;
+use super::store::preferences;
+use super::wall_clock::wall_ms;
 use super::{Client, Error, Ticket};
 use crate::timeline::{Operation, Position};
+
+/// What [`Client::send_draft`] sends.
+pub struct Draft {
+    /// All but its lifetime.
+    pub text: Text,
+    /// `None` for the one that is [set](super::Preference) for the group on this device.
+    pub lifetime_s: Option<u32>,
+    /// The bytes of the file that the text describes.
+    pub file: Option<Bytes>,
+}
 
 impl Client {
     /// Queues a file, as [`Device::send_file`](crate::Device::send_file) does. A `key` makes this
@@ -23,14 +36,29 @@ impl Client {
         text: Text,
         file: Bytes,
     ) -> Result<Ticket, Error> {
-        let note = key.map(|key| format!("sent/{group}/{key}"));
+        let lifetime_s = Some(text.lifetime_s);
+        self.send_draft(group, key, Draft { text, lifetime_s, file: Some(file) }).await
+    }
+
+    /// Queues a text, with or without a file. A `key` is as in [`Self::send_once`].
+    pub async fn send_draft(
+        &self,
+        group: GroupId,
+        key: Option<&str>,
+        draft: Draft,
+    ) -> Result<Ticket, Error> {
+        let (key, Draft { mut text, lifetime_s, file }) = (key.map(String::from), draft);
+        // The preference is read in the same call, so that drafts keep the order in which they were given.
         let queueing = self.handle.command(move |session, store| {
-            let caption = text.body.clone();
-            session.send(store, group, note, Some(&caption), |device, now| {
+            text.lifetime_s = lifetime_s.unwrap_or(preferences::load(store, group)?.lifetime_s);
+            let Some(file) = file else { return queue(session, store, group, key, &text.into()) };
+            let (note, caption) = (key.map(|key| format!("sent/{group}/{key}")), text.body.clone());
+            let id = session.send(store, group, note, Some(&caption), |device, now| {
                 device.send_file(group, text, &file, now)
-            })
+            })?;
+            Ok(Ticket { group, operation: Operation::Message(id) })
         });
-        Ok(Ticket { group, operation: Operation::Message(queueing.await?) })
+        queueing.await
     }
 
     /// Gives up a queued file, so that the messages behind it can go.
@@ -45,7 +73,7 @@ impl Client {
 
     /// The file of the message at this position, if this device has a copy of all of it.
     pub async fn kept_file(&self, position: Position) -> Result<Option<Vec<u8>>, Error> {
-        let (_, file) = self.handle.read(move |store| store.attachment(position)).await?;
+        let (_, file) = self.attachment(position).await?;
         let mut bytes = Vec::with_capacity(file.size as usize);
         for index in 0..file.parts().count() {
             let copy = self.handle.read(move |store| store.copy(position, index)).await?;
@@ -57,7 +85,7 @@ impl Client {
 
     /// The file of the message at this position, from this device's copy or else from the relays.
     pub async fn file(&self, position: Position) -> Result<Vec<u8>, Error> {
-        let (group, file) = self.handle.read(move |store| store.attachment(position)).await?;
+        let (group, file) = self.attachment(position).await?;
         let mut bytes = Vec::with_capacity(file.size as usize);
         for index in 0..file.parts().count() {
             if let Some(part) = self.handle.read(move |store| store.copy(position, index)).await? {
@@ -78,6 +106,11 @@ impl Client {
             self.handle.read(move |store| store.keep_copy(position, index, &part)).await?;
         }
         Ok(bytes)
+    }
+
+    async fn attachment(&self, position: Position) -> Result<(GroupId, Attachment), Error> {
+        let clock = self.clock(wall_ms());
+        self.handle.read(move |store| store.attachment(position, clock)).await
     }
 }
 

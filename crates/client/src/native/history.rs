@@ -50,7 +50,9 @@ impl Search {
                 let Some((first, messages)) = found else { return Ok((0, Vec::new(), false)) };
                 let is_lost = |it: &Item| matches!(&it.body, Body::Notice(kind) if is_damage(kind));
                 let is_damaged = messages.items().iter().any(is_lost);
-                let Some(words) = words else { return Ok((first, messages.into_items(), is_damaged)) };
+                let Some(words) = words else {
+                    return Ok((first, messages.into_items(), is_damaged));
+                };
                 let mut hits = Vec::from_iter(messages.search(&words).cloned());
                 hits.reverse();
                 Ok((first, hits, is_damaged))
@@ -74,7 +76,14 @@ impl Client {
     /// A group's messages, newest first: those that [hold these words](Conversation::search), or all.
     pub fn search(&self, group: GroupId, words: Option<&str>) -> Search {
         let (client, words) = (self.clone(), words.map(String::from));
-        Search { client, group, words, before: Position::MAX, hits: Vec::new(), has_met_damage: false }
+        Search {
+            client,
+            group,
+            words,
+            before: Position::MAX,
+            hits: Vec::new(),
+            has_met_damage: false,
+        }
     }
 
     /// A group's whole timeline as it now reads, after [erasing](Self::erase_expired_in) what has

@@ -45,7 +45,10 @@ impl Lease {
     /// For this process's next spell, given whether this one has left it waiting.
     pub(super) fn next(&self, is_waiting: bool) -> Self {
         let is_in_vain = is_waiting && !self.has_progressed;
-        Self { term: if is_in_vain { LONGEST.min(2 * self.term) } else { SHORTEST }, ..<_>::default() }
+        Self {
+            term: if is_in_vain { LONGEST.min(2 * self.term) } else { SHORTEST },
+            ..<_>::default()
+        }
     }
 
     pub(super) fn note_bytes(&mut self, now: Duration) {

@@ -55,9 +55,13 @@ impl Presence {
         let is_alone = self.looking.try_lock().is_ok();
         drop(self.looking.unlock());
         if !is_alone {
-            let State { relay, dial_failures, relays_full, backlogs, transfers, .. } = state.clone();
+            let State { relay, dial_failures, relays_full, backlogs, transfers, .. } =
+                state.clone();
             let standing = Standing { relay, dial_failures, relays_full, backlogs, transfers };
-            drop(fs::write(&self.path, encode(&store.seal().seal(FILE.as_bytes(), &encode(&standing)))));
+            drop(fs::write(
+                &self.path,
+                encode(&store.seal().seal(FILE.as_bytes(), &encode(&standing))),
+            ));
         }
     }
 
@@ -78,7 +82,10 @@ impl Presence {
             standing
         } else if self.silence() > SILENCE {
             let why = "another hawser has it and is not responding, perhaps as it is suspended";
-            Standing { dial_failures: [("this device".into(), why.into())].into(), ..<_>::default() }
+            Standing {
+                dial_failures: [("this device".into(), why.into())].into(),
+                ..<_>::default()
+            }
         } else {
             return;
         };

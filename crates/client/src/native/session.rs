@@ -3,7 +3,7 @@
 mod removals;
 mod repeats;
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_protocol::wire::Invitation;
@@ -14,15 +14,18 @@ use tokio::sync::oneshot;
 use super::arrivals::Arrivals;
 use super::catch_up::{Backlogs, CatchUp, OverdueWait};
 use super::clock::BootClock;
+use super::lease::Lease;
 use super::links::{Bell, Links};
 use super::seal::random;
-use super::store::{Notes, OPERATIONS, Store};
+use super::store::{HORIZON, Notes, OPERATIONS, Store};
+use super::wall_clock::wall_ms;
 use super::{Error, State};
 use crate::conversation::Clock;
 use crate::store::{decode, encode};
 use crate::timeline::{Operations, TimelineWriter};
 use crate::{
-    CommandError, Config, Device, Event, FetchId, GroupEvent, Listing, LookupId, MessageId,
+    CommandError, Config, Device, Event, FetchId, GroupEvent, GroupView, Listing, LookupId,
+    MessageId, Task, Transfer,
 };
 pub(super) use removals::Program;
 
@@ -36,12 +39,6 @@ const CREDIT_BYTES: u64 = 8 << 20;
 const ROUND: Duration = Duration::from_millis(30);
 /// The longest that the device stays ahead of its store. Callers hear that it has caught up only after that.
 const AHEAD: Duration = Duration::from_millis(300);
-/// A shorter backlog is read in order within about half a second.
-const LEAD_AFTER_RECORDS: u64 = 10_000;
-/// How long unanswered questions may keep the device from another process.
-const LEASE: Duration = Duration::from_secs(2);
-/// The same for a part of a file, which would otherwise start again.
-const FETCH_LEASE: Duration = Duration::from_secs(15);
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T, Error>>;
 
@@ -72,6 +69,10 @@ pub(super) struct DeviceSession {
     /// When it last was not.
     level: Instant,
     clock: BootClock,
+    pub(super) lease: Lease,
+    /// Whether this process has used the device, and not only kept it connected.
+    pub(super) has_callers: bool,
+    horizon_ms: Option<u64>,
     /// What goes into the next transaction, and who is told once it is durable.
     notes: Notes,
     replies: Vec<Box<dyn FnOnce()>>,
@@ -112,7 +113,6 @@ impl DeviceSession {
             any_relay: true,
             reads_pages: true,
             credit_bytes: CREDIT_BYTES,
-            lead_after_records: LEAD_AFTER_RECORDS,
             awaits_intents,
             ..Config::watchful(region)
         };
@@ -133,6 +133,9 @@ impl DeviceSession {
             is_ahead: false,
             level: Instant::now(),
             clock: BootClock::start(),
+            lease: Lease::default(),
+            has_callers: false,
+            horizon_ms: store.note(HORIZON)?,
             questions: Vec::new(),
             notes: Notes::new(),
             replies: Vec::new(),
@@ -155,11 +158,23 @@ impl DeviceSession {
         Duration::from_millis(wake_ms.saturating_sub(self.now_ms()))
     }
 
+    /// Whether a caller in this process may be waiting for the relays.
+    fn is_waiting(&self) -> bool {
+        let has_work = |it: GroupView| {
+            let is_queued = it.is_posting() || it.intents().next().is_some();
+            is_queued && it.trouble().is_none() && !it.is_departing(self.device.id())
+        };
+        !self.questions.is_empty()
+            || (self.has_callers && !self.links.is_empty() && self.device.groups().any(has_work))
+    }
+
     pub(super) fn may_end(&self) -> bool {
-        let fetching =
-            self.device.relay().is_some() && self.questions.iter().any(|it| it.fetch().is_some());
-        self.questions.is_empty()
-            || self.clock.elapsed() > if fetching { FETCH_LEASE } else { LEASE }
+        self.lease.is_over(self.clock.elapsed()) || !self.is_waiting()
+    }
+
+    /// Returns the lease for this process's next spell.
+    pub(super) fn end(self) -> Lease {
+        self.lease.next(self.is_waiting())
     }
 
     /// Replies once all that has been done so far is saved.
@@ -210,9 +225,15 @@ impl DeviceSession {
         listens: bool,
     ) -> Result<(), Error> {
         self.is_ahead = false;
-        state.clock_skew_ms = self.device.clock_skew_ms(self.now_ms()).or(state.clock_skew_ms);
+        let skew_ms = self.device.clock_skew_ms(self.now_ms());
+        state.relay_clock = skew_ms.map(|it| self.clock.shifted(it)).or(state.relay_clock);
+        state.clock_skew_ms = state.relay_clock.map(BootClock::lead_ms);
+        let horizon_ms = self.device.file_horizon_ms(self.now_ms());
+        if self.horizon_ms.replace(horizon_ms) != Some(horizon_ms) {
+            self.notes.insert(HORIZON.into(), horizon_ms);
+        }
         while let Some(mut batch) = self.device.poll_batch() {
-            let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let wall_ms = wall_ms();
             let mut entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
             entries.iter_mut().for_each(|entry| self.operations.explain(entry));
             self.note_ended_removals(store, &entries)?;
@@ -226,7 +247,11 @@ impl DeviceSession {
                 self.notes.insert(REFUSED_NAME.into(), 1);
             }
             self.backlogs.update(&self.device, &entries, &mut self.notes);
-            let clock = Clock { now_ms: wall_ms, skew_ms: state.clock_skew_ms };
+            if !entries.is_empty() {
+                self.lease.note_progress();
+            }
+            let clock =
+                Clock { now_ms: wall_ms, skew_ms: state.relay_clock.map(BootClock::lead_ms) };
             let notes = std::mem::take(&mut self.notes);
             let me = self.device.person().to_owned();
             let save = || store.save(batch.changes, entries, &me, &notes, clock);
@@ -258,6 +283,9 @@ impl DeviceSession {
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());
         state.transfers = self.device.transfers().collect();
+        let downloads = state.transfers.iter().filter(|it| !matches!(it.task, Task::Sending(_)));
+        let downloads = self.device.relay().map(|_| downloads.map(|it| it.done).collect());
+        self.lease.note_downloads(downloads, self.clock.elapsed());
         Ok(())
     }
 
@@ -269,7 +297,10 @@ impl DeviceSession {
         while self.arrivals.step(&mut self.device, self.clock.now_ms()) && began.elapsed() < ROUND {
         }
         let now_ms = self.now_ms();
-        self.links.take_active().for_each(|link| self.device.handle_activity(link, now_ms));
+        for link in self.links.take_active() {
+            self.lease.note_bytes(self.clock.elapsed());
+            self.device.handle_activity(link, now_ms);
+        }
         if self.device.poll_timeout().is_some_and(|due_ms| due_ms <= now_ms) {
             self.device.handle_timeout(now_ms);
         }
@@ -342,6 +373,8 @@ impl DeviceSession {
                     drop(reply.send(result.map_err(Error::Fetch)));
                 }
             }
+            // The relays keep what has come of an upload.
+            Event::Transfer(Transfer { task: Task::Sending(_), .. }) => self.lease.note_progress(),
             Event::Group(..) | Event::Stocked | Event::PushStatusChanged | Event::Transfer(_) => {}
         }
     }

@@ -64,7 +64,15 @@ impl State {
     pub(super) fn hand_over(&mut self, running: bool) {
         let Self { newest, has_connected, clock_skew_ms, relay_clock, .. } = *self;
         let failure = self.failure.take();
-        *self = Self { newest, running, has_connected, clock_skew_ms, relay_clock, failure, ..<_>::default() };
+        *self = Self {
+            newest,
+            running,
+            has_connected,
+            clock_skew_ms,
+            relay_clock,
+            failure,
+            ..<_>::default()
+        };
     }
 
     pub(super) fn differs_from(&self, other: &Self) -> bool {

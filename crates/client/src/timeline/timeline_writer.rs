@@ -8,12 +8,12 @@ use hawser_protocol::{AccountId, DeviceId, GroupId};
 use super::gaps::OpenGaps;
 use super::{Cause, Entry, Kind, Message, Operation, RollChange};
 use crate::device::Device;
-use crate::mentions::disambiguate;
 use crate::event::{
     Change, Entered, Event, Failure, GapCause, GroupEvent, MessageId, Peer, Person, Received, Via,
 };
 use crate::group::GroupView;
 use crate::intent::Outcome;
+use crate::mentions::disambiguate;
 
 /// The latest date of an entry, early in the year 9999. A relay could give one that no app can show.
 pub(crate) const LATEST_MS: u64 = 253_370_764_800_000;

@@ -405,3 +405,19 @@ fn a_name_that_the_last_release_queued_is_not_set_again_from_a_backup() {
     assert_eq!(label(&world, 2, group).0, "dock 7");
     assert_eq!(world.phones[1].outcome(group, intent), Some(&Outcome::Unknown));
 }
+
+/// Bug B4.
+#[test]
+fn a_name_that_the_last_release_had_encrypted_is_not_sent_as_its_blank() {
+    let (mut world, group) = World::with_group(3);
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Post).then(Vec::new));
+    world.send(1, group, "stand-in");
+    world.run(1000);
+    world.go_offline(1);
+    world.intercept = Box::new(|_| None);
+    make_stand_in_a_name(&mut world);
+    world.crash(1);
+    world.go_online(1);
+    world.settle();
+    assert_eq!((label(&world, 2, group).0, world.phones[2].heard(group).len()), ("dock 9", 0));
+}

@@ -144,7 +144,8 @@ impl Feed {
         let (group, next) = (cursor.group, cursor.next);
         let asked = |it: &&mut Subscription| it.progress == Progress::Locating && it.next == next;
         let about = About { subject: Subject::Follow, group, number: 0 };
-        let rollback = || about.refuse(Reason::RolledBack.because("the log has lost records that were read"));
+        let rollback =
+            || about.refuse(Reason::RolledBack.because("the log has lost records that were read"));
         // A device that has been removed follows nothing, but the log may have lost its removal.
         if access == Access::RolledBack && session.find(group).is_err() {
             return session.push_notice(rollback());

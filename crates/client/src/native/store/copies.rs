@@ -112,7 +112,8 @@ impl Store {
         for (position, _) in self.copies()? {
             while freed_bytes < bytes as i64
                 && self.is_fetchable(position)?
-                && let Some(length) = delete.query_one([position], |row| row.get::<_, i64>(0)).optional()?
+                && let Some(length) =
+                    delete.query_one([position], |row| row.get::<_, i64>(0)).optional()?
             {
                 freed_bytes += length + ROW_BYTES;
             }

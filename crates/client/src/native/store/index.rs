@@ -216,7 +216,8 @@ impl<'a> Index<'a> {
         let mut delete = db.prepare("DELETE FROM summaries WHERE group_id = ? RETURNING first")?;
         let firsts = delete.query_map([group.to_bytes()], |row| row.get(0))?;
         for first in firsts.collect::<Result<Vec<Position>, _>>()? {
-            let timers: Option<Vec<(Position, Timer)>> = self.store.part("timers", TIMERS, first)?;
+            let timers: Option<Vec<(Position, Timer)>> =
+                self.store.part("timers", TIMERS, first)?;
             slots.extend(timers.into_iter().flatten().map(|(position, timer)| {
                 (position, Slot::Message(MessageSlot { timer: Some(timer), ..<_>::default() }))
             }));
@@ -255,7 +256,12 @@ impl Store {
     }
 
     /// The same for a block's row in any table.
-    fn part<T: DeserializeOwned>(&self, table: &str, kind: &[u8], first: Position) -> Result<Option<T>, Error> {
+    fn part<T: DeserializeOwned>(
+        &self,
+        table: &str,
+        kind: &[u8],
+        first: Position,
+    ) -> Result<Option<T>, Error> {
         let select = format!("SELECT seed, sealed FROM {table} WHERE first = ?");
         let mut select = self.db.prepare_cached(&select)?;
         let row: Option<(Seed, _)> = select.query_one([first], |row| row.try_into()).optional()?;

@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 use hawser_protocol::GroupId;
 use rusqlite::params;
 
-use super::{Store, is_damage};
 use super::index::{Index, MessageSlot, Slot};
+use super::{Store, is_damage};
 use crate::conversation::{Clock, Conversation, Item, Timer};
 use crate::native::Error;
 use crate::preferences::Unread;

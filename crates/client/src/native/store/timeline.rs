@@ -129,7 +129,13 @@ impl<'a> TimelineEditor<'a> {
         }
     }
 
-    fn erase_edits(&mut self, group: GroupId, position: Position, slot: MessageSlot, why: &str) -> Result<(), Error> {
+    fn erase_edits(
+        &mut self,
+        group: GroupId,
+        position: Position,
+        slot: MessageSlot,
+        why: &str,
+    ) -> Result<(), Error> {
         let mut edits = self.messages.amendments(group, position, slot, Amendments::AllEdits)?;
         let last = edits.pop_last().map(|(at, edit)| (at, lost_edit(edit, why)));
         let earlier = edits.into_iter().map(|(at, edit)| (at, Entry { kind: BLANK, ..edit }));
@@ -138,7 +144,12 @@ impl<'a> TimelineEditor<'a> {
 
     /// If a message is damaged, erases its edits, as nothing tells any more who may delete them.
     /// Returns whether it is.
-    fn give_up_damaged(&mut self, group: GroupId, position: Position, slot: MessageSlot) -> Result<bool, Error> {
+    fn give_up_damaged(
+        &mut self,
+        group: GroupId,
+        position: Position,
+        slot: MessageSlot,
+    ) -> Result<bool, Error> {
         let is_damaged = is_damage(&self.messages.entry(group, position)?.kind);
         if is_damaged {
             self.erase_edits(group, position, slot, ORPHANED)?;
@@ -168,7 +179,9 @@ impl<'a> TimelineEditor<'a> {
         let Some((target, mut slot)) = found.filter(|_| !is_damaged) else {
             // Only an edit is erased for want of its message.
             let (erased, _) = erasures(Conversation::new(group));
-            if !erased.is_empty() && (is_damaged || self.messages.store.is_trimmed(group, record)?) {
+            if !erased.is_empty()
+                && (is_damaged || self.messages.store.is_trimmed(group, record)?)
+            {
                 let why = if is_damaged { ORPHANED } else { TRIMMED };
                 return self.erase(vec![(position, lost_edit(entry, why))]);
             }
@@ -258,7 +271,12 @@ impl Store {
     }
 
     /// The same for one whose words were [passed on](Timer::passed_on).
-    pub(in crate::native) fn mark_passed_on(&self, group: GroupId, position: Position, now_ms: u64) -> Result<(), Error> {
+    pub(in crate::native) fn mark_passed_on(
+        &self,
+        group: GroupId,
+        position: Position,
+        now_ms: u64,
+    ) -> Result<(), Error> {
         self.mending(|| self.start_timers(group, &[position..=position], |it| it.passed_on(now_ms)))
     }
 

@@ -87,7 +87,8 @@ fn a_damaged_block_changes_no_lifetime_even_in_a_store_of_format_4() {
 #[test]
 fn a_damaged_edit_brings_back_no_earlier_words_even_in_a_new_index() {
     let ((_dir, mut store), [group, _]) = (scene(), GROUPS);
-    let edit = |record, words| vec![entry(group, 0, message("eve", record, Payload::edit(39, words)))];
+    let edit =
+        |record, words| vec![entry(group, 0, message("eve", record, Payload::edit(39, words)))];
     let words = |store: &Store| {
         let item = store.messages(|it| it.get(group, 39, 0.into())).unwrap().unwrap();
         assert_eq!(face(&indexed(store, group, 0)[38]), face(&item));
