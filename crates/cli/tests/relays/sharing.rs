@@ -47,7 +47,8 @@ async fn a_process_without_the_device_knows_how_its_holder_stands_or_that_it_is_
     while client.unread(group).await.unwrap().count > 0 {
         tokio::task::yield_now().await;
     }
-    let signal = |name: &str| Command::new("kill").args([name, &*holder.child.id().to_string()]).status();
+    let signal =
+        |name: &str| Command::new("kill").args([name, &*holder.child.id().to_string()]).status();
     assert!(signal("-STOP").unwrap().success());
     let why = eventually("a reason", || state.0.borrow().why_offline());
     assert!(why.contains("another hawser has it"), "{why}");

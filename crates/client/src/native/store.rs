@@ -25,14 +25,13 @@ use hawser_protocol::GroupId;
 use rusqlite::{Connection, OptionalExtension, Row, Transaction, TransactionBehavior, params};
 use zeroize::Zeroizing;
 
-pub(super) use self::damage::is_damage;
 pub(super) use self::messages::{Amendments, Messages};
 use self::timeline::TimelineEditor;
 use super::Error;
 use super::freshness::Freshness;
 use super::seal::{Seal, Secret, Seed, create_private_dir, random};
 use crate::conversation::Clock;
-use crate::timeline::{Entry, Operation, Position};
+use crate::timeline::{Entry, Kind, Operation, Position};
 use crate::{Config, Device, LoadError, page_key_prefix};
 
 const FILE: &str = "device.db";
@@ -58,6 +57,8 @@ const ROW_BYTES: i64 = 110;
 const PAGE: usize = 1000;
 /// The one pair that is not the device's. Notes will not do, as they are not sealed.
 pub(super) const OPERATIONS: &[u8] = b"errands";
+/// Why a damaged entry reads as a notice.
+const DAMAGED: &str = "an entry is damaged on this device's disk";
 /// How long to wait for another process's transaction.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -305,6 +306,11 @@ impl Store {
     pub(super) fn set_note(&self, name: &str, number: u64) -> Result<(), Error> {
         set_note(&self.db, name, number)
     }
+}
+
+/// Whether this is the notice that stands for a damaged entry.
+pub(super) fn is_damage(kind: &Kind) -> bool {
+    matches!(kind, Kind::Gap { reason, .. } | Kind::Unknown { reason, .. } if reason == DAMAGED)
 }
 
 fn connect(dir: &Path) -> Result<Connection, Error> {

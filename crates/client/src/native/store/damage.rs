@@ -11,20 +11,13 @@ use rusqlite::Row;
 
 use super::index::{MessageSlot, Slot};
 use super::timeline::TimelineEditor;
-use super::{End, PAGE, Store, operation, preferences};
+use super::{DAMAGED, End, PAGE, Store, is_damage, operation, preferences};
 use crate::LoadError;
 use crate::conversation::Timer;
 use crate::native::Error;
 use crate::native::seal::Seed;
 use crate::native::wall_clock::wall_ms;
 use crate::timeline::{Entry, Kind, Position};
-
-const DAMAGED: &str = "an entry is damaged on this device's disk";
-
-/// Whether this is the notice that stands for a damaged entry.
-pub(in crate::native) fn is_damage(kind: &Kind) -> bool {
-    matches!(kind, Kind::Gap { reason, .. } | Kind::Unknown { reason, .. } if reason == DAMAGED)
-}
 
 impl Store {
     /// The entry in a whole row of the timeline, or the notice that stands for it.

@@ -17,7 +17,6 @@ use crate::conversation::{Conversation, Item, Timer};
 use crate::history::tests::{entry, message, random_kind, text};
 use crate::preferences::GroupPreferences;
 use crate::rng::DeviceRng;
-use crate::timeline::Kind;
 
 const ME: &str = "ada";
 const GROUPS: [GroupId; 2] = [GroupId::from_bytes([1; 16]), GroupId::from_bytes([2; 16])];
