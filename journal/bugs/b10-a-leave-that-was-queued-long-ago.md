@@ -1,13 +1,11 @@
-# A leave that was queued long ago
+# A leave that was queued beyond retention undid a later addition
 
 Bug: B10
 
 Found by: the independent test of upgrades at `414cbc76`.
 
-Open: A leave that was queued long ago, or restored from a backup, undoes a later addition.
+**Cause.** A queued leave is carried to a later seat, which refuses it if it is the older. A seat whose Welcome had expired was entered by another path, which did not.
 
-**How it showed.** A `leave` that was queued beyond retention, in a backup or on an offline phone, undoes a later addition.
+**Fix.** That path does too.
 
-**Not reached.** No fix has been tried.
-
-**Test.** [`b10_old_leave_undoes_an_addition.py`](../../audit/bugs/upgrade/b10_old_leave_undoes_an_addition.py), expected to fail.
+**Test.** `a_leave_that_was_queued_beyond_retention_does_not_end_a_later_seat`.

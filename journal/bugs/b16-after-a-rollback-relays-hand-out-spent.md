@@ -1,13 +1,13 @@
-# After a rollback, relays hand out spent key packages
+# After a rollback the relays handed out spent key packages
 
 Bug: B16
 
 Found by: the independent test of upgrades at `414cbc76`.
 
-Open: After a rollback, relays hand out spent key packages, and new groups can lose messages.
+A new group's Welcome was for a package whose secret the device had erased.
 
-**How it showed.** After a rollback the relays hand out spent key packages, so members cannot open a new group's Welcome.
+**Cause.** The relays had forgotten the claim. A device restocked only for another batch, or a low stock.
 
-**Not reached.** No fix has been tried.
+**Fix.** Packages are handed out in order, so the relay's count says which it holds. If any of those is spent, the device replaces them all. It must connect once after the rollback for that.
 
-**Test.** [`b16_spent_packages_after_a_rollback.py`](../../audit/bugs/upgrade/b16_spent_packages_after_a_rollback.py), expected to fail.
+**Test.** `packages_are_replaced_if_the_relays_have_forgotten_that_one_was_claimed`.

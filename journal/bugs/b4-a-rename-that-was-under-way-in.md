@@ -1,13 +1,11 @@
-# A rename that was under way in 0.1.0 is reported as failed
+# A rename that was in flight under 0.1.0 was reported as failed, and sent all the same
 
 Bug: B4
 
 Found by: the independent test of upgrades at `414cbc76`.
 
-Open: A rename that was under way in 0.1.0 is reported as failed, and sent all the same.
+**Cause.** The upgrade made the queued name a blank, but kept its ciphertext, which was then posted as that blank.
 
-**How it showed.** A rename that was in flight under 0.1.0 is reported as refused after the upgrade, and is then sent.
+**Fix.** The ciphertext goes too.
 
-**Not reached.** No fix has been tried.
-
-**Test.** [`b4_refused_rename_is_sent.py`](../../audit/bugs/upgrade/b4_refused_rename_is_sent.py), expected to fail.
+**Test.** `a_name_that_the_last_release_had_encrypted_is_not_sent_as_its_blank`.

@@ -1,13 +1,15 @@
-# Restoring a backup from before a restock of key packages loses unread messages
+# A backup from before a restock of key packages misses what was sent until it rejoins
 
 Bug: B7
 
 Found by: the independent test of upgrades at `414cbc76`.
 
-Open: Restoring a backup from before a restock of key packages loses unread messages.
+Open: A phone that is put back from a backup older than its last restock of key packages cannot read a group to which it was added meanwhile, up to its rejoin. It shows a gap that names the restore.
 
-**How it showed.** A backup from before a restock of key packages loses messages that no copy of the phone has read.
+**Cause.** The Welcome, and all escrow, is sealed to keys of a package that the original drew at random after the backup. The backup holds nothing from which they follow.
 
-**Not reached.** No fix has been tried.
+**Why no fix is possible.** All that the backup has is its signature key and older secrets. If those could open the Welcome, or have members hand over its epochs, then so could the thief of any old copy, which is what replacing packages is there to end. See also [N135](n135-a-restored-victim-cannot-ask-again.md).
 
-**Test.** [`b7_backup_older_than_a_restock.py`](../../audit/bugs/upgrade/b7_backup_older_than_a_restock.py), expected to fail.
+**Tried.** The gap blamed a member's key change, and the device waited for keys that could not come. Its leaf bears its own signature, so one whose secret it lacks was made by another copy. The gap's cause is now the restore, and it rejoins at once.
+
+**Test.** `a_welcome_for_a_package_that_the_backup_lacks_is_put_down_to_the_restore`. `a_backup_from_before_a_restock_reads_what_was_sent_while_it_was_away` is expected to fail.

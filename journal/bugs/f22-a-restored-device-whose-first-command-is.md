@@ -1,11 +1,11 @@
-# A restored device whose first command is refused does not rejoin
+# A restored device whose first command was refused did not rejoin
 
 Bug: F22
 
 Found by: the independent test of the leads from a review of the design at `414cbc76`.
 
-Open: A restored device whose first command is refused does not rejoin, and loses messages.
+**Cause.** Only a command that had succeeded stayed for the other groups.
 
-**Not reached.** No fix has been tried.
+**Fix.** Any does, unless it has given up on the relays. See K9.
 
-**Test.** [`k9_rolled_back_disk.py`](../../audit/bugs/leads/k9_rolled_back_disk.py), expected to fail.
+**Test.** `a_restore_that_leaves_no_trace_is_found_in_the_log_even_by_a_command_that_fails`.

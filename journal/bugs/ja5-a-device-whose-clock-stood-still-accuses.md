@@ -1,13 +1,13 @@
-# A device whose clock stood still accuses an honest relay
+# A device whose clock stood still accused an honest relay
 
 Bug: JA5
 
 Found by: the independent test of the record against every promise at `414cbc76`.
 
-Open: A device whose clock stood still accuses an honest relay.
+After 33 days with its clock on day 0, it raised the alarm "the relay says that recent messages have expired".
 
-**How it showed.** A device whose clock stood still while it was switched off comes back after 33 days.
+**Cause.** A slow clock, and a relay that lies about both the time and an expiry, send a device the very same notices. The alarm named only the relay.
 
-**Not reached.** No fix has been tried.
+**Fix.** It names both causes. It is still raised, as without it a relay could drop messages unnoticed by claiming a later time.
 
-**Test.** [`ja5_a_slow_clock_accuses_the_relay.py`](../../audit/bugs/quotas/ja5_a_slow_clock_accuses_the_relay.py), expected to fail.
+**Test.** `the_alarm_for_an_early_gap_names_the_devices_clock_too`.

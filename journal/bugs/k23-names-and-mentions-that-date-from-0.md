@@ -1,13 +1,13 @@
-# Names and mentions that date from 0.1.0 can be wrong
+# Names and mentions that dated from 0.1.0 were wrong
 
 Bug: K23
 
 Found by: the review of the project's own records at `414cbc76`.
 
-Open: Names and mentions that date from 0.1.0 can be wrong.
+"@Bram de Vries" mentioned Bram too, if 0.1.0 had sent it or it was of the greatest size. A missed rename was never learnt, which is B8.
 
-**How it showed.** What release 0.1.0 wrote, after the upgrade. HAWSER_OLD is the folder of its programs.
+**Cause.** Only a sender settled whom its message mentions.
 
-**Not reached.** No fix has been tried.
+**Fix.** Where it has not, the reader does, by the members that it knows as the message arrives. What 0.1.0 had already stored, and alerted for, stays as it was.
 
-**Test.** [`k23_leftovers.py`](../../audit/bugs/leads/k23_leftovers.py), expected to fail.
+**Test.** `a_message_with_no_room_to_say_whom_it_mentions_is_settled_by_its_reader`.

@@ -26,4 +26,4 @@ A `send` whose output could not be written did so, a closed standard error made 
 Now a command only notes where it has gone ahead, and the one exit that all commands share stays for those groups, unless the command has given up on the relays. So a script now waits for the backlog after a `remove` too,
 though the removal is in force, and reported, as soon as before. The test is `a_command_that_goes_ahead_of_a_backlog_stays_for_it_even_if_it_cannot_print`.
 
-Once `send` stayed, no test showed that it went ahead. `a_message_goes_out_from_a_device_that_cannot_store_the_backlog_before_it` does, with no clock: the process may write files of 8 MiB, and the backlog is 20 MB.
+Once `send` stayed, no test showed that it went ahead. One then did, until [K12](k12-a-device-that-sends-ahead-of-its.md) ended that, with no clock: the process may write files of 8 MiB, and the backlog is 20 MB.

@@ -1,15 +1,11 @@
-# A large download begins again each time that another process takes over the device
+# A large download began again each time that another process took over the device
 
 Bug: N630
 
 Found by: the checks of the unreleased work at `4b984d6`.
 
-Open: A large download begins again each time that another process takes over the device.
+**Cause.** What a download has brought is kept only in memory, and two waiting commands passed the device every 2 s.
 
-**Cause.** What a download has brought is kept only in memory, and a process hands the device over by dropping it. Two waiting commands do that every 2 s. It is a case of J13.
+**Fix.** The holder keeps the device until a download that is moving is whole. See J13. [The unreleased work](../decisions/the-unreleased-work.md) saved unfinished downloads instead, which needs a format of its own.
 
-[The unreleased work](../decisions/the-unreleased-work.md) saved unfinished downloads at each handover. That needs a new format of the store, and J13's rule, that a holder keeps the device while it makes progress, should make most of it needless, so it was not ported.
-
-**Not reached.** No fix has been tried.
-
-**Test.** None yet.
+**Test.** `a_download_keeps_the_device_until_it_ends_or_stands_still`.

@@ -1,11 +1,11 @@
-# A group that a restore of the relays has lost cannot be left
+# A group that a restore of the relays had lost could not be left
 
 Bug: N670
 
 Found by: the checks of the unreleased work at `4b984d6`.
 
-Open: A group that a restore of the relays has lost cannot be left.
+**Cause.** A leave ends when the log confirms it, and a device reads nothing in a log that has been rolled back.
 
-**Not reached.** No fix has been tried.
+**Fix.** There it leaves as it declines a request: at once, and it repeats its removal whenever a relay still offers the seat. What was queued there ends as unknown.
 
-**Test.** None yet.
+**Test.** `a_group_that_has_been_rolled_back_is_in_trouble_and_can_be_left` and `a_device_whose_removal_was_lost_says_so_and_a_group_that_was_lost_can_be_left`.

@@ -1,13 +1,11 @@
-# `read` into a pager takes the whole device off the network
+# `hawser read | less` took the device off the network
 
 Bug: V1
 
 Found by: the independent test of devices at `414cbc76`.
 
-Open: `read` into a pager takes the whole device off the network.
+**Cause.** The links ran on the thread that the write to standard output blocked, and the newest command keeps the device.
 
-**How it showed.** A command whose output is not being read, as under `| less`, keeps the device and takes it off the network.
+**Fix.** They have a thread of their own.
 
-**Not reached.** No fix has been tried.
-
-**Test.** [`v1_a_pager_deafens_the_device.py`](../../audit/bugs/device/v1_a_pager_deafens_the_device.py), expected to fail.
+**Test.** `a_command_whose_output_is_not_read_keeps_the_device_on_the_network`.

@@ -1,13 +1,11 @@
-# `fetch_file` returns the file of a message that has disappeared
+# `fetch_file` returned the file of a message that had disappeared
 
 Bug: V12
 
 Found by: the independent test of devices at `414cbc76`.
 
-Open: `fetch_file` returns the file of a message that has disappeared.
+**Cause.** The store gave a message's attachment without looking at its timer.
 
-**How it showed.** `fetch_file` gives the file of a message that has disappeared.
+**Fix.** It first erases what is due in that group, as every other way of reading does.
 
-**Not reached.** No fix has been tried.
-
-**Test.** [`v12_a_file_outlasts_its_lifetime.py`](../../audit/bugs/device/v12_a_file_outlasts_its_lifetime.py), expected to fail.
+**Test.** `a_file_is_not_to_be_had_once_its_time_is_up`.

@@ -1,13 +1,11 @@
-# `attach` gives up on a file that another process is uploading
+# `attach` gave up on a file that was making progress in another process
 
 Bug: V21
 
 Found by: the independent test of devices at `414cbc76`.
 
-Open: `attach` gives up on a file that another process is uploading.
+**Cause.** A process without the device saw no transfers.
 
-**How it showed.** `attach` gives up on a file that is making progress, if another command has taken the device.
+**Fix.** It has the holder's. See V2.
 
-**Not reached.** No fix has been tried.
-
-**Test.** [`v21_progress_in_another_process_is_unseen.py`](../../audit/bugs/device/v21_progress_in_another_process_is_unseen.py), expected to fail.
+**Test.** `a_process_without_the_device_knows_how_its_holder_stands_or_that_it_is_silent`.

@@ -1,13 +1,11 @@
-# The bindings ignore the device's `disappear` setting
+# The bindings ignored the device's `disappear` setting
 
 Bug: VA8
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: The bindings ignore the device's `disappear` setting.
+**Cause.** They took no lifetime for a lifetime of 0.
 
-**How it showed.** The bindings ignore `disappear`, and a client on a relative path dies when its program changes directory.
+**Fix.** `Client::send_draft` gives such a message the group's setting. It reads that in the call that queues the message, as a call of its own could have changed the order of sends that run together.
 
-**Not reached.** No fix has been tried.
-
-**Test.** [`va8_va11_python_on_a_shared_folder.py`](../../audit/bugs/clients/va8_va11_python_on_a_shared_folder.py), expected to fail.
+**Test.** `test_a_message_takes_the_lifetime_that_the_command_line_has_set`.

@@ -1,13 +1,15 @@
-# Rebuilding a damaged index can erase a disappearing message early
+# Rebuilding a damaged index changed the lifetimes of disappearing messages
 
 Bug: WA1
 
 Found by: the independent test of the fixes to storage and the web app.
 
-Open: Rebuilding a damaged index can erase a disappearing message early, or bring one back.
+After one flipped bit, a message was erased early with no gap, or came back after its time.
 
-**How it showed.** A mended index gets lifetimes wrong, and a damaged edit brings back the words that it replaced.
+**Cause.** Timers were only in the index's blocks, and a rebuild guessed them from the read mark.
 
-**Not reached.** No fix has been tried.
+**Fix.** Each block's timers have a second sealed copy, in a table of their own (store format 5). Only if both are lost does a lifetime start again.
 
-**Test.** [`wa1_wa2_a_mended_index.py`](../../audit/bugs/storage/wa1_wa2_a_mended_index.py), expected to fail.
+**Cost.** One more row is written with each block that has a timer.
+
+**Test.** `a_damaged_block_changes_no_lifetime_even_in_a_store_of_format_4`.

@@ -1,13 +1,13 @@
-# One damaged entry can undo an edit
+# One damaged entry undid an edit in silence
 
 Bug: WA2
 
 Found by: the independent test of the fixes to storage and the web app.
 
-Open: One damaged entry can undo an edit, or discard a later one, in silence.
+`search` gave the words from before a damaged edit, as unedited. A sound edit of a damaged message was erased with no gap.
 
-**How it showed.** A mended index gets lifetimes wrong, and a damaged edit brings back the words that it replaced.
+**Cause.** A damaged entry made the store throw away a sound index, which was all that knew what the entry had been.
 
-**Not reached.** No fix has been tried.
+**Fix.** A damaged entry keeps its slot, also through a rebuild. A message whose last edit is damaged reads as unreadable, an edit of a damaged message leaves a gap, and `search` says when it has passed damage.
 
-**Test.** [`wa1_wa2_a_mended_index.py`](../../audit/bugs/storage/wa1_wa2_a_mended_index.py), expected to fail.
+**Test.** `a_damaged_edit_brings_back_no_earlier_words_even_in_a_new_index` and `an_edit_of_a_damaged_message_leaves_a_gap`.

@@ -1,13 +1,13 @@
-# A storage limit deletes the last copy of a newer file before older messages
+# A storage limit deleted the last copy of a file, and kept older messages
 
 Bug: WA4
 
 Found by: the independent test of the fixes to storage and the web app.
 
-Open: A storage limit deletes the last copy of a newer file before older messages, and shows no gap.
+A file that the relays had dropped was deleted before 250 older messages, with no gap.
 
-**How it showed.** The limit drops the last copy of a newer file, and keeps older messages. No gap says so.
+**Cause.** Both drivers took every copy for one that can be fetched again.
 
-**Not reached.** No fix has been tried.
+**Fix.** Only a copy whose message is newer than `Device::file_horizon_ms` goes first. Any other goes with its message, by age. The horizon is a day or two short of the relays' retention.
 
-**Test.** [`wa4_the_limit_drops_the_last_copy.py`](../../audit/bugs/storage/wa4_the_limit_drops_the_last_copy.py), expected to fail.
+**Test.** `the_last_copy_of_a_file_outlasts_older_messages` and `a_limit_takes_older_messages_before_the_last_copy_of_a_file`.

@@ -1,13 +1,11 @@
-# `connection` calls a device offline while another process runs it
+# `connection` called a device offline while another process ran it
 
 Bug: Y10
 
 Found by: the independent test of push and the bindings at `414cbc76`.
 
-Open: `connection` calls a device offline while another process runs it.
+**Cause.** A process without the device had no relay in its state.
 
-**How it showed.** `members` leaves out people who will read, and `connection` calls a connected device offline.
+**Fix.** It has the holder's. See V2.
 
-**Not reached.** No fix has been tried.
-
-**Test.** [`y9_y10_bindings_answer_wrongly.py`](../../audit/bugs/connectors/y9_y10_bindings_answer_wrongly.py), expected to fail.
+**Test.** `a_process_without_the_device_knows_how_its_holder_stands_or_that_it_is_silent`.

@@ -1,13 +1,13 @@
-# A clock that leaps forward erases disappearing messages that were never shown
+# A clock that leapt under a running program erased unseen disappearing messages
 
 Bug: Y2
 
 Found by: the independent test of push and the bindings at `414cbc76`.
 
-Open: A clock that leaps forward erases disappearing messages that were never shown.
+With a relay connected, a clock that was set 40 days either way erased a message seconds after it was sent.
 
-**How it showed.** A clock that leaps while a program runs erases unseen disappearing messages, although a relay is connected.
+**Cause.** The relays' lead was measured once, against one clock, and then added to another that had been set since.
 
-**Not reached.** No fix has been tried.
+**Fix.** A native client keeps the relays' time itself, on the boot clock. A browser has no such clock, so a device whose time leaps by over an hour does not know the relays' until it is next greeted.
 
-**Test.** [`y2_a_leap_erases_unseen_messages.py`](../../audit/bugs/connectors/y2_a_leap_erases_unseen_messages.py), expected to fail.
+**Test.** `a_leap_of_the_devices_clock_does_not_move_the_relays` and `the_relays_clock_does_not_follow_a_wall_clock_that_is_set`.

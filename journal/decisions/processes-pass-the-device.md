@@ -21,8 +21,8 @@ The timeline only grows, is written in the transaction that uses up the keys, an
 device's own requests ended. So nobody waits on a process: they wait on the database, and it does not matter
 who runs the device meanwhile. The same property makes a killed reader resume without loss or repeats.
 
-One file lock guards the device, and a second says that somebody wants it. The holder looks every 50 ms. It may
-keep the device for up to 2 s while it waits for an answer from a relay, so two askers cannot starve each other.
+One file lock guards the device, and a second says that somebody wants it. The holder looks every 50 ms. While it
+waits for a relay it keeps the device for a lease that fits the link. A fixed 2 s let two askers starve each other (J13).
 
 A device's own message enters the timeline when the log has it, not when it is typed. That keeps entries
 immutable, and gives all members one order. What is unsent is shown from the outbox.

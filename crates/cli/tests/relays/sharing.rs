@@ -53,3 +53,17 @@ async fn a_process_without_the_device_knows_how_its_holder_stands_or_that_it_is_
     let why = eventually("a reason", || state.0.borrow().why_offline());
     assert!(why.contains("another hawser has it"), "{why}");
 }
+
+/// Bug J13. The relay is stopped, so a dial neither fails nor succeeds.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_process_keeps_the_device_while_its_queued_message_waits_for_a_connection() {
+    let (fleet, _ada, bram) = scene();
+    let open = || Client::open(&bram.home, Secret::KeyFile(fleet.dir.path().join("key")));
+    fleet.signal(0, "STOP");
+    let began = std::time::Instant::now();
+    let holder = open().await.unwrap();
+    let group = holder.inspect(|it| it.groups().next().unwrap().id()).await.unwrap();
+    holder.send(group, &hawser_protocol::wire::Payload::text("hello")).await.unwrap();
+    open().await.unwrap().inspect(|_| ()).await.unwrap();
+    assert!(began.elapsed().as_secs() >= 2);
+}

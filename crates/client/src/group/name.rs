@@ -329,3 +329,23 @@ fn is_authorised(signed: &GroupName, group: GroupId, roster: &Roster) -> bool {
     let signer = roster.member(signed.signer).filter(|_| roster.may_rename(signed.signer));
     signer.is_some_and(|it| signed.is_signed_by(group, it.node().signature_key()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug B8.
+    #[test]
+    fn a_device_that_rejoins_with_a_name_of_the_last_release_asks_for_a_repeat() {
+        let asks = |half| {
+            let name = Name { halves: [half, Half::Unknown], ..<_>::default() };
+            [name.commit_data(None), name.rejoin_data()]
+                .map(|it| LabelNote::decode(&it[..]).unwrap().is_lacking)
+        };
+        assert_eq!(
+            asks(Half::Signed { name: GroupName::default(), verified: true }),
+            [false, true]
+        );
+        assert_eq!(asks(Half::Hashed(LabelText::default())), [false, false]);
+    }
+}

@@ -54,6 +54,16 @@ fn uptime() -> Duration {
 mod tests {
     use super::*;
 
+    /// Bug Y2.
+    #[test]
+    fn the_relays_clock_does_not_follow_a_wall_clock_that_is_set() {
+        const LEAP: Duration = Duration::from_secs(40 * 86_400);
+        let now = BootClock::start();
+        // As if the wall clock had been set forward since a relay agreed with it.
+        let lead_ms = BootClock { wall: now.wall - LEAP, ..now }.shifted(0).lead_ms();
+        assert!(lead_ms.abs_diff(-(LEAP.as_millis() as i64)) < 60_000);
+    }
+
     #[test]
     fn time_that_only_the_boot_clock_has_counted_passes() {
         // As if the machine had been suspended ever since it booted.
