@@ -1,13 +1,13 @@
-# The upgrade from 0.1.0 brought back a disappearing message that `search` had shown
+# The upgrade from 0.1.0 brings back a disappearing message that `search` had shown
 
 Bug: B14
 
 Found by: the independent test of upgrades at `414cbc76`.
 
-**Cause.** That release counted each lifetime from the message's time, and kept no trace of a search. The conversion took all beyond the read mark for unshown, and gave it 30 more days.
+Open: The upgrade from 0.1.0 takes a disappearing message that only `search` had shown for unshown, so it lasts until it is shown again, or for 30 more days.
 
-**Fix.** What 0.1.0 received keeps the deadline that 0.1.0 gave it. Beyond the read mark it goes as an unshown message does: by the relays' time, and with a gap.
+**Cause.** That release's search wrote nothing. So its store is the same whether a message beyond the read mark was searched for or never seen, and no conversion can treat the two differently.
 
-**Cost.** A message that was never shown goes when 0.1.0 would have erased it, where `414cbc76` would have kept it. The store cannot tell the two apart. A store that `414cbc76` has converted stays as it is.
+**Tried.** All that 0.1.0 had received kept the deadline that it had given, and left a gap. The script then held, but messages that nobody had seen were erased by the upgrade, and `a_released_federation_opens_whole_and_goes_on_talking` failed. That loss is the worse, so it was undone.
 
-**Test.** `a_store_of_release_0_1_0_is_indexed_and_given_timers_by_its_read_marks`.
+**Test.** [`b14_disappeared_message_returns.py`](../../audit/bugs/upgrade/b14_disappeared_message_returns.py), expected to fail.

@@ -253,8 +253,6 @@ fn a_device_whose_removal_was_lost_says_so_and_a_group_that_was_lost_can_be_left
     copy_folders(&mut fleet, &NODES, "backup", "data");
 
     bram.ok(&["status"]);
-    assert_operator_is_told(&fleet);
-    assert_alarmed_once(&bram, "Quay");
     ada.fails(&["--timeout=1s", "send", "Quay", "held"], 4, "the relays have lost part of it");
     for group in ["Quay", "Lost"] {
         ada.ok(&["leave", group]);

@@ -107,8 +107,8 @@ fn a_message_with_no_room_to_say_whom_it_mentions_is_settled_by_its_reader() {
     Member::enrol(&fleet, "bram de vries", 0);
     bram.ok(&["add", "Quay", "bram de vries"]);
     ada.ok(&["status"]);
-    // Its two headers take four bytes each.
-    let filler = "x".repeat(hawser_client::PAYLOAD_BYTES - 8 - "@bram de vries ".len());
+    // That leaves room for its headers, and none for a handle.
+    let filler = "x".repeat(hawser_client::PAYLOAD_BYTES - 12 - "@bram de vries ".len());
     ada.ok(&["send", "Quay", "@bram de vries", &filler]);
     assert_eq!(bram.ok(&["search", "Quay", "--mentions"]).len(), 0);
 }

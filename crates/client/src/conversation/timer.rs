@@ -96,12 +96,6 @@ impl Timer {
         Self { expires_ms, unshown_s: None }
     }
 
-    /// As release 0.1.0 set it, which counted from a message's time whether or not that was shown.
-    #[cfg(feature = "native")]
-    pub(crate) fn released(self, time_ms: u64) -> Self {
-        Self { expires_ms: self.shown(time_ms).expires_ms, ..self }
-    }
-
     /// When it runs out. Showing its message for the first time brings that forward.
     pub fn expires_ms(self) -> u64 {
         self.expires_ms

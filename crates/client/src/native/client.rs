@@ -593,9 +593,6 @@ pub(super) fn queue(
     payload: &Payload,
 ) -> Result<Ticket, Error> {
     let note = key.map(|key| format!("sent/{group}/{key}"));
-    let id = session.send(store, group, note, payload.words(), |device, now_ms| {
-        let bytes = payload.to_bytes();
-        Ok((device.send(group, bytes.clone(), now_ms)?, bytes))
-    })?;
+    let id = session.send_payload(store, group, note, payload)?;
     Ok(Ticket { group, operation: Operation::Message(id) })
 }

@@ -6,7 +6,7 @@ mod repeats;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::wire::Invitation;
+use hawser_protocol::wire::{Invitation, Payload};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -202,6 +202,20 @@ impl DeviceSession {
         self.timeline_writer.queued(group, id, payload);
         self.notes.extend(note.map(|note| (note, id)));
         Ok(id)
+    }
+
+    /// The same for one that has no file to upload.
+    pub(super) fn send_payload(
+        &mut self,
+        store: &Store,
+        group: GroupId,
+        note: Option<String>,
+        payload: &Payload,
+    ) -> Result<MessageId, Error> {
+        self.send(store, group, note, payload.words(), |device, now_ms| {
+            let bytes = payload.to_bytes();
+            Ok((device.send(group, bytes.clone(), now_ms)?, bytes))
+        })
     }
 
     /// A note as the next transaction will leave it.

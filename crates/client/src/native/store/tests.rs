@@ -146,10 +146,7 @@ fn a_store_of_release_0_1_0_is_indexed_and_given_timers_by_its_read_marks() {
 
     let timers = store.messages(|it| it.timers(group)).unwrap();
     let due = |now_ms: u64| Vec::from_iter(timers.iter().map(|it| it.1.is_due(now_ms.into())));
-    assert_eq!([due(60_999), due(61_000)], [[false; 3], [true; 3]]);
-    // Bug B14. The one beyond the read mark waits for the relays' time.
-    let ungreeted = Clock { now_ms: 61_000, skew_ms: None };
-    assert!(timers.iter().map(|it| it.1.is_due(ungreeted)).eq([true, false, true]));
+    assert_eq!([due(60_999), due(61_000)], [[false; 3], [true, false, true]]);
     assert_eq!(timeline(&store, group, 3)[0].1.kind, message("eve", 4, Payload::deletion(4)));
 }
 

@@ -330,7 +330,7 @@ impl Store {
     }
 
     /// Makes the index and the timers that release 0.1.0 did not keep, from a position on. It counted a
-    /// lifetime from its entry's time, and what it received still does.
+    /// lifetime from its entry's time, and a message that it had marked as read still does.
     pub(super) fn index_released(&self, first: Position, me: &str) -> Result<(), Error> {
         let sizes = "SELECT coalesce(sum(length(sealed) + ?1), 0) FROM
             (SELECT sealed FROM timeline WHERE position >= ?2
@@ -350,12 +350,11 @@ impl Store {
         }
     }
 
-    /// Release 0.1.0 kept no trace of what a search had shown. So a message beyond the read mark goes
-    /// when it would have, but as one that was never shown: by the relays' time, and with a gap.
+    /// Release 0.1.0 kept no trace of what a search had shown, so all beyond the read mark is unshown.
     fn released_timer(&self, position: Position, entry: &Entry) -> Result<Option<Timer>, Error> {
         let Some(timer) = Timer::on_arrival(entry, entry.time_ms.into()) else { return Ok(None) };
         let is_read = position <= preferences::load(self, entry.group)?.read;
-        Ok(Some(if is_read { timer.shown(entry.time_ms) } else { timer.released(entry.time_ms) }))
+        Ok(Some(if is_read { timer.shown(entry.time_ms) } else { timer }))
     }
 
     fn counted_bytes_at(&self, position: Position) -> Result<i64, Error> {
