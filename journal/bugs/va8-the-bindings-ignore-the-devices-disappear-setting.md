@@ -8,4 +8,4 @@ Found by: the independent test of the clients at `414cbc76`.
 
 **Fix.** `Client::send_draft` gives such a message the group's setting. It reads that in the call that queues the message, as a call of its own could have changed the order of sends that run together.
 
-**Test.** `test_a_message_takes_the_lifetime_that_the_command_line_has_set`.
+**Test.** That a message takes the lifetime that the command line has set, in [`test_bindings.py`](../../crates/ffi/tests/test_bindings.py).
