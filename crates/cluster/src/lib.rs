@@ -41,6 +41,7 @@
 compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
 
 mod adaptive_timeout;
+mod branch;
 mod clock;
 mod cluster;
 mod codec;
@@ -64,6 +65,7 @@ mod node_list;
 mod payload;
 mod peer;
 mod placement;
+mod read_times;
 mod recovered;
 mod replica;
 mod request;

@@ -8,8 +8,10 @@
 //! A device is *armed* in a group if the next alert there would be pushed to it. A message disarms
 //! them all in one step, and they are checked later, in slices.
 
+mod adders;
 mod agenda;
 mod delivery;
+mod interest;
 mod presence;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -18,11 +20,13 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hawser_protocol::push::GROUPS;
-use hawser_protocol::wire::{PushCursor, PushLevel, PushReport, PushSubscription, Reason};
+use hawser_protocol::wire::{PushCursor, PushReport, PushSubscription, Reason};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
+use self::adders::Adders;
 use self::agenda::{Agenda, Task};
 pub use self::delivery::{Push, PushOutcome};
+use self::interest::Interest;
 use self::presence::Presence;
 use crate::entry::{PushAction, Wakefulness};
 use crate::layout::{Layout, ShardId};
@@ -39,12 +43,10 @@ const MENTION_MS: u64 = 60_000;
 const REPORT: Duration = Duration::from_millis(100);
 const REPORTED_GROUP: Duration = Duration::from_millis(1);
 const REPORT_BURST: Duration = Duration::from_secs(20);
+/// For so long after a report, an earlier one is refused. No longer, as a clock may have been put back.
+const ORDERING: Duration = Duration::from_mins(10);
 /// A report keeps this many groups that the device is not in, as this node may just be behind.
 const UNSEATED_GROUPS: usize = 16;
-/// Anyone can add a device to groups. In those that it has not listed, one adder gets it woken this
-/// often, and about eight times at once.
-const UNLISTED: Duration = Duration::from_hours(1);
-const UNLISTED_BURST: Duration = Duration::from_hours(7);
 
 /// One node's soft state for the devices whose shards it leads.
 pub(crate) struct Dispatcher {
@@ -54,7 +56,6 @@ pub(crate) struct Dispatcher {
     disarmed: VecDeque<(GroupId, BTreeSet<DeviceId>)>,
     agenda: Agenda,
     reports: Buckets,
-    unlisted: Buckets<(DeviceId, Owner)>,
     pub(crate) proposals: VecDeque<(DeviceId, PushAction)>,
     pub(crate) pushes: VecDeque<Push>,
 }
@@ -66,8 +67,27 @@ struct Leader {
     /// Each device's reports that are proposed but not applied, with whom to answer for each.
     unapplied: HashMap<DeviceId, VecDeque<Option<(Origin, u64)>>>,
     attempts: HashMap<(DeviceId, GroupId), Attempt>,
+    /// For each device that has had a push in an unlisted group since its last report.
+    adders: HashMap<DeviceId, Adders>,
+    /// Until when a push that its service keeps only briefly stands for later messages.
+    kept_until: HashMap<DeviceId, HashMap<GroupId, Instant>>,
     /// The first subscriber that has yet to be checked in this term.
     unreviewed: Option<DeviceId>,
+    /// When each device made its latest report, and when that came.
+    reported: HashMap<DeviceId, (u64, Instant)>,
+}
+
+impl Leader {
+    /// Refuses a report that another node has held up until after a later one.
+    fn check_order(&mut self, device: DeviceId, time_ms: u64, now: Instant) -> Result<(), Denial> {
+        let is_later =
+            |&(latest_ms, at): &(u64, Instant)| latest_ms > time_ms && now < at + ORDERING;
+        if time_ms > 0 && self.reported.get(&device).is_some_and(is_later) {
+            return Err(Reason::Unavailable.because("a later report has come"));
+        }
+        self.reported.insert(device, (time_ms, now));
+        Ok(())
+    }
 }
 
 struct Attempt {
@@ -80,8 +100,8 @@ struct Attempt {
 impl Dispatcher {
     pub(crate) fn new(layout: Layout) -> Self {
         let leaders = (0..layout.shards()).map(|_| None).collect();
-        let (armed, disarmed, agenda, reports, unlisted, proposals, pushes) = Default::default();
-        Self { layout, leaders, armed, disarmed, agenda, reports, unlisted, proposals, pushes }
+        let (armed, disarmed, agenda, reports, proposals, pushes) = Default::default();
+        Self { layout, leaders, armed, disarmed, agenda, reports, proposals, pushes }
     }
 
     pub(crate) fn lead(&mut self, shard: ShardId, state: &State) {
@@ -107,7 +127,8 @@ impl Dispatcher {
         state: &State,
         now: Instant,
     ) -> Result<bool, Denial> {
-        let (PushReport { id, subscription, awake, cursors }, device) = (report, origin.device);
+        let PushReport { id, subscription, awake, cursors, time_ms } = report;
+        let device = origin.device;
         if cursors.len() > GROUPS {
             return Err(Reason::TooLarge.because(format!("a report may list {GROUPS} groups")));
         }
@@ -115,7 +136,10 @@ impl Dispatcher {
         self.charge_report(device, cursors.len(), state, now)?;
 
         let Some(leader) = self.leader(device) else { return Ok(false) };
+        leader.check_order(device, time_ms, now)?;
         leader.awake.remove(&device);
+        leader.kept_until.remove(&device);
+        leader.adders.remove(&device);
         let (logged, is_current) =
             (state.subscriber(device), !leader.unapplied.contains_key(&device));
         let Some(subscription) = subscription.map(Arc::from) else {
@@ -163,16 +187,20 @@ impl Dispatcher {
     }
 
     pub(crate) fn handle_outcome(&mut self, push: &Push, outcome: PushOutcome, now: Instant) {
-        let Push { device, group, record, is_mention, serial, alert_ms, .. } = *push;
+        let Push { device, group, record, is_mention, serial, mut alert_ms, .. } = *push;
         let Some(leader) = self.leader(device) else { return };
         let attempt = leader.attempts.get_mut(&(device, group));
         let Some(attempt) = attempt.filter(|it| it.serial == serial) else { return };
-        if let PushOutcome::Failed(retry_after) = outcome {
-            attempt.failures += 1;
-            attempt.retry_at = push.backoff(attempt.failures, retry_after).map(|wait| now + wait);
-            if let Some(at) = attempt.retry_at {
-                return self.agenda.add(at, Task::Group(device, group));
-            }
+        if let Some(retry_after) = outcome.retry_after() {
+            attempt.failures = attempt.failures.saturating_add(1);
+            let at = now + push.backoff(attempt.failures, retry_after);
+            attempt.retry_at = Some(at);
+            return self.agenda.add(at, Task::Group(device, group));
+        }
+        if let PushOutcome::AcceptedFor(kept) = outcome {
+            // The log will say that it stands for no later message, so a failover cannot lose one.
+            alert_ms = 0;
+            leader.kept_until.entry(device).or_default().insert(group, now + kept);
         }
         if matches!(outcome, PushOutcome::Gone | PushOutcome::Unusable) {
             self.proposals.push_back((device, PushAction::Drop { serial }));
@@ -192,6 +220,12 @@ impl Dispatcher {
     pub(crate) fn check_soon(&mut self, device: DeviceId, group: GroupId, now: Instant) {
         if self.leader(device).is_some() {
             self.agenda.add(now, Task::Group(device, group));
+        }
+    }
+
+    pub(crate) fn check_device_soon(&mut self, device: DeviceId, now: Instant) {
+        if self.leader(device).is_some() {
+            self.agenda.add(now, Task::Device(device));
         }
     }
 
@@ -315,6 +349,7 @@ impl Dispatcher {
 
     fn log_report(&mut self, device: DeviceId, action: PushAction, asker: Option<(Origin, u64)>) {
         if let Some(leader) = self.leader(device) {
+            leader.kept_until.remove(&device);
             leader.unapplied.entry(device).or_default().push_back(asker);
             self.proposals.push_back((device, action));
         }
@@ -399,15 +434,9 @@ impl Dispatcher {
         let account = state.active(device).ok()?.account;
         let seat = state.group(group).filter(|it| !it.is_departing(device))?.find_seat(device)?;
         let presence = self.presence(device, state, now.instant);
-        let listed = find_cursor(presence.map_or(&subscriber.cursors, |it| &it.cursors), group);
-        // The device would decline this group without showing it.
-        let is_declined = || state.block_list(account).is_some_and(|it| it.has_declined(group));
-        if listed.is_none() && (state.has_blocked(account, seat.adder) || is_declined()) {
-            return None;
-        }
-        let cursor =
-            Some(listed.unwrap_or_default()).filter(|it| it.level() != PushLevel::Nothing)?;
-        let unread = cursor.next.max(seat.record + 1);
+        let cursors = presence.map_or(&subscriber.cursors, |it| &it.cursors);
+        let Interest { unread, only_mentions, is_new } =
+            Interest::of(account, (group, seat), cursors, state)?;
 
         let alerts = state.push(self.layout.group_shard(group));
         let pushed = subscriber.pushed.get(&group).copied().unwrap_or_default();
@@ -418,8 +447,7 @@ impl Dispatcher {
         if pushed.mention >= unread && wait_ms > 0 && mention.take().is_some() {
             self.agenda.add(now.instant + Duration::from_millis(wait_ms), again);
         }
-        let wants_any =
-            cursor.level() == PushLevel::All && (pushed.may_be_read || pushed.record < unread);
+        let wants_any = !only_mentions && (pushed.may_be_read || pushed.record < unread);
         let latest = alerts.latest_alert(group, account, seat.epoch);
         let alert =
             Some(latest.record).filter(|it| wants_any && *it >= unread && *it > pushed.record);
@@ -430,19 +458,25 @@ impl Dispatcher {
             return None;
         };
 
+        let kept_until = self.leader(device)?.kept_until.get(&device).and_then(|it| it.get(&group));
+        if let Some(&until) = kept_until.filter(|until| mention.is_none() && now.instant < **until)
+        {
+            self.agenda.add(until, again);
+            return None;
+        }
         if let Some(presence) = self.presence(device, state, now.instant) {
             presence.expect_report(now.instant);
             let until = presence.until;
             self.agenda.add(until, Task::Presence(device));
             return None;
         }
-        if listed.is_none() && !is_retry {
-            let key = (device, Owner::of(state, seat.adder));
-            if let Some(wait) = self.unlisted.wait(key, UNLISTED_BURST, now.instant) {
+        if is_new && !is_retry {
+            let adders = self.leader(device)?.adders.entry(device);
+            let adders = adders.or_insert_with(|| Adders::from_log(device, subscriber, state));
+            if let Err(wait) = adders.spend(Owner::of(state, seat.adder), now.wall_ms) {
                 self.agenda.add(now.instant + wait, again);
                 return None;
             }
-            self.unlisted.charge(key, UNLISTED, UNLISTED_BURST + UNLISTED, now.instant);
         }
         let (subscription, serial) = (subscriber.subscription.clone(), subscriber.serial);
         let (is_mention, alert_ms) = (mention.is_some(), latest.time_ms);

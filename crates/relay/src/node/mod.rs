@@ -437,6 +437,7 @@ impl Node {
                     }
                 }
             }
+            Event::SnapshotDamaged(ShardId(shard)) => self.replace_snapshot(shard),
             Event::SyncTimeChanged(time) => self.base_delay.set_sync_time(time),
             Event::NodesChanged => self.list_nodes(),
         }
@@ -525,7 +526,7 @@ impl Node {
         self.review_traffic();
         self.forget_idle_transfers();
         self.reads.range_limit.forget_idle(self.now.instant);
-        self.links.forget_idle(&self.cluster);
+        self.links.forget_idle(&self.cluster, self.now.instant);
         self.complete_changes();
         self.abort_blocking_changes();
         self.review_balance();
