@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use hawser_protocol::GroupId;
 
 use super::Error;
+use super::clock::BootClock;
 use crate::timeline::Position;
 use crate::{MessageId, Transfer, Trouble};
 
@@ -13,9 +14,10 @@ use crate::{MessageId, Transfer, Trouble};
 pub struct State {
     /// The last entry of the timeline.
     pub newest: Position,
-    /// Whether this process runs the device at present. If not, another does.
+    /// Whether this process runs the device at present. If not, another does, and the relay, the
+    /// failed dials, the backlogs and the transfers are that one's.
     pub running: bool,
-    /// The name of the relay that serves this process. One that is stalled does not.
+    /// The name of the relay that serves the device. One that is stalled does not.
     pub relay: Option<String>,
     /// Whether any relay has served this process.
     pub has_connected: bool,
@@ -31,18 +33,20 @@ pub struct State {
     pub acknowledged: BTreeMap<GroupId, MessageId>,
     /// The groups that are in [trouble](crate::GroupView::trouble).
     pub troubled: BTreeMap<GroupId, Trouble>,
-    /// The files that this process is sending or fetching.
+    /// The files that the device is sending or fetching.
     pub transfers: Vec<Transfer>,
     /// How many [announcements](crate::Device::announcements) the user has yet to see.
     pub announcements: usize,
     /// See [`Device::clock_skew_ms`](crate::Device::clock_skew_ms).
     pub clock_skew_ms: Option<i64>,
+    /// The relays' time, which goes on from their greeting however the wall clock is set.
+    pub(super) relay_clock: Option<BootClock>,
     /// Why nothing more will come from the relays, if nothing will.
     pub failure: Option<Error>,
 }
 
 impl State {
-    /// Why no relay serves this process, in one line, if more is known than that none has answered.
+    /// Why no relay serves the device, in one line, if more is known than that none has answered.
     /// Each reason is given once, with one of its addresses.
     pub fn why_offline(&self) -> Option<String> {
         let mut addresses = BTreeMap::<_, Vec<_>>::new();
@@ -54,6 +58,21 @@ impl State {
             more => format!("{} and {more} more: {reason}", addresses[0]),
         });
         Some(Vec::from_iter(lines).join("; ")).filter(|it| self.relay.is_none() && !it.is_empty())
+    }
+
+    /// Forgets what ends with a spell of running the device, or of watching another run it.
+    pub(super) fn hand_over(&mut self, running: bool) {
+        let Self { newest, has_connected, clock_skew_ms, relay_clock, .. } = *self;
+        let failure = self.failure.take();
+        *self = Self {
+            newest,
+            running,
+            has_connected,
+            clock_skew_ms,
+            relay_clock,
+            failure,
+            ..<_>::default()
+        };
     }
 
     pub(super) fn differs_from(&self, other: &Self) -> bool {
