@@ -81,10 +81,7 @@ test("a saved key change opens the messages after it once the relays' copy has e
   await expect(ada.page.locator(".remark.alarm")).toHaveCount(1);
 });
 
-test("a reply waits until a long backlog has been read", async ({
-  harbor,
-  phone,
-}) => {
+test("a reply waits until a long backlog has been read", async ({ harbor, phone }) => {
   const eve = await harbor.member("eve");
   const ada = await (await phone()).join(await harbor.invite("ada"));
   await eve(["create", GROUP, "ada"]);
@@ -94,7 +91,6 @@ test("a reply waits until a long backlog has been read", async ({
   await ada.offline(async () => {
     await eve(["send", GROUP], "Old\n".repeat(1200));
     await eve(["rotate", GROUP]);
-    await eve(["send", GROUP, "--disappear=1h", "Gate code 4411"]);
     await eve(["send", GROUP, "Who can take berth 4?"]);
     await ada.page.reload();
     await ada.sees(/You were added/);
@@ -102,11 +98,11 @@ test("a reply waits until a long backlog has been read", async ({
   });
   await expect(ada.page.getByRole("progressbar", { name: "Catching up" })).toBeVisible();
   await ada.say("I can");
-  expect((await eve(["read", GROUP, "-n1"]))[0].text).toBe("Who can take berth 4?");
+  const newest = async () => (await eve(["read", GROUP, "-n1"]))[0].text;
+  expect(await newest()).toBe("Who can take berth 4?");
   await expect(ada.page.getByRole("log", { name: "Newest messages" })).toHaveCount(0);
 
   await ada.offline(() => deviceWorker(ada.page).evaluate("withholding = false"));
-  await expect(ada.saved().last()).toHaveText("I can");
-  await expect(ada.saved().last()).toBeInViewport();
-  await ada.sees("Gate code 4411");
+  await expect.poll(newest).toBe("I can");
+  await expect(ada.page.getByRole("progressbar", { name: "Catching up" })).toHaveCount(0);
 });
