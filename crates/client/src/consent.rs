@@ -16,8 +16,8 @@ pub struct Quota {
     /// How many requests are joined. The rest wait, unopened. Once a person's have waited for a day, or
     /// a thirtieth of the retention period, eight times as many are joined, lest their messages expire.
     pub requests: Limit,
-    /// How many bytes are downloaded for those, and so stored, before they pause. The frame that
-    /// crosses the limit is finished, and a tree is one frame.
+    /// How many bytes are downloaded for those, and so stored, before they pause. The frame or
+    /// tree that crosses the limit is finished.
     pub bytes: Limit,
     /// How many groups contacts may add the device to without asking. Further ones are requests.
     pub from_contacts: Limit,
@@ -90,6 +90,9 @@ pub(crate) struct Pending {
     /// What the user was last told of [`GroupRequest::paused`].
     #[serde(skip)]
     pub(crate) paused: Option<bool>,
+    /// What has come of a tree, and is not yet counted in `bytes`.
+    #[serde(skip)]
+    pub(crate) arriving: usize,
     /// When the user's place began, by the offer.
     #[serde(skip)]
     pub(crate) since: Option<u64>,
@@ -125,9 +128,17 @@ pub(crate) struct Past {
 
 impl Consent {
     pub(crate) fn pending(adder: Peer, bytes: Option<usize>) -> Self {
-        let (running, paused, since, is_proven, is_examined, visibility) = Default::default();
-        let pending =
-            Pending { adder, bytes, running, paused, since, is_proven, is_examined, visibility };
+        let pending = Pending {
+            adder,
+            bytes,
+            running: false,
+            paused: None,
+            arriving: 0,
+            since: None,
+            is_proven: false,
+            is_examined: false,
+            visibility: Visibility::Shown,
+        };
         Self::Pending(Box::new(pending))
     }
 

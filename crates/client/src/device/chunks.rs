@@ -55,7 +55,10 @@ impl Device {
         let (id, now_ms) = (chunk.group, self.cx.now_ms);
         self.chunks.window.charge(chunk.bytes.len(), !self.chunks.is_downloading(), now_ms);
         self.connection.heard_progress(now_ms);
-        self.tell(id, |group, _| group.postpone_repeats(now_ms));
+        self.tell(id, |group, _| {
+            group.postpone_repeats(now_ms);
+            group.charge_chunk(&chunk);
+        });
         match step {
             Step::Nothing => {}
             Step::Progress(transfer) => self.cx.output.event(Event::Transfer(transfer)),

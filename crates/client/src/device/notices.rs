@@ -78,6 +78,8 @@ impl Device {
             Kind::Chunk(chunk) if current && self.cx.connected => self.handle_chunk(link, chunk),
             kind if current && self.cx.connected => {
                 self.chunks.charge(&kind, self.cx.now_ms);
+                let group = followed_group(&kind).and_then(|id| self.groups.get_mut(&id));
+                group.filter(|it| !it.is_paused()).into_iter().for_each(|it| it.charge(&kind));
                 self.dispatch(kind);
             }
             _ => {}
@@ -85,11 +87,8 @@ impl Device {
     }
 
     pub(super) fn dispatch(&mut self, kind: Kind) {
-        if let Some(group) = followed_group(&kind).and_then(|id| self.groups.get_mut(&id)) {
-            if group.is_paused() {
-                return;
-            }
-            group.charge(&kind);
+        if followed_group(&kind).is_some_and(|id| self.is_paused(id)) {
+            return;
         }
         match kind {
             Kind::Record(record) => {

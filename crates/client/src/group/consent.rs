@@ -2,7 +2,7 @@
 
 use hawser_mls::wire::{Content, PublicMessage};
 use hawser_mls::{Extensions, Proposal};
-use hawser_protocol::wire::{Ask, Entry, Follow, Message, Seat, Turn, notice::Kind};
+use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Seat, Turn, notice::Kind};
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::{Group, Membership};
@@ -200,6 +200,19 @@ impl Group {
             let bytes = notice.encoded_len();
             pending.bytes = Some(pending.bytes.unwrap_or(0) + bytes + RECORD_OVERHEAD_BYTES);
         }
+    }
+
+    /// Counts a chunk as it comes, whether or not its download is ever finished. A tree's are counted
+    /// once it ends or begins again, as pausing before then would waste them.
+    pub(crate) fn charge_chunk(&mut self, chunk: &Chunk) {
+        let is_last = chunk.offset as usize + chunk.bytes.len() >= chunk.size as usize;
+        let is_deferred = self.is_fetching_tree() && !is_last;
+        let Consent::Pending(pending) = &mut self.consent else { return };
+        let Some(bytes) = &mut pending.bytes else { return };
+        if chunk.offset == 0 || !is_deferred {
+            *bytes += std::mem::take(&mut pending.arriving);
+        }
+        *(if is_deferred { &mut pending.arriving } else { bytes }) += chunk.encoded_len();
     }
 
     /// Returns whether consent had yet to be given.
