@@ -55,6 +55,11 @@ pub struct Timing {
     // clocks, and a relay turns it on unless it is on loopback. See
     // journal/decisions/old-lists-expire.md.
     pub list_lifetime: Duration,
+    /// Whether nodes that have all restarted resume without an operator within that lifetime.
+    // This ends a power cut unattended. A relay has it on only if its operator sets the lifetime, as
+    // images with a wrong clock, or from before a change that did not wait, could fork the log. See
+    // journal/decisions/a-full-restart-waits-for-the-operator.md.
+    pub resumes_unaided: bool,
 }
 
 impl Default for Timing {
@@ -67,6 +72,7 @@ impl Default for Timing {
             settle: Duration::from_secs(2),
             trim_delay: Duration::from_secs(15),
             list_lifetime: Duration::ZERO,
+            resumes_unaided: true,
         }
     }
 }

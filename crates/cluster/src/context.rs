@@ -52,6 +52,8 @@ pub(crate) struct Context {
     pub(crate) leavers: BTreeSet<NodeId>,
     /// Whether any node with a newer list has had time to reach this one since it started.
     pub(crate) has_listened: bool,
+    /// Whether shard 0 has had a leader in this run, who would have told of any newer list.
+    pub(crate) had_leader: bool,
     /// The lists that have been offered and are not believed: by removed nodes that are members
     /// again on them, and by configured nodes that are in another cluster.
     pub(crate) claims: BTreeMap<NodeId, NodeList>,
@@ -94,7 +96,7 @@ impl Context {
             awake: Duration::ZERO,
             placement: Placement::new(&node_list, &config.homes, config.nodes_per_leader),
             regions: Region::all(&node_list, config.id),
-            expiry: ListExpiry::new(config.timing.list_lifetime),
+            expiry: ListExpiry::new(&config.timing),
             node_list,
             config,
             requests: Vec::new(),
@@ -103,6 +105,7 @@ impl Context {
             fetch_windows: FetchWindows::default(),
             leavers: BTreeSet::new(),
             has_listened: false,
+            had_leader: false,
             claims: BTreeMap::new(),
             completeness: Completeness::Complete,
             serving: false,

@@ -7,10 +7,14 @@
 //!    whose last committed time is a lifetime ago waits for an operator.
 //! 2. No change is completed while nodes listed for less than a lifetime would be a majority.
 //!
-//! An image that does not know a majority of today's voters is therefore a lifetime old.
+//! An image that does not know a majority of today's voters is therefore a lifetime old. That rests on
+//! clocks, so unless they may [resume unaided](crate::Timing::resumes_unaided), nodes that have all
+//! restarted wait for an operator however new their list is.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use crate::config::Timing;
 use crate::node_list::NodeList;
 
 /// How often in each lifetime the list is renewed.
@@ -20,6 +24,7 @@ const RENEWALS: u32 = 100;
 pub(crate) struct ListExpiry {
     /// Zero if lists never expire.
     lifetime: Duration,
+    resumes_unaided: bool,
     /// The last agreed time and this machine's own, since the Unix epoch. Zero until known.
     agreed: Duration,
     own: Duration,
@@ -30,8 +35,12 @@ pub(crate) struct ListExpiry {
 }
 
 impl ListExpiry {
-    pub(crate) fn new(lifetime: Duration) -> Self {
-        Self { lifetime, ..Self::default() }
+    pub(crate) fn new(timing: &Timing) -> Self {
+        Self {
+            lifetime: timing.list_lifetime,
+            resumes_unaided: timing.resumes_unaided,
+            ..Self::default()
+        }
     }
 
     pub(crate) fn is_on(&self) -> bool {
@@ -58,12 +67,18 @@ impl ListExpiry {
         }
     }
 
-    /// Whether a cold start on this committed list must wait for an operator. One that was never
-    /// dated, as by release 0.1.0, does not.
-    pub(crate) fn has_expired(&self, node_list: &NodeList) -> bool {
+    /// From when a committed list was last known to be in force until it expires. None if it was
+    /// never dated, as by release 0.1.0.
+    pub(crate) fn term(&self, node_list: &NodeList) -> Option<Range<Duration>> {
         let date =
             if node_list.renewed_at.is_zero() { self.founded_at } else { node_list.renewed_at };
-        self.is_on() && !self.is_waived && !date.is_zero() && self.now() >= date + self.lifetime
+        (self.is_on() && !date.is_zero()).then(|| date..date + self.lifetime)
+    }
+
+    /// Whether a cold start on this committed list must wait for an operator.
+    pub(crate) fn needs_operator(&self, node_list: &NodeList, may_be_images: bool) -> bool {
+        let has_expired = self.term(node_list).is_some_and(|term| self.now() >= term.end);
+        self.is_on() && !self.is_waived && (has_expired || may_be_images && !self.resumes_unaided)
     }
 
     /// How much longer this list's changes must wait, until new nodes would be no majority.

@@ -1,5 +1,6 @@
 //! A node's view of the cluster, for operators.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::ids::{NodeId, ShardId};
@@ -12,6 +13,8 @@ pub struct Status {
     pub serving: bool,
     /// The version of the list of nodes. Zero until the cluster has agreed on one.
     pub list_version: u64,
+    /// From when that list was last known to be in force until it expires, since the Unix epoch.
+    pub list_term: Option<Range<Duration>>,
     /// The last version of that list that called changes off, or zero.
     pub called_off_in: u64,
     /// How much longer the changes must wait, because new nodes would be a majority.
@@ -91,7 +94,8 @@ pub enum ColdStart {
     Diverged(Vec<NodeId>),
     /// No node has a log, and this one may not found a cluster.
     Unfounded,
-    /// Every node is here, but their list is older than its [lifetime](crate::Timing::list_lifetime).
+    /// Every node is here, but their list is older than its [lifetime](crate::Timing::list_lifetime),
+    /// or they have all restarted and may not [resume unaided](crate::Timing::resumes_unaided).
     Expired,
     /// Nothing: every node is here, and the one with the best log is taking over.
     Resuming,
@@ -119,7 +123,7 @@ impl ColdStart {
                 list(nodes)
             ),
             Self::Unfounded => "no node has a log, and this one has no `may-found` file with which to found a new cluster".into(),
-            Self::Expired => "down for so long that the disks may be old backups: if they are the latest, run `hawser admin resume`".into(),
+            Self::Expired => "the relays have stopped, and their disks may be old backups: if they are the latest, run `hawser admin resume`".into(),
             Self::Resuming => {
                 "every node is here, and the shard is resuming from the best log".into()
             }

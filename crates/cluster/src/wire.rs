@@ -137,6 +137,8 @@ pub(crate) struct Report {
     pub(crate) lacking: bool,
     /// Whether its log has held anything of the application's.
     pub(crate) used: bool,
+    /// Whether its node has known a leader since it started, and so is no restored image.
+    pub(crate) had_leader: bool,
     /// Whether it means to stand in its turn.
     pub(crate) eager: bool,
     /// The replica for whose cold start, in this term, `id` was drawn. None until the term is durable.
@@ -383,6 +385,7 @@ impl Report {
         out.byte(self.whole.into());
         out.byte(self.lacking.into());
         out.byte(self.used.into());
+        out.byte(self.had_leader.into());
         out.byte(self.eager.into());
         out.varint(self.pledge.map_or(0, |id| id.0));
         for nodes in [&self.dead, &self.leavers] {
@@ -404,6 +407,7 @@ impl Report {
             whole: input.flag()?,
             lacking: input.flag()?,
             used: input.flag()?,
+            had_leader: input.flag()?,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,

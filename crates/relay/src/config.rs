@@ -122,6 +122,9 @@ table!(Cluster, "The `[cluster]` table.":
     // journal/bugs/r3-restored-founders-formed-a-second-cluster.md.
     may_found: bool = false,
     run_dir: PathBuf = "/run/hawser".into(),
+    // Setting this lets an outage that is shorter end unattended. It is unset because restored images
+    // could then fork groups, if their clocks are wrong or a change of nodes has skipped its wait. Set
+    // it if relays are never imaged. See journal/decisions/a-full-restart-waits-for-the-operator.md.
     list_lifetime_s: Option<u32> = None,
     balance: bool = true,
     nodes_per_leader: NonZeroU8 = const { NonZeroU8::new(3).unwrap() },
@@ -275,6 +278,7 @@ impl Config {
                 list_lifetime: Duration::from_secs(
                     table.list_lifetime_s.unwrap_or(usual_lifetime_s).into(),
                 ),
+                resumes_unaided: table.list_lifetime_s.is_some(),
                 ..Timing::default()
             },
         }
@@ -335,6 +339,7 @@ impl Config {
                 keeper_age: Duration::from_hours(archive.keeper_hours.into()),
                 presume_lost_after: Duration::from_secs(archive.presume_lost_s.into()),
                 repair_bytes_per_s: u64::from(archive.repair_mib_per_s) << 20,
+                is_disk_suspect: hawser_cluster::Driver::has_damaged_log(&self.log_dir()),
                 scrub_bytes_per_s: u64::from(archive.scrub_mib_per_s) << 20,
                 ..Default::default()
             },

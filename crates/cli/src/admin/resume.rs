@@ -5,20 +5,41 @@ use std::thread::sleep;
 use anyhow::{Result, bail, ensure};
 use hawser_relay::admin::{NodeState, Order, Status};
 use hawser_relay::federation::{Federation, Member, load_authority};
+use jiff::civil::Date;
+use jiff::tz::Offset;
+use jiff::{SignedDuration, Timestamp};
 use serde_json::json;
 
 use super::accounts::Accounts;
 use super::console::{Console, Survey, member};
 use super::nodes::PAUSE;
+use crate::exit::usage;
+
+const REMEDY: &str = "stop the nodes that were restored, empty their `data_dir`, and start them with \
+                      the present federation.toml";
+const WERE_THEY_RESTORED: &str = "if the disks were restored from backups, give --cancel-invitations, \
+    or devices that have since been revoked can enrol again. If they were not, give --keep-invitations";
+/// A list's date is renewed a hundred times in its term, so it may be a few of those steps early.
+const DATING_STEPS: u64 = 25;
 
 #[derive(clap::Args)]
 pub(super) struct Args {
-    /// Then cancel every open invitation. A restore from backups reopens those that were used since
+    /// Cancel every open invitation and recovery code. A restore from backups reopens those that were used since
     // This keeps a revoked device from enrolling again. It is off because after a mere power cut
     // it would only void honest invitations. Give it after a restore. See
     // journal/decisions/old-lists-expire.md.
     #[arg(long)]
     cancel_invitations: bool,
+    /// Keep the open invitations, as the disks were not restored from backups
+    // This spares honest invitations. It is off because after a restore it would let a revoked device
+    // enrol again. Give it after a mere power cut. See journal/bugs/n161-a-forgotten-device-enrolled-again.md.
+    #[arg(long, conflicts_with = "cancel_invitations")]
+    keep_invitations: bool,
+    /// The day on which the cluster last ran, in UTC, such as 2027-01-31. Older disks are refused
+    // This tells old images from disks that have been off for as long. It has no default because only
+    // the operator knows. Give it when asked. See journal/bugs/k4-admin-resume-from-an-old-copy-of.md.
+    #[arg(long, value_name = "DATE")]
+    last_ran: Option<Date>,
     /// Nodes of this folder that you know were never added, or have been removed
     // This lets a folder that is out of date, or has spare nodes, resume the cluster. It is off
     // because those nodes may be running as the true cluster. Give it if you know that they are not.
@@ -48,6 +69,14 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         if view.ready {
             break;
         }
+        let waiting = survey.statuses().filter(|it| it.list_expired);
+        if let Some(status) = waiting.max_by_key(|it| it.list_term_ms.as_ref().map(|it| it.start)) {
+            check_is_recent(status, args.last_ran)?;
+            ensure!(args.cancel_invitations || args.keep_invitations, usage(WERE_THEY_RESTORED));
+            if args.cancel_invitations && !has_ordered {
+                void_invitations(&console, &survey, status)?;
+            }
+        }
         for (node, _) in survey.0.iter().filter(|(node, _)| is_expired(&node.name)) {
             has_ordered |= console.order::<()>(node, &Order::Resume).is_ok();
         }
@@ -62,11 +91,41 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
     if args.cancel_invitations {
         return Accounts::new(console)?.cancel_all();
     }
-    if has_ordered {
-        eprintln!(
-            "If its disks were restored from backups, repeat this with --cancel-invitations."
-        );
+    Ok(())
+}
+
+/// Keeps a revoked device from enrolling again in the moment before its invitation is cancelled.
+fn void_invitations(console: &Console, survey: &Survey, waiting: &Status) -> Result<()> {
+    let members = survey.0.iter().map(|(node, _)| node).filter(|it| survey.of(&it.name).is_some());
+    for node in members.filter(|it| waiting.node(&it.name).is_some()) {
+        console.order::<()>(node, &Order::VoidInvitations)?;
     }
+    Ok(())
+}
+
+/// Fails unless the disks are as recent as the operator knows the cluster to be. Once their list has
+/// expired, other nodes may have taken over without this folder's having heard of them.
+fn check_is_recent(waiting: &Status, last_ran: Option<Date>) -> Result<()> {
+    let Some(term) = &waiting.list_term_ms else { return Ok(()) };
+    let dated = Timestamp::from_millisecond(term.start as i64)?;
+    let when = dated.strftime("%Y-%m-%d %H:%M UTC");
+    let Some(day) = last_ran else {
+        let now_ms = waiting.time_ms.max(Timestamp::now().as_millisecond() as u64);
+        ensure!(
+            now_ms < term.end,
+            "these disks last ran at about {when}. If the cluster has run since, they are old \
+             images, and resuming could make a second cluster: {REMEDY}.\nFind out, from your \
+             monitoring or the other operators, on which day it last ran, and give that with --last-ran"
+        );
+        return Ok(());
+    };
+    let slack = SignedDuration::from_millis(((term.end - term.start) / DATING_STEPS) as i64);
+    ensure!(
+        dated + slack >= Offset::UTC.to_timestamp(day.into())?,
+        "these disks last ran at about {when}, before the cluster did, so they are old images. If \
+         any newer node survives, {REMEDY}.\nIf none does, and you mean to lose all that came after, \
+         give their own date with --last-ran"
+    );
     Ok(())
 }
 
@@ -77,14 +136,12 @@ fn check_is_latest(
     federation: &Federation,
     not_members: &[String],
 ) -> Result<()> {
-    let remedy = "stop the nodes that were restored, empty their `data_dir`, and start them with \
-                  the present federation.toml";
     // The nodes on its list will give it any later one themselves, before they resume.
     let is_awaited = |name| waiting.node(name).is_some_and(|it| it.standing.is_member());
     let mut others = survey.statuses().filter(|it| it.ready || !is_awaited(&it.name));
     if let Some(later) = others.find(|it| it.list_version > waiting.list_version) {
         bail!(
-            "{} has a later list of nodes than {}, so resuming would make a second cluster: {remedy}",
+            "{} has a later list of nodes than {}, so resuming would make a second cluster: {REMEDY}",
             later.name,
             waiting.name
         );
@@ -101,7 +158,7 @@ fn check_is_latest(
         names.is_empty(),
         "this folder lists {}, which {} does not know as members, so resuming could make a second \
          cluster.\nIf they were never added, or have been removed:\n  \
-         hawser admin resume --not-members {}\nIf they are members, {remedy}",
+         hawser admin resume --not-members {}\nIf they are members, {REMEDY}",
         names.join(", "),
         waiting.name,
         names.join(" ")

@@ -3,13 +3,14 @@
 use std::fs;
 use std::process::Command;
 
+use hawser_relay::admin::{Operator, Order};
 use hawser_relay::federation::Directory;
 
 use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, text};
 use crate::rollback::copy_folders;
 
-/// The default, but for clusters on loopback.
+/// Lists expire as they do off loopback, but a shorter outage ends unattended.
 const A_DAY: &str = "[cluster]\nlist_lifetime_s = 86400";
 
 /// One relay is backed up with its configuration, the cluster grows to three, and it is stopped and
@@ -65,6 +66,12 @@ fn founders_whose_disks_are_emptied_do_not_found_a_second_cluster() {
     assert_eq!(outcome, 503);
 }
 
+/// The date so many days from now, in UTC.
+fn day(days: i64) -> String {
+    let time = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24 * days);
+    time.strftime("%Y-%m-%d").to_string()
+}
+
 fn await_expiry(fleet: &Fleet) {
     eventually("the list to expire", || (fleet.status(0)["list_expired"] == true).then_some(()));
 }
@@ -78,6 +85,7 @@ fn unlist_the_new_nodes(fleet: &Fleet) {
 /// Bug N211. The folder lists only a node that has been removed.
 #[test]
 fn a_folder_that_missed_the_end_of_a_change_resumes_the_cluster() {
+    let began = day(0);
     let mut fleet = Fleet::init(1, A_DAY).with_movable_clock().launched();
     (0..2).for_each(|_| fleet.spare());
     let path = fleet.dir.path().join("federation.toml");
@@ -90,7 +98,8 @@ fn a_folder_that_missed_the_end_of_a_change_resumes_the_cluster() {
     (1..3).for_each(|node| fleet.launch(node));
     eventually("the list to expire", || (fleet.status(1)["list_expired"] == true).then_some(()));
     fleet.admin_refuses(&["resume"], "hawser admin resume --not-members n0");
-    assert!(fleet.admin(&["resume", "--not-members", "n0"]).contains("has resumed"));
+    let resume = ["resume", "--not-members", "n0", "--keep-invitations", "--last-ran", &began];
+    assert!(fleet.admin(&resume).contains("has resumed"));
 }
 
 /// Bug R3.
@@ -124,6 +133,7 @@ fn a_founder_that_is_put_back_out_of_reach_has_expired_and_is_not_resumed() {
 
 #[test]
 fn a_cluster_that_was_down_for_days_resumes_at_the_operators_word() {
+    let began = day(0);
     let mut fleet = Fleet::init(1, A_DAY).with_movable_clock().launched();
     (0..2).for_each(|_| fleet.spare());
     fleet.admin(&["add", "--skip-wait", "n1", "n2"]);
@@ -132,7 +142,13 @@ fn a_cluster_that_was_down_for_days_resumes_at_the_operators_word() {
     fleet.skip_to(2.0);
     (0..3).for_each(|node| fleet.launch(node));
     await_expiry(&fleet);
-    let said = fleet.admin(&["resume", "--cancel-invitations"]);
+    // Bug K4. A folder that has missed a change cannot tell these from old images.
+    fleet.admin_refuses(&["resume", "--cancel-invitations"], "give that with --last-ran");
+    let later = ["resume", "--cancel-invitations", "--last-ran", &day(2)];
+    fleet.admin_refuses(&later, "so they are old images");
+    fleet.admin_refuses(&["resume", "--last-ran", &began], "--keep-invitations");
+    assert_eq!(fleet.status(0)["list_expired"], true);
+    let said = fleet.admin(&["resume", "--cancel-invitations", "--last-ran", &began]);
     assert!(said.contains("has resumed") && said.contains("for ada"), "{said}");
     assert!(!fleet.admin(&["invitations"]).contains("ada"));
 }
@@ -155,7 +171,21 @@ fn a_restore_that_nobody_proves_does_not_revive_a_link_whose_device_was_revoked(
     Member::at(&fleet, "bram").ok(&["enrol", &kept]);
 }
 
-/// Bug N161, for an invitation that the backup has as open.
+/// Bug N161. The relay is let resume, but the command does not get as far as cancelling.
+#[test]
+fn a_voided_invitation_enrols_nobody_even_before_it_is_cancelled() {
+    let fleet = Fleet::start(1, "");
+    let earlier = fleet.invite(&["ana"]).to_code();
+    let issued_ms = jiff::Timestamp::now().as_millisecond() as u64;
+    eventually("the time", || (fleet.status(0)["time_ms"].as_u64()? > issued_ms).then_some(()));
+    let directory = Directory::open(fleet.dir.path()).unwrap();
+    let operator = Operator::load(&directory).unwrap();
+    operator.order::<()>(&directory.federation.nodes[0], &Order::VoidInvitations).unwrap();
+    Member::at(&fleet, "stolen").fails(&["enrol", &earlier], 3, "from a backup");
+    Member::enrol(&fleet, "bram", 0);
+}
+
+/// What is left of bug N161: an invitation that the backup has as open, if no operator is asked.
 #[test]
 #[should_panic(expected = "it has enrolled")]
 fn a_restore_does_not_revive_an_invitation_whose_device_was_revoked() {

@@ -29,8 +29,6 @@ pub(super) struct Introductions {
     /// The newest list that has been offered, and not yet taken up, and the version of this node's
     /// own by which its caller was judged.
     offered: Option<(NodeList, u64)>,
-    /// Whether shard 0 has had a leader in this run, who would have told of any newer list.
-    had_leader: bool,
 }
 
 impl Cluster {
@@ -60,12 +58,12 @@ impl Cluster {
     /// Takes a list from a caller whose certificate is that of node `from` on that list, or that of
     /// a [rival](Self::rival).
     pub(crate) fn handle_introduction(&mut self, from: NodeId, node_list: NodeList) {
-        if !self.introductions.had_leader && self.rival(from, &node_list).is_some() {
+        if !self.context.had_leader && self.rival(from, &node_list).is_some() {
             return drop(self.context.claims.insert(from, node_list));
         }
         let (own, offered) = (&self.context.node_list, &mut self.introductions.offered);
         let is_later = node_list.succeeds(own) && !self.shards[0].disowns(&node_list);
-        if self.introductions.had_leader || !is_later {
+        if self.context.had_leader || !is_later {
             return;
         }
         match own.standing(from) {
@@ -84,8 +82,8 @@ impl Cluster {
 
     pub(super) fn review_introductions(&mut self) {
         let (context, introductions) = (&mut self.context, &mut self.introductions);
-        introductions.had_leader |= self.shards[0].leader().is_some();
-        if introductions.had_leader {
+        context.had_leader |= self.shards[0].leader().is_some();
+        if context.had_leader {
             introductions.offered = None;
             context.claims.clear();
         }

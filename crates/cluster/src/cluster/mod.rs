@@ -430,10 +430,11 @@ impl Cluster {
         self.shards[0].complete_node_list(&mut self.context);
     }
 
-    /// Lets a cold start go ahead on a list that has [expired](crate::ColdStart::Expired). Call it on
+    /// Lets a cold start go ahead that [waits for that](crate::ColdStart::Expired). Call it on
     /// every node. It holds until the node restarts or learns a later list.
     pub fn resume(&mut self) {
-        self.context.expiry.is_waived |= self.context.expiry.has_expired(&self.context.node_list);
+        let Context { expiry, node_list, had_leader, .. } = &mut self.context;
+        expiry.is_waived |= expiry.needs_operator(node_list, !*had_leader);
     }
 
     /// When a shard last started cold, which may have been from backups, since the Unix epoch. Zero
@@ -478,6 +479,7 @@ impl Cluster {
         Status {
             serving: context.serving,
             list_version: context.node_list.version,
+            list_term: context.expiry.term(&context.node_list),
             called_off_in: context.node_list.called_off_in,
             completion_delay: context.expiry.completion_delay(&context.node_list),
             nodes: nodes.collect(),

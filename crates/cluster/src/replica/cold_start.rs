@@ -231,7 +231,9 @@ impl Replica {
                 return Err(ColdStart::Emptied(emptied));
             }
         }
-        if context.expiry.has_expired(node_list) {
+        let may_be_images =
+            reports.values().any(|it| it.used) && !reports.values().any(|it| it.had_leader);
+        if context.expiry.needs_operator(node_list, may_be_images) {
             return Err(ColdStart::Expired);
         }
         Ok(reports)

@@ -208,6 +208,7 @@ impl Replica {
             branch: self.log().membership_at(self.end().index).branch.clone(),
             whole: self.state.whole,
             lacking: context.completeness == Completeness::Lacking,
+            had_leader: context.had_leader,
             used: self.log().is_used(),
             eager: self.node.is_promotable() && hears_quorum && !context.is_reluctant(),
             pledge: self.pledge().filter(|_| self.is_term_durable()),

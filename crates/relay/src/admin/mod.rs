@@ -63,6 +63,8 @@ pub enum Order {
     CallOff(u64),
     /// Lets the node take part in a cold start though its list of nodes has expired.
     Resume,
+    /// Has the node refuse, until it restarts, every first enrolment by an invitation from before now.
+    VoidInvitations,
     /// Ends the report of the [`Rollback`]s that had ended by this time, in the shards that the node leads.
     AcknowledgeRollbacks(u64),
     /// Answered with a [`GroupReport`], if there is such a group.

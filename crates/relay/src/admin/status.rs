@@ -72,9 +72,12 @@ pub struct Status {
     /// The last version of that list that called changes off, or zero.
     #[serde(default)]
     pub called_off_in: u64,
-    /// Whether a cold start waits only for `hawser admin resume`, as that list is old.
+    /// Whether a cold start waits only for `hawser admin resume`, as that list may be old.
     #[serde(default)]
     pub list_expired: bool,
+    /// From when that list was last known to be in force until it expires, since 1970.
+    #[serde(default)]
+    pub list_term_ms: Option<std::ops::Range<u64>>,
     /// For how many more seconds a change must wait, because new nodes would be a majority.
     #[serde(default)]
     pub completion_delay_s: u64,

@@ -23,6 +23,11 @@ impl Node {
         report
     }
 
+    /// Refuses every invitation from before now that no device has used, until this node restarts.
+    pub fn void_invitations(&mut self) {
+        self.sequencer.void_invitations(self.now);
+    }
+
     /// Counts the halted groups that this node leads.
     pub fn count_halts(&self) -> HaltCounts {
         self.sequencer.count_halts()

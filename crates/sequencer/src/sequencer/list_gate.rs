@@ -43,6 +43,8 @@ pub(super) struct ListGate {
     clerks: ClerkAllowances,
     /// When the shard last started cold, or zero.
     pub(super) cold_start_ms: u64,
+    /// When the operator last voided the open invitations, or zero.
+    pub(super) voided_ms: u64,
 }
 
 /// Whether a request must be logged, as far as the leader's copy of the list can tell.
@@ -100,7 +102,7 @@ impl ListGate {
             }
             _ => false,
         };
-        let verdict = check_not_forgotten(&account, sender, request, restored_ms)
+        let verdict = check_not_forgotten(&account, sender, request, restored_ms, self.voided_ms)
             .and_then(|()| judge(&mut account, sender, request, now.wall_ms));
         // If the copy took the entry, it is no longer the list that has been applied.
         if !matches!(verdict, Ok(Verdict::Accepted)) {
@@ -171,15 +173,17 @@ fn revoked_by(request: &ListRequest) -> Option<DeviceId> {
 
 /// Refuses an invitation that the list does not show, from before a proved rollback or a cold start,
 /// which may be an unproved one. Lost entries may have used it and revoked its device, and the
-/// operator could neither see it nor revoke again.
+/// operator could neither see it nor revoke again. One from before `voided_ms` enrols nobody, even if it is listed.
 fn check_not_forgotten(
     account: &Account,
     sender: DeviceId,
     request: &ListRequest,
     restored_ms: u64,
+    voided_ms: u64,
 ) -> Result<(), Denial> {
+    let issued_ms = |grant: &Grant| grant.valid_until_ms.saturating_sub(grant.term_ms);
     let is_grant_forgotten = |grant: &Grant| {
-        grant.valid_until_ms.saturating_sub(grant.term_ms) < restored_ms
+        issued_ms(grant) < restored_ms
             && account.invitations(restored_ms).all(|(listed, _)| listed.key != grant.key)
     };
     let is_forgotten = match &request.event {
@@ -188,7 +192,8 @@ fn check_not_forgotten(
         Event::Enrolled(_) if account.device(sender).is_some() => false,
         Event::Enrolled(Enrolment { link: Some(link), .. }) => link.issued_ms < restored_ms,
         Event::Enrolled(Enrolment { certificate, link: None }) => {
-            is_grant_forgotten(&Certificate::parse(certificate.clone())?.grant)
+            let grant = Certificate::parse(certificate.clone())?.grant;
+            issued_ms(&grant) < voided_ms || is_grant_forgotten(&grant)
         }
         Event::Amended(_) | Event::Expired(_) => false,
     };

@@ -9,6 +9,13 @@ use crate::layout::ShardId;
 use crate::origin::Now;
 
 impl Sequencer {
+    /// Refuses every invitation from before now that no device has used. A restore reopens those
+    /// that were used since the backup, and they can be cancelled only once the cluster has resumed.
+    pub fn void_invitations(&mut self, now: Now) {
+        self.invitations_voided_ms = now.wall_ms;
+        self.leaderships.iter_mut().flatten().for_each(|it| it.lists.voided_ms = now.wall_ms);
+    }
+
     /// Whether the record before a cursor can be in its group's log. If the verdict is
     /// [`StampVerdict::ProvesRollback`], the node should bring the Follow to the shard's leader.
     pub fn judge_cursor(&self, cursor: &Follow) -> StampVerdict {

@@ -5,7 +5,12 @@ use super::*;
 const LIFETIME: Duration = secs(30);
 
 fn three_nodes() -> World {
+    found(true)
+}
+
+fn found(resumes_unaided: bool) -> World {
     let mut world = World::new(41, 3, 2);
+    world.config.timing.resumes_unaided = resumes_unaided;
     world.config.timing.list_lifetime = LIFETIME;
     ids(0..3).into_iter().for_each(|id| world.start(id));
     world.drain(&ids(0..3), secs(5));
@@ -112,5 +117,48 @@ fn a_list_expires_however_soon_after_its_founding_the_cluster_stopped() {
         assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Expired));
         nodes.iter().for_each(|id| world.cluster(*id).resume());
         world.drain(&nodes, secs(30));
+    }
+}
+
+/// Bug R3, with a relay's default settings. Their list is as new as if their clocks had been put back.
+#[test]
+fn restored_founders_wait_for_an_operator_even_if_their_list_has_not_expired() {
+    let mut world = found(false);
+    let founders = world.config.nodes.clone();
+    let backups: Vec<_> = ids(0..3).iter().map(|id| world.hardware.disk(*id).backup()).collect();
+    add(&mut world, 3..7);
+    for id in ids(3..7) {
+        world.run(secs(1));
+        world.cluster(NodeId(0)).change_nodes(Change::SkipWait(id)).unwrap();
+    }
+    world.drain(&ids(0..7), secs(10));
+
+    world.config.nodes = founders;
+    for (id, backup) in ids(0..3).into_iter().zip(backups) {
+        world.cut_power(id);
+        world.hardware.disk(id).restore(backup);
+    }
+    world.partition(&ids(0..3), true, true);
+    ids(0..3).into_iter().for_each(|id| world.start(id));
+    world.run(secs(10));
+    assert!(world.elapsed() < LIFETIME);
+    assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Expired));
+    world.hardware.heal();
+    world.drain(&ids(0..7), secs(10));
+}
+
+#[test]
+fn a_cold_start_needs_no_operator_if_one_node_has_run_throughout() {
+    let mut world = found(false);
+    for _ in 0..2 {
+        ids(0..2).into_iter().for_each(|id| world.cut_power(id));
+        ids(0..2).into_iter().for_each(|id| world.start(id));
+        world.drain(&ids(0..3), secs(10));
+
+        power_cut(&mut world, secs(1));
+        world.run(secs(5));
+        assert_eq!(world.cluster(NodeId(1)).status().cold_start, Some(ColdStart::Expired));
+        ids(0..3).into_iter().for_each(|id| world.cluster(id).resume());
+        world.drain(&ids(0..3), secs(10));
     }
 }

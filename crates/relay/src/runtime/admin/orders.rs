@@ -50,6 +50,10 @@ pub(super) fn obey(
             tracing::info!("an operator let the cluster resume");
             Some(Response::json(&shared.visit_consensus(|it| it.cluster_mut().resume())?))
         }
+        Order::VoidInvitations => {
+            tracing::info!("an operator voided the open invitations");
+            Some(Response::json(&shared.visit(|node| node.void_invitations())?))
+        }
         Order::CallOff(since) => {
             tracing::info!(since, "an operator called off the changes of nodes");
             let changes = shared.visit_consensus(move |it| it.cluster_mut().call_off(since))?;

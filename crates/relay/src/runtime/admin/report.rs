@@ -132,6 +132,8 @@ impl Report {
             nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
             list_version: inside.cluster.list_version,
             called_off_in: inside.cluster.called_off_in,
+            list_term_ms: (inside.cluster.list_term.as_ref())
+                .map(|term| term.start.as_millis() as u64..term.end.as_millis() as u64),
             list_expired: inside.cluster.cold_start == Some(ColdStart::Expired),
             completion_delay_s: inside.cluster.completion_delay.as_secs(),
             nodes: inside.nodes(),
