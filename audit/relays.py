@@ -1,5 +1,6 @@
 """Real relay processes, their operator, and the harm that can be done to them from outside."""
 
+import functools
 import json
 import random
 import shutil
@@ -37,6 +38,12 @@ def wait_until(test, what, seconds=90):
         time.sleep(0.2)
 
 
+@functools.cache
+def has_list_lifetimes(hawser):
+    """Release 0.1.0 has neither the setting nor the command."""
+    return subprocess.run([hawser, "admin", "resume", "--help"], capture_output=True).returncode == 0
+
+
 def kept_votes(folder):
     """How many of the relays' processes under a folder have said that they kept their votes."""
     return sum(log.read_bytes().count(b"keeps its votes") for log in folder.glob("**/nodes/*/log") if log.is_file())
@@ -56,6 +63,10 @@ class Relay:
         config.write_text(edit(config.read_text()))
 
     def start(self):
+        # These checks restart every relay with no operator at hand, which off loopback takes this setting.
+        if not self.host.startswith("127.") and has_list_lifetimes(self.hawser):
+            unaided = "\n[cluster]\nlist_lifetime_s = 86400\n"
+            self.configure(lambda text: text if "\nlist_lifetime_s" in text else text.replace("\n[cluster]\n", unaided))
         command = [self.hawser, "relay", "--config", self.folder / "relay.toml"]
         with open(self.folder / "log", "a") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=self.clock.environment)

@@ -4,7 +4,7 @@ Bug: N161
 
 Found by: an independent tester of the operator's tools.
 
-Open: If every relay is restored from a backup, an invitation that was open in that backup works again, even if its device has since been revoked, until the operator cancels it.
+Open: On loopback, or with `cluster.list_lifetime_s` set, relays that are all restored from a backup resume unasked, and an invitation that was open in that backup works again, even if its device has since been revoked, until the operator cancels it.
 
 **How it showed.** On real relays, a thief's device enrolled and was revoked after a backup, and every relay was then restored. The guide says to revoke again, but `revoke` answered that no such device had enrolled.
 At its next connection the device enrolled by itself, and it read its owner's next group. A person who had been invited and off-boarded in that period came back likewise. That breaks promises D35, D37 and P15.
@@ -16,6 +16,10 @@ before the relays resumed. Nor can a device have such an invitation registered. 
 and can be cancelled, and a device that came back before the proof can be revoked. [The guide](../../docs/operations.md#after-a-rollback) has the steps. A claim of a rollback without the proof changes nothing.
 
 Recording the revocation of a device that is not listed would not have been enough. The thief still has the code, and could enrol another key with it.
+
+**Invitations that the backup has as open.** Restored relays now [wait for the operator](../decisions/a-full-restart-waits-for-the-operator.md), and `resume` makes her choose between `--cancel-invitations` and `--keep-invitations`.
+The first has every node refuse the earlier invitations before any resumes, as a revoked device would otherwise enrol in the moment before they are cancelled. The test is `a_voided_invitation_enrols_nobody_even_before_it_is_cancelled`.
+Cancelling without asking would void every recovery code at each power cut.
 
 **Cost.** An honest device that enrolled in the lost period, and is not back before the proof, needs a new invitation or link. It is told why, and erases nothing.
 A link is 7 bytes longer. The device protocol is now version 4, so older apps are refused. The sequencer's stored format stays 9, a number that it shares with [N141](n141-a-newcomer-had-a-hole-in-a-senders-messages.md). Raising it again showed [N182](n182-a-surge-can-still-put-nodes-out-of-touch.md).

@@ -4,9 +4,9 @@ Bug: R3
 
 Found by: the independent review of `48cb672` (consensus). Its ledger of known faults lists all or part of it too.
 
-Open: If all the relays of an earlier list are restored together, no other relay reaches them in their first two seconds, and that list has not expired (as after `--skip-wait`, on loopback, with clocks put back, or in images made under 0.1.0), they form a second cluster in which groups can fork; `hawser admin status` then fails.
+Open: On loopback, or with `cluster.list_lifetime_s` set and a list that has not expired, all the relays of an earlier list form a second cluster if they are restored together and no other relay reaches them in their first two seconds; `hawser admin status` then fails.
 
-Its last case was narrowed by [letting an old list expire](../decisions/old-lists-expire.md). What is left is the expected failure `restored_founders_whose_list_has_not_expired_do_not_fork_the_cluster`.
+Its last case was narrowed by [letting an old list expire](../decisions/old-lists-expire.md), and closed off loopback, under the default settings, by [waiting for the operator](../decisions/a-full-restart-waits-for-the-operator.md). What is left is the expected failure `restored_founders_whose_list_has_not_expired_do_not_fork_the_cluster`.
 
 **How it showed.** Three relays were backed up, the cluster grew to seven, and the three were put back with their configurations. They
 became ready by themselves, and a group got two commits for one epoch. `admin status` listed only the three, and succeeded. Emptied founders

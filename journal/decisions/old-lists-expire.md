@@ -14,7 +14,7 @@ Ages are differences between logged times, so the second rule reads no clock. Th
 
 | Option | Verdict |
 |---|---|
-| Every cold start needs an operator | It is the simplest, but a power cut at night would last until morning. |
+| Every cold start needs an operator | It is the simplest, but a power cut at night would last until morning. [It was chosen later](a-full-restart-waits-for-the-operator.md). |
 | A lifetime of an hour | Growth waits less, but an ordinary outage would need an operator. |
 | Fix the lifetime at founding | An existing cluster would need a way to set it. It is `cluster.list_lifetime_s` instead, and lowering it weakens the guard for images that exist. |
 | A day, and none on loopback | Chosen. A cluster on a laptop is off for days, and grows from one node. |
