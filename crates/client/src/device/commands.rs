@@ -11,9 +11,8 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
-use super::Device;
+use super::{Device, LEAP_MS};
 use crate::account::Announcement;
-use crate::consent::Consent;
 use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{LookupId, MessageId, Peer};
@@ -236,7 +235,7 @@ impl Device {
 
     /// How many revocations, display names and block lists are waiting for the relays.
     pub fn account_operations(&self) -> usize {
-        self.account.operations() + usize::from(!self.blocks.is_settled())
+        self.account.operations() + usize::from(self.blocks.has_edits())
     }
 
     /// What the user must be told about their account, and has not dismissed.
@@ -294,9 +293,14 @@ impl Device {
             && self.groups().all(|group| group.trouble().is_none())
     }
 
-    /// How far the relays' clock is ahead of the device's. That is `None` until a relay has greeted it.
-    pub fn clock_skew_ms(&self, _now_ms: u64) -> Option<i64> {
-        (self.cx.clock_trusted_ms == 0).then_some(self.cx.skew_ms)
+    /// How far the relays' clock is ahead of the device's. That is `None` until a relay has greeted
+    /// it, and again after its time has leapt, as it cannot tell a suspension from a clock that was set.
+    pub fn clock_skew_ms(&self, now_ms: u64) -> Option<i64> {
+        let skew_ms = match now_ms.abs_diff(self.cx.now_ms) {
+            ..=LEAP_MS => Some(self.cx.skew_ms),
+            _ => self.cx.log_ms().checked_signed_diff(now_ms),
+        };
+        skew_ms.filter(|_| self.knows_skew)
     }
 
     /// Whether the relays have turned down its invitation, so that nothing is lost by discarding it. Any
@@ -339,12 +343,7 @@ impl Device {
 
     /// Every group that it knows, including those that it is no longer in, but for declined requests.
     pub fn groups(&self) -> impl Iterator<Item = GroupView<'_>> {
-        let is_hidden =
-            |group: &Group| matches!(group.consent, Consent::Withdrawn { hidden: true, .. });
-        self.groups
-            .iter()
-            .filter(move |(_, group)| !is_hidden(group))
-            .map(|(id, group)| group.view(*id))
+        self.groups.iter().filter(|(_, it)| !it.is_hidden()).map(|(id, group)| group.view(*id))
     }
 
     /// One group.

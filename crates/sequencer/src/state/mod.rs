@@ -36,7 +36,7 @@ use self::clock_doubts::ClockDoubts;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
 use self::endings::KnownEndings;
-pub(crate) use self::group::{Group, stranger};
+pub(crate) use self::group::{Group, Seat, stranger};
 use self::memberships::Memberships;
 pub use self::memberships::Span;
 use self::push::PushState;
