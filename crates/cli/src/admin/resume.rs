@@ -13,7 +13,6 @@ use serde_json::json;
 use super::accounts::Accounts;
 use super::console::{Console, Survey, member};
 use super::nodes::PAUSE;
-use crate::exit::usage;
 
 const REMEDY: &str = "stop the nodes that were restored, empty their `data_dir`, and start them with \
                       the present federation.toml";
@@ -72,7 +71,10 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         let waiting = survey.statuses().filter(|it| it.list_expired);
         if let Some(status) = waiting.max_by_key(|it| it.list_term_ms.as_ref().map(|it| it.start)) {
             check_is_recent(status, args.last_ran)?;
-            ensure!(args.cancel_invitations || args.keep_invitations, usage(WERE_THEY_RESTORED));
+            ensure!(
+                args.cancel_invitations || args.keep_invitations,
+                crate::exit::usage(WERE_THEY_RESTORED)
+            );
             if args.cancel_invitations && !has_ordered {
                 void_invitations(&console, &survey, status)?;
             }
