@@ -4,10 +4,10 @@ Bug: B14
 
 Found by: the independent test of upgrades at `414cbc76`.
 
-Open: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown.
+Open: The upgrade from 0.1.0 takes a disappearing message that only `search` had shown for unshown, so it lasts until it is shown again, or for 30 more days.
 
-**How it showed.** The upgrade brings back a disappearing message that 0.1.0 had shown by `search`, after its time.
+**Cause.** That release's search wrote nothing. So its store is the same whether a message beyond the read mark was searched for or never seen, and no conversion can treat the two differently.
 
-**Not reached.** No fix has been tried.
+**Tried.** All that 0.1.0 had received kept the deadline that it had given, and left a gap. The script then held, but messages that nobody had seen were erased by the upgrade, and `a_released_federation_opens_whole_and_goes_on_talking` failed. That loss is the worse, so it was undone.
 
 **Test.** [`b14_disappeared_message_returns.py`](../../audit/bugs/upgrade/b14_disappeared_message_returns.py), expected to fail.

@@ -45,6 +45,9 @@ use crate::uploads::Uploads;
 pub use commands::PAYLOAD_BYTES;
 pub use frame_queue::{Arrival, FrameQueue, VerifyJob};
 
+/// A device that is running is given the time far more often than this.
+const LEAP_MS: u64 = 60 * 60 * 1000;
+
 /// A relay that answers pings, but has ignored this many repeats of one request, is left.
 const SILENCES: u8 = 4;
 
@@ -97,6 +100,8 @@ pub struct Device {
     mid_frame: bool,
     /// Whether repeats wait for the next whole frame, whatever their timers say.
     repeats_held: bool,
+    /// Whether a relay has given its time since the device's last leapt.
+    knows_skew: bool,
     window: ReceiveWindow,
     chunks: ChunkReceiver,
     /// The time in the last Ready, from which packed messages are dated.
@@ -200,6 +205,7 @@ impl Device {
             relays_full: false,
             mid_frame: false,
             repeats_held: false,
+            knows_skew: false,
             window: ReceiveWindow::default(),
             chunks: ChunkReceiver::default(),
             ready_ms: 0,
@@ -268,6 +274,9 @@ impl Device {
         // The answer may be in or behind a long frame, and a repeat would only fetch another.
         self.repeats_held = self.mid_frame || self.connection.is_probing();
         self.repeat_requests();
+        if self.inbox.review_ms.take_if(|due_ms| *due_ms <= self.cx.now_ms).is_some() {
+            self.stirred.extend(self.inbox.requests());
+        }
         let is_leading =
             |id: &&_| self.groups.get(*id).is_some_and(|it| it.lead_deadline().is_some());
         self.stirred.extend(self.unsettled.iter().filter(is_leading));
@@ -324,6 +333,7 @@ impl Device {
     fn set_time(&mut self, now_ms: u64) {
         /// How long a relay has to correct the clock of a device that has just been loaded.
         const GREETING_MS: u64 = 4000;
+        self.knows_skew &= now_ms <= self.cx.now_ms.saturating_add(LEAP_MS);
         self.cx.now_ms = self.cx.now_ms.max(now_ms);
         self.cx.clock_trusted_ms = self.cx.clock_trusted_ms.min(now_ms.saturating_add(GREETING_MS));
     }
@@ -413,6 +423,7 @@ impl Device {
             }
             self.repeat_by(self.isolation.deadline());
             self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);
+            self.wake_by(self.inbox.review_ms);
             self.ask_for_offers();
             self.check_for_welcomes();
             // Key packages get it seated, and a device that it replaces could still remove it.

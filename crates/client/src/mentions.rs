@@ -1,4 +1,5 @@
 //! Settling whom a message mentions. Its sender does, as a reader may not know who the members were.
+//! Where the sender has not, the reader goes by the members that it knows when the message arrives.
 
 use bytes::Bytes;
 use hawser_protocol::text::Mentions;
