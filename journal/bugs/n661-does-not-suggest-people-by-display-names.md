@@ -4,8 +4,10 @@ Bug: N661
 
 Found by: the checks of the unreleased work at `4b984d6`.
 
-Open: `@` does not suggest people by display names that have not been on show.
+**How it showed.** `@qui` did not suggest Dara Quinn.
 
-**Not reached.** No fix has been tried.
+**Cause.** Names were fetched only for those who already matched.
 
-**Test.** None yet.
+**Fix.** The names of the first 250 people are fetched, whatever is typed. Searching the directory would give the relays a word of the message, so in a larger group the rest are found by their handles, or by names that have been on show.
+
+**Test.** "a mention is of the person who is meant", in `web/tests/truth.spec.ts`.

@@ -4,10 +4,10 @@ Bug: VA10
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: The web app cannot send a file whose original has been deleted, until it is reloaded.
+**How it showed.** A file that was deleted after it had been attached failed with the browser's own error.
 
-**How it showed.** The web app's warning of a location, its links, and a file that has gone since it was attached.
+**Cause.** The page kept a reference to the file, and read it on Send.
 
-**Not reached.** No fix has been tried.
+**Fix.** It is copied as it is attached.
 
-**Test.** [`va5_va9_va10_web_files_and_links.py`](../../audit/bugs/clients/va5_va9_va10_web_files_and_links.py), expected to fail.
+**Test.** "a file is judged and kept as it was attached", in `web/tests/words.spec.ts`.

@@ -4,10 +4,10 @@ Bug: VA13
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: A queued edit undoes a later one from another device.
+**How it showed.** An edit that was queued offline undid a later one from its author's laptop.
 
-**How it showed.** An edit that was queued offline undoes a later, confirmed edit from its author's other device, and nobody is told.
+**Cause.** The last edit in the log wins, whenever it was written.
 
-**Not reached.** No fix has been tried.
+**Fix.** A device that reads its own person's edit fails any edit of that message which it had queued earlier. The words are kept, to be sent again. One that is sent ahead of a long backlog can still pass an edit in the part that is unread.
 
-**Test.** [`va13_an_old_edit_undoes_a_later_one.py`](../../audit/bugs/clients/va13_an_old_edit_undoes_a_later_one.py), expected to fail.
+**Test.** "a queued edit is searched, and yields to a later one", in `web/tests/words.spec.ts`.

@@ -4,10 +4,10 @@ Bug: VA16
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: A reply becomes a plain message, without a word, if its target disappears.
+**How it showed.** The reply bar went with its message, and "No" then seemed to answer another question.
 
-**How it showed.** The web app removes its user's own devices, drops a reply, and searches words that she has replaced.
+**Cause.** An open reply was cancelled when its message went.
 
-**Not reached.** No fix has been tried.
+**Fix.** It stays a reply, keeps only the number of its record, and says that the message has gone.
 
-**Test.** [`va15_va16_va17_web_lists_replies_and_search.py`](../../audit/bugs/clients/va15_va16_va17_web_lists_replies_and_search.py), expected to fail.
+**Test.** "a reply follows its message, and stays a reply if that goes", in `web/tests/words.spec.ts`.

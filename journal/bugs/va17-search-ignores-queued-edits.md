@@ -4,10 +4,10 @@ Bug: VA17
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: Search ignores queued edits.
+**How it showed.** A message with a queued edit was found by its old words, and not by its new ones.
 
-**How it showed.** The web app removes its user's own devices, drops a reply, and searches words that she has replaced.
+**Cause.** Queued changes were applied only to the hits.
 
-**Not reached.** No fix has been tried.
+**Fix.** Each message with a queued change is matched as it will read.
 
-**Test.** [`va15_va16_va17_web_lists_replies_and_search.py`](../../audit/bugs/clients/va15_va16_va17_web_lists_replies_and_search.py), expected to fail.
+**Test.** "a queued edit is searched, and yields to a later one", in `web/tests/words.spec.ts`.

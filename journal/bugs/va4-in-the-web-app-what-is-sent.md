@@ -4,10 +4,10 @@ Bug: VA4
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: In the web app, what is sent behind large files can lose its lifetime, or reach somebody who is added later.
+**How it showed.** What was sent behind large files reached the device seconds after Send, and so after a change of lifetime or an addition. Of too many files, some went and the rest came back.
 
-**How it showed.** What is sent behind large files reaches the device seconds after Send, and so after what the user does next.
+**Cause.** The page kept a queue of its own while it read each file, which other commands did not join.
 
-**Not reached.** No fix has been tried.
+**Fix.** That queue is gone. Send hands everything to the worker at once, which reads the files in their turn among all commands. Files that cannot all be queued are turned down together, before any is read.
 
-**Test.** [`va4_sent_words_are_overtaken_by_later_choices.py`](../../audit/bugs/clients/va4_sent_words_are_overtaken_by_later_choices.py), expected to fail.
+**Test.** "what is sent behind a slow file is not overtaken", in `web/tests/words.spec.ts`.

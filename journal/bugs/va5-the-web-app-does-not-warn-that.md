@@ -4,10 +4,10 @@ Bug: VA5
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: The web app does not warn that HEIC and MOV files may hold a location.
+**How it showed.** `IMG_0003.HEIC`, or the same with no ending, went with no warning.
 
-**How it showed.** The web app's warning of a location, its links, and a file that has gone since it was attached.
+**Cause.** The warning went by the type that the browser guesses from the name.
 
-**Not reached.** No fix has been tried.
+**Fix.** It also goes by how the file's content begins.
 
-**Test.** [`va5_va9_va10_web_files_and_links.py`](../../audit/bugs/clients/va5_va9_va10_web_files_and_links.py), expected to fail.
+**Test.** "a file is judged and kept as it was attached", in `web/tests/words.spec.ts`.

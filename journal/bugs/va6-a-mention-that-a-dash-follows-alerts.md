@@ -4,10 +4,10 @@ Bug: VA6
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: A mention that a dash follows alerts nobody.
+**How it showed.** `@ben—stop`, `stop—@ben` and `-@ben` alerted nobody.
 
-**How it showed.** Mentions that alert nobody, and mentions that alert somebody else.
+**Cause.** Dashes were folded into hyphens, which count as part of a word.
 
-**Not reached.** No fix has been tried.
+**Fix.** An en or em dash ends a word, though it still matches the hyphen in a handle. Hyphens before an `@` count only after a letter or digit.
 
-**Test.** [`va6_va7_mentions_alert_the_wrong_people.py`](../../audit/bugs/clients/va6_va7_mentions_alert_the_wrong_people.py), expected to fail.
+**Test.** "a mention is of the person who is meant", in `web/tests/truth.spec.ts`.

@@ -4,10 +4,10 @@ Bug: VA7
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: A mention of a handle with spaces can alert the owner of a shorter one.
+**How it showed.** `@ben de Vries` alerted `ben` if the longer handle had no device, or was added while the message was queued.
 
-**How it showed.** Mentions that alert nobody, and mentions that alert somebody else.
+**Cause.** Mentions were settled once, on queueing, among the members with devices.
 
-**Not reached.** No fix has been tried.
+**Fix.** They are settled among all on the roll, and again as the message is first encrypted.
 
-**Test.** [`va6_va7_mentions_alert_the_wrong_people.py`](../../audit/bugs/clients/va6_va7_mentions_alert_the_wrong_people.py), expected to fail.
+**Test.** "a mention is of the person who is meant", in `web/tests/truth.spec.ts`.

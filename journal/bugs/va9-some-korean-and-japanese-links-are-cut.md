@@ -4,10 +4,10 @@ Bug: VA9
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: Some Korean and Japanese links are cut short.
+**How it showed.** `https://port.example/rota/2027년_1월.pdf` led to `/rota/2027`.
 
-**How it showed.** The web app's warning of a location, its links, and a file that has gone since it was attached.
+**Cause.** Any Hangul or hiragana after ASCII was taken for a particle.
 
-**Not reached.** No fix has been tried.
+**Fix.** It is not if it counts a date, or if more of an address follows it.
 
-**Test.** [`va5_va9_va10_web_files_and_links.py`](../../audit/bugs/clients/va5_va9_va10_web_files_and_links.py), expected to fail.
+**Test.** "a link is the address that was written, and search needs no accents", in `web/tests/text.spec.ts`.

@@ -4,10 +4,10 @@ Bug: WA3
 
 Found by: the independent test of the fixes to storage and the web app.
 
-Open: A slow double tap on a sheet's last row sends the draft beneath it.
+**How it showed.** A double tap on Copy, 380 ms apart, sent the draft that lay under the sheet.
 
-**How it showed.** The second half of a double tap on a sheet sends the draft beneath it.
+**Cause.** The shield over the tapped spot went with its dialog, and a second guard for closing sheets lasted only 300 ms.
 
-**Not reached.** No fix has been tried.
+**Fix.** The one shield moves to whatever is on top as dialogs open and close. It also covers backdrops and switches.
 
-**Test.** [`wa3_a_double_tap_on_a_sheet_sends_the_draft.py`](../../audit/bugs/storage/wa3_a_double_tap_on_a_sheet_sends_the_draft.py), expected to fail.
+**Test.** "a double tap that closes a sheet does not send the draft under it", in `web/tests/seen.spec.ts`.

@@ -4,8 +4,10 @@ Bug: WK13
 
 Found by: the independent test of the web app at `414cbc76`.
 
-Open: Several small displays about what is kept are wrong.
+**How it showed.** After an erasure the title kept its count, and notifications stayed. A revoked device showed notifications as on. A displaced tab said that the app was open in a tab that had closed.
 
-**Not reached.** No fix has been tried.
+**Cause.** Each was set once, and never looked at again.
 
-**Test.** None yet.
+**Fix.** Erasing resets the title and closes the notifications. A revoked device says that none can come. A displaced tab watches the lock.
+
+**Test.** "a revoked phone says that it is, and takes a recovery code", in `web/tests/truth.spec.ts`, and "a takeover leaves words and files either queued or unsent", in `web/tests/words.spec.ts`.

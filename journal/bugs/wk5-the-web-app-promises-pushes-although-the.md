@@ -4,8 +4,10 @@ Bug: WK5
 
 Found by: the independent test of the web app at `414cbc76`.
 
-Open: The web app promises pushes although the relays have no push key.
+**How it showed.** The app said "Even when Hawser is closed" although the relays had no push key, or the browser had lost its subscription.
 
-**Not reached.** No fix has been tried.
+**Cause.** It trusted the saved status before anything else.
 
-**Test.** None yet.
+**Fix.** It remembers whether the last relay had a key, and looks for the subscription even when offline. Either obstacle comes before the status.
+
+**Test.** "with no push key or no subscription, pushes are not promised", in `web/tests/push-claims.spec.ts`.

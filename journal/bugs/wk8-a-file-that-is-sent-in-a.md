@@ -4,8 +4,10 @@ Bug: WK8
 
 Found by: the independent test of the web app at `414cbc76`.
 
-Open: A file that is sent in a backlog holds up all later words.
+**How it showed.** A file of five bytes, and all words after it, stayed at "Sending" until a long backlog had been read.
 
-**Not reached.** No fix has been tried.
+**Cause.** Uploads began only in a group that had caught up, although messages go once the newest have been read.
 
-**Test.** None yet.
+**Fix.** Uploads begin then too.
+
+**Test.** "a quotation, a file and a leave do not wait for a long backlog", in `web/tests/backlog.spec.ts`.

@@ -4,8 +4,10 @@ Bug: WP11
 
 Found by: the independent test of the web app at `414cbc76`.
 
-Open: Two members are shown different lists of epochs.
+**How it showed.** Two members who watched the same changes of keys were offered different epochs.
 
-**Not reached.** No fix has been tried.
+**Cause.** The screen kept only the epochs that happened to be drawn.
 
-**Test.** None yet.
+**Fix.** The device keeps the codes of its latest 64 epochs in memory, and the screen lists those since it was opened.
+
+**Test.** "every epoch can be compared, and limits and waits are put plainly", in `web/tests/truth.spec.ts`.

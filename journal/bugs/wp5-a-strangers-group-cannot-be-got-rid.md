@@ -4,8 +4,10 @@ Bug: WP5
 
 Found by: the independent test of the web app at `414cbc76`.
 
-Open: A stranger's group cannot be got rid of once it has been answered.
+**How it showed.** A group that the user had left stayed on the list until another member came online.
 
-**Not reached.** No fix has been tried.
+**Cause.** Deleting it needed the removal, which another member must commit.
 
-**Test.** None yet.
+**Fix.** It can be deleted once the relays have the leave. The deletion is remembered until the removal, and what comes meanwhile is dropped. Only hiding an empty group would have let the next message list it again.
+
+**Test.** "a stranger's group says what is so, and can be deleted once it is left", in `web/tests/truth.spec.ts`.

@@ -4,8 +4,10 @@ Bug: WT10
 
 Found by: the independent test of the web app at `414cbc76`.
 
-Open: "Correct" can make a disappearing message permanent.
+**How it showed.** A message was queued with a lifetime, the setting was turned off, and the correction arrived with none.
 
-**Not reached.** No fix has been tried.
+**Cause.** Correct cancelled the message and put its words in the box, so they were queued afresh as a new one.
 
-**Test.** None yet.
+**Fix.** [A queued text is corrected where it stands](../decisions/corrections-stay-in-the-queue.md).
+
+**Test.** "a corrected message keeps its place, reply and lifetime", in `web/tests/words.spec.ts`.

@@ -4,8 +4,10 @@ Bug: WT2
 
 Found by: the independent test of the web app at `414cbc76`.
 
-Open: A queued message that is corrected loses its place in the order.
+**How it showed.** Of two queued instructions, the first was corrected, and arrived second.
 
-**Not reached.** No fix has been tried.
+**Cause.** Correct cancelled the message and put its words in the box, so they were queued afresh as a new one.
 
-**Test.** None yet.
+**Fix.** [A queued text is corrected where it stands](../decisions/corrections-stay-in-the-queue.md).
+
+**Test.** "a corrected message keeps its place, reply and lifetime", in `web/tests/words.spec.ts`.

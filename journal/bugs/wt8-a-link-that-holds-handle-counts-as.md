@@ -4,8 +4,10 @@ Bug: WT8
 
 Found by: the independent test of the web app at `414cbc76`.
 
-Open: A link that holds `/@handle` counts as a mention.
+**How it showed.** `https://www.youtube.com/@mia` mentioned mia.
 
-**Not reached.** No fix has been tried.
+**Cause.** Any `@` that no letter came before began a mention.
 
-**Test.** None yet.
+**Fix.** One that follows a slash in a link does not. `@ada/@ben` is still two mentions.
+
+**Test.** "a mention is of the person who is meant", in `web/tests/truth.spec.ts`.

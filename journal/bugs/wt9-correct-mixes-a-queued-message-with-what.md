@@ -4,8 +4,10 @@ Bug: WT9
 
 Found by: the independent test of the web app at `414cbc76`.
 
-Open: "Correct" mixes a queued message with what is being typed.
+**How it showed.** Correct joined the queued words to the draft, and dropped an open reply or edit.
 
-**Not reached.** No fix has been tried.
+**Cause.** Correct cancelled the message and put its words in the box, so they were queued afresh as a new one.
 
-**Test.** None yet.
+**Fix.** [A queued text is corrected where it stands](../decisions/corrections-stay-in-the-queue.md).
+
+**Test.** "a corrected message keeps its place, reply and lifetime", in `web/tests/words.spec.ts`.

@@ -5,10 +5,10 @@ import { usePush } from "./app/push";
 import { go, invitation, useInvitation, useRoute } from "./app/route";
 import { useSignal } from "./app/signal";
 import { today } from "./app/today";
-import { sentence } from "./app/words";
+import { HOW_TO_UPDATE, sentence } from "./app/words";
 import { Chat } from "./chat/Chat";
 import { intents } from "./chat/intents";
-import { SeekMention, SeekRecord } from "./chat/Seek";
+import { Awaited, SeekMention, SeekRecord } from "./chat/Seek";
 import type { Overview } from "./model";
 import { Confirm } from "./parts/Sheet";
 import { Empty, Splash } from "./parts/Splash";
@@ -17,6 +17,7 @@ import { Blocked } from "./screens/Blocked";
 import { Details } from "./screens/Details";
 import { Devices } from "./screens/Devices";
 import { Doubt } from "./screens/Doubt";
+import { Elsewhere } from "./screens/Elsewhere";
 import { Groups } from "./screens/Groups";
 import { Members } from "./screens/Members";
 import { AddPeople, NewGroup } from "./screens/NewGroup";
@@ -57,16 +58,7 @@ function Gate() {
     case "starting":
       return <Splash busy title="Hawser" />;
     case "elsewhere":
-      return (
-        <Splash
-          title="Hawser is open in another tab"
-          text="Only one tab can hold your keys at a time."
-        >
-          <button className="primary" onClick={() => start("steal")}>
-            Use it here
-          </button>
-        </Splash>
-      );
+      return <Elsewhere />;
     case "unfit":
       return (
         <Splash title="Hawser cannot run here" text={standing.advice}>
@@ -112,7 +104,10 @@ function Enrolled() {
   const me = useQuery("overview", {});
   const code = useInvitation();
   const unread = me?.groups.reduce((sum, it) => sum + (it.muted ? 0 : it.unread), 0);
-  useEffect(() => void (document.title = unread ? `(${unread}) Hawser` : "Hawser"), [unread]);
+  useEffect(() => {
+    document.title = unread ? `(${unread}) Hawser` : "Hawser";
+    return () => void (document.title = "Hawser");
+  }, [unread]);
   useEffect(() => {
     if (!code || !me?.enrolled || me.rejection) return;
     invitation.set(null);
@@ -120,12 +115,39 @@ function Enrolled() {
     const used = me.devices.find((it) => it.device === me.device)?.invitation;
     call("describe", { code }).then((it) => it.invitation !== used && toast(other), console.warn);
   }, [code, me]);
-  useEffect(() => intents.all().forEach((it) => it.review().catch(console.warn)), [me?.erasures]);
+  useEffect(
+    () => intents.all().forEach((it) => it.review().catch(console.warn)),
+    [me?.erasures, me?.applied],
+  );
 
   if (!me) return <Splash busy title="Hawser" />;
   if (me.erasing) return <Erasing me={me} />;
-  if (me.enrolled) return <Shell me={me} />;
   const startOver = () => start("erase");
+  if (me.enrolled && me.revoked && code) {
+    const text =
+      "It can no longer connect. To use that invitation in this browser, erase the old device first.";
+    return (
+      <Splash title={`This browser holds an old device of ${me.person}’s`} text={text}>
+        <Confirm
+          className="primary danger"
+          title="Erase the old device?"
+          text="Its messages and files are deleted from this browser for good."
+          verb="Erase"
+          onConfirm={startOver}
+        >
+          Erase it, and go on
+        </Confirm>
+        <button className="quiet" onClick={() => invitation.set(null)}>
+          Not now
+        </button>
+      </Splash>
+    );
+  }
+  if (me.enrolled) return <Shell me={me} />;
+  if (me.versionMismatch) {
+    const text = `${sentence(me.versionMismatch)} Your invitation is kept. ${HOW_TO_UPDATE}`;
+    return <Splash title="An update is needed" text={text} />;
+  }
   if (me.rejection && !me.invitationRefused) {
     const text = `${sentence(me.rejection)} Open the app again once that has been put right.`;
     return <Splash title="The relays cannot serve this app" text={text} />;
@@ -236,6 +258,8 @@ function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string
   // Kept here, so that Back from a match returns to the search.
   const [words, setWords] = useState("");
   if (!me.groups.some((it) => it.id === id) && !group) {
+    // A push may be the first that the device hears of a group.
+    if (part === "record") return <Awaited me={me} />;
     return (
       <Empty icon={MessagesSquare} title="No such group here" text="This device is not in it.">
         <a className="button" href="#/">

@@ -11,7 +11,9 @@ export interface Overview {
   enrolled: boolean;
   /** Why the relays will not have this device. */
   rejection: string | null;
-  /** Whether that is a verdict on its invitation, so that erasing the device loses nothing. */
+  /** Why it cannot connect until the app or the relays have been updated. */
+  versionMismatch: string | null;
+  /** Whether the rejection is a verdict on its invitation, so that erasing the device loses nothing. */
   invitationRefused: boolean;
   /** Whether that is because it has been revoked or has expired. */
   revoked: boolean;
@@ -50,6 +52,10 @@ export interface Overview {
 export interface Push {
   /** The federation's VAPID key, if it has one and a relay has been reached. */
   key: number[] | null;
+  /** Whether the last relay that was reached had none. */
+  lacksKey: boolean;
+  /** If there are any, that relay pushes only to these hosts and their subdomains. */
+  hosts: string[];
   status: "off" | "pending" | "on" | "dropped";
   /** Why the relays dropped the subscription. */
   why: string | null;
@@ -81,6 +87,8 @@ export interface Summary {
   mentioned: boolean;
   /** How many messages, edits, deletions and reactions are queued. */
   unsent: number;
+  /** The position of the latest message that has failed, until it is sent again or discarded. */
+  failure: number | null;
   /** How many bytes have come of its tree, or of a large change of keys. */
   keys: [done: number, total: number] | null;
   backlog: [done: number, total: number] | null;
@@ -104,7 +112,7 @@ export interface Group extends Summary {
   removalFailed: boolean;
   /** Set from when the user asks to leave. */
   leaving: boolean;
-  /** Set once the log has that. */
+  /** Set once the relays have that, or the device has been removed. */
   departed: boolean;
   read: number;
   lifetimeS: number;
@@ -161,6 +169,7 @@ export interface Message extends Placed {
   /** Whether it is to disappear, and its lifetime has yet to start. */
   unshown: boolean;
   isReply: boolean;
+  answersDeleted: boolean;
   quote: { position: number; from: string; text: string } | null;
   reactions: [emoji: string, count: number][];
   myReaction: string | null;
@@ -222,8 +231,8 @@ export interface Stretch {
     progress: Progress;
     /** The kind of earlier change that it waits for. */
     hold: "addition" | "removal" | "revocation" | null;
-    /** The record that it answers, or 0. */
-    replyTo: number;
+    /** Whether it waits for the user to finish correcting it. */
+    correcting: boolean;
     cancellable: boolean;
     withdrawn: boolean;
     /** It is in the log, beyond a backlog that is still being read. */
@@ -267,6 +276,18 @@ export type DraftPart = (typeof DRAFT_PARTS)[number];
 /** Each key begins with a group's id. */
 export type Drafts = Record<DraftPart, Record<string, Bytes>>;
 
+/** A file that is being sent. */
+export interface Outgoing {
+  /** Its key in the tray, if it was there. */
+  key?: string;
+  name: string;
+  mediaType: string;
+  content: Blob;
+  width?: number;
+  height?: number;
+  thumbnail?: Bytes;
+}
+
 type In<T = unknown> = { group: string } & T;
 
 /** These change nothing. */
@@ -276,6 +297,8 @@ export interface Queries {
   /** Asking has the device read ahead, if the backlog is long. */
   preview(args: { group: string }): Preview | null;
   timeline(_: In<{ around: number | null }>): Stretch;
+  /** The agreement codes of the latest epochs, from this one on. */
+  codes(_: In<{ since: number }>): { epoch: number; code: string }[];
   members(_: In<{ filter: string; limit: number; also?: string[] }>): {
     people: Member[];
     found: number;
@@ -311,20 +334,17 @@ export interface Queries {
 export interface Commands {
   enrol(_: { code: string; passcode: string; region: number }): void;
   create(_: { name: string; people: string[]; announcements: boolean }): string;
-  /** `replaces` is the position of a failed message, which goes as this one is queued. */
+  /**
+   * `replaces` is the position of a failed message, which goes as this one is queued. If there is
+   * none, the saved draft goes.
+   */
   send(
     _: In<{ text: string; replyTo?: number | null; lifetimeS?: number; replaces?: number }>,
   ): void;
-  sendFile(
-    _: Args<"send"> & {
-      name: string;
-      mediaType: string;
-      content: Bytes;
-      width?: number;
-      height?: number;
-      thumbnail?: Bytes;
-    },
-  ): void;
+  /** The words go with the first. Says why not all were taken, if some were. */
+  sendFiles(_: Args<"send"> & { files: Outgoing[] }): { taken: number; error?: string };
+  /** Gives a queued text new words, if any. It waits until that is `done`. */
+  correct(_: In<{ id: number; text?: string; done: boolean }>): void;
   discard(_: In<{ position: number }>): void;
   draft(_: { part: DraftPart; key: string; value: Bytes | null }): void;
   cancel(_: In<{ id: number }>): void;
@@ -372,6 +392,9 @@ export interface Commands {
 
 export type Calls = Queries & Commands;
 export type Args<Name extends keyof Calls> = Parameters<Calls[Name]>[0];
+
+/** The Web Lock of the tab that runs the device. */
+export const DEVICE_LOCK = "hawser-device";
 
 /** Whether this tab runs the device. */
 export type Standing =

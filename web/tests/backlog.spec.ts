@@ -2,6 +2,7 @@
 
 import { expect } from "@playwright/test";
 import { opened } from "./burglar";
+import { begin } from "./pair";
 import { deviceWorker, test } from "./phone";
 
 const GROUP = "Night shift";
@@ -118,4 +119,45 @@ test("the newest messages show and a reply is sent before a long backlog is read
   await ada.sees("Gate code 4411");
   await ada.tap("999+ unread");
   await expect(ada.page.getByText(/You were added/)).toBeInViewport();
+});
+
+// Bugs WK8, WK10 and WK11.
+test("a quotation, a file and a leave do not wait for a long backlog", async ({
+  harbor,
+  phone,
+}) => {
+  const { ada, eve, said } = await begin(harbor, await phone());
+  await ada.say("Who has the key?");
+  await ada.reads(["Who has the key?"]);
+  const [{ record }] = await said();
+  await ada.offline(async () => {
+    await eve(["send", GROUP], "Old\n".repeat(1200));
+    await eve(["send", GROUP, `--reply-to=${record}`, "I have"]);
+    await ada.page.reload();
+    await ada.sees(/You were added/);
+    await deviceWorker(ada.page).evaluate(withholdBacklog, undefined);
+  });
+  const newest = ada.page.getByRole("log", { name: "Newest messages" });
+  await expect(newest.locator(".quote")).toContainText("Who has the key?");
+  const file = { name: "key.txt", mimeType: "text/plain", buffer: Buffer.from("brass") };
+  await ada.page.getByLabel("Attach photos or files", { exact: true }).setInputFiles(file);
+  await ada.say("This one");
+  await ada.say("Thanks");
+  await expect(newest.locator("[data-record] .words").last()).toHaveText("Thanks");
+  expect((await said()).slice(-2)).toMatchObject([
+    { file: { name: "key.txt" } },
+    { text: "Thanks" },
+  ]);
+  await ada.manage(GROUP);
+  for (const name of ["Leave group", "Leave"]) await ada.tap(name);
+  const people = async () => (await eve(["show", GROUP]))[0].devices;
+  await expect.poll(people).toBe(1);
+  await eve(["send", GROUP, "She has gone"]);
+  // A backlog that moved would have the screen drawn again.
+  const details = async () => (
+    await ada.visit(),
+    await ada.manage(GROUP),
+    ada.page.locator("main").innerText()
+  );
+  await expect.poll(details).toContain("You are no longer in this group");
 });

@@ -152,9 +152,10 @@ test("words that have not gone can be seen, corrected and sent again", async ({
       await ada.tap("Do not send");
       await expect(button(ada, "Correct")).toHaveCount(1);
       await ada.tap("Correct");
-      await expect(box(ada)).toHaveValue("Bring glvoes\nAnd boots");
-      await ada.sees("Replying to ada");
-      await ada.say("Bring gloves");
+      await page.getByLabel("Correction").fill("Bring gloves");
+      await ada.tap("Send it");
+      await expect(box(ada)).toHaveValue("And boots");
+      await box(ada).clear();
     });
     await ada.reads(["meet at 7", "Bring gloves"]);
     await expect(page.locator(".failed")).toHaveCount(0);

@@ -5,7 +5,7 @@ import { expect } from "@playwright/test";
 import { barriers } from "./axe";
 import { Harbor } from "./harbor";
 import { Phone, test } from "./phone";
-import { scan } from "./scanner";
+import { photograph, scan } from "./scanner";
 
 const GROUP = "Night shift";
 
@@ -161,16 +161,6 @@ test("added again by a stranger, a browser sends nothing until its user has chec
   await ada.reads(["What is the code?", "The gate code is 7291"]);
   await expect(ada.page.getByRole("alert")).toHaveCount(0);
 });
-
-/** Runs in the page, and gives the picture in shades of grey. */
-function photograph(svg: SVGSVGElement) {
-  const size = 3 * svg.viewBox.baseVal.width;
-  const film = new OffscreenCanvas(size, size).getContext("2d")!;
-  film.scale(3, 3);
-  film.fill(new Path2D(svg.querySelector("path")!.getAttribute("d")!));
-  const ink = film.getImageData(0, 0, size, size).data.filter((_, index) => index % 4 === 3);
-  return { size, pixels: [...ink].map((alpha) => 255 - alpha) };
-}
 
 test("a browser is shown the public certificate, and a terminal the federation's", async ({
   playwright,

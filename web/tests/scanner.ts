@@ -25,3 +25,13 @@ export function scan(pixels: number[], size: number) {
   const picture = new Uint8ClampedArray(4 * pixels.length).map((_, at) => pixels[at >> 2]);
   return decode(picture, size, size)?.data;
 }
+
+/** Runs in the page, and gives the picture in shades of grey. */
+export function photograph(svg: SVGSVGElement) {
+  const size = 3 * svg.viewBox.baseVal.width;
+  const film = new OffscreenCanvas(size, size).getContext("2d")!;
+  film.scale(3, 3);
+  film.fill(new Path2D(svg.querySelector("path")!.getAttribute("d")!));
+  const ink = film.getImageData(0, 0, size, size).data.filter((_, index) => index % 4 === 3);
+  return { size, pixels: [...ink].map((alpha) => 255 - alpha) };
+}

@@ -156,6 +156,31 @@ test("sending an edit twice does not send the draft behind it", async ({ harbor,
   await ada.reads(["Berth 9", "Last"]);
 });
 
+// Bug WA3.
+test("a double tap that closes a sheet does not send the draft under it", async ({
+  harbor,
+  phone,
+}) => {
+  const { ada, eve, box } = await begin(harbor, await phone({ permissions: ["clipboard-write"] }));
+  await eve(["send", GROUP, "Berth 4"]);
+  await ada.visit(GROUP);
+  await box.fill("A private draft");
+  const send = (await ada.page.getByRole("button", { name: "Send", exact: true }).boundingBox())!;
+  await ada.act("Berth 4");
+  const copy = ada.page.getByRole("button", { name: "Copy" });
+  await copy.hover();
+  const row = (await copy.boundingBox())!;
+  const [x, y] = [send.x + send.width / 2, Math.max(send.y + 8, row.y + 8)];
+  await ada.page.clock.pauseAt(Date.now() + 600_000);
+  await ada.page.mouse.click(x, y);
+  await expect(copy).toHaveCount(0);
+  await ada.page.clock.runFor(450);
+  await ada.page.mouse.click(x, y);
+  await ada.page.clock.resume();
+  await ada.say("Last");
+  await ada.reads(["Berth 4", "Last"]);
+});
+
 test("a double tap unblocks one person", async ({ harbor, phone }) => {
   const { ada } = await begin(harbor, await phone());
   await ada.visit("You and your devices", /^Blocked people/);

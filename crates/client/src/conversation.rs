@@ -242,10 +242,7 @@ impl Conversation {
     /// in their file's name too, newest first.
     pub fn search(&self, words: &str) -> impl Iterator<Item = &Item> + use<'_> {
         let words: Vec<_> = search_key(words).split_whitespace().map(String::from).collect();
-        self.items.iter().rev().filter(move |item| {
-            let text = item.said().and_then(MessageView::searchable);
-            !words.is_empty() && text.is_some_and(|it| words.iter().all(|word| it.contains(word)))
-        })
+        self.items.iter().rev().filter(move |item| item.said().is_some_and(|it| it.holds(&words)))
     }
 
     /// The message, unless it only changes an earlier one.

@@ -42,7 +42,6 @@ use crate::rng::DeviceRng;
 use crate::shelf::Shelf;
 use crate::store::Key;
 use crate::uploads::Uploads;
-pub use commands::PAYLOAD_BYTES;
 pub use frame_queue::{Arrival, FrameQueue, VerifyJob};
 
 /// A relay that answers pings, but has ignored this many repeats of one request, is left.

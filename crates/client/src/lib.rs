@@ -69,7 +69,7 @@ pub use agreement::agreement_code;
 pub use config::Config;
 pub use connection::{Action, LinkId};
 pub use consent::{GroupRequest, Limit, Quota};
-pub use device::{Arrival, Device, FrameQueue, PAYLOAD_BYTES, VerifyJob};
+pub use device::{Arrival, Device, FrameQueue, VerifyJob};
 pub use display_names::DisplayNames;
 pub use error::CommandError;
 pub use event::{
@@ -79,7 +79,7 @@ pub use event::{
 };
 pub use group::{GroupView, Status};
 pub use handle_set::HandleSet;
-pub use hawser_protocol::limits::NAME_BYTES;
+pub use hawser_protocol::limits::{NAME_BYTES, PAYLOAD_BYTES};
 pub use intent::{Hold, Intent, IntentId, Outcome, PolicyEdit};
 pub use label::Label;
 pub use preview::{PREVIEW_RECORDS, Preview};

@@ -1,19 +1,24 @@
 //! Settling whom a message mentions. Its sender does, as a reader may not know who the members were.
+//!
+//! That is done as it is queued, and again as it is first encrypted, since people may have joined.
 
 use bytes::Bytes;
+use hawser_protocol::limits::PAYLOAD_BYTES;
 use hawser_protocol::text::Mentions;
 use hawser_protocol::wire::{Message, Payload};
 
-use crate::group::GroupView;
-
-/// The payload with [`Payload::not_mentioned`] filled in, if it needs that and still fits in `limit`
-/// bytes. Any other comes back as it is.
-pub(crate) fn disambiguate(bytes: Bytes, group: Option<GroupView>, limit: usize) -> Bytes {
-    let payload = Payload::parse(&bytes).filter(|it| it.not_mentioned.is_empty());
-    let mentions = Mentions::of(payload.as_ref().and_then(Payload::words).unwrap_or_default());
-    let Some(group) = group.filter(|_| !mentions.is_empty()) else { return bytes };
-    let not_mentioned = mentions.outmatched(group.members().into_iter().map(|it| it.person));
+/// The payload with [`Payload::not_mentioned`] completed from a group's handles, if it needs that
+/// and still fits. Any other comes back as it is.
+pub(crate) fn disambiguate(bytes: Bytes, handles: impl Iterator<Item = String>) -> Bytes {
+    let Some(payload) = Payload::parse(&bytes) else { return bytes };
+    let mentions = Mentions::of(payload.words().unwrap_or_default());
+    if mentions.is_empty() {
+        return bytes;
+    }
+    let mut not_mentioned = mentions.outmatched(handles);
+    not_mentioned.retain(|it| !payload.not_mentioned.contains(it));
     // Protobuf merges messages that are joined, so fields that this version does not know stay.
     let field = Payload { not_mentioned, ..Payload::default() }.encode_to_vec();
-    if bytes.len() + field.len() > limit { bytes } else { [&bytes[..], &field].concat().into() }
+    let fits = bytes.len() + field.len() <= PAYLOAD_BYTES;
+    if fits { [&bytes[..], &field].concat().into() } else { bytes }
 }

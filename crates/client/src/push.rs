@@ -48,6 +48,8 @@ pub(crate) struct PushReporter {
     pub(crate) settings: PushSettings,
     /// The VAPID public key in the last Ready.
     pub(crate) key: Bytes,
+    /// And the hosts to which it limits pushes.
+    pub(crate) hosts: Vec<String>,
     is_asleep: bool,
     /// The earliest time to report a message, once this connection has had a report.
     earliest_ms: Option<u64>,

@@ -21,6 +21,8 @@ pub const RANGE_BYTES: usize = 1 << 20;
 
 /// The largest ciphertext of one message.
 pub const MESSAGE_BYTES: usize = 128 << 10;
+/// The longest payload. The rest of the relay's limit is for the envelope.
+pub const PAYLOAD_BYTES: usize = MESSAGE_BYTES - 512;
 
 /// The largest ciphertext that counts as a request for missed epochs' secrets, or as an answer.
 pub const EPOCH_RECOVERY_BYTES: usize = 12 << 10;

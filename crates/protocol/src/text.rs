@@ -151,6 +151,8 @@ pub struct Mentions {
     folded: Undotted,
     /// Sorted by the text that follows each, as in a suffix array, so that a handle takes a search.
     starts: Vec<usize>,
+    /// Where it had an en or em dash. One of those may stand for a hyphen, but also ends a word.
+    dashes: Vec<usize>,
 }
 
 impl Mentions {
@@ -159,12 +161,15 @@ impl Mentions {
         if !text.contains('@') && !text.contains('\u{ff20}') {
             return Self::default();
         }
-        let folded = Undotted::of(text);
+        let mut folded = Undotted::of(&text.replace(['\u{2013}', '\u{2014}'], "\0"));
+        let dashes = Vec::from_iter(folded.text.match_indices('\0').map(|(at, _)| at));
+        let signs = folded.text.match_indices('@').map(|(at, _)| at);
+        let signs = signs.filter(|at| may_precede_mention(&folded.text[..*at]));
+        let mut starts = Vec::from_iter(signs.map(|at| at + 1));
+        folded.text = folded.text.replace('\0', "-");
         let text = &folded.text;
-        let signs = text.match_indices('@').filter(|(at, _)| !text[..*at].ends_with(is_in_word));
-        let mut starts = Vec::from_iter(signs.map(|(at, _)| at + 1));
         starts.sort_unstable_by_key(|at| sort_key(&text[*at..]));
-        Self { folded, starts }
+        Self { folded, starts, dashes }
     }
 
     /// Whether the text can mention nobody.
@@ -203,13 +208,24 @@ impl Mentions {
         };
         (self.starts[first..].iter().copied())
             .take_while(move |at| text.as_bytes()[*at..].starts_with(key))
-            .filter(move |at| text[*at..].strip_prefix(handle).is_some_and(ends_word))
+            .filter(move |at| {
+                let is_dash = self.dashes.binary_search(&(at + handle.len())).is_ok();
+                text[*at..].strip_prefix(handle).is_some_and(|rest| is_dash || ends_word(rest))
+            })
     }
 }
 
 /// Only a text's first bytes are compared, or sorting a repetitive one would take quadratic time.
 fn sort_key(text: &str) -> &[u8] {
     &text.as_bytes()[..text.len().min(64)]
+}
+
+/// Whether an `@` after this is outside any word, and begins no part of a link's path.
+fn may_precede_mention(before: &str) -> bool {
+    let start = before.rfind([' ', '@']).unwrap_or(0);
+    let word = &before[start..];
+    let is_link = word.contains("://") || (word.contains('.') && !word.starts_with('@'));
+    !(is_link && word.ends_with('/')) && !word.trim_end_matches('-').ends_with(is_in_word)
 }
 
 fn is_in_word(it: char) -> bool {

@@ -21,6 +21,10 @@ pub(crate) enum Error {
     NotFailed,
     #[error("that message has already left this device")]
     Posted,
+    #[error("that is more than can wait to be sent, so send fewer files, or wait for earlier ones")]
+    NoRoomForFiles,
+    #[error("this is too long, so take out {0} or more of its characters")]
+    LabelTooLong(usize),
     #[error("that message has no file")]
     NoFile,
     #[error(transparent)]

@@ -3,6 +3,7 @@
 //! It does no I/O. `web/src/worker` is its driver, and owns the sockets, the clock and IndexedDB.
 //! Bytes cross as typed arrays, and all else as JSON in the shapes of `web/src/model.ts`.
 
+mod deleted;
 mod error;
 mod notes;
 mod phone;

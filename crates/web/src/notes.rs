@@ -1,12 +1,14 @@
 //! What the app remembers besides the device and its timeline.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_client::DisplayNames;
 use hawser_client::preferences::GroupPreferences;
 use hawser_client::timeline::{Operations, Position};
+use hawser_client::{DisplayNames, MessageId};
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
+
+use crate::deleted::DeletedGroups;
 
 /// An invitation that an earlier version was waiting on. The device keeps those itself now.
 #[derive(Clone, PartialEq, Deserialize)]
@@ -33,6 +35,15 @@ pub(crate) struct Notes {
     pub(crate) undone: Vec<String>,
     /// The failed messages whose files are kept to be sent again, each with its group.
     pub(crate) failed_files: BTreeMap<Position, String>,
+    /// The failed messages that the user has yet to send again or discard, each with its group.
+    pub(crate) failures: BTreeMap<Position, String>,
+    /// The queued messages that wait because the user is correcting them, each after its group.
+    pub(crate) correcting: BTreeSet<(String, MessageId)>,
+    pub(crate) deleted: DeletedGroups,
+    /// Whether the last relay that served the device had no key for pushes.
+    pub(crate) lacks_push_key: bool,
+    /// And the hosts to which it limited them, if any.
+    pub(crate) push_hosts: Vec<String>,
     /// Whether the user wants notifications, once they have said.
     pub(crate) notifying: Option<bool>,
     /// How much the history and the copies of files may take.

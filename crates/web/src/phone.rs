@@ -1,13 +1,14 @@
 //! A device, its conversations and its notes, kept in step and saved together.
 
+mod corrections;
 mod files;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use hawser_client::conversation::{Body, Clock};
 use hawser_client::history::{Changes, History, Missing, Search};
-use hawser_client::timeline::{Kind, Position, TimelineWriter};
+use hawser_client::timeline::{Entry, Kind, Operation, Position, TimelineWriter};
 use hawser_client::{CommandError, Device, Event, GroupEvent, MessageId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
@@ -17,6 +18,9 @@ use self::files::Files;
 use crate::error::Error;
 use crate::notes::Notes;
 use crate::rows;
+
+/// How many of a group's latest epochs can be compared.
+const AGREEMENTS: usize = 64;
 
 pub(crate) struct Phone {
     pub(crate) device: Device,
@@ -30,6 +34,8 @@ pub(crate) struct Phone {
     pub(crate) relays_full: bool,
     /// How many entries have been erased since the start.
     pub(crate) erasures: usize,
+    /// Each group's latest epochs since the start, with their agreement hashes.
+    pub(crate) agreements: BTreeMap<GroupId, VecDeque<(u64, [u8; 32])>>,
     pub(crate) files: Files,
     pub(crate) timeline_writer: TimelineWriter,
     /// The last position that was applied before the batch that is being gathered.
@@ -66,7 +72,8 @@ impl Phone {
     pub(crate) fn new(mut device: Device, mut notes: Notes, now_ms: u64) -> Self {
         notes.take_links().for_each(|key| device.share_with_invited(&key, now_ms));
         device.handle_timeout(now_ms);
-        Self {
+        let mut phone = Self {
+            agreements: BTreeMap::new(),
             timeline_writer: TimelineWriter::new(&device),
             history: History::new(device.person()),
             files: Files::new(&device),
@@ -81,7 +88,9 @@ impl Phone {
             saved_notes: String::new(),
             saving_device: false,
             alerts: BTreeMap::new(),
-        }
+        };
+        phone.resume_corrections(now_ms);
+        phone
     }
 
     pub(crate) fn send(
@@ -155,15 +164,40 @@ impl Phone {
                     let name = self.device.group(entry.group).map_or("", |it| it.latest_name());
                     self.notes.undone.push(format!("{name}: {reason}"));
                 }
-                let position = self.history.push(entry.clone());
-                self.note_file(position, &entry);
+                if self.notes.deleted.admits(&entry) {
+                    let position = self.history.push(entry.clone());
+                    self.note_entry(position, &entry);
+                    self.note_file(position, &entry);
+                }
             }
+            self.notes.deleted.prune(&self.device);
         }
         self.history.advance(self.clock(wall_ms))?;
         let limit_bytes = self.notes.limit_bytes.unwrap_or(u64::MAX);
         let excess = self.history.excess_copies(limit_bytes, &self.counted_copies());
         self.files.copies.extend(excess.into_iter().map(|position| (position, None)));
         self.history.trim(limit_bytes)
+    }
+
+    fn note_entry(&mut self, position: Position, entry: &Entry) {
+        if let Some(Operation::Message(id)) = entry.ends {
+            self.notes.correcting.remove(&(entry.group.to_string(), id));
+        }
+        match &entry.kind {
+            Kind::Failed { payload: Some(bytes), .. }
+            | Kind::Unknown { payload: Some(bytes), .. }
+                if Payload::parse(bytes).is_some_and(|it| it.as_text().is_some()) =>
+            {
+                self.notes.failures.insert(position, entry.group.to_string());
+            }
+            Kind::Epoch { epoch, agreement, .. } => {
+                let agreements = self.agreements.entry(entry.group).or_default();
+                agreements.retain(|it| it.0 < *epoch);
+                agreements.push_back((*epoch, *agreement));
+                agreements.drain(..agreements.len().saturating_sub(AGREEMENTS));
+            }
+            _ => {}
+        }
     }
 
     pub(crate) fn clock(&self, wall_ms: u64) -> Clock {
@@ -236,8 +270,11 @@ impl Phone {
                 self.backlogs.retain(|_, (done, total)| done < total);
             }
             Event::Group(group, GroupEvent::Removed { .. }) => drop(self.backlogs.remove(&group)),
+            Event::Connected { .. } => {
+                self.notes.lacks_push_key = self.device.push_key().is_none();
+                self.notes.push_hosts = self.device.push_hosts().into();
+            }
             Event::PushStatusChanged
-            | Event::Connected { .. }
             | Event::Group(..)
             | Event::Stalled(_)
             | Event::Transfer(_) => {}

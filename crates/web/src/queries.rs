@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_client::conversation::Conversation;
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
-use hawser_client::{GroupView, Hold, Status, Task, UnverifiedRejoin, agreement_code};
+use hawser_client::{Device, GroupView, Hold, Status, Task, UnverifiedRejoin, agreement_code};
 use hawser_protocol::text::search_key;
-use hawser_protocol::wire::Payload;
-use hawser_protocol::wire::payload::Kind;
+use hawser_protocol::wire::{Payload, Reason};
 use hawser_protocol::{DeviceId, GroupId};
 use serde_json::{Value, json};
 
+use crate::deleted::has_left;
 use crate::phone::{Phone, Searching};
 use crate::queued::Queued;
 use crate::rows;
@@ -35,8 +35,10 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         Reverse(item.map_or(if is_new { u64::MAX } else { 0 }, |item| item.time_ms))
     };
     // A group that has been left is listed for as long as it has anything to show.
-    let is_gone =
-        |it: &GroupView| it.status() == Status::Removed && phone.history.is_empty(it.id());
+    let is_gone = |it: &GroupView| {
+        phone.notes.deleted.contains(it.id())
+            || (it.status() == Status::Removed && phone.history.is_empty(it.id()))
+    };
     let name = |id: DeviceId| phone.notes.device_names.get(&id.to_string());
     let mut groups: Vec<_> = device.groups().filter(|it| !is_gone(it)).collect();
     groups.sort_by_cached_key(latest);
@@ -47,7 +49,8 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "federation": device.federation().name,
         "relay": device.serving_relay().map(|relay| &relay.name),
         "enrolled": phone.notes.enrolled || !groups.is_empty(),
-        "rejection": device.rejection().map(|it| &it.detail),
+        "rejection": lasting_rejection(device),
+        "versionMismatch": version_mismatch(device),
         "invitationRefused": device.is_invitation_refused(),
         "erasing": phone.notes.erasing,
         "undone": phone.notes.undone,
@@ -64,19 +67,32 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "storedBytes": phone.history.size_bytes() + copies_bytes,
         "copiesBytes": copies_bytes,
         "limitBytes": phone.notes.limit_bytes,
-        "push": rows::push(device),
+        "push": rows::push(device, &phone.notes),
         "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),
         "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Value>(),
     })
+}
+
+/// Why the relays will not have the device until it or they are updated.
+fn version_mismatch(device: &Device) -> Option<&str> {
+    device.rejection().filter(|it| it.reason == Reason::UnsupportedVersion).map(|it| &*it.detail)
+}
+
+/// Any other reason.
+fn lasting_rejection(device: &Device) -> Option<&str> {
+    device.rejection().filter(|_| version_mismatch(device).is_none()).map(|it| &*it.detail)
 }
 
 fn summary(phone: &Phone, group: GroupView) -> Value {
     let (me, preferences) = (phone.device.person(), phone.notes.preferences(group.id()));
     let unread = phone.history.unread(group.id());
     let queued = Queued::of(&phone.device, group.id());
+    let id = group.id().to_string();
+    let failures = phone.notes.failures.iter().filter(|it| *it.1 == id).map(|it| *it.0);
     let days = phone.device.retention().target_days();
     json!({
-        "id": group.id().to_string(),
+        "id": id,
+        "failure": failures.max(),
         "name": group.name(),
         "unverifiedName": group.unverified_name(),
         "status": group.status().name(),
@@ -104,15 +120,21 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
     about["epoch"] = group.epoch().into();
     about["code"] = group.agreement().as_ref().map(agreement_code).into();
     about["policy"] = group.policy().map(|it| rows::policy(it, &admins)).into();
-    about["rejected"] = phone.device.rejection().is_some().into();
+    about["rejected"] = lasting_rejection(&phone.device).is_some().into();
     about["changing"] = (group.intents().count() > group.renames().count()).into();
     about["renaming"] = group.is_renaming().into();
     about["removalFailed"] = group.has_failed_removal().into();
     about["leaving"] = group.is_leaving(phone.device.id()).into();
-    about["departed"] = group.is_departing(phone.device.id()).into();
+    about["departed"] = has_left(&phone.device, group).into();
     about["read"] = preferences.read.into();
     about["lifetimeS"] = preferences.lifetime_s.into();
     about
+}
+
+/// The codes of a group's latest epochs, from this one on.
+pub(crate) fn codes(phone: &Phone, group: GroupId, since: u64) -> Value {
+    let agreements = phone.agreements.get(&group).into_iter().flatten().filter(|it| it.0 >= since);
+    agreements.map(|(epoch, it)| json!({ "epoch": epoch, "code": agreement_code(it) })).collect()
 }
 
 /// The rows around a position, or else the latest.
@@ -148,19 +170,30 @@ pub(crate) fn timeline(
 }
 
 /// The newest messages, if they have been read ahead of a backlog. Their positions are their records.
-pub(crate) fn preview(phone: &Phone, group: GroupId) -> Value {
+pub(crate) fn preview(phone: &Phone, group: GroupId) -> Result<Value, Missing> {
     let device = &phone.device;
-    let Some(preview) = device.group(group).and_then(|it| it.preview()) else { return Value::Null };
+    let Some(preview) = device.group(group).and_then(|it| it.preview()) else {
+        return Ok(Value::Null);
+    };
     let mut newest = Conversation::new(group);
     for (record, entry) in preview.entries(group, device.id()) {
         newest.push(record, entry);
     }
     let (items, queued) = (newest.items(), Queued::of(device, group));
     let rows = items[items.len().saturating_sub(PREVIEW_ROWS)..].iter().map(|item| {
-        let quoted = item.said().and_then(|said| newest.message(said.reply_to?));
-        rows::row(item, quoted, &queued, device.person())
+        let Some(record) = item.said().and_then(|said| said.reply_to) else {
+            return Ok(rows::row(item, None, &queued, device.person()));
+        };
+        let quoted = newest
+            .message(record)
+            .map_or_else(|| phone.history.message(group, record), |it| Ok(Some(it)))?;
+        let mut row = rows::row(item, quoted, &queued, device.person());
+        if let Some(position) = row.pointer_mut("/quote/position") {
+            *position = record.into();
+        }
+        Ok(row)
     });
-    json!({ "rows": rows.collect::<Value>(), "unsent": unsent(phone, group) })
+    Ok(json!({ "rows": rows.collect::<Result<Value, Missing>>()?, "unsent": unsent(phone, group) }))
 }
 
 /// The user's messages that the timeline does not have yet.
@@ -169,14 +202,13 @@ fn unsent(phone: &Phone, group: GroupId) -> Value {
         view.pending().filter_map(move |(id, bytes)| {
             let is_wanted = !phone.notes.operations.is_retracted(group, id);
             let payload = Payload::parse(bytes).filter(|_| is_wanted)?;
-            let reply_to = if let Some(Kind::Text(it)) = &payload.kind { it.reply_to } else { 0 };
             Some(json!({
                 "id": id,
                 "text": payload.as_text(),
                 "file": payload.as_file().map(rows::file),
                 "progress": phone.progress(group, Task::Sending(id)),
                 "hold": view.hold(id).map(Hold::name),
-                "replyTo": reply_to,
+                "correcting": view.can_cancel(id) && phone.notes.correcting.contains(&(group.to_string(), id)),
                 "cancellable": view.can_cancel(id),
                 "acknowledged": view.acknowledgement(id).is_some(),
                 "withdrawn": !view.means_to_send(id),
@@ -286,18 +318,34 @@ pub(crate) fn search(
         steps: 0,
         told: 0,
     });
+    // A message with a queued change is judged by how it will read.
+    let groups = device.groups().map(|it| it.id()).filter(|id| group.is_none_or(|it| it == *id));
+    let mut queued = BTreeMap::from_iter(groups.map(|id| (id, Queued::of(device, id))));
+    let mut changing = Vec::new();
+    for (group, queued) in &queued {
+        for record in queued.records() {
+            changing.extend(history.message(*group, record)?.map(|it| (*group, it)));
+        }
+    }
     let missing = search.advance(history).err();
-    let (hits, mut queued, is_partial) = (search.hits(), BTreeMap::new(), missing.is_some());
+    let is_partial = missing.is_some();
+    let mut hits = Vec::from_iter(search.hits().iter().map(|(group, item)| (*group, item)));
+    let has_more = hits.len() > limit;
+    hits.retain(|hit| changing.iter().all(|it| it.1.position != hit.1.position));
+    changing
+        .retain(|(group, it)| queued[group].apply(it).said().is_some_and(|it| it.matches(words)));
+    hits.extend(changing);
+    hits.sort_by_key(|(_, item)| Reverse(item.time_ms));
     *steps += 1;
     if let Some(missing) = missing.filter(|_| *steps <= QUIET_STEPS || hits.len() == *told) {
         return Err(missing);
     }
     *told = hits.len();
     let shown = hits.iter().take(limit).map(|(group, item)| {
-        let queued = queued.entry(group).or_insert_with(|| Queued::of(device, *group));
+        let queued = queued.entry(*group).or_insert_with(|| Queued::of(device, *group));
         json!({ "group": group.to_string(), "row": rows::row(item, None, queued, device.person()) })
     });
-    let found = json!({ "hits": shown.collect::<Value>(), "more": hits.len() > limit, "asOf": as_of, "partial": is_partial });
+    let found = json!({ "hits": shown.collect::<Value>(), "more": has_more || hits.len() > limit, "asOf": as_of, "partial": is_partial });
     searching.take_if(|_| !is_partial);
     Ok(found)
 }

@@ -36,6 +36,11 @@ impl<'a> Queued<'a> {
         queued
     }
 
+    /// The records of the messages that they change.
+    pub(crate) fn records(&self) -> impl Iterator<Item = u64> {
+        self.changes.keys().copied()
+    }
+
     /// The item as it will read. It is borrowed if nothing is queued for it.
     pub(crate) fn apply<'b>(&self, item: &'b Item) -> Cow<'b, Item> {
         let changes = item.said().and_then(|said| self.changes.get(&said.record?));

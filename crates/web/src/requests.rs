@@ -2,7 +2,9 @@
 
 use hawser_client::people_list::PeopleList;
 use hawser_client::timeline::{Operation, Position};
-use hawser_client::{CommandError, GroupView, Intent, Label, NotMembers, PolicyEdit, Storage};
+use hawser_client::{
+    CommandError, GroupView, Intent, Label, NAME_BYTES, NotMembers, PolicyEdit, Storage,
+};
 use hawser_protocol::wire::{Payload, Policy, PushSubscription, Text, Who};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -27,6 +29,10 @@ pub(crate) enum Request {
     },
     Preview {
         group: String,
+    },
+    Codes {
+        group: String,
+        since: u64,
     },
     Members {
         group: String,
@@ -83,6 +89,15 @@ pub(crate) enum Request {
         announcements: bool,
     },
     Send(Sending),
+    Correct {
+        group: String,
+        id: u64,
+        text: Option<String>,
+        done: bool,
+    },
+    CheckRoom {
+        bytes: u64,
+    },
     Discard {
         group: String,
         position: Position,
@@ -270,8 +285,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Preview { group } => {
             let group = group.parse()?;
             phone.device.preview(group, now_ms);
-            queries::preview(phone, group)
+            queries::preview(phone, group)?
         }
+        Request::Codes { group, since } => queries::codes(phone, group.parse()?, since),
         Request::Members { group, filter, limit, also } => {
             queries::members(phone, group.parse()?, &filter, &also.unwrap_or_default(), limit)
         }
@@ -323,6 +339,14 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let text = Text { body: text, reply_to, lifetime_s, file: None };
             phone.replacing(group, replaces, |it| it.send(group, &text.into(), now_ms))?.into()
         }
+        Request::Correct { group, id, text, done } => {
+            phone.correct(group.parse()?, id, text, done, now_ms)?;
+            Value::Null
+        }
+        Request::CheckRoom { bytes } => match bytes <= phone.device.file_room_bytes() as u64 {
+            true => Value::Null,
+            false => return Err(Error::NoRoomForFiles),
+        },
         Request::Limit { bytes } => {
             phone.notes.limit_bytes = bytes.map(|it| it.max(Storage::LEAST_LIMIT_BYTES));
             Value::Null
@@ -362,6 +386,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             // Beside a topic, an empty name would be taken to mean that the name stays.
             name.as_deref().map_or(Ok(()), Label::check_edit).map_err(CommandError::from)?;
             let label = Label::edit(name.as_deref(), topic.as_deref());
+            if let excess @ 1.. = label[label.floor_char_boundary(NAME_BYTES)..].chars().count() {
+                return Err(Error::LabelTooLong(excess));
+            }
             phone.notes.operations.rename(&mut phone.device, group.parse()?, &label, now_ms)?.into()
         }
         Request::Add { group, people } => request_change(phone, &group, Intent::AddPeople(people))?,
@@ -378,10 +405,15 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.device.dismiss_failed_removal(group.parse()?);
             Value::Null
         }
-        Request::Leave { group } => request_change(phone, &group, Intent::Leave)?,
+        Request::Leave { group } => {
+            let id = request_change(phone, &group, Intent::Leave)?;
+            phone.abandon_corrections(Some(group.parse()?), now_ms);
+            id
+        }
         Request::Clear { group } => {
             phone.history.clear(group.parse()?);
-            phone.forget_failed_files(group.parse()?);
+            phone.notes.deleted.handle_cleared(&phone.device, group.parse()?);
+            phone.forget_failures(group.parse()?);
             Value::Null
         }
         Request::Confirm { group, number } => {
@@ -467,6 +499,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::Erase {} => {
+            phone.abandon_corrections(None, now_ms);
             phone.device.revoke(phone.device.id(), now_ms);
             phone.notes.erasing = true;
             Value::Null

@@ -12,6 +12,7 @@ use hawser_protocol::ListedDevice;
 use hawser_protocol::wire::{Attachment, Block, Payload, Policy, Who, payload};
 use serde_json::{Value, json};
 
+use crate::notes::Notes;
 use crate::queued::Queued;
 
 /// A longer list of people is cut short.
@@ -66,14 +67,14 @@ pub(crate) fn device(device: &ListedDevice, name: Option<&String>, is_revoking: 
 }
 
 /// How the device's push subscription stands.
-pub(crate) fn push(device: &Device) -> Value {
+pub(crate) fn push(device: &Device, notes: &Notes) -> Value {
     let (status, why) = match device.push_status() {
         PushStatus::Off => ("off", None),
         PushStatus::Pending => ("pending", None),
         PushStatus::On => ("on", None),
         PushStatus::Dropped(denial) => ("dropped", Some(denial.detail)),
     };
-    json!({ "key": device.push_key(), "status": status, "why": why })
+    json!({ "key": device.push_key(), "lacksKey": notes.lacks_push_key, "hosts": notes.push_hosts, "status": status, "why": why })
 }
 
 pub(crate) fn announcement(announcement: &Announcement) -> Value {
@@ -104,6 +105,7 @@ fn message(said: &MessageView, quoted: Option<&Item>, me: &str) -> Value {
         "expiresMs": said.expires_ms,
         "unshown": said.is_unshown(),
         "isReply": said.reply_to.is_some(),
+        "answersDeleted": quoted.and_then(Item::said).is_some_and(|it| it.words.is_deleted()),
         "quote": quoted.and_then(quote),
         "reactions": counts.into_iter().take(12).collect::<Vec<_>>(),
         "myReaction": said.reactions.get(me),

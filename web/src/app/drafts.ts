@@ -28,14 +28,17 @@ class Draft {
     this.saveSoon();
   }
 
+  /** Empties the box. The vault keeps its words until the save that queues them. */
   hold(held: Held) {
+    if (!this.isSaved()) this.save();
     this.held.add(held);
-    this.saveSoon();
+    this.type("");
   }
 
-  /** The device has them now. */
+  /** The device has them now, and has cleared the vault's draft. */
   release(held: Held) {
     this.held.delete(held);
+    this.saved = "";
     this.save();
   }
 
@@ -61,6 +64,8 @@ class Draft {
   save = () => {
     clearTimeout(this.timer);
     this.timer = undefined;
+    // That would put back words that may just have been sent.
+    if (this.held.size > 0) return;
     const text = this.whole();
     call("draft", { part: "draft", key: this.group, value: encode(text) }).then(
       () => (this.saved = text),

@@ -23,13 +23,13 @@ export async function allowNotifications() {
 /** Takes a group's notifications away when its chat comes into view. */
 export function useClearing(group: string) {
   const isVisible = useSignal(visible);
-  useEffect(() => {
-    const clear = async () => {
-      const shown = await (await navigator.serviceWorker.ready).getNotifications();
-      shown.filter(({ tag }) => tag.startsWith(group)).forEach((it) => it.close());
-    };
-    if (isVisible && asked() === "granted") clear().catch(console.warn);
-  }, [group, isVisible]);
+  useEffect(() => void (isVisible && clear(group)), [group, isVisible]);
+}
+
+async function clear(tagPrefix: string) {
+  if (asked() !== "granted") return;
+  const shown = await (await navigator.serviceWorker.ready).getNotifications().catch(() => []);
+  shown.filter(({ tag }) => tag.startsWith(tagPrefix)).forEach((it) => it.close());
 }
 
 export function startNotifying() {
@@ -42,6 +42,7 @@ export function startNotifying() {
     (it) => it.addEventListener("change", () => permission.set(asked())),
     console.warn,
   );
+  standing.subscribe(() => standing.get().is === "empty" && clear(""));
   alerts.subscribe(async () => {
     const { group, mention } = alerts.get()!;
     if (asked() !== "granted" || (document.hasFocus() && isViewing(group))) return;

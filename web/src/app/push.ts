@@ -1,7 +1,7 @@
 // Keeping the browser's push subscription, and the relays' copy of it, as the user wants them.
 
 import { useEffect } from "react";
-import type { Overview } from "../model";
+import type { Overview, Push } from "../model";
 import { call, standing } from "./device";
 import { permission, visible } from "./notifications";
 import { Signal, useSignal } from "./signal";
@@ -11,11 +11,21 @@ const RENEW_MS = 60_000;
 
 /** Why the browser gave no subscription. */
 export const pushFailure = new Signal<string | null>(null);
+/** The host of its push service, if it gave one. */
+export const pushHost = new Signal<string | null>(null);
 let renewedMs = -Infinity;
 let turn = Promise.resolve();
 
 export const isNotifying = (me: Overview, allowed: NotificationPermission) =>
   allowed === "granted" && me.notifying !== false;
+
+/** Why the relays will not push to this host, as their operator has set them up. */
+export function pushObstacle({ lacksKey, hosts }: Push, host: string | null) {
+  if (lacksKey) return "your operator has not set up push";
+  const isListed = hosts.some((it) => `.${host}`.endsWith(`.${it.toLowerCase()}`));
+  if (!host || hosts.length === 0 || isListed) return null;
+  return `your operator does not allow your browser’s push service, ${host}`;
+}
 
 async function reconcile() {
   const { pushManager, scope } = await navigator.serviceWorker.ready;
@@ -27,6 +37,9 @@ async function reconcile() {
     return void (await subscription?.unsubscribe());
   }
   const { key, status } = me.push;
+  pushHost.set(subscription && new URL(subscription.endpoint).hostname);
+  if (!key && !subscription && status === "on")
+    throw new Error("the browser has ended its subscription");
   if (!key) return;
   if (status === "dropped") {
     if (performance.now() < renewedMs + RENEW_MS) return;
@@ -44,6 +57,7 @@ async function reconcile() {
     userVisibleOnly: true,
     applicationServerKey: new Uint8Array(key),
   });
+  pushHost.set(new URL(subscription.endpoint).hostname);
   await call("subscribePush", {
     endpoint: subscription.endpoint,
     p256dh: bytes(subscription.getKey("p256dh")),

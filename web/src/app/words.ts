@@ -13,7 +13,10 @@ export const LIFETIMES = [
   [604_800, "1 week"],
 ] as const;
 
-export const LEAVING = "You are leaving this group. The relays have yet to hear of it.";
+export const LEAVING = "You are leaving this group. The relays have yet to confirm it.";
+
+/** The service worker runs a new build only once no tab has the old one. */
+export const HOW_TO_UPDATE = "To try again, close all of this app’s tabs and reopen it.";
 
 export const count = (number: number, one: string, many = `${one}s`) =>
   `${number.toLocaleString()} ${number === 1 ? one : many}`;
@@ -40,7 +43,7 @@ export function opening(text: string): string {
 }
 
 /** How a message's words begin, or else what it carries. */
-export const gist = ({ text, file }: Message) =>
+export const gist = ({ text, file }: Pick<Message, "text" | "file">) =>
   (text && tamed(opening(text))) || (file && (isPhoto(file) ? "Photo" : file.name));
 
 export const title = ({ name, unverifiedName }: Summary) =>

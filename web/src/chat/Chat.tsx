@@ -38,12 +38,13 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
   const [sent, setSent] = useState(0);
   useClearing(group.id);
   const posting = may(me, group, "post") && !me.rejection;
-  // This is a copy, which must go when its message does.
+  // This is a copy, which must change and go as its message does.
   useEffect(() => {
     if (!chosen) return;
-    const drop = () => setChosen((now) => (now === chosen ? null : now));
-    findMessage(group.id, chosen.position).then((it) => it || drop(), console.warn);
-  }, [me.erasures, chosen]);
+    const update = (it: Message | null) =>
+      setChosen((now) => (now?.position === chosen.position ? it : now));
+    findMessage(group.id, chosen.position).then(update, console.warn);
+  }, [me.erasures, me.applied, chosen?.position]);
   const begin = (intent: Intent) => {
     intents.of(group.id).replace(intent);
     intents.of(group.id).review().catch(console.warn);
@@ -82,6 +83,14 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
       )}
       <Request group={group} />
       <FailedRemoval group={group} />
+      {group.failure !== null && group.failure !== group.last?.position && group.failure !== at && (
+        <p className="banner" role="status">
+          <TriangleAlert size={22} /> A message of yours has failed.
+          <a className="button quiet" href={`#/group/${group.id}/at/${group.failure}`}>
+            Show it
+          </a>
+        </p>
+      )}
       {!me.relay && <Underway group={group} />}
       {group.trouble && (
         <p className="banner" role="alert">

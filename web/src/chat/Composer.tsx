@@ -8,7 +8,7 @@ import { useSignal } from "../app/signal";
 import { DOUBLE_TAP_MS } from "../app/taps";
 import { gist, LIFETIMES } from "../app/words";
 import { Attach, Tray, useDrops } from "../files/Tray";
-import { type Attached, trays } from "../files/trays";
+import { trays } from "../files/trays";
 import type { Args, Group } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Name } from "../parts/Name";
@@ -18,11 +18,7 @@ import { intents } from "./intents";
 
 const MENTION = /(?<![\p{Cased}\p{N}/._-])[@＠]([^\s@＠]*)$/u;
 /** How many people are suggested, and how many have their names fetched so that typing finds them. */
-const [SUGGESTED, NAMED] = [6, 50];
-let turn = Promise.resolve(true);
-
-/** What is sent next must not overtake a file that is still being read. */
-const inTurn = (send: () => Promise<boolean>) => (turn = turn.then(send));
+const [SUGGESTED, NAMED] = [6, 250];
 
 export function Composer({ group, onSent }: { group: Group; onSent: () => void }) {
   const [draft, open, tray] = [drafts.of(group.id), intents.of(group.id), trays.of(group.id)];
@@ -49,28 +45,17 @@ export function Composer({ group, onSent }: { group: Group; onSent: () => void }
   }, [text]);
   useEffect(() => {
     if (intent || hasKeyboard) box.current!.focus();
-  }, [intent?.message]);
+  }, [intent?.to, intent?.message.position]);
 
   const files = editing ? [] : attached;
-  const ready = Boolean(text.trim() || files.length > 0) && !preparing;
+  const ready =
+    Boolean(text.trim() || files.length > 0 || (editing && intent.message.file)) && !preparing;
   const send = () => {
     if (!ready) return;
     const [words, record] = [{ group: group.id, text: text.trim() }, intent?.message.record];
-    if (editing)
-      return open.send(inTurn(() => attempt(call("edit", { ...words, record: record! }))));
-    const [held, left] = [{ text: words.text }, tray.take()];
-    draft.hold(held);
-    draft.type("");
+    if (editing) return open.send(attempt(call("edit", { ...words, record: record! })));
     onSent();
-    const sending = inTurn(async () => {
-      const isTaken =
-        (await attempt(post({ ...words, replyTo: record }, left))) || left.length < files.length;
-      if (isTaken) draft.release(held);
-      else draft.giveBack(held);
-      tray.giveBack(left);
-      return isTaken;
-    });
-    return open.send(sending);
+    return open.send(post({ ...words, replyTo: record }));
   };
   const onKeyDown = (event: KeyboardEvent) => {
     if (event.key === "Escape") open.cancel();
@@ -94,7 +79,13 @@ export function Composer({ group, onSent }: { group: Group; onSent: () => void }
         <div className="intent">
           {editing ? <Pencil size={18} /> : <Reply size={18} />}
           <span className="lines">
-            <strong>{editing ? "Editing" : `Replying to ${intent.message.from}`}</strong>
+            <strong>
+              {editing
+                ? "Editing"
+                : intent.message.deleted
+                  ? "Replying to a message that has gone"
+                  : `Replying to ${intent.message.from}`}
+            </strong>
             <small>{gist(intent.message)}</small>
           </span>
           <button className="icon" aria-label="Cancel" onClick={open.cancel}>
@@ -162,25 +153,38 @@ export function Leftover({ group }: { group: string }) {
   );
 }
 
-/** The words go with the first file, if there is one. Each file leaves the list once it is queued. */
-async function post(words: Args<"send">, files: Attached[]) {
-  if (files.length === 0) return call("send", words);
-  for (; files.length > 0; files.shift()) {
-    const { content, photo, name, mediaType } = files[0];
-    const bytes = new Uint8Array(await content.arrayBuffer());
-    await call("sendFile", { ...words, name, mediaType, ...photo, content: bytes });
-    void trays.of(words.group).remove(files[0]);
-    words = { group: words.group, text: "" };
-  }
+/** Hands what is in the composer to the device at once, and takes back what that turns down. */
+async function post(words: Args<"send">): Promise<boolean> {
+  const [draft, tray] = [drafts.of(words.group), trays.of(words.group)];
+  const [held, attached] = [{ text: words.text }, tray.take()];
+  draft.hold(held);
+  const files = attached.map(({ photo, mayLocate, ...file }) => ({ ...file, ...photo }));
+  let taken = 0;
+  const send = async () => {
+    if (files.length === 0) return call("send", words);
+    const answer = await call("sendFiles", { ...words, files });
+    taken = answer.taken;
+    if (answer.error) throw new Error(`not all of the files were sent: ${answer.error}`);
+  };
+  const isTaken = (await attempt(send())) || taken > 0;
+  if (isTaken) draft.release(held);
+  else draft.giveBack(held);
+  attached.slice(0, taken).forEach((file) => tray.remove(file));
+  tray.giveBack(attached.slice(taken));
+  return isTaken;
 }
 
 function Suggestions(props: { group: Group; filter: string; onPick: (person: string) => void }) {
   const { group, filter, onPick } = props;
-  const list = useQuery("members", { group: group.id, filter, limit: NAMED }, group.epoch);
+  // What is typed is part of a message, so the directory is not searched for it.
+  const first = useQuery("members", { group: group.id, filter: "", limit: NAMED }, group.epoch);
+  const known = useNames(first?.people.map((it) => it.person));
+  const again = `${group.epoch} ${known.size}`;
+  const list = useQuery("members", { group: group.id, filter, limit: SUGGESTED }, again);
   const names = useNames(list?.people.map((it) => it.person));
   return (
     <div className="suggestions" role="group" aria-label="Mention">
-      {list?.people.slice(0, SUGGESTED).map(({ person }) => (
+      {list?.people.map(({ person }) => (
         <button key={person} onClick={() => onPick(person)}>
           <Avatar name={person} kind="small" /> <Name person={person} name={names.get(person)} />
         </button>

@@ -5,7 +5,8 @@ import { Fragment, startTransition, useEffect, useLayoutEffect, useRef, useState
 import { useNames } from "../app/names";
 import { day, sameDay } from "../app/words";
 import type { Group, Preview } from "../model";
-import { Bubble, continues, Unsent } from "./Rows";
+import { Bubble, continues } from "./Rows";
+import { Unsent } from "./Unsent";
 
 /** How near the end counts as at it. */
 const AT_PX = 40;

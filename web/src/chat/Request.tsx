@@ -6,8 +6,8 @@ import { Deliberate } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 
 /** Asks whether the user wants a group that a stranger added them to. */
-export function Request({ group: { id: group, request } }: { group: Group }) {
-  if (!request) return null;
+export function Request({ group: { id: group, request, status } }: { group: Group }) {
+  if (!request || status === "removed") return null;
   const decline = async () => {
     if (await attempt(call("decline", { group }))) location.hash = "#/";
   };
@@ -15,7 +15,7 @@ export function Request({ group: { id: group, request } }: { group: Group }) {
     <section className="banner offer" aria-label="Request">
       <UserPlus size={22} />
       <span>
-        You were added by <bdi>{request.from}</bdi>, who is in none of your groups.
+        You were added by <bdi>{request.from}</bdi>. Do you want to be in this group?
         {request.paused &&
           ` Nothing more is fetched until you accept, and each message is lost when it is ${request.days} days old.`}
       </span>

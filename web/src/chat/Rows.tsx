@@ -1,20 +1,18 @@
 // What others wrote reaches the page only as text nodes, so it cannot be markup.
 
-import { Check, Clock, Ellipsis, Timer, TriangleAlert, X } from "lucide-react";
+import { Check, Clock, Ellipsis, Timer, TriangleAlert } from "lucide-react";
 import { type MouseEvent, useId, useState } from "react";
 import { call } from "../app/device";
-import { drafts } from "../app/drafts";
-import { count, notice as wording, opening, tamed, time } from "../app/words";
+import { notice as wording, opening, tamed, time } from "../app/words";
 import { Attachment, Cover, thumbnailOf } from "../files/Attachment";
-import type { Failure, Group, Message, Notice, Row, Stretch } from "../model";
+import type { Failure, Message, Notice, Row } from "../model";
 import { Avatar, hue } from "../parts/Avatar";
 import { Name } from "../parts/Name";
 import { Confirm } from "../parts/Sheet";
 import { Shown } from "../parts/Shown";
-import { attempt, toast } from "../parts/Toasts";
+import { attempt } from "../parts/Toasts";
 import { react } from "./Actions";
-import { findMessage, intents } from "./intents";
-import { Link, splitAtLinks } from "./links";
+import { Link, splitAtLinks, withWholeLink } from "./links";
 
 const MENTION = /((?<![\p{Cased}\p{N}])@[\p{L}\p{M}\p{N}._-]*[\p{L}\p{M}\p{N}])/u;
 /** A message with more links and mentions than this is shown plain. */
@@ -33,11 +31,6 @@ const ALARMS: Notice["kind"][] = [
   "unconfirmed",
   "alarm",
 ];
-const HOLDS = {
-  revocation: "Waiting for a revoked device to be removed",
-  addition: "Waiting until people are added",
-  removal: "Waiting until people are removed",
-};
 
 interface Props {
   group: string;
@@ -78,7 +71,13 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
           ) : (
             message.isReply && (
               <div className="quote">
-                <em>A message that is not on this device</em>
+                <em>
+                  {message.answersDeleted
+                    ? "A message that was deleted"
+                    : onChoose
+                      ? "A message that is not on this device"
+                      : "An earlier message"}
+                </em>
               </div>
             )
           )}
@@ -151,13 +150,13 @@ export function continues(before: Row | undefined, message: Message): boolean {
 }
 
 /** A long text is shown piece by piece. Each is a block, so it costs no more than a short one. */
-function Words({ text }: { text: string }) {
+export function Words({ text }: { text: string }) {
   const [wanted, setWanted] = useState(1);
   if (!text) return null;
   const pieces: string[] = [];
   let rest = text;
   while (rest && pieces.length < wanted) {
-    pieces.push(opening(rest));
+    pieces.push(withWholeLink(opening(rest), rest));
     rest = rest.slice(pieces.at(-1)!.length);
   }
   return (
@@ -224,7 +223,8 @@ function Failed({
     if (!file) return call("send", words);
     const content = await call("copy", { position });
     if (!content) throw new Error("this device no longer has the file, so attach it again");
-    return call("sendFile", { ...words, ...file, content, thumbnail: thumbnailOf(file) });
+    const files = [{ ...file, content: new Blob([content]), thumbnail: thumbnailOf(file) }];
+    return call("sendFiles", { ...words, files });
   };
   return (
     <article className="message mine opens failed" aria-label="You">
@@ -254,92 +254,5 @@ function Failed({
         </div>
       </div>
     </article>
-  );
-}
-
-type Queued = Stretch["unsent"][0];
-
-async function retract(group: string, { id }: Queued) {
-  if (await call("retract", { group, id })) return;
-  toast("It is cancelled, unless it went before the app was last closed.");
-}
-
-/** Takes a queued text back into the box. It is saved as a draft before it leaves the queue. */
-async function correct(group: string, queued: Queued) {
-  const [draft, held] = [drafts.of(group), { text: queued.text! }];
-  draft.hold(held);
-  draft.save();
-  if (!(await attempt(retract(group, queued)))) return draft.release(held);
-  draft.giveBack(held);
-  const position = await call("locate", { group, record: queued.replyTo });
-  const message = position === null ? null : await findMessage(group, position);
-  intents.of(group).replace(message && { to: "reply", message });
-}
-
-export function Unsent({
-  group: { id: group, rejected },
-  unsent,
-}: {
-  group: Group;
-  unsent: Stretch["unsent"];
-}) {
-  const changes = unsent.filter((it) => it.text === null && !it.acknowledged).length;
-  const bubble = (queued: Queued) => {
-    const { id, text, file, progress, hold, withdrawn, acknowledged } = queued;
-    return (
-      <article key={id} className="message mine sending" aria-label="You">
-        <div className="stack">
-          <div className="bubble">
-            {file && (
-              <Cover {...{ file, progress }}>
-                {!withdrawn && !acknowledged && (
-                  <button
-                    className="icon"
-                    aria-label={`Stop sending ${file.name}`}
-                    onClick={() => attempt(call("cancel", { group, id }))}
-                  >
-                    <X />
-                  </button>
-                )}
-              </Cover>
-            )}
-            <Words text={text!} />
-            <span className="meta">
-              {acknowledged
-                ? "Sent"
-                : rejected
-                  ? "Not confirmed as sent"
-                  : withdrawn
-                    ? "Cancelling"
-                    : hold
-                      ? HOLDS[hold]
-                      : "Sending"}{" "}
-              {acknowledged ? <Check size={14} /> : <Clock size={12} />}
-            </span>
-          </div>
-          {!file && queued.cancellable && (
-            <div className="choices waiting">
-              <button className="quiet danger" onClick={() => attempt(retract(group, queued))}>
-                Do not send
-              </button>
-              <button className="quiet" onClick={() => attempt(correct(group, queued))}>
-                Correct
-              </button>
-            </div>
-          )}
-        </div>
-      </article>
-    );
-  };
-  return (
-    <>
-      {unsent.filter(({ text }) => text !== null).map(bubble)}
-      {changes > 0 && (
-        <p className="remark waiting">
-          {count(changes, "reaction or change", "reactions or changes")}{" "}
-          {rejected ? "not confirmed as sent" : "still to be sent"}
-        </p>
-      )}
-    </>
   );
 }

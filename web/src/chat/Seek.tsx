@@ -1,8 +1,12 @@
 // Each of these moves a chat to the message that a notification was for.
 
+import { Clock } from "lucide-react";
 import { useEffect } from "react";
 import { call, useQuery } from "../app/device";
 import { redirect } from "../app/route";
+import type { Overview } from "../model";
+import { Connection } from "../parts/Connection";
+import { Empty } from "../parts/Splash";
 
 /** The longest that a relay holds a push back, and then it names the latest message. */
 const BURST_MS = 15_000;
@@ -15,6 +19,24 @@ async function startOfBurst(group: string, position: number, read: number) {
   if (!named || named.mentionsMe || position <= read) return position;
   return messages.find((it) => it.position > read && it.timeMs >= named.timeMs - BURST_MS)!
     .position;
+}
+
+/** Stands for the chat of a group that the device has yet to join. */
+export function Awaited({ me }: { me: Overview }) {
+  return (
+    <>
+      <Connection me={me} groups={[]} />
+      <Empty
+        icon={Clock}
+        title="Waiting for the message"
+        text="Its group has yet to reach this device, and opens here when it does."
+      >
+        <a className="button" href="#/">
+          See your groups
+        </a>
+      </Empty>
+    </>
+  );
 }
 
 /** A push comes before its message, so the chat shows what it has until that has been fetched. */

@@ -15,7 +15,8 @@ import { day, sameDay } from "../app/words";
 import type { Group, Message, Row } from "../model";
 import { Announcer } from "./Announcer";
 import { useMention, usePlace } from "./reading";
-import { Bubble, continues, Remark, Unsent } from "./Rows";
+import { Bubble, continues, Remark } from "./Rows";
+import { Unsent } from "./Unsent";
 
 /** How near an end of the stretch counts as at it, and how near calls for the next. */
 const AT_PX = 40;

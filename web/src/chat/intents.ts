@@ -13,10 +13,26 @@ import { toast } from "../parts/Toasts";
 const DROPPED = "Your edit of a disappearing message was not sent, and is not kept.";
 const DELETED = "Your edit was not sent, and is not kept, as its message was deleted.";
 
+type Subject = Pick<
+  Message,
+  "position" | "record" | "from" | "text" | "file" | "deleted" | "expiresMs"
+>;
+
+/** All that a reply keeps of a message that has been deleted or has disappeared. */
+const gone = (position: number, record: number | null): Subject => ({
+  position,
+  record,
+  from: "",
+  text: null,
+  file: null,
+  deleted: true,
+  expiresMs: null,
+});
+
 /** What the next message does to an earlier one. */
 export interface Intent {
   to: "reply" | "edit";
-  message: Message;
+  message: Subject;
   /** An edit's words, once the user has changed them. */
   text?: string;
 }
@@ -59,12 +75,19 @@ class OpenIntent {
     this.save();
   }
 
-  /** Ends it if its message has gone. */
+  /** Keeps up with its message. If that has gone, an edit ends, and a reply stays one. */
   async review() {
     const position = this.current.get()?.message.position;
-    if (position === undefined || (await findMessage(this.group, position))) return;
+    if (position === undefined) return;
+    const message = await findMessage(this.group, position);
     const intent = this.current.get();
     if (intent?.message.position !== position) return;
+    if (message || intent.to === "reply") {
+      return this.current.set({
+        ...intent,
+        message: message ?? gone(position, intent.message.record),
+      });
+    }
     if (intent.text !== undefined) toast(isFleeting(intent) ? DROPPED : DELETED);
     this.cancel();
   }
@@ -76,8 +99,9 @@ class OpenIntent {
     this.saved = "";
     this.current.set(null);
     if (!saved) return;
-    const { to, position, text } = JSON.parse(saved);
-    findMessage(this.group, position).then((message) => {
+    const { to, position, record, text } = JSON.parse(saved);
+    findMessage(this.group, position).then((found) => {
+      const message = found ?? (to === "reply" && record ? gone(position, record) : null);
       if (!message && text !== undefined) toast(DELETED);
       this.replace(message && { to, message, text });
     }, console.warn);
@@ -111,7 +135,8 @@ class OpenIntent {
   private encoded() {
     const intent = this.current.get() ?? this.sending;
     if (!intent || isFleeting(intent)) return "";
-    return JSON.stringify({ to: intent.to, position: intent.message.position, text: intent.text });
+    const { position, record } = intent.message;
+    return JSON.stringify({ to: intent.to, position, record, text: intent.text });
   }
 }
 

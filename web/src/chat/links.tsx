@@ -3,22 +3,35 @@
 import { find } from "linkifyjs";
 
 /**
- * Where a link ends although no space follows: at Chinese or Japanese punctuation, at a character
- * that turns the text's direction, and at a Japanese or Korean particle after ASCII.
+ * Where a link ends although no space follows: at Chinese or Japanese punctuation, and at a character
+ * that turns the text's direction.
  */
-const BREAK =
-  /(?=[、。〈-】！（），：；？\p{Bidi_Control}])|(?<=[a-z\d])(?=[\p{sc=Hira}\p{sc=Hang}])|(?<=[^\0-~])(?=https:)/iu;
+const BREAK = /(?=[、。〈-】！（），：；？\p{Bidi_Control}])|(?<=[^\0-~])(?=https:)/iu;
 /**
  * Each empty match is another such place, where a script that has no spaces follows ASCII. The others
  * skip a link that begins the text or follows a space, as its writer would put a space after it too.
  */
 const SCRIPT_BREAK =
   /(?<!\S)https:\/\/[!-.0-~]+\/(?:(?!https:)\S)*|(?<=[a-z\d])(?=[\p{sc=Han}\p{sc=Kana}\p{sc=Thai}])/giu;
+/**
+ * And at a Japanese or Korean particle after ASCII. Those letters are no particle if they count a
+ * date, or if more of an address follows them.
+ */
+const PARTICLE =
+  /(?<=[a-z\d])(?=[\p{sc=Hira}\p{sc=Hang}])(?!(?<=\d)[년월일]|(?:(?!https:)[\p{L}\p{N}]){1,64}[_/.=&-][\p{L}\p{N}_/.=&-]{0,64}?(?<=[_/.=&-])(?!https:)[a-z\d])/iu;
 
 /** The stretches of a text that no link crosses. */
 function runs(text: string) {
   const cuts = [...text.matchAll(SCRIPT_BREAK)].flatMap((it) => (it[0] ? [] : it.index));
-  return [0, ...cuts].flatMap((start, at) => text.slice(start, cuts[at]).split(BREAK));
+  return [0, ...cuts]
+    .flatMap((start, at) => text.slice(start, cuts[at]).split(BREAK))
+    .flatMap((run) => run.split(PARTICLE));
+}
+
+/** The start of a text, made longer if it would end inside a link. */
+export function withWholeLink(start: string, text: string): string {
+  const isCut = /https:\/\//i.test(start.split(/\s/).at(-1)!);
+  return isCut ? start + /^[!-~]*/.exec(text.slice(start.length))![0] : start;
 }
 
 /** A text cut into parts, of which every second is a link. */

@@ -55,7 +55,7 @@ export function Tray({ tray }: { tray: Files }) {
 
 function Waiting({ file, onRemove }: { file: Prepared; onRemove: () => void }) {
   const address = useAddress(file.photo && file.content);
-  const untouched = /^(image|video)\//.test(file.mediaType) && " · May say where it was taken";
+  const untouched = file.mayLocate && " · May say where it was taken";
   return (
     <div className="file">
       {address ? <img src={address} alt="" /> : <FileText size={28} strokeWidth={1.5} />}

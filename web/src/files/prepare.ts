@@ -10,22 +10,33 @@ const PHOTO_PX = 2560;
 const THUMBNAIL_PX = 64;
 /** Drawing these would lose their movement or their lines. */
 const KEPT = ["image/gif", "image/svg+xml"];
+/** How cameras' files begin: HEIF, MP4 and QuickTime, TIFF and its raw forms, JPEG, Matroska and AVI. */
+const CAMERA = /^(.{4}(ftyp|moov|mdat|wide)|II\*\0|MM\0\*|\xff\xd8\xff|\x1aE\xdf\xa3|RIFF.{4}AVI)/s;
 
 export interface Prepared {
   name: string;
   mediaType: string;
   content: Blob;
+  /** Whether it goes as it is, and is of a kind that may say where it was taken. */
+  mayLocate?: boolean;
   photo?: { width: number; height: number; thumbnail: Bytes };
 }
 
 export async function prepare(file: File): Promise<Prepared> {
   // A photo is known by its content, as its name may have no ending.
   const bitmap = KEPT.includes(file.type) ? null : await createImageBitmap(file).catch(() => null);
-  const mediaType = file.type || "application/octet-stream";
-  const it = bitmap ? await redraw(file, bitmap) : { name: file.name, mediaType, content: file };
-  if (it.content.size > FILE_BYTES)
+  const it = bitmap ? await redraw(file, bitmap) : null;
+  if ((it?.content ?? file).size > FILE_BYTES)
     throw new Error(`${file.name} is larger than the 25 MB allowed`);
-  return it;
+  return it ?? copy(file);
+}
+
+/** It is read now, as the original may have changed or gone by the time that it is sent. */
+async function copy(file: File): Promise<Prepared> {
+  const [bytes, mediaType] = [await file.arrayBuffer(), file.type || "application/octet-stream"];
+  const isShot = CAMERA.test(String.fromCharCode(...new Uint8Array(bytes.slice(0, 12))));
+  const mayLocate = isShot || /^(image|video)\//.test(mediaType);
+  return { name: file.name, mediaType, content: new Blob([bytes]), mayLocate };
 }
 
 async function redraw(file: File, bitmap: ImageBitmap): Promise<Prepared> {

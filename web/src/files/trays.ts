@@ -92,5 +92,7 @@ function unpack(key: string, bytes: Bytes): Attached {
   const end = bytes.indexOf("\n".charCodeAt(0));
   const about = JSON.parse(decode(bytes.subarray(0, end)));
   if (about.photo) about.photo.thumbnail = Uint8Array.from(about.photo.thumbnail);
+  // Earlier releases did not save this.
+  about.mayLocate ??= /^(image|video)\//.test(about.mediaType);
   return { ...about, key, content: new Blob([bytes.subarray(end + 1)], { type: about.mediaType }) };
 }

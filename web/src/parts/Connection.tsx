@@ -1,7 +1,7 @@
 import { CloudOff, HardDrive, ShieldAlert, ShieldX, TriangleAlert } from "lucide-react";
 import { useEffect, useState } from "react";
 import { call, start, useStanding } from "../app/device";
-import { sentence } from "../app/words";
+import { HOW_TO_UPDATE, sentence } from "../app/words";
 import type { Overview, Summary } from "../model";
 import { attempt } from "./Toasts";
 
@@ -45,6 +45,11 @@ export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) 
       {me.rejection ? (
         <p className="banner alarm">
           <ShieldX size={18} /> This device can no longer connect. {sentence(me.rejection)}
+        </p>
+      ) : me.versionMismatch ? (
+        <p className="banner">
+          <CloudOff size={18} /> {sentence(me.versionMismatch)} What you write will be sent then.{" "}
+          {HOW_TO_UPDATE}
         </p>
       ) : standing.is === "running" && standing.offline ? (
         <p className="banner">

@@ -1,7 +1,7 @@
 import { Bell } from "lucide-react";
 import { call } from "../app/device";
 import { allowNotifications, permission } from "../app/notifications";
-import { isNotifying, pushFailure } from "../app/push";
+import { isNotifying, pushFailure, pushHost, pushObstacle } from "../app/push";
 import { useSignal } from "../app/signal";
 import { isSafariTab } from "../app/storage";
 import type { Overview } from "../model";
@@ -13,7 +13,8 @@ const decline = () => call("notify", { wanted: false });
 /** A browser lets a site ask only once, so this waits until there is a group to be told of. */
 export function NotificationOffer({ me }: { me: Overview }) {
   const allowed = useSignal(permission);
-  if (allowed !== "default" || me.notifying === false || me.groups.length === 0) return null;
+  if (allowed !== "default" || me.notifying === false || me.groups.length === 0 || me.revoked)
+    return null;
   return (
     <div className="banner calm offer">
       <Bell size={18} />
@@ -32,15 +33,16 @@ export function NotificationOffer({ me }: { me: Overview }) {
 
 export function NotificationSwitch({ me }: { me: Overview }) {
   const [allowed, failure] = [useSignal(permission), useSignal(pushFailure)];
-  const isOn = isNotifying(me, allowed);
+  const host = useSignal(pushHost);
+  const isOn = isNotifying(me, allowed) && !me.revoked;
   const hint = () => {
-    const { key, status, why } = me.push;
+    const { status, why } = me.push;
+    if (me.revoked) return "None can come, as this device can no longer connect";
     if (allowed === "denied")
       return isSafariTab ? "Install Hawser to get them" : "Blocked in your browser’s settings";
     if (!isOn) return "They name no group, sender or words";
-    if (status === "on" && !failure) return "Even when Hawser is closed";
-    const reason =
-      failure ?? why ?? (me.relay && !key ? "your operator has not set up push" : null);
+    const reason = pushObstacle(me.push, host) ?? failure ?? why;
+    if (status === "on" && !reason) return "Even when Hawser is closed";
     return reason ? `Only while Hawser is open: ${reason}` : "Only while Hawser is open, so far";
   };
   return (
@@ -51,7 +53,7 @@ export function NotificationSwitch({ me }: { me: Overview }) {
       label="Notifications"
       hint={hint()}
       checked={isOn}
-      disabled={allowed === "denied"}
+      disabled={allowed === "denied" || me.revoked}
       onChange={(wanted) => attempt(wanted ? allowNotifications() : decline())}
     />
   );

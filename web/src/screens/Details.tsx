@@ -127,7 +127,7 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
         <p className="banner alarm">You are no longer in this group.</p>
       )}
       <div className="card">
-        {group.status === "removed" ? (
+        {group.departed ? (
           <Confirm
             className="item danger"
             title="Take this group off your list?"

@@ -153,6 +153,9 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
           ) : (
             <small>{warning || (last ? preview(last) : empty)}</small>
           )}
+          {group.failure !== null && (
+            <TriangleAlert size={15} className="danger" role="img" aria-label="Has a failure" />
+          )}
           {group.unsent > 0 && (
             <span className="tag">
               <Clock size={12} /> {group.unsent} unsent

@@ -2,7 +2,7 @@ import { UserPlus } from "lucide-react";
 import { useEffect, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { useNames } from "../app/names";
-import { isAdmin, may } from "../app/rights";
+import { isAdmin, isIn, may } from "../app/rights";
 import { count, some } from "../app/words";
 import type { Group, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
@@ -79,6 +79,19 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
       </Confirm>
     </>
   );
+  if (list?.total === 0) {
+    return (
+      <Page title="Members" back={`group/${group.id}/details`}>
+        <p className="banner calm" role="status">
+          {!isIn(group)
+            ? "You are no longer in this group."
+            : group.request
+              ? "Its members are shown once you accept."
+              : "Its members are shown once this device has the group’s keys."}
+        </p>
+      </Page>
+    );
+  }
   return (
     <Page
       title={list ? count(list.total, "member") : "Members"}

@@ -1,20 +1,22 @@
 import { KeyRound, ShieldCheck } from "lucide-react";
 import { useEffect, useState } from "react";
-import { call } from "../app/device";
+import { call, useQuery } from "../app/device";
 import type { Group } from "../model";
 import { Page } from "../parts/Page";
 import { attempt } from "../parts/Toasts";
 
 /** The code on show stays while it is read aloud. Those of later epochs can be chosen. */
 export function Safety({ group }: { group: Group }) {
-  const [codes, setCodes] = useState<{ epoch: number; code: string }[]>([]);
-  const [chosen, setChosen] = useState(0);
-  useEffect(() => {
-    const { epoch, code } = group;
-    setCodes((codes) => (code ? [...codes, { epoch: epoch!, code }] : []));
-    if (!code) setChosen(0);
-  }, [group.code]);
-  const { epoch, code } = codes[chosen] ?? group;
+  const latest = group.code ? { epoch: group.epoch!, code: group.code } : null;
+  const [first, setFirst] = useState(latest);
+  const [chosen, setChosen] = useState(latest);
+  useEffect(() => (setFirst(latest), setChosen(latest)), [!latest]);
+  const later = useQuery("codes", { group: group.id, since: first?.epoch ?? 0 }, group.code);
+  const known = [first, chosen, ...(later ?? []), latest].filter((it) => it !== null);
+  const codes = [...new Map(known.map((it) => [it.epoch, it])).values()].sort(
+    (a, b) => a.epoch - b.epoch,
+  );
+  const { epoch, code } = chosen ?? group;
   return (
     <Page title="Safety" back={`group/${group.id}/details`}>
       <div className="portrait">
@@ -31,16 +33,19 @@ export function Safety({ group }: { group: Group }) {
       {group.code && (
         <>
           <p className="code">
-            {code.split(" ").map((digits, index) => (
+            {code!.split(" ").map((digits, index) => (
               <span key={index}>{digits} </span>
             ))}
           </p>
           {codes.length > 1 && (
             <label className="field">
               Keys have changed. Both of you choose the same epoch
-              <select value={chosen} onChange={({ target }) => setChosen(Number(target.value))}>
+              <select
+                value={epoch!}
+                onChange={({ target }) => setChosen(codes[target.selectedIndex])}
+              >
                 {codes.map(({ epoch }, index) => (
-                  <option key={index} value={index}>
+                  <option key={epoch} value={epoch}>
                     {epoch}
                     {index === codes.length - 1 && ", the latest"}
                   </option>

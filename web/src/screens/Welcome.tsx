@@ -1,5 +1,5 @@
 import { ScanLine } from "lucide-react";
-import { useEffect, useState } from "react";
+import { useEffect, useRef, useState } from "react";
 import { call } from "../app/device";
 import { findInvitation, go, invitation, useInvitation } from "../app/route";
 import { isSafariTab } from "../app/storage";
@@ -51,6 +51,7 @@ function Uninvited() {
 function Invited({ code }: { code: string }) {
   const [about, setAbout] = useState<Invitation>();
   const [region, setRegion] = useState(0);
+  const isJoining = useRef(false);
   const [passcode, setPasscode] = useState("");
   useEffect(() => {
     void attempt(call("describe", { code }).then(setAbout)).then(
@@ -59,7 +60,10 @@ function Invited({ code }: { code: string }) {
   }, []);
   if (!about) return <Splash busy title="Hawser" />;
   const join = async () => {
-    if (!(await attempt(call("enrol", { code, passcode, region }))) && about.locked) return;
+    if (isJoining.current) return;
+    isJoining.current = true;
+    isJoining.current = await attempt(call("enrol", { code, passcode, region }));
+    if (!isJoining.current && about.locked) return;
     invitation.set(null);
     go("");
   };

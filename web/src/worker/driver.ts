@@ -30,10 +30,10 @@ type Call = Extract<Order, { order: "call" }>;
 
 const isSearch = (order: Order) => order.order === "call" && order.name === "search";
 
-function dispatch(core: Core, { name, args }: Call): string {
-  if (name !== "sendFile") return core.call(JSON.stringify({ [name]: args }), now());
-  const { content, thumbnail, ...about } = args as Args<"sendFile">;
-  return core.send_file(JSON.stringify(about), content, thumbnail ?? new Uint8Array(), now());
+/** Why a call failed, if the device can go on. After a panic, nothing in memory can be trusted. */
+function explain(error: unknown): string {
+  if (error instanceof WebAssembly.RuntimeError || error instanceof Displaced) throw error;
+  return (error as Error).message || (error as Error).name;
 }
 
 export class Driver {
@@ -199,22 +199,59 @@ export class Driver {
         return [done];
       }
       const core = this.core;
-      const ask = () => JSON.parse(dispatch(core, order));
-      let value = ask();
-      while (value?.missing) {
-        await this.supply(core, value.missing);
-        value = ask();
-        // A search may read all of history, so everything else gets turns meanwhile.
-        if (name === "search" && value.missing) return ((this.search = order), []);
+      if (name === "sendFiles") {
+        return [{ ...done, value: await this.sendFiles(core, args as Args<"sendFiles">) }];
       }
+      const ask = () => core.call(JSON.stringify({ [name]: args }), now());
+      // A search may read all of history, so everything else gets turns meanwhile.
+      const value = await this.answer(core, ask, name === "search" ? 1 : Infinity);
+      if (value?.missing) return ((this.search = order), []);
+      if (name === "send") this.dropSentWords(args as Args<"send">);
       if (!value?.ticket) return [{ ...done, value }];
       this.awaited.set(value.ticket, [...(this.awaited.get(value.ticket) ?? []), ticket]);
       return [];
     } catch (error) {
-      // After a panic, nothing in memory can be trusted.
-      if (error instanceof WebAssembly.RuntimeError || error instanceof Displaced) throw error;
-      return [{ ...done, error: (error as Error).message || (error as Error).name }];
+      return [{ ...done, error: explain(error) }];
     }
+  }
+
+  /** Asks again as the segments that are missing are supplied, at most so often. */
+  private async answer(core: Core, ask: () => string, reads = Infinity) {
+    let value = JSON.parse(ask());
+    for (; value?.missing && reads > 0; reads--) {
+      await this.supply(core, value.missing);
+      value = JSON.parse(ask());
+    }
+    return value;
+  }
+
+  /** They are read here, in their turn, so that nothing which the user does next overtakes them. */
+  private async sendFiles(core: Core, { files, ...words }: Args<"sendFiles">) {
+    const bytes = files.reduce((sum, it) => sum + it.content.size, 0);
+    core.call(JSON.stringify({ checkRoom: { bytes } }), now());
+    for (const [taken, { key, content, thumbnail, ...file }] of files.entries()) {
+      try {
+        const about = JSON.stringify({
+          ...(taken ? { group: words.group, text: "" } : words),
+          ...file,
+        });
+        const [whole, small] = [
+          new Uint8Array(await content.arrayBuffer()),
+          thumbnail ?? new Uint8Array(),
+        ];
+        await this.answer(core, () => core.send_file(about, whole, small, now()));
+      } catch (error) {
+        if (taken === 0) throw error;
+        return { taken, error: explain(error) };
+      }
+      if (taken === 0) this.dropSentWords(words);
+      if (key) this.store.dropSentDraft("tray", key);
+    }
+    return { taken: files.length };
+  }
+
+  private dropSentWords({ group, replaces }: Args<"send">) {
+    if (replaces === undefined) this.store.dropSentDraft("draft", group);
   }
 
   private async rest() {

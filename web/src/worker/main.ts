@@ -2,7 +2,7 @@
 
 import init from "../../core/core";
 import coreUrl from "../../core/core_bg.wasm?url";
-import type { News, Order, Standing, Start } from "../model";
+import { DEVICE_LOCK, type News, type Order, type Standing, type Start } from "../model";
 import { Driver } from "./driver";
 import { checkFitness, Unfit } from "./fitness";
 import { keepReserve, releaseReserve } from "./reserve";
@@ -10,7 +10,6 @@ import { Displaced } from "./seeds";
 import { Store } from "./store";
 import { Vault } from "./vault";
 
-const LOCK = "hawser-device";
 /** A tab that is being reloaded lets go within this. */
 const PATIENCE_MS = 1000;
 
@@ -39,7 +38,7 @@ async function start(how: Start) {
     await checkFitness();
     const waiting = setTimeout(() => stand({ is: "elsewhere" }), PATIENCE_MS);
     const loading = load();
-    await navigator.locks.request(LOCK, { steal: how !== "wait" }, async () => {
+    await navigator.locks.request(DEVICE_LOCK, { steal: how !== "wait" }, async () => {
       clearTimeout(waiting);
       if (how === "erase" || how === "offline") await releaseReserve();
       const store = new Store(await Vault.open(how === "erase"));
@@ -52,7 +51,8 @@ async function start(how: Start) {
   } catch (error) {
     const { name, message } = error as Error;
     // A stolen lock and an aborted transaction have one name, but only the first leaves a holder.
-    const taken = async () => (await navigator.locks.query()).held?.some((it) => it.name === LOCK);
+    const taken = async () =>
+      (await navigator.locks.query()).held?.some((it) => it.name === DEVICE_LOCK);
     const displaced = error instanceof Displaced || (name === "AbortError" && (await taken()));
     const full = name === "QuotaExceededError";
     const why = full ? "this device is out of room, so free some" : message || name;

@@ -5,7 +5,7 @@
 // of segments whose ids do. A start reads those summaries, and none of the segments.
 
 import { page_key_prefix } from "../../core/core";
-import { type Args, type Bytes, DRAFT_PARTS, type Drafts } from "../model";
+import { type Args, type Bytes, DRAFT_PARTS, type DraftPart, type Drafts } from "../model";
 import { Displaced } from "./seeds";
 import type { Vault } from "./vault";
 
@@ -47,6 +47,7 @@ const text = (...bytes: number[]) => String.fromCharCode(...bytes);
 const bytesOf = (text: string) => Uint8Array.from(text, (it) => it.charCodeAt(0));
 
 export class Store {
+  private sentDrafts: string[] = [];
   private notes = "";
   /** The pages that the last batch changed, as the next is likely to change them too. */
   private recent = new Map<string, Page>();
@@ -133,6 +134,7 @@ export class Store {
     for (const [id, segment] of segments) changes.set(numbered(SEGMENT, id), segment);
     const copies = [...new Map(files)];
     for (const [position, file] of copies) if (!file) changes.set(numbered(FILE, position), null);
+    for (const name of this.sentDrafts.splice(0)) if (this.vault.has(name)) changes.set(name, null);
     if (notes !== this.notes) changes.set(NOTES, new TextEncoder().encode(notes));
     await this.vault.save(changes);
     this.notes = notes;
@@ -172,6 +174,11 @@ export class Store {
   async saveDraft({ part, key, value }: Args<"draft">): Promise<void> {
     const name = `${part}/${key}`;
     if (value || this.vault.has(name)) await this.vault.save(new Map([[name, value]]));
+  }
+
+  /** It goes in the same transaction as its message is queued, so that one of them is always there. */
+  dropSentDraft(part: DraftPart, key: string) {
+    this.sentDrafts.push(`${part}/${key}`);
   }
 
   /** The file of the message at a position, if it is here. */

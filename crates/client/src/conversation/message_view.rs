@@ -136,7 +136,18 @@ impl MessageView {
         }
     }
 
-    pub(super) fn searchable(&self) -> Option<String> {
+    /// Whether a search for these words finds it.
+    pub fn matches(&self, words: &str) -> bool {
+        self.holds(&Vec::from_iter(search_key(words).split_whitespace().map(String::from)))
+    }
+
+    /// The same, for words that are search keys.
+    pub(super) fn holds(&self, keys: &[String]) -> bool {
+        !keys.is_empty()
+            && self.searchable().is_some_and(|it| keys.iter().all(|key| it.contains(key)))
+    }
+
+    fn searchable(&self) -> Option<String> {
         let text = search_key(self.text()?);
         Some(match &self.file {
             Some(file) => format!("{text} {}", search_key(&file.name)),

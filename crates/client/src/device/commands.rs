@@ -4,7 +4,7 @@
 //! and ends in an event that bears the id.
 
 use bytes::Bytes;
-use hawser_protocol::limits::{MESSAGE_BYTES, NAME_BYTES};
+use hawser_protocol::limits::{NAME_BYTES, PAYLOAD_BYTES};
 use hawser_protocol::rules::judge_group;
 use hawser_protocol::wire::{
     Federation, Invitation, LabelDigests, LabelTexts, Policy, Reason, Relay,
@@ -21,9 +21,6 @@ use crate::group::{Content, Group, GroupView, salt_label};
 use crate::intent::{Intent, IntentId};
 use crate::label::Label;
 use crate::roster::Roster;
-
-/// The longest payload. The rest of the relay's limit is for the envelope.
-pub const PAYLOAD_BYTES: usize = MESSAGE_BYTES - 512;
 
 impl Device {
     /// Makes a group of one, ordered from the device's region. It can be used at once, and is
@@ -75,8 +72,36 @@ impl Device {
         now_ms: u64,
     ) -> Result<MessageId, CommandError> {
         check_length(payload.len(), PAYLOAD_BYTES)?;
-        let payload = crate::mentions::disambiguate(payload, self.group(group), PAYLOAD_BYTES);
+        let payload = self.disambiguate(group, payload);
         self.write_in(group, now_ms, |group, cx| group.send(Content::Payload(payload), cx))
+    }
+
+    /// Gives a queued message another payload in the same place, and returns that as it is queued. Only
+    /// one that [can be cancelled](crate::GroupView::can_cancel) can be revised.
+    ///
+    /// While `is_paused`, it waits, as does all that must follow it. That is not saved, so a driver
+    /// says it again after loading the device.
+    pub fn revise_message(
+        &mut self,
+        group: GroupId,
+        id: MessageId,
+        payload: Bytes,
+        is_paused: bool,
+        now_ms: u64,
+    ) -> Result<Option<Bytes>, CommandError> {
+        check_length(payload.len(), PAYLOAD_BYTES)?;
+        let payload = self.disambiguate(group, payload);
+        self.command(group, now_ms, |group, cx| {
+            Ok(group.revise(id, payload.clone(), is_paused, cx).then_some(payload))
+        })
+    }
+
+    pub(super) fn disambiguate(&self, group: GroupId, payload: Bytes) -> Bytes {
+        let handles = self.group(group).into_iter().flat_map(|it| {
+            let seated = it.members().into_iter().map(|it| it.person);
+            seated.chain(it.awaited().into_iter().map(|it| it.person))
+        });
+        crate::mentions::disambiguate(payload, handles)
     }
 
     /// Queues a new name for the group, a new topic, or both, as [`Label::edit`](crate::Label::edit)

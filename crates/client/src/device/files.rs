@@ -7,12 +7,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_protocol::limits::{FILE_BYTES, THUMBNAIL_BYTES};
+use hawser_protocol::limits::{FILE_BYTES, PAYLOAD_BYTES, THUMBNAIL_BYTES};
 use hawser_protocol::wire::{Attachment, Payload, Reason, Receipt, Refusal, Slice, Text};
 use hawser_protocol::{Denial, GroupId};
 
+use super::Device;
 use super::commands::check_length;
-use super::{Device, PAYLOAD_BYTES};
 use crate::context::Context;
 use crate::error::CommandError;
 use crate::event::{FetchError, FetchId, MessageId, Transfer};
@@ -38,16 +38,14 @@ impl Device {
         let attachment = text.file.get_or_insert_default();
         check_length(file.len(), FILE_BYTES)?;
         check_length(attachment.thumbnail.len(), THUMBNAIL_BYTES)?;
-        if self.cx.uploads.transfers().map(|it| it.total as usize).sum::<usize>() + file.len()
-            > QUEUED_BYTES
-        {
+        if file.len() > self.file_room_bytes() {
             return Err(CommandError::OutboxFull);
         }
         let parts = attachment.seal(file, self.cx.rng.rng());
         let parts: Vec<_> = attachment.parts().zip(parts).collect();
         let payload = Payload::from(text).to_bytes();
         check_length(payload.len(), PAYLOAD_BYTES)?;
-        let payload = crate::mentions::disambiguate(payload, self.group(group), PAYLOAD_BYTES);
+        let payload = self.disambiguate(group, payload);
         self.write_in(group, now_ms, |state, cx| {
             let id = state.send(Content::Payload(payload.clone()), cx)?;
             for (index, ((digest, _), part)) in parts.into_iter().enumerate() {
@@ -56,6 +54,11 @@ impl Device {
             }
             Ok((id, payload))
         })
+    }
+
+    /// How much more can be queued as files.
+    pub fn file_room_bytes(&self) -> usize {
+        QUEUED_BYTES.saturating_sub(self.cx.uploads.transfers().map(|it| it.total as usize).sum())
     }
 
     /// The content of a file that is still queued.
@@ -131,7 +134,11 @@ impl Device {
 
     pub(super) fn advance_files(&mut self) {
         let Context { uploads, output, rng, now_ms, .. } = &mut self.cx;
-        let ready = |id| self.groups.get(&id).is_some_and(|group| group.view(id).is_caught_up());
+        // Its message goes ahead of a backlog once the newest messages have been read.
+        let ready = |id| {
+            let view = self.groups.get(&id).map(|group| group.view(id));
+            view.is_some_and(|it| it.is_caught_up() || it.preview().is_some_and(|it| it.is_current))
+        };
         uploads.advance(ready, output, rng, *now_ms);
         self.downloads.advance(&mut self.cx);
         self.repeat_by(self.cx.uploads.repeat.deadline());

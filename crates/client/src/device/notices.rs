@@ -271,6 +271,7 @@ impl Device {
         self.cx.learn_retention(ready.retention);
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.push.handle_ready(&ready.push_key);
+        self.push.hosts.clone_from(&ready.push_hosts);
         self.account.handle_ready(&ready.list, &mut self.cx);
         ready.block_list.into_iter().for_each(|list| self.handle_block_list(list));
         self.stirred.extend(self.groups.keys());

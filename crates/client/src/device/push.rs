@@ -14,6 +14,12 @@ impl Device {
         Some(&self.push.key[..]).filter(|key| !key.is_empty())
     }
 
+    /// If there are any, the relay that last accepted the device pushes only to these hosts and their
+    /// subdomains. A subscription elsewhere is kept, in case its operator allows that.
+    pub fn push_hosts(&self) -> &[String] {
+        &self.push.hosts
+    }
+
     /// Has the relays wake this device through a push service, in place of any earlier one. It ends
     /// in [`PushStatusChanged`](crate::Event::PushStatusChanged). Repeating it changes nothing.
     pub fn subscribe_push(

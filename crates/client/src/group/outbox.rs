@@ -21,6 +21,7 @@ use super::flight::{FLIGHT_PENDING_MESSAGES, Flight};
 use crate::context::Scope;
 use crate::event::{Acknowledgement, Failure, GroupEvent, MessageId};
 use crate::intent::IntentId;
+use crate::mentions::disambiguate;
 use crate::retry_timer::RetryTimer;
 use crate::roster::Roster;
 use crate::store::Part;
@@ -58,8 +59,8 @@ pub(super) struct PendingMessage {
     pub(super) after: IntentId,
     /// Random, and on each of its ciphertexts, so that any copy of the device knows it in the log.
     /// A blank in its place bears the complement.
-    tag: u64,
-    queued_ms: u64,
+    pub(super) tag: u64,
+    pub(super) queued_ms: u64,
     /// Its newest ciphertext, with that one's epoch.
     sealed: Option<(u64, Bytes)>,
     /// The ciphertexts that this copy of the device made of it.
@@ -67,6 +68,9 @@ pub(super) struct PendingMessage {
     /// Set once the relay has refused it for good. A blank then goes in its place.
     #[serde(with = "crate::store::denial")]
     pub(super) refused: Option<Denial>,
+    /// The user is still revising it.
+    #[serde(skip)]
+    pub(super) is_paused: bool,
 }
 
 /// The outbox's share of the group's header.
@@ -201,6 +205,7 @@ impl Outbox {
             }
             let until_ms = match cx.device.uploads.clearance(cx.group, pending.id) {
                 _ if pending.refused.is_some() => None,
+                _ if pending.is_paused => break,
                 Clearance::NoFile => None,
                 Clearance::Until(until_ms) => Some(until_ms),
                 Clearance::NotYet => break,
@@ -516,9 +521,9 @@ fn report(id: MessageId, event: GroupEvent, cx: &mut Scope) {
 
 impl PendingMessage {
     fn new(id: MessageId, content: Content, after: IntentId, cx: &mut Scope) -> Self {
-        let (sealed, fingerprints, refused) = Default::default();
+        let (sealed, fingerprints, refused, is_paused) = Default::default();
         let (tag, queued_ms) = (cx.device.rng.number(), cx.device.log_ms());
-        Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused }
+        Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused, is_paused }
     }
 
     /// Whether this copy of the device made that ciphertext of it.
@@ -549,6 +554,9 @@ impl PendingMessage {
             {
                 self.refused =
                     Some(Reason::Forbidden.because("only admins may delete others' messages"));
+            }
+            if let (Content::Payload(payload), []) = (&mut self.content, &self.fingerprints[..]) {
+                *payload = disambiguate(payload.clone(), roster.everyone().map(|it| it.person));
             }
             let (content, tag) = match self.refused {
                 Some(_) => (&Content::Blank, !self.tag),

@@ -102,6 +102,7 @@ pub struct Gateway {
     /// `None` while it has never been changed.
     retention: Option<Retention>,
     push_key: Bytes,
+    push_hosts: Vec<String>,
     sessions: Sessions,
     /// The sessions that each device has proved itself on, oldest first.
     devices: HashMap<DeviceId, Vec<SessionId>>,
@@ -146,6 +147,7 @@ impl Gateway {
             relays: Default::default(),
             retention: None,
             push_key: Bytes::new(),
+            push_hosts: Vec::new(),
             sessions: Sessions::default(),
             devices: HashMap::default(),
             proven: 0,
@@ -168,9 +170,9 @@ impl Gateway {
         }
     }
 
-    /// Gives the VAPID public key, which devices are told as they are greeted.
-    pub fn set_push_key(&mut self, key: Bytes) {
-        self.push_key = key;
+    /// Gives the VAPID public key and any allowed hosts, which devices are told as they are greeted.
+    pub fn set_push(&mut self, key: Bytes, hosts: Vec<String>) {
+        (self.push_key, self.push_hosts) = (key, hosts);
     }
 
     /// The groups that its sessions follow, now and later.

@@ -262,6 +262,7 @@ impl Gateway {
         if let Some(Kind::Ready(ready)) = &mut ready.kind {
             ready.retention.clone_from(&self.retention);
             ready.push_key.clone_from(&self.push_key);
+            ready.push_hosts.clone_from(&self.push_hosts);
             ready.idle_s = self.settings.limits.idle_s;
             session.owes_sleep = ready.push_subscribed;
             session.outbox.recipient = Recipient { device: caller.device, ready_ms: ready.time_ms };

@@ -129,7 +129,7 @@ impl Relay {
         for index in 0..config.gateways() {
             let (poll, mailbox) = devices::poll()?;
             let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
-            gateway.set_push_key(push_key.clone());
+            gateway.set_push(push_key.clone(), config.push_policy().hosts);
             posts.push((mailbox, gateway.followed_groups()));
             let (tls, app) = (devices_tls.clone(), app.clone());
             let mut udp = certificate

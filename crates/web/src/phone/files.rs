@@ -60,7 +60,7 @@ impl Phone {
     /// Takes each new entry.
     pub(super) fn note_file(&mut self, position: Position, entry: &Entry) {
         if let Kind::Declined { .. } = entry.kind {
-            self.forget_failed_files(entry.group);
+            self.forget_failures(entry.group);
         }
         let Some(Operation::Message(id)) = entry.ends else { return };
         let Some(file) = self.files.unsent.remove(&(entry.group, id)) else { return };
@@ -83,6 +83,7 @@ impl Phone {
     /// Drops the copies for these positions, and any that are on their way.
     pub(super) fn forget_files(&mut self, erased: &[Position]) {
         for position in erased {
+            self.notes.failures.remove(position);
             self.notes.failed_files.remove(position);
             self.files.fetches.remove(position);
             self.files.copies.push((*position, None));
@@ -90,8 +91,9 @@ impl Phone {
     }
 
     /// For a group whose history is being cleared, which reports no erasure of a failure.
-    pub(crate) fn forget_failed_files(&mut self, group: GroupId) {
-        let failed = self.notes.failed_files.iter().filter(|(_, it)| **it == group.to_string());
+    pub(crate) fn forget_failures(&mut self, group: GroupId) {
+        let failed = self.notes.failed_files.iter().chain(&self.notes.failures);
+        let failed = failed.filter(|(_, it)| **it == group.to_string());
         self.forget_files(&Vec::from_iter(failed.map(|(position, _)| *position)));
     }
 

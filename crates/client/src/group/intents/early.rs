@@ -266,6 +266,11 @@ impl Intents {
     pub(in crate::group) fn confirmed_removal(&self, id: IntentId) -> Option<bool> {
         self.pending.iter().find(|it| it.id == id && it.snag.is_none())?.early.confirmed
     }
+
+    pub(in crate::group) fn is_leave_confirmed(&self) -> bool {
+        let mut leaves = self.pending.iter().filter(|it| matches!(it.aim, Aim::Leave));
+        leaves.any(|it| self.confirmed_removal(it.id).is_some())
+    }
 }
 
 impl Pending {
