@@ -1,6 +1,10 @@
 //! Settling whom a message mentions. Its sender does, as a reader may not know who the members were.
+<<<<<<< HEAD
 //!
 //! That is done as it is queued, and again as it is first encrypted, since people may have joined.
+=======
+//! Where the sender has not, the reader goes by the members that it knows when the message arrives.
+>>>>>>> mend
 
 use bytes::Bytes;
 use hawser_protocol::limits::PAYLOAD_BYTES;

@@ -33,6 +33,7 @@
 
 mod alerts;
 mod arrivals;
+mod blocks;
 mod catch_up;
 mod clerk;
 mod client;
@@ -45,9 +46,11 @@ mod files;
 mod freshness;
 mod handle;
 mod history;
+mod lease;
 mod links;
 mod lock;
 mod overdue;
+mod presence;
 mod preview;
 mod push;
 mod reader;
@@ -65,7 +68,7 @@ pub use client::{Client, Ticket};
 pub use dial_failures::PROXY_SILENCE;
 pub use enrolment::{Enrolment, InvitationError};
 pub use error::Error;
-pub use files::describe_file;
+pub use files::{Draft, describe_file};
 pub use history::Search;
 pub use reader::Reader;
 pub use seal::Secret;

@@ -26,7 +26,9 @@ impl Drop for Inputs {
 }
 
 impl Handle {
-    pub(super) async fn start(opening: Opening) -> Result<Self, Error> {
+    pub(super) async fn start(mut opening: Opening) -> Result<Self, Error> {
+        // The program may change its directory while the device is open.
+        opening.dir = std::path::absolute(&opening.dir).map_err(Error::file(&opening.dir))?;
         let (opened, answer) = oneshot::channel();
         let (inputs, state) = driver::spawn(opening, opened);
         let handle = Self { inputs: Inputs(inputs).into(), state };
@@ -35,7 +37,8 @@ impl Handle {
 
     /// Stops, but first catches up on what is overdue if it is connected.
     pub(super) async fn stop(&self) {
-        if self.state.borrow().relay.is_some() {
+        let is_connected = |it: &State| it.running && it.relay.is_some();
+        if is_connected(&self.state.borrow()) {
             drop(self.catch_up_on_overdue().await);
         }
         self.stop_at_once().await;

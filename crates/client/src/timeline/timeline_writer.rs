@@ -13,6 +13,7 @@ use crate::event::{
 };
 use crate::group::GroupView;
 use crate::intent::Outcome;
+use crate::mentions::disambiguate;
 
 /// The latest date of an entry, early in the year 9999. A relay could give one that no app can show.
 pub(crate) const LATEST_MS: u64 = 253_370_764_800_000;
@@ -101,7 +102,10 @@ impl TimelineWriter {
             GroupEvent::Received(received @ Received { author, .. }) => {
                 time_ms = received.time_ms;
                 self.people.entry(author.device).or_insert_with(|| author.clone());
-                Kind::Message(message(received))
+                // Release 0.1.0 settled no mentions, and a message of the greatest size has no room to.
+                let message = message(received);
+                let payload = disambiguate(message.payload, device.group(group), usize::MAX);
+                Kind::Message(Message { payload, ..message })
             }
             &GroupEvent::Saved { id, epoch, record, time_ms: at } => {
                 (time_ms, ends) = (at, Some(Operation::Message(id)));

@@ -10,7 +10,7 @@
 //! ```
 
 use std::collections::{BTreeMap, VecDeque};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
@@ -100,6 +100,19 @@ pub(super) fn recover(
     }
 }
 
+/// This deletes nothing, as a log that has diverged is sound, and may be the one that was wanted.
+pub(super) fn set_aside(dir: &Path, derived: &Path) -> io::Result<PathBuf> {
+    let mut places = (1..).map(|number| dir.join(format!("damaged/diverged-{number}")));
+    let place = places.find(|it| !it.exists()).expect("the numbers do not run out");
+    fs::create_dir_all(&place)?;
+    // After a crash between these, the log is found to have diverged again.
+    for from in [derived, &dir.join("log")] {
+        fs::rename(from, place.join(from.file_name().unwrap_or_default()))?;
+        [&place, from.parent().unwrap_or(dir)].into_iter().try_for_each(sync_dir)?;
+    }
+    Ok(place)
+}
+
 /// Whether a node could start from its data directory, as far as can be told without locking it.
 pub(super) fn check(dir: &Path, config: &Config) -> Result<(), DiskError> {
     match identity::check(&dir.join("log"), config) {
@@ -167,11 +180,15 @@ impl Disk {
         let (reads, read_queue) = mpsc::channel::<Read>();
         let (reader, answer_read) = (engine.clone(), answer.clone());
         let read = move || read_queue.iter().for_each(|read| answer_read(read.perform(&*reader)));
+        let log_files = files.clone();
         let log = move || {
             if let Err(error) =
                 write_log(writer, also_restart_marker.as_deref(), &write_queue, &answer)
             {
-                also_restart_marker.inspect(|file| file.destroy());
+                // Nothing was promised on a write that a stop gave up, and the disk is sound.
+                if !log_files.has_given_up() {
+                    also_restart_marker.inspect(|file| file.destroy());
+                }
                 answer(Done::Failed(error));
             }
         };
@@ -265,7 +282,14 @@ fn tend(
         match queue.recv_timeout(PURGE_INTERVAL.saturating_sub(purged.elapsed()).min(longest)) {
             Ok(Job::SaveSnapshot { shard, index, data }) => unsaved.push_back((shard, index, data)),
             Ok(Job::LoadSnapshot { shard, index }) => {
-                answer(Done::SnapshotLoaded { shard, index, data: snapshots.load(shard, index)? });
+                let data = match snapshots.load(shard, index) {
+                    Err(error @ DiskError::Damaged(_)) => {
+                        tracing::error!(%error, "making another snapshot");
+                        None
+                    }
+                    data => Some(data?),
+                };
+                answer(Done::SnapshotLoaded { shard, index, data });
             }
             Ok(Job::DropSnapshots { shard, below }) => snapshots.drop_below(shard, below)?,
             Ok(Job::Write(_) | Job::Read(_)) => unreachable!("those have queues of their own"),
