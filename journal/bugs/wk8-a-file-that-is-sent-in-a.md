@@ -8,6 +8,6 @@ Found by: the independent test of the web app at `414cbc76`.
 
 **Cause.** Uploads began only in a group that had caught up, although messages go once the newest have been read.
 
-**Fix.** Uploads begin then too.
+**Fix.** Uploads also begin while the newest messages are on show. `hawser attach`, which shows none, still waits.
 
 **Test.** "a quotation, a file and a leave do not wait for a long backlog", in `web/tests/backlog.spec.ts`.

@@ -96,11 +96,8 @@ impl Device {
     }
 
     pub(super) fn disambiguate(&self, group: GroupId, payload: Bytes) -> Bytes {
-        let handles = self.group(group).into_iter().flat_map(|it| {
-            let seated = it.members().into_iter().map(|it| it.person);
-            seated.chain(it.awaited().into_iter().map(|it| it.person))
-        });
-        crate::mentions::disambiguate(payload, handles)
+        let handles = self.group(group).into_iter().flat_map(GroupView::roll);
+        crate::mentions::disambiguate(payload, handles, PAYLOAD_BYTES)
     }
 
     /// Queues a new name for the group, a new topic, or both, as [`Label::edit`](crate::Label::edit)

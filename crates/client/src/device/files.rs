@@ -142,10 +142,9 @@ impl Device {
 
     pub(super) fn advance_files(&mut self) {
         let Context { uploads, output, rng, now_ms, .. } = &mut self.cx;
-        // Its message goes ahead of a backlog once the newest messages have been read.
         let ready = |id| {
             let view = self.groups.get(&id).map(|group| group.view(id));
-            view.is_some_and(|it| it.is_caught_up() || it.preview().is_some_and(|it| it.is_current))
+            view.is_some_and(|it| it.is_caught_up() || it.shows_newest())
         };
         uploads.advance(ready, output, rng, *now_ms);
         self.downloads.advance(&mut self.cx);

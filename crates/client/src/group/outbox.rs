@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use hawser_protocol::limits::GENERATION_GAP;
+use hawser_protocol::limits::{GENERATION_GAP, PAYLOAD_BYTES};
 use hawser_protocol::packed::Summary;
 use hawser_protocol::wire::{DatedPost, MessageBody, Post, Queued, Reason, Record, Refusal};
 use hawser_protocol::{Denial, Purpose, Window, tagged_data};
@@ -561,7 +561,8 @@ impl PendingMessage {
                     Some(Reason::Forbidden.because("only admins may delete others' messages"));
             }
             if let (Content::Payload(payload), []) = (&mut self.content, &self.fingerprints[..]) {
-                *payload = disambiguate(payload.clone(), roster.everyone().map(|it| it.person));
+                let handles = roster.everyone().map(|it| it.person);
+                *payload = disambiguate(payload.clone(), handles, PAYLOAD_BYTES);
             }
             let (content, tag) = match self.refused {
                 Some(_) => (&Content::Blank, !self.tag),

@@ -104,7 +104,8 @@ impl TimelineWriter {
                 self.people.entry(author.device).or_insert_with(|| author.clone());
                 // Release 0.1.0 settled no mentions, and a message of the greatest size has no room to.
                 let message = message(received);
-                let payload = disambiguate(message.payload, device.group(group), usize::MAX);
+                let handles = device.group(group).into_iter().flat_map(GroupView::roll);
+                let payload = disambiguate(message.payload, handles, usize::MAX);
                 Kind::Message(Message { payload, ..message })
             }
             &GroupEvent::Saved { id, epoch, record, time_ms: at } => {
