@@ -10,6 +10,7 @@ import {
   type Page,
 } from "@playwright/test";
 import { Harbor, passcodes } from "./harbor";
+import { Uplink } from "./uplink";
 
 /** The worker that runs the device, and not one that verifies for it. */
 export const deviceWorker = (page: Page) =>
@@ -183,7 +184,12 @@ export const test = base.extend<Fixtures>({
   phone: async ({ browser }, use) => {
     const [contexts, faults] = [[] as BrowserContext[], [] as string[]];
     await use(async (options) => {
-      const context = await browser.newContext({ reducedMotion: "reduce", ...options });
+      const uplink = await new Uplink().start();
+      // It would slow a measurement.
+      const proxy = process.env.KIND === "measure" ? undefined : uplink.proxy;
+      const context = await browser.newContext({ reducedMotion: "reduce", proxy, ...options });
+      uplink.follow(context);
+      context.on("close", () => uplink.stop());
       contexts.push(context);
       await watch(context, faults);
       return new Phone(await context.newPage());
