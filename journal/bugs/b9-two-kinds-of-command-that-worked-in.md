@@ -1,13 +1,14 @@
-# Two kinds of command that worked in 0.1.0 exit with 2
+# Two kinds of command that worked in 0.1.0 exited with 2
 
 Bug: B9
 
 Found by: the independent test of upgrades at `414cbc76`.
 
-Open: Two kinds of command that worked in 0.1.0 exit with 2.
+Groups called `Maße` and `Masse` could no longer be named, and `remove GROUP dara --from EMPTY` did not remove Dara.
 
-**How it showed.** Commands that worked under 0.1.0 fail after the upgrade, and the changelog gives no step.
+**Cause.** Names were compared only when folded, and an empty list refused the whole command.
 
-**Not reached.** No fix has been tried.
+**Fix.** Among groups that a name fits, one that is spelt so wins if the user has made or accepted it. The people who are typed beside an empty list are dealt with, and the exit code is 10.
+An empty list alone still exits with 2, as the guide has promised since, because it may be a failed export. That is an upgrade step.
 
-**Test.** [`b9_scripts_of_0_1_0.py`](../../audit/bugs/upgrade/b9_scripts_of_0_1_0.py), expected to fail.
+**Tests.** `spelling_tells_apart_groups_of_the_users_whose_names_fit_each_other` and `an_empty_list_does_not_spare_somebody_who_is_named_beside_it`.

@@ -1,13 +1,13 @@
-# A roster says "nothing to do" of people who can never join
+# A roster said "nothing to do" of people who could never get in
 
 Bug: G19, F13
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: A roster says "nothing to do" of people who can never join.
+It did so for a device that was too old to be seated by itself, and for people whose invitations had all expired or been cancelled.
 
-**How it showed.** What a repeated `roster apply` says and does.
+**Cause.** A place on the roll passed for membership, and an account for a way in. An invitation was replaced only if every earlier one had expired too.
 
-**Not reached.** No fix has been tried.
+**Fix.** A person whose place is vacant while she has a valid device is added. The last invitation decides whether to make another. Anybody else who has neither a device nor an open invitation is a problem of her row.
 
-**Test.** [`f13_roster_says_nothing_to_do.py`](../../audit/bugs/leads/f13_roster_says_nothing_to_do.py) and [`g19_roster_says_nothing_to_do.py`](../../audit/bugs/membership/g19_roster_says_nothing_to_do.py), expected to fail.
+**Test.** `a_row_is_done_only_if_its_person_is_in_or_can_get_in`.

@@ -1,13 +1,15 @@
-# `decline` exits with 0 before the leave is saved
+# `decline` exited with 0 before the leave was in the log
 
 Bug: G24
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: `decline` exits with 0 before the leave is saved.
+The leader was killed just afterwards, and the person was still a member.
 
-**How it showed.** `decline` exits with 0 while the leave is only in a leader's memory, so one crash loses it.
+**Cause.** The command gave the relay time to hear, but a removal waits in its scheduler before it is logged.
 
-**Not reached.** No fix has been tried.
+**Fix.** It waits until the relay offers the seat as ended, which goes by the applied log.
 
-**Test.** [`g24_decline_is_lost.py`](../../audit/bugs/membership/g24_decline_is_lost.py), expected to fail.
+**Cost.** `decline` takes a second or more, as the device asks that often.
+
+**Test.** `a_decline_that_has_succeeded_outlasts_a_crash`.

@@ -1,13 +1,17 @@
-# A roster that is applied from a clerk's other device makes every group again
+# A roster on another of the clerk's devices made every group again
 
 Bug: G3
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: A roster that is applied from a clerk's other device makes every group again.
+The same file was applied from a new phone, a linked laptop or an old backup. Every worker then had two groups of each name.
 
-**How it showed.** `roster apply` on a clerk's new, second or restored device makes every group again, and is then refused for good.
+**Cause.** The plan went by the groups that this device is in, and not by the account's.
 
-**Not reached.** No fix has been tried.
+**Fix.** A Lookup can ask for the groups that the asker's account administers. While the device lacks one of them, or its name, a roster makes no group, and the row says why. `hawser create` still does.
 
-**Test.** [`g3_roster_doubles_groups.py`](../../audit/bugs/membership/g3_roster_doubles_groups.py), expected to fail.
+**Cost.** Two optional fields in the protocol. An older relay lists nothing, and so does not protect.
+
+**Not chosen.** Keeping the ids beside the invitations: a new phone does not have that file.
+
+**Test.** `a_roster_makes_no_group_that_another_of_the_clerks_devices_has`.

@@ -1,13 +1,13 @@
-# Anybody's group of the same name stops a roster
+# Anybody's group of the same name stopped a roster
 
 Bug: G4
 
 Found by: the independent test of membership at `414cbc76`.
 
-Open: Anybody's group of the same name stops a roster.
+A stranger made "night shift" and added the clerk. Every row for her own "Night shift" then failed.
 
-**How it showed.** Anybody's group of the same name, even an unanswered request, keeps a roster's newcomers out of the clerk's own.
+**Cause.** Groups that a roster would never use counted as rivals.
 
-**Not reached.** No fix has been tried.
+**Fix.** Only groups that she administers, and has made or accepted, can be several.
 
-**Test.** [`g4_a_namesake_stops_a_roster.py`](../../audit/bugs/membership/g4_a_namesake_stops_a_roster.py), expected to fail.
+**Test.** `a_namesake_of_the_clerks_group_does_not_stop_a_roster`.

@@ -1,13 +1,13 @@
-# Offline, `decline` exits with 0 although the device is still a member
+# Offline, `decline` exited with 0 although the device was still a member
 
 Bug: J11
 
 Found by: the independent test of the record against every promise at `414cbc76`.
 
-Open: Offline, `decline` exits with 0 although the device is still a member.
+`status` counted nothing as queued either.
 
-**How it showed.** With no relay in reach `decline` exits with 0 and `status` counts nothing queued, but the device is still a member.
+**Cause.** The command only tried to catch up, which is no error offline.
 
-**Not reached.** No fix has been tried.
+**Fix.** It waits, as queued work does, until the relay offers the seat as ended. `status` counts a decline until then, and stays for it.
 
-**Test.** [`j11_offline_decline_exits_0.py`](../../audit/bugs/record/j11_offline_decline_exits_0.py), expected to fail.
+**Test.** `a_decline_is_queued_until_the_log_has_it`.

@@ -1,13 +1,13 @@
-# On full disks or over quota, a recovery ends the old phone but says that it has not enrolled
+# On full disks or over the quota, a recovery said "not enrolled yet"
 
 Bug: JA4
 
 Found by: the independent test of the record against every promise at `414cbc76`.
 
-Open: On full disks or over quota, a recovery ends the old phone but says that it has not enrolled.
+The old phone had been revoked by then. Over the quota, the new one was seated nowhere, and missed messages.
 
-**How it showed.** A recovery code is used while the relays take no key packages. No link or relay fails.
+**Cause.** Enrolling waited for the first Stock, which was put off. A seating needs that Stock's last resort.
 
-**Not reached.** No fix has been tried.
+**Fix.** Enrolling does not wait for a Stock that is put off, and says if the disks are full. The quota lets a device's first last resort through. Full disks do not, but they take no message or seating either.
 
-**Test.** [`ja4_enrol_denies_a_finished_recovery.py`](../../audit/bugs/quotas/ja4_enrol_denies_a_finished_recovery.py), expected to fail.
+**Tests.** `over_the_quota_a_new_device_can_stock_once_so_that_it_can_be_seated` and `a_restock_that_waits_for_room_does_not_keep_a_device_from_settling`.

@@ -1,13 +1,13 @@
-# One unfinished row stops a whole roster
+# One unfinished row stopped a whole roster
 
 Bug: U11
 
 Found by: the independent test of the public interfaces at `414cbc76`.
 
-Open: One unfinished row stops a whole roster.
+A row with no handle yet, or two spellings of one person's name, ended the command with exit code 2.
 
-**How it showed.** One row with a problem stops all the other rows of a roster.
+**Cause.** The parser had only errors of the whole file.
 
-**Not reached.** No fix has been tried.
+**Fix.** Those two say nothing against the other rows, so they are the row's problem. What may have shifted or hidden other cells still refuses the file. The test of refused files no longer has the two names, which moved to the new test.
 
-**Test.** [`u11_one_row_stops_a_roster.py`](../../audit/bugs/public/u11_one_row_stops_a_roster.py), expected to fail.
+**Test.** `an_unfinished_row_is_a_problem_of_its_own`.

@@ -1,13 +1,13 @@
-# A later run of a roster strips the links from its invitations
+# A later run of a roster stripped its links
 
 Bug: U9
 
 Found by: the independent test of the public interfaces at `414cbc76`.
 
-Open: A later run of a roster strips the links from its invitations.
+A run without `--app` rewrote the file of invitations with no links, and one with `--app` and nothing to do did not bring them back.
 
-**How it showed.** A later run of a roster strips the links from the file of invitations, and --app does not add them.
+**Cause.** The file was written from this run's option alone, and only if somebody was invited.
 
-**Not reached.** No fix has been tried.
+**Fix.** The file keeps the app that its links have, and any run with `--app` writes it.
 
-**Test.** [`u9_roster_loses_its_links.py`](../../audit/bugs/public/u9_roster_loses_its_links.py), expected to fail.
+**Test.** `a_rosters_links_outlast_a_run_without_the_app_and_any_run_can_add_them`.

@@ -1,13 +1,13 @@
-# `send --no-wait` can exit with 3 although earlier lines are sent
+# `send --no-wait` exited with 3 and hid that earlier lines were queued
 
 Bug: V10
 
 Found by: the independent test of devices at `414cbc76`.
 
-Open: `send --no-wait` can exit with 3 although earlier lines are sent.
+A script that followed the guide sent them twice.
 
-**How it showed.** `send --no-wait` exits with 3 and prints no line, and the earlier lines go out all the same. V11: a command panics if its standard error cannot be written.
+**Cause.** With `--no-wait` no line was ever printed.
 
-**Not reached.** No fix has been tried.
+**Fix.** If a line is turned down, each earlier one has a line that says `queued`.
 
-**Test.** [`v10_v11_exit_codes.py`](../../audit/bugs/device/v10_v11_exit_codes.py) and [`format.rs`](../../crates/sequencer/src/format.rs) and [`mod.rs`](../../crates/sequencer/src/state/mod.rs), expected to fail.
+**Test.** `lines_that_are_queued_before_one_that_is_turned_down_say_so`.

@@ -1,13 +1,13 @@
-# A command panics if it cannot write to standard error
+# A command panicked if it could not write to its standard error
 
 Bug: V11
 
 Found by: the independent test of devices at `414cbc76`.
 
-Open: A command panics if it cannot write to standard error.
+With `2>>log` on a full disk, an offline `send` exited with 101.
 
-**How it showed.** `send --no-wait` exits with 3 and prints no line, and the earlier lines go out all the same. V11: a command panics if its standard error cannot be written.
+**Cause.** The `eprintln` of `anstream` forgives only a closed pipe.
 
-**Not reached.** No fix has been tried.
+**Fix.** The program's own ignores every error.
 
-**Test.** [`v10_v11_exit_codes.py`](../../audit/bugs/device/v10_v11_exit_codes.py), expected to fail.
+**Test.** `a_full_standard_error_changes_no_exit_code`.

@@ -1,13 +1,13 @@
-# `notify` misses a mention that an edit adds
+# `notify` missed a mention that an edit had added
 
 Bug: V17
 
 Found by: the independent test of devices at `414cbc76`.
 
-Open: `notify` misses a mention that an edit adds.
+Ben read a message while `notify` was not running, and Ana then edited it to mention him.
 
-**How it showed.** `notify` misses a mention that an edit has added. V18: `read -n` marks as read what it has left out.
+**Cause.** The edit was left to be told of with its message, which was skipped as read.
 
-**Not reached.** No fix has been tried.
+**Fix.** An edit is told of by itself if its message has been told of or read.
 
-**Test.** [`v17_v18_what_counts_as_read.py`](../../audit/bugs/device/v17_v18_what_counts_as_read.py), expected to fail.
+**Test.** `notify_tells_of_a_mention_that_was_edited_into_a_message_which_had_been_read`.

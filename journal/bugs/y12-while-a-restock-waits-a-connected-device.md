@@ -1,13 +1,13 @@
-# While a restock waits, a connected device says that no relay answers
+# While a restock waited, a connected device said that no relay answered
 
 Bug: Y12
 
 Found by: the independent test of push and the bindings at `414cbc76`.
 
-Open: While a restock waits, a connected device says that no relay answers.
+On full disks, with its key packages due for renewal, `status` exited with 5 and `catch_up` did not return.
 
-**How it showed.** While a restock of key packages is put off, a connected device that has read everything says that no relay answers.
+**Cause.** A device was not settled until the relay had taken its Stock.
 
-**Not reached.** No fix has been tried.
+**Fix.** Nothing waits for a Stock that has been put off for want of room, or for over ten seconds. The device still repeats it.
 
-**Test.** [`y12_a_waiting_restock_looks_like_no_relay.py`](../../audit/bugs/connectors/y12_a_waiting_restock_looks_like_no_relay.py), expected to fail.
+**Test.** `a_restock_that_waits_for_room_does_not_keep_a_device_from_settling`.

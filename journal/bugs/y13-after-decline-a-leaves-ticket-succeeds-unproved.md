@@ -1,13 +1,13 @@
-# After `decline`, a leave's ticket succeeds unproved
+# After `decline`, a leave's ticket succeeded unproved, and a creation's never ended
 
 Bug: Y13
 
 Found by: the independent test of push and the bindings at `414cbc76`.
 
-Open: After `decline`, a leave's ticket succeeds unproved, and a creation's never ends.
+A program called `leave` and then `decline` with no relay in reach, and was told that it had left.
 
-**How it showed.** After `decline`, a leave's ticket succeeds with no relay in reach, and a creation's never ends.
+**Cause.** Closing a group ended a leave as done, and did not end a creation at all.
 
-**Not reached.** No fix has been tried.
+**Fix.** A device that declines reads no more, so a leave that it has not seen in the log ends as unknown. A creation ends as failed.
 
-**Test.** [`y13_decline_ends_tickets_wrongly.py`](../../audit/bugs/connectors/y13_decline_ends_tickets_wrongly.py), expected to fail.
+**Test.** `declining_offline_ends_a_leave_as_unknown_and_a_creation_as_failed`.

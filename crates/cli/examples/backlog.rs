@@ -126,7 +126,7 @@ impl Crowd {
     }
 
     fn add(&mut self, person: &str) -> Result<()> {
-        let lookup = Lookup { id: 1, handle: person.into(), prefix: false }.into();
+        let lookup = Lookup { id: 1, handle: person.into(), ..Lookup::default() }.into();
         let found =
             self.ask(lookup, |it| if let Kind::Found(it) = it { Some(it) } else { None })?;
         let account = Account::verify(found.lists.first().context("no such person")?, &self.trust)?;

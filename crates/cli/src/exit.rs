@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::process::ExitCode;
 
 use hawser_client::native::Error;
-use hawser_client::{CommandError, LoadError};
+use hawser_client::{CommandError, Failure, LoadError};
 use hawser_protocol::wire::Reason;
 
 pub(crate) const CODES: &str = "\
@@ -22,6 +22,8 @@ Exit codes:
   9  `admin status`: the cluster takes no writes, or some of its shards take none
  10  done in part: some of it was done, and the rest was refused";
 
+const REMOVED: &str = "Ask a member to add you again. `hawser read` still shows what you had.";
+
 /// Failures that are the command line's own.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Stop {
@@ -33,6 +35,9 @@ pub(crate) enum Stop {
     Full,
     #[error("no relay answered in time")]
     Offline,
+    /// A request that nothing keeps has gone out. This is what to do about it.
+    #[error("no relay confirmed this in time, so it may or may not have been done")]
+    Unanswered(&'static str),
     #[error("{0}")]
     Behind(String),
     #[error("the codes DIFFER: the two of you do not hold the same keys")]
@@ -133,6 +138,7 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
         (Some(Stop::Offline), _) => {
             (5, "Check the network and try again, or allow a longer --timeout.")
         }
+        (Some(Stop::Unanswered(advice)), _) => (8, *advice),
         (Some(Stop::Behind(_)), _) => (5, "Try again, or allow a longer --timeout."),
         (Some(Stop::Mismatch), _) => (
             7,
@@ -202,9 +208,9 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
         Error::BadInvitation(_) | Error::Rejected(_) => {
             (3, "Ask whoever runs the federation for a new invitation.")
         }
-        Error::Command(CommandError::NotAMember) => {
-            (3, "Ask a member to add you again. `hawser read` still shows what you had.")
-        }
+        Error::Command(CommandError::NotAMember) => (3, REMOVED),
+        // It learnt of its removal only after it had queued the message.
+        Error::Refused(why) if *why == Failure::Moot.to_string() => (3, REMOVED),
         Error::Unknown(_) => {
             (8, "It is not tried again. Look at the group, or ask another member.")
         }

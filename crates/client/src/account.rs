@@ -230,7 +230,8 @@ impl OwnAccount {
     pub(crate) fn advance(&mut self, cx: &mut Context) {
         if let Some((id, sent @ false)) = &mut self.refresh {
             *sent = true;
-            let lookup = Lookup { id: *id, handle: cx.identity.handle().into(), prefix: false };
+            let lookup =
+                Lookup { id: *id, handle: cx.identity.handle().into(), ..Lookup::default() };
             cx.request(lookup, &mut self.repeat);
         }
         if self.sent.is_none()

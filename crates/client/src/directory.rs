@@ -31,8 +31,12 @@ impl Directory {
     }
 
     pub(crate) fn look_up(&mut self, handle: &str, prefix: bool, cx: &mut Context) -> LookupId {
+        self.ask(Lookup { handle: handle.into(), prefix, ..Lookup::default() }, cx)
+    }
+
+    pub(crate) fn ask(&mut self, lookup: Lookup, cx: &mut Context) -> LookupId {
         let id = cx.rng.number();
-        self.lookups.insert(id, (Lookup { id, handle: handle.into(), prefix }, false));
+        self.lookups.insert(id, (Lookup { id, ..lookup }, false));
         id
     }
 
@@ -156,6 +160,7 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
         devices,
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
         more: found.more,
+        administered: found.administered.clone(),
         list: accounts.first().filter(|_| !prefix).and(found.lists.first()).cloned().map(Box::new),
     };
     let account = accounts.first().filter(|_| !prefix && !is_false);

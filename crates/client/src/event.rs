@@ -395,7 +395,7 @@ impl From<Certificate> for Peer {
 }
 
 /// What the directory holds for a search.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Listing {
     /// The valid devices, in order of handle.
     pub devices: Vec<Peer>,
@@ -409,6 +409,8 @@ pub struct Listing {
     pub absence: Option<Absence>,
     /// The verified device list, if a whole handle was asked for and has an account.
     pub list: Option<Box<hawser_protocol::wire::DeviceList>>,
+    /// The answer to [`Device::lookup_administered`](crate::Device::lookup_administered).
+    pub administered: Vec<GroupId>,
 }
 
 impl Listing {

@@ -248,6 +248,11 @@ impl Backlog {
         }
     }
 
+    /// Whether a declined seat has been found to stand on this connection.
+    pub(crate) fn has_unended(&self) -> bool {
+        self.declined_ms.is_some() || self.doublings > 0
+    }
+
     /// The relay has ended its answer to the request with this id.
     pub(crate) fn note_answered(&mut self, id: u64) {
         self.awaited.take_if(|awaited| *awaited == id);

@@ -42,7 +42,7 @@ pub enum BadList {
     #[error("row {0} has a second column; put the heading \"handle\" above the column of handles")]
     Columns(usize),
     /// Its cells may have shifted.
-    #[error("row {0} has more cells than there are headings")]
+    #[error("row {0} has a cell beyond the last heading")]
     Ragged(usize),
     /// The rows after it would be lost.
     #[error(
@@ -54,6 +54,12 @@ pub enum BadList {
         "row {0} is above the headings; move it below them, or put a blank row under it if it is a title"
     )]
     AboveHeadings(usize),
+    /// The next table's columns may differ, and its title would pass for a person.
+    #[error("row {0} has headings again; keep one table in a file")]
+    SecondHeadings(usize),
+    /// The marks would be taken for a part of a name.
+    #[error("row {0} has a space before an opening quotation mark; take the space out")]
+    SpaceBeforeQuote(usize),
     /// The row has other cells, or its cell is far too long or has several lines.
     #[error("row {0} has no handle")]
     NoHandle(usize),
@@ -68,6 +74,8 @@ struct Record {
     cells: Vec<String>,
     /// Whether a stray quotation mark may have made later rows part of one of its cells.
     may_hide_rows: bool,
+    /// Whether a cell is not quoted only because its mark follows a space.
+    has_loose_quote: bool,
 }
 
 impl PeopleList {
@@ -79,8 +87,7 @@ impl PeopleList {
             Some((at, column)) => (&records[at + 1..], column),
             None => (&records[..], records.iter().flat_map(Record::filled).next().unwrap_or(0)),
         };
-        let width = heading.map(|(at, _)| records[at].cells.len());
-        let rows = body.iter().map(|record| record.row(column, width));
+        let rows = body.iter().map(|record| record.row(column, heading.map(|it| &records[it.0])));
         let (mut rows, mut seen) = (rows.collect::<Result<Vec<_>, _>>()?, BTreeSet::new());
         rows.retain(|row| seen.insert(fold_handle(&row.person)));
         if rows.is_empty() { Err(BadList::Empty) } else { Ok(Self { rows }) }
@@ -106,14 +113,25 @@ impl Record {
         (0..self.cells.len()).filter(|column| !self.cells[*column].is_empty())
     }
 
-    /// `width` is that of the headings, if there are any.
-    fn row(&self, column: usize, width: Option<usize>) -> Result<Row, BadList> {
+    /// Whether it has the word for handles, and another of these headings.
+    fn repeats(&self, headings: &Self) -> bool {
+        let is_other = |cell: &String| {
+            !cell.is_empty()
+                && !is_heading(cell)
+                && headings.cells.iter().any(|it| fold(it) == fold(cell))
+        };
+        self.cells.iter().any(|it| is_heading(it)) && self.cells.iter().any(is_other)
+    }
+
+    fn row(&self, column: usize, headings: Option<&Self>) -> Result<Row, BadList> {
         let (number, person) = (self.number, self.cells.get(column).cloned().unwrap_or_default());
         if person.contains(is_garbled) {
             Err(BadList::Encoding(number))
-        } else if width.is_none() && self.filled().any(|it| it != column) {
+        } else if headings.is_none() && self.filled().any(|it| it != column) {
             Err(BadList::Columns(number))
-        } else if width.is_some_and(|width| self.filled().any(|it| it >= width)) {
+        } else if headings.is_some_and(|it| self.repeats(it)) {
+            Err(BadList::SecondHeadings(number))
+        } else if headings.is_some_and(|it| self.filled().last() > it.filled().last()) {
             Err(BadList::Ragged(number))
         } else if !(1..=TYPED_HANDLE_BYTES).contains(&person.len()) || person.contains(['\n', '"'])
         {
@@ -178,7 +196,11 @@ fn records(text: &str) -> Result<Vec<Record>, BadList> {
             .enumerate()
             .any(|(column, it)| may_hide_rows(it, column, source, delimiter));
         let cell = |it: &str| if fold(it).is_empty() { String::new() } else { it.trim().into() };
-        let record = Record { number, cells: read.iter().map(cell).collect(), may_hide_rows };
+        let has_loose_quote = read.iter().any(|it| {
+            it.starts_with(char::is_whitespace) && it.trim().starts_with('"') && source.contains(it)
+        });
+        let cells = read.iter().map(cell).collect();
+        let record = Record { number, cells, may_hide_rows, has_loose_quote };
         // Excel takes a first line such as `sep=;` for the delimiter.
         if record.filled().next().is_some() && !(number == 1 && source.starts_with("sep=")) {
             records.push(record);

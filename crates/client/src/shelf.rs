@@ -15,7 +15,7 @@ use bytes::Bytes;
 use hawser_mls::{KeyPackageSecrets, Lifetime, SecretBytes};
 use hawser_protocol::limits::{CLAIM_USE_MS, STOCK_PACKAGES};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
-use hawser_protocol::wire::{self, Refusal, Stock};
+use hawser_protocol::wire::{self, Reason, Refusal, Stock};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -44,6 +44,9 @@ const KEPT: usize = 10 * STOCK_PACKAGES;
 /// The most leaf keys of erased packages. A delayed message may need any of them, so no more one-time
 /// packages are made than will fit. Only a relay that demands last resorts can push out the oldest.
 const KEPT_LEAVES: usize = 4 * KEPT;
+
+/// A relay that is merely busy asks for a shorter wait than this.
+const LONG_WAIT_MS: u32 = 10_000;
 
 /// What is left of an erased package that is still valid.
 struct Leaf {
@@ -111,12 +114,15 @@ pub(crate) struct Shelf {
     is_stale: bool,
     /// The relay has refused a Stock for good, so there is no other until the next connection.
     refused: bool,
+    /// The relay has said that it will not take the Stock soon.
+    is_put_off: bool,
     pub(crate) repeat: RetryTimer,
 }
 
 impl Shelf {
+    /// Whether a Stock is on its way. One that waits for room or for its owner's quota is not.
     pub(crate) fn is_stocking(&self) -> bool {
-        self.stock.is_some()
+        self.stock.is_some() && !self.is_put_off
     }
 
     pub(crate) fn handle_shelf(&mut self, shelf: wire::Shelf, cx: &mut Context) {
@@ -125,6 +131,7 @@ impl Shelf {
         }
         if let Some((stock, _)) = self.stock.take_if(|(stock, _)| stock.batch <= shelf.batch) {
             self.repeat.reset();
+            self.is_put_off = false;
             if !stock.last_resort.is_empty() {
                 self.ledger.renewed_ms = cx.log_ms();
                 cx.output.touch(Key::Shelf);
@@ -136,6 +143,7 @@ impl Shelf {
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {
+        self.is_put_off = refusal.reason() == Reason::Full || refusal.retry_after_ms > LONG_WAIT_MS;
         if refusal.reason().is_final() {
             (self.stock, self.refused) = (None, true);
             self.repeat.reset();

@@ -16,9 +16,17 @@ const LOCKED_PREFIX: &str = "hawser1.locked-";
 /// Whoever has a link can try passcodes offline, so there must be too many to try.
 const PASSCODE_BYTES: usize = 10;
 
+/// A code begins with a checksum of the rest, as a `fixed32` field numbered 15. So a release that does
+/// not know of it passes over it.
+const CHECKSUM_KEY: u8 = 15 << 3 | 5;
+/// The most lines that a code may have been broken into.
+const PIECES: usize = 1024;
+
 /// Text or bytes that are not an invitation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("this is not a whole invitation; one begins with `{PREFIX}` and has no spaces")]
+#[error(
+    "this is not a whole invitation, or a character in it is wrong; one begins with `{PREFIX}`"
+)]
 pub struct BadInvitation;
 
 /// A passcode that is not this invitation's.
@@ -39,7 +47,9 @@ impl Invitation {
 
     /// The invitation as text that is safe in a URL. It holds the secret.
     pub fn to_code(&self) -> String {
-        format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(self.encode_to_vec()))
+        let body = self.encode_to_vec();
+        let bytes = [&[CHECKSUM_KEY], &hash(&[&body])[..4], &body].concat();
+        format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
 
     /// The invitation as a link may carry it, and the passcode that must go with that. It names
@@ -92,8 +102,7 @@ impl FromStr for LockedInvitation {
     type Err = BadInvitation;
 
     fn from_str(code: &str) -> Result<Self, BadInvitation> {
-        let encoded = code.trim().strip_prefix(LOCKED_PREFIX).ok_or(BadInvitation)?;
-        decode(encoded).map(Self)
+        find(code, LOCKED_PREFIX).map(Self)
     }
 }
 
@@ -101,8 +110,7 @@ impl FromStr for Invitation {
     type Err = BadInvitation;
 
     fn from_str(code: &str) -> Result<Self, BadInvitation> {
-        let encoded = code.trim().strip_prefix(PREFIX);
-        decode(encoded.filter(|_| !code.contains(LOCKED_PREFIX)).ok_or(BadInvitation)?)
+        if code.contains(LOCKED_PREFIX) { Err(BadInvitation) } else { find(code, PREFIX) }
     }
 }
 
@@ -112,8 +120,28 @@ impl fmt::Debug for Invitation {
     }
 }
 
+/// The code in a text, which may have words around it and may have been broken into lines.
+fn find(text: &str, prefix: &str) -> Result<Invitation, BadInvitation> {
+    let ((_, rest), mut encoded) = (text.split_once(prefix).ok_or(BadInvitation)?, String::new());
+    let pieces = rest.split(|it| !is_digit(it)).filter(|it| !it.is_empty());
+    let found = pieces.take(PIECES).find_map(|piece| {
+        encoded += piece;
+        decode(&encoded).ok()
+    });
+    found.ok_or(BadInvitation)
+}
+
+fn is_digit(it: char) -> bool {
+    it.is_ascii_alphanumeric() || it == '-' || it == '_'
+}
+
 fn decode(encoded: &str) -> Result<Invitation, BadInvitation> {
     let bytes = URL_SAFE_NO_PAD.decode(encoded).map_err(|_| BadInvitation)?;
+    if let Some(([CHECKSUM_KEY, checksum @ ..], body)) = bytes.split_first_chunk::<5>()
+        && !hash(&[body]).starts_with(checksum)
+    {
+        return Err(BadInvitation);
+    }
     let invitation = Invitation::decode(bytes.as_slice()).map_err(|_| BadInvitation)?;
     // The secret is the last field, so this also catches a code that was cut short.
     if invitation.secret.is_empty() { Err(BadInvitation) } else { Ok(invitation) }
@@ -123,6 +151,38 @@ fn decode(encoded: &str) -> Result<Invitation, BadInvitation> {
 mod tests {
     use super::*;
     use crate::wire::Relay;
+
+    fn invitation() -> Invitation {
+        let mut invitation = Invitation { secret: vec![7; 32].into(), ..<_>::default() };
+        invitation.federation.tls_root = Vec::from_iter(0..200).into();
+        invitation
+    }
+
+    #[test]
+    fn a_code_is_read_however_it_was_kept() {
+        let code = invitation().to_code();
+        let lines =
+            Vec::from_iter(code.as_bytes().chunks(60).map(|it| str::from_utf8(it).unwrap()));
+        let unchecked = format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(invitation().encode_to_vec()));
+        for text in [
+            lines.join("\r\n"),
+            format!("\u{feff}\nRecovery code: \"{code}\"."),
+            format!("> {}\nKeep it safe", lines.join("\n> ")),
+            unchecked,
+        ] {
+            assert_eq!(text.parse(), Ok(invitation()), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_code_with_a_wrong_character_is_never_read_as_another() {
+        let code = invitation().to_code();
+        for at in 0..code.len() {
+            let mut damaged = code.clone();
+            damaged.replace_range(at..=at, if &code[at..=at] == "A" { "B" } else { "A" });
+            assert_eq!(damaged.parse().unwrap_or(invitation()), invitation(), "{at}");
+        }
+    }
 
     #[test]
     fn a_link_names_six_relays_in_service_from_every_region_and_the_fallback() {

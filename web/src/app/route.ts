@@ -3,7 +3,8 @@
 import { useSyncExternalStore } from "react";
 import { Signal } from "./signal";
 
-const INVITATION = /hawser1\.[\w-]+/;
+// A code that was kept on paper has several lines. The client finds where it ends.
+const INVITATION = /hawser1\.[\w-]+(\s+[\w-]+)*/;
 const LOCKED = "hawser1.locked-";
 
 /** The invitation that the app was opened with. */

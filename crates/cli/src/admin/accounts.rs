@@ -9,9 +9,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use hawser_protocol::LockedInvitation;
-use hawser_protocol::wire::Invitation;
 use hawser_protocol::wire::amendment::Action;
-use hawser_protocol::{AccountId, Authority, DeviceId, Ending, InvitationState, Terms, handle};
+use hawser_protocol::wire::list_entry::Event;
+use hawser_protocol::wire::{Grant, Invitation};
+use hawser_protocol::{
+    AccountId, Authority, DeviceId, Ending, InvitationState, Terms, Trust, handle,
+};
 use hawser_relay::admin::{AccountQuery, AccountReport, DeviceReport, InvitationReport, Order};
 use hawser_relay::federation::{Member, load_authority};
 use serde_json::{Value, json};
@@ -135,7 +138,7 @@ impl Accounts {
         let code = name.rsplit_once('#').map_or(name, |(_, code)| code);
         let outline = |_| code.parse().map(|it: LockedInvitation| it.outline().clone());
         if let Ok(invitation) = code.parse::<Invitation>().or_else(outline) {
-            let account = self.named(&invitation.grant.account.to_string())?.account;
+            let account = self.open_if_unregistered(&invitation.grant)?;
             return Ok((account, invitation.key().to_vec()));
         }
         let mut found = None;
@@ -160,6 +163,30 @@ impl Accounts {
         found.ok_or_else(|| {
             usage(format!("no open invitation is {name}; `hawser admin invitations` lists them"))
         })
+    }
+
+    /// An interrupted roster leaves codes that work, although their accounts do not exist yet. Only an
+    /// account can list a cancellation.
+    fn open_if_unregistered(&self, grant: &Grant) -> Result<AccountId> {
+        if self.find(&AccountQuery::Id(grant.account))?.is_some() {
+            return Ok(grant.account);
+        }
+        let trust = Trust::from(&self.console.directory.federation.for_devices());
+        trust
+            .verify_event(&Event::Invited(grant.clone()))
+            .map_err(|why| usage(format!("this code cannot be used: {why}")))?;
+        if u128::from(grant.enrol_by_ms) < SystemTime::UNIX_EPOCH.elapsed()?.as_millis() {
+            return Err(usage("this code has expired, and cannot be used"));
+        }
+        let query = AccountQuery::Handle(grant.handle.clone());
+        let report = self.carry_out(&Order::Register(grant.clone()), &query, |_| true)?;
+        if report.account != grant.account {
+            let taker = &report.handle;
+            return Err(usage(format!(
+                "this code cannot be used, as {taker:?} is another account"
+            )));
+        }
+        Ok(grant.account)
     }
 
     pub(super) fn cancel(&self, name: &str) -> Result<()> {
@@ -329,10 +356,7 @@ impl Accounts {
             // A large account is slow to describe, and the node needs its time for the order.
             pause = (began.elapsed() / 4).clamp(POLL_INTERVAL, RESEND_INTERVAL);
         }
-        bail!(
-            anyhow::Error::from(Stop::Offline)
-                .context("the cluster has not confirmed this; repeat it")
-        )
+        bail!(Stop::Unanswered("See `hawser admin person`, and repeat it if need be."))
     }
 }
 

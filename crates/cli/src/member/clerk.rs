@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use hawser_client::native::ClerkSession;
+use hawser_client::native::{ClerkSession, Mark};
 use hawser_protocol::{Account, AccountId, InvitationState, Terms, handle};
 use serde_json::{Value, json};
 
@@ -13,6 +13,8 @@ use super::text::line;
 use crate::admin::{date, invitation_id};
 use crate::exit::usage;
 use crate::invite::Wanted;
+
+const REPEAT: &str = "Repeat it. `hawser clerk person` shows how things stand.";
 
 /// Invite people and revoke their devices, with a clerk's key
 ///
@@ -63,8 +65,10 @@ impl ClerkKey {
     }
 }
 
-pub(super) fn now_ms() -> u64 {
-    millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
+/// The time by the relays' clock, once one has answered. They judge an invitation by its date.
+pub(super) fn now_ms(session: &Session) -> u64 {
+    let skew_ms = session.client.state().borrow().clock_skew_ms.unwrap_or(0);
+    millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()).saturating_add_signed(skew_ms)
 }
 
 pub(super) fn millis(span: Duration) -> u64 {
@@ -83,7 +87,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             let key = keys
                 .find(|key| invitation_id(key) == id)
                 .ok_or_else(|| lacks(&account, "invitation"))?;
-            session.ask(clerk.cancel(&account, key)).await?;
+            session.order(clerk.cancel(&account, key), REPEAT).await?;
             let text = format!("Cancelled invitation {id} for {}.", line(account.handle()));
             session.say(json!({ "cancelled": id, "person": account.handle() }), text)
         }
@@ -94,7 +98,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                 ids.filter(|id| device.len() >= 8 && id.to_string().starts_with(&device)),
             );
             let [id] = fitting[..] else { return Err(lacks(&account, "device")) };
-            session.ask(clerk.revoke(&account, id)).await?;
+            session.order(clerk.revoke(&account, id), REPEAT).await?;
             let text = format!("Revoked device {id} of {}.", line(account.handle()));
             session.say(json!({ "revoked": id.to_string(), "person": account.handle() }), text)
         }
@@ -113,28 +117,52 @@ async fn invite(wanted: &Wanted, clerk: &ClerkSession, session: &Session) -> Res
         }
         (
             it.id(),
-            if invitee.is_recovery { it.next_recovery_serial() } else { it.next_serial(now_ms()) },
+            if invitee.is_recovery {
+                it.next_recovery_serial()
+            } else {
+                it.next_serial(now_ms(session))
+            },
         )
-    } else if session
-        .ask(session.client.account(&name))
-        .await?
-        .is_some_and(|it| handle::selects(&name, it.handle()))
-    {
-        return Err(usage(format!(
-            "{name:?} is taken. Choose another, or for that same person add --another-device"
-        )));
     } else {
-        (AccountId::random(&name, &mut rand::rng()), 1)
+        let found = session.ask(session.client.account(&name)).await?;
+        match found.filter(|it| handle::selects(&name, it.handle())) {
+            None => {
+                let id = AccountId::random(&name, &mut rand::rng());
+                session.client.set_mark(Mark::UntoldInvitation(id), 1).await?;
+                (id, 1)
+            }
+            Some(it) if is_left_unfinished(&it, &name, session).await? => {
+                (it.id(), it.next_serial(now_ms(session)))
+            }
+            Some(_) => {
+                return Err(usage(format!(
+                    "{name:?} is taken. Choose another, or for that same person add --another-device"
+                )));
+            }
+        }
+    };
+    let advice = match invitee.is_recovery {
+        true => {
+            "Repeat it until it prints a code: their last recovery code may have been cancelled."
+        }
+        false => REPEAT,
     };
     let terms = Terms {
         enrol_within_ms: millis(invitee.expires_in),
         term_ms: millis(invitee.valid_for),
         serial,
         is_recovery: invitee.is_recovery,
-        ..Terms::new(id, &name, now_ms())
+        ..Terms::new(id, &name, now_ms(session))
     };
-    let invitation = session.ask(clerk.invite(terms, &mut rand::rng())).await?;
-    wanted.print(&invitation, session.options.json, &format!("clerk cancel {name:?}"))
+    let invitation = session.order(clerk.invite(terms, &mut rand::rng()), advice).await?;
+    wanted.print(&invitation, session.options.json, &format!("clerk cancel {name:?}"))?;
+    Ok(session.client.set_mark(Mark::UntoldInvitation(id), 0).await?)
+}
+
+/// Whether this device opened the account, and was interrupted before anybody had its invitation.
+async fn is_left_unfinished(account: &Account, name: &str, session: &Session) -> Result<bool> {
+    let is_untold = session.client.mark(Mark::UntoldInvitation(account.id())).await? == 1;
+    Ok(is_untold && account.handle() == name && account.devices().is_empty())
 }
 
 async fn account(person: &str, session: &Session) -> Result<Account> {
@@ -154,7 +182,8 @@ fn show(account: &Account, session: &Session) -> Result<()> {
         text += &format!("\nDevice {}, enrolled {}", it.id, date(it.enrolled_ms));
         json!({ "device": it.id.to_string(), "enrolled_ms": it.enrolled_ms })
     }));
-    let open = account.invitations(now_ms()).filter(|(_, state)| *state == InvitationState::Open);
+    let open =
+        account.invitations(now_ms(session)).filter(|(_, state)| *state == InvitationState::Open);
     let invitations = Value::from_iter(open.map(|(it, _)| {
         let (id, kind) =
             (invitation_id(&it.key), if it.is_recovery { "Recovery code" } else { "Invitation" });

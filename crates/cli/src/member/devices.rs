@@ -342,7 +342,8 @@ pub(super) async fn status(session: &Session) -> Result<()> {
     let look = move |it: &Device| {
         let relay = it.serving_relay().map(|relay| relay.name.clone());
         let unmade = it.groups().filter(|group| group.status() == Status::Creating).count();
-        let queued = queued(it).len() + unmade + it.account_operations();
+        let queued =
+            queued(it).len() + unmade + it.queued_declines().count() + it.account_operations();
         (identify(it), it.federation().name.clone(), relay, queued)
     };
     let (me, federation, relay, queued) = client.inspect(look).await?;

@@ -2,12 +2,13 @@
 
 use std::io::{IsTerminal, stdin};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use hawser_client::Device;
-use hawser_client::native::{Client, Enrolment, InvitationError, Secret};
+use hawser_client::native::{Client, Enrolment, InvitationError, Secret, State};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 
+use super::offline::explained;
 use super::options::{Options, passphrase};
 use super::session::TIMEOUT;
 use super::text::{line, names, short};
@@ -32,7 +33,7 @@ pub(crate) struct Args {
 }
 
 pub(super) async fn run(args: Args, options: Options) -> Result<()> {
-    let code = args.code.map_or_else(|| paste("Invitation"), Ok)?;
+    let code = args.code.map_or_else(paste_invitation, Ok)?;
     let parse = |passcode: Option<&str>| Enrolment::parse(&code, passcode, args.region.as_deref());
     let enrolment = match parse(None) {
         Err(InvitationError::NeedsPasscode) => {
@@ -57,8 +58,12 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     let enrolling = Client::enrol_watched(&home, secret, &invitation, region, |it| state = it);
     let client = tokio::time::timeout(options.timeout.unwrap_or(TIMEOUT), enrolling).await;
     drop(spinner);
-    let client = client.map_err(|_| super::offline::explained(Stop::Offline, &state.borrow()));
-    let client = client.context("not enrolled yet; the same code will still do")??;
+    let client = client.map_err(|_| time_out(&state.borrow()))??;
+    if client.state().borrow().relays_full {
+        eprintln!(
+            "hawser: the relays' disks are full, so this device can join groups only once there is room"
+        );
+    }
     let device = client.inspect(|it| it.id().to_string()).await?;
     let is_passed_over = |it: &Device| {
         it.device_list().device(it.id()).is_some_and(|me| it.device_list().is_passed_over(me))
@@ -93,6 +98,30 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
             home.display(),
         ),
     )
+}
+
+fn time_out(state: &State) -> anyhow::Error {
+    let advice = "Repeat it with the same code and the same --home. The code may be used up for any \
+        other, and a recovery code may have revoked your other devices.";
+    match state.has_reached {
+        true => explained(Stop::Unanswered(advice), state),
+        false => {
+            explained(Stop::Offline, state).context("not enrolled yet; the same code will still do")
+        }
+    }
+}
+
+/// A code that was kept on paper has many lines, and perhaps a label. This reads until it is whole.
+fn paste_invitation() -> Result<String> {
+    let mut text = paste("Invitation, and then an empty line if it is not taken")?;
+    while let Err(InvitationError::Code(_)) = Enrolment::parse(&text, None, None) {
+        let Some(line) = stdin().lines().next().transpose()? else { break };
+        if line.is_empty() && stdin().is_terminal() && text.contains("hawser1") {
+            break;
+        }
+        text = format!("{text}\n{line}");
+    }
+    Ok(text)
 }
 
 fn paste(what: &str) -> Result<String> {

@@ -161,5 +161,11 @@ pub(super) fn matching(device: &Device, typed: &str) -> Vec<GroupId> {
         (!wanted.is_empty() && fold(group.latest_name()) == wanted)
             || begins_id(&wanted, group.id())
     };
-    device.groups().filter(fits).map(|group| group.id()).collect()
+    let mut found = Vec::from_iter(device.groups().filter(fits));
+    // `Maße` and `Masse` fit each other. Spelling decides only for a group that the user has chosen.
+    let is_spelt = |it: &GroupView| it.latest_name().to_lowercase() == typed.to_lowercase();
+    if found.iter().any(|it| is_spelt(it) && it.is_accepted()) {
+        found.retain(is_spelt);
+    }
+    found.iter().map(GroupView::id).collect()
 }

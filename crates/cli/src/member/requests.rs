@@ -1,13 +1,14 @@
 //! `hawser requests`, `accept` and `decline`.
 
 use anyhow::Result;
-use hawser_client::{Device, GroupView};
+use hawser_client::native::CatchUp;
+use hawser_client::{Device, GroupView, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::handle::selects;
 use serde_json::json;
 
 use super::naming::Which;
-use super::session::Session;
+use super::session::{POLL, Session};
 use super::text::{self, count, line, short, table};
 
 /// Leave a group at once, and forget it if it is a request
@@ -81,11 +82,26 @@ pub(super) async fn decline(Decline { group, from }: Decline, session: &Session)
         Some(group) => vec![group],
         None => session.client.inspect(theirs).await?,
     };
+    let mut awaited = Vec::new();
+    for &group in &groups {
+        // If it was never saved, no relay will say that the device has left it.
+        if session.view(group, |it| it.status()).await? != Status::Creating {
+            awaited.push(group);
+        }
+        session.client.decline(group).await?;
+    }
+    let is_over = move |device: &Device| !awaited.iter().any(|it| device.is_declining(*it));
+    let confirmed = async {
+        while !session.client.inspect(is_over.clone()).await? {
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(())
+    };
+    session.finish(confirmed).await?;
+    // The user's other devices learn of it from the account's block list.
+    session.try_catch_up(CatchUp::Account).await?;
     for group in &groups {
-        session.client.decline(*group).await?;
         session.say(json!({ "group": group.to_string(), "declined": true }), "")?;
     }
-    // This gives the relay time to hear of it. If it does not, a later command tells it.
-    session.freshen().await?;
     session.options.say_aside(format!("Declined {}.", count(groups.len(), "group")))
 }

@@ -13,16 +13,16 @@ use anyhow::{Context, Result};
 use hawser_client::native::{ClerkSession, Error};
 use hawser_client::people_list::{RosterFile, RosterRow};
 use hawser_client::timeline::Operation;
-use hawser_client::{Device, Intent};
+use hawser_client::{Device, Intent, Listing};
 use hawser_protocol::text::fold;
-use hawser_protocol::wire::{Policy, Who};
+use hawser_protocol::wire::{Grant, Invitation, Policy, Who};
 use hawser_protocol::{Account, AccountId, Terms};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::task::JoinSet;
 
 use self::invitations::InvitationFile;
-use self::known_groups::{KnownGroups, known_groups};
-use self::plan::Plan;
+use self::known_groups::KnownGroups;
+use self::plan::{PersonPlan, Plan};
 use super::clerk::{ClerkKey, millis, now_ms};
 use super::session::{Session, queued};
 use super::text::{count, names, title};
@@ -63,6 +63,12 @@ pub(crate) struct Args {
     yes: bool,
 }
 
+impl Args {
+    fn invitations(&self) -> PathBuf {
+        self.invitations.clone().unwrap_or(self.file.with_extension("invitations.csv"))
+    }
+}
+
 pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
     let RosterFile { rows, ignored } = super::targets::read(&args.file, RosterFile::parse)?;
     if !ignored.is_empty() {
@@ -77,9 +83,12 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
         async move { client.account(&person).await }
     });
     let accounts = run_all("Looking up", lookups.collect(), session).await?;
-    let (mut known, me) = client.inspect(|it| (known_groups(it), it.person().to_owned())).await?;
+    let administered = session.ask(client.lookup_administered()).await?;
+    let look = move |it: &Device| (KnownGroups::new(it, &administered), it.person().to_owned());
+    let (mut known, me) = client.inspect(look).await?;
     read_histories(&rows, &accounts, &mut known, session).await?;
-    let mut plan = Plan::new(rows.into_iter().zip(accounts), &known, &me, clerk.as_ref(), now_ms());
+    let mut plan =
+        Plan::new(rows.into_iter().zip(accounts), &known, &me, clerk.as_ref(), now_ms(session));
     let (object, text) = plan.summary();
     session.say(object, text)?;
 
@@ -95,6 +104,9 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
                 cut_short(error).context("not every group is filled yet; run this again to finish")
             );
         }
+    }
+    if !args.dry_run && args.app.is_some() && saved_in.is_none() && args.invitations().exists() {
+        InvitationFile::open(&args.invitations(), args.app.as_deref())?.save()?;
     }
     for (object, text) in plan.people.iter().map(|it| it.report(!args.dry_run)) {
         session.say(object, text)?;
@@ -130,8 +142,8 @@ async fn tell_of_queued(session: &Session) -> Result<()> {
 /// What an interrupted run left queued comes first, so that nothing is planned twice.
 async fn finish_queued(session: &Session) -> Result<()> {
     let look = |device: &Device| {
-        let usable =
-            BTreeSet::from_iter(known_groups(device).into_values().flatten().map(|it| it.id));
+        let named = KnownGroups::new(device, &Listing::default()).named;
+        let usable = BTreeSet::from_iter(named.into_values().flatten().map(|it| it.id));
         let mut tickets = queued(device);
         tickets.retain(|it| {
             usable.contains(&it.group) && !matches!(it.operation, Operation::Message(_))
@@ -155,7 +167,7 @@ async fn read_histories(
     let mut read = BTreeSet::new();
     for (row, _) in rows.iter().zip(accounts).filter(|(_, account)| account.is_some()) {
         for name in &row.groups {
-            if let Some(Ok(group)) = known.get_mut(&fold(name))
+            if let Some(Ok(group)) = known.named.get_mut(&fold(name))
                 && !group.roll.contains(&row.person)
                 && read.insert(group.id)
             {
@@ -191,71 +203,89 @@ async fn invite(
     clerk: &ClerkSession,
     session: &Session,
 ) -> Result<Option<PathBuf>> {
-    let path = args.invitations.clone().unwrap_or(args.file.with_extension("invitations.csv"));
-    let (mut file, rng) = (InvitationFile::open(&path)?, &mut rand::rng());
+    let mut file = InvitationFile::open(&args.invitations(), args.app.as_deref())?;
     for person in &plan.people {
+        let Some(Invitation { grant, .. }) = file.get(&person.handle) else { continue };
+        let account = person.account.as_ref();
         // Somebody else has taken the handle since an interrupted run.
-        let saved = file.get(&person.handle).zip(person.account.as_ref());
-        if saved.is_some_and(|(it, account)| it.grant.account != account.id()) {
+        let is_taken = account.is_some_and(|it| it.id() != grant.account);
+        let is_spent = grant.enrol_by_ms <= now_ms(session)
+            || account.is_some_and(|it| it.invitations(0).any(|(it, _)| it.key == grant.key));
+        if is_taken || (person.is_invited && is_spent) {
             file.remove(&person.handle);
         }
     }
     let mut people =
         Vec::from_iter(plan.people.iter_mut().filter(|it| it.is_invited || it.is_named));
-    let mut jobs = Vec::new();
-    for person in &people {
-        // An interrupted run's invitation may yet reach the relays.
-        let unregistered = file.get(&person.handle).map(|it| it.grant.clone()).filter(|it| {
-            let is_its = person.account.as_ref().is_none_or(|account| account.id() == it.account);
-            is_its && now_ms() < it.enrol_by_ms
-        });
-        let (mut id, serial) = match &person.account {
-            Some(account) => (account.id(), account.next_serial(now_ms())),
-            None => (AccountId::random(&person.handle, rng), 1),
-        };
-        let grant = match unregistered {
-            _ if !person.is_invited => None,
-            Some(grant) => {
-                id = grant.account;
-                Some(grant)
-            }
-            None => {
-                let terms = Terms::new(id, &person.handle, now_ms());
-                let terms = Terms { serial, enrol_within_ms: millis(args.expires_in), ..terms };
-                let invitation = clerk.sign(terms, rng)?;
-                file.insert(invitation.clone());
-                Some(invitation.grant)
-            }
-        };
-        let name = person.is_named.then(|| person.row.name.clone());
-        let (clerk, handle) = (clerk.clone(), person.handle.clone());
-        jobs.push(async move {
-            if let Some(grant) = grant
-                && let Some(why) = problem(clerk.register(&grant).await)?
-            {
-                return Ok((Some(why), None));
-            }
-            let Some(name) = name else { return Ok((None, None)) };
-            Ok((None, problem(clerk.name(id, &handle, &name).await)?))
-        });
-    }
-    file.save(args.app.as_deref())?;
-    let outcomes = run_all("Inviting", jobs, session).await;
-    let outcomes = outcomes
-        .map_err(cut_short)
-        .context("not everyone is invited yet; run this again to finish")?;
-    for (person, (uninvited, unnamed)) in people.iter_mut().zip(outcomes) {
-        if uninvited.is_some() {
-            file.remove(&person.handle);
-            (person.is_invited, person.added) = (false, Vec::new());
+    while !people.is_empty() {
+        // An interrupted run's invitation may yet reach the relays, so it is used again. If they
+        // refuse it, as they do after a cold start, the next round makes another.
+        let (mut jobs, mut reused) = (Vec::new(), Vec::new());
+        for person in &people {
+            let saved = file.get(&person.handle).map(|it| it.grant.clone());
+            reused.push(saved.is_some());
+            let grant = match saved {
+                _ if !person.is_invited => None,
+                Some(grant) => Some(grant),
+                None => {
+                    let invitation = sign(person, args, clerk, now_ms(session))?;
+                    file.insert(invitation.clone());
+                    Some(invitation.grant)
+                }
+            };
+            jobs.push(register_and_name(person, grant, clerk));
         }
-        if let Some(why) = uninvited.or(unnamed) {
-            person.is_named = false;
-            person.problems.push(why);
+        file.save()?;
+        let outcomes = run_all("Inviting", jobs, session).await.map_err(cut_short);
+        let outcomes = outcomes.context("not everyone is invited yet; run this again to finish")?;
+        let ended = std::mem::take(&mut people).into_iter().zip(reused).zip(outcomes);
+        for ((person, is_reused), (uninvited, unnamed)) in ended {
+            if uninvited.is_some() {
+                file.remove(&person.handle);
+                if is_reused {
+                    people.push(person);
+                    continue;
+                }
+                (person.is_invited, person.added) = (false, Vec::new());
+            }
+            if let Some(why) = uninvited.or(unnamed) {
+                person.is_named = false;
+                person.problems.push(why);
+            }
         }
     }
-    file.save(args.app.as_deref())?;
-    Ok(people.iter().any(|it| it.is_invited).then_some(file.path))
+    file.save()?;
+    Ok(plan.people.iter().any(|it| it.is_invited).then_some(file.path))
+}
+
+fn sign(person: &PersonPlan, args: &Args, clerk: &ClerkSession, now_ms: u64) -> Result<Invitation> {
+    let rng = &mut rand::rng();
+    let (id, serial) = match &person.account {
+        Some(account) => (account.id(), account.next_serial(now_ms)),
+        None => (AccountId::random(&person.handle, rng), 1),
+    };
+    let terms = Terms::new(id, &person.handle, now_ms);
+    Ok(clerk.sign(Terms { serial, enrol_within_ms: millis(args.expires_in), ..terms }, rng)?)
+}
+
+/// Ends with why she was not invited, or else why she was not named.
+fn register_and_name(
+    person: &PersonPlan,
+    grant: Option<Grant>,
+    clerk: &ClerkSession,
+) -> impl Future<Output = Result<(Option<String>, Option<String>), Error>> + use<> {
+    let id = grant.as_ref().map(|it| it.account).or(person.account.as_ref().map(Account::id));
+    let name = id.filter(|_| person.is_named).map(|id| (id, person.row.name.clone()));
+    let (clerk, handle) = (clerk.clone(), person.handle.clone());
+    async move {
+        if let Some(grant) = grant
+            && let Some(why) = problem(clerk.register(&grant).await)?
+        {
+            return Ok((Some(why), None));
+        }
+        let Some((id, name)) = name else { return Ok((None, None)) };
+        Ok((None, problem(clerk.name(id, &handle, &name).await)?))
+    }
 }
 
 async fn fill_groups(Plan { people, groups }: &mut Plan, session: &Session) -> Result<()> {

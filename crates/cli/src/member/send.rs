@@ -114,6 +114,10 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         // If the device has failed, the wait below says what that means for these messages.
         drop(session.warn(group).await.and(session.explain_hold(*first).await));
     }
+    let say_queued = || session.say(json!({ "group": group.to_string(), "queued": true }), "");
+    if args.manner.no_wait && failure.is_some() {
+        tickets.iter().try_for_each(|_| say_queued())?;
+    }
     // Each message has its own fate: one may be refused, and the next saved.
     let (total, several) = (tickets.len(), tickets.len() > 1);
     for (number, ticket) in (1..).zip(tickets) {
@@ -121,9 +125,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         let Some(Error::Refused(reason)) = error.downcast_ref() else {
             // Exit code 4 would say that every line is queued.
             let Some(failure) = failure.filter(|_| is_queued(&error)) else { return Err(error) };
-            for _ in number..=total {
-                session.say(json!({ "group": group.to_string(), "queued": true }), "")?;
-            }
+            (number..=total).try_for_each(|_| say_queued())?;
             let waiting = count(total + 1 - number, "message");
             return Err(failure.context(format!("{waiting} will go out later, but not the rest")));
         };

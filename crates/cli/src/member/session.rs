@@ -75,11 +75,18 @@ impl Session {
         Ok(self.client.inspect_group(group, look).await?)
     }
 
-    /// Waits for an answer from the relays.
+    /// Waits for the answer to a question, which changes nothing.
     pub(super) async fn ask<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T> {
-        let answer = self.wait(TIMEOUT, work).await.ok_or_else(|| self.give_up(Stop::Offline))?;
-        self.waited.take();
-        Ok(answer?)
+        Ok(self.answer(work, || Stop::Offline).await??)
+    }
+
+    /// Waits for a change that is not queued, and may be made even if this gives up.
+    pub(super) async fn order<T>(
+        &self,
+        work: impl Future<Output = Result<T, Error>>,
+        advice: &'static str,
+    ) -> Result<T> {
+        Ok(self.answer(work, || Stop::Unanswered(advice)).await??)
     }
 
     /// Waits for something that will be done even if this gives up.
@@ -89,9 +96,18 @@ impl Session {
     ) -> Result<T> {
         let queued =
             || if self.client.state().borrow().relays_full { Stop::Full } else { Stop::Queued };
-        let ended = self.wait(TIMEOUT, work).await.ok_or_else(|| self.give_up(queued()))?;
+        self.answer(work, queued).await?.map_err(crate::exit::after_queuing)
+    }
+
+    /// `silence` says what it means if the time runs out.
+    async fn answer<T>(
+        &self,
+        work: impl Future<Output = T>,
+        silence: impl FnOnce() -> Stop,
+    ) -> Result<T> {
+        let answer = self.wait(TIMEOUT, work).await.ok_or_else(|| self.give_up(silence()))?;
         self.waited.take();
-        ended.map_err(crate::exit::after_queuing)
+        Ok(answer)
     }
 
     /// The same, if `work` also does the queuing, for which it may have had to wait.
@@ -233,8 +249,9 @@ impl Session {
         }
         // What the device sends of its own accord has no ticket.
         let is_posting = move |device: &Device| {
-            able_groups(device)
-                .any(|it| is_own(it.id()) && it.status() == Status::Member && it.is_posting())
+            device.queued_declines().any(is_own)
+                || able_groups(device)
+                    .any(|it| is_own(it.id()) && it.status() == Status::Member && it.is_posting())
         };
         let (began, left) = (Instant::now(), self.time_left().unwrap_or(SHORT_TIMEOUT));
         while self.client.inspect(is_posting).await? && began.elapsed() < SHORT_TIMEOUT.min(left) {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use hawser_client::people_list::{BadList, PeopleList};
 
 use super::naming::Which;
-use crate::exit::usage;
+use crate::exit::{Stop, usage};
 
 #[derive(clap::Args)]
 pub(crate) struct Targets {
@@ -28,7 +28,16 @@ impl Targets {
     ) -> Result<()> {
         let Self { which, mut people, from } = self;
         let Some(path) = from else { return change(which, people).await };
-        let list = read(&path, PeopleList::parse)?;
+        let parse = |text: &str| match PeopleList::parse(text) {
+            Err(BadList::Empty) if !people.is_empty() => Ok(PeopleList::default()),
+            parsed => parsed,
+        };
+        let list = read(&path, parse)?;
+        if list.rows.is_empty() {
+            change(which, people).await?;
+            // It may be a failed export.
+            return Err(Stop::Partial).context(format!("{} names nobody", path.display()));
+        }
         people.extend(list.rows.iter().map(|row| row.person.clone()));
         change(which, people).await.map_err(|error| {
             let reason = error.to_string();
@@ -42,7 +51,7 @@ impl Targets {
     }
 }
 
-pub(super) fn read<T>(path: &Path, parse: fn(&str) -> Result<T, BadList>) -> Result<T> {
+pub(super) fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, BadList>) -> Result<T> {
     let bytes = std::fs::read(path).with_context(|| path.display().to_string())?;
     // This obeys a byte-order mark, so it reads UTF-16 too.
     let (text, ..) = encoding_rs::UTF_8.decode(&bytes);

@@ -1,6 +1,7 @@
 //! Inviting people and filling groups from a spreadsheet.
 
 use hawser_protocol::wire::Invitation;
+use hawser_protocol::{AccountId, Clerk, Terms};
 use serde_json::json;
 
 use crate::clerks::appoint;
@@ -154,4 +155,103 @@ fn a_roster_that_leaves_additions_queued_says_so_and_so_does_the_next() {
     for output in [first, run()] {
         assert!(String::from_utf8_lossy(&output.stderr).contains("adding bram to"), "{output:?}");
     }
+}
+
+#[test]
+fn a_roster_makes_no_group_that_another_of_the_clerks_devices_has() {
+    let fleet = Fleet::start(1, "");
+    let [hr, dan] = ["hr", "dan"].map(|it| Member::enrol(&fleet, it, 0));
+    let laptop = Member::at(&fleet, "laptop");
+    laptop.ok(&["enrol", text(&hr.ok(&["devices", "link", "--no-wait"])[0]["code"])]);
+    let file = write(&fleet, "crew.csv", "handle,group\ndan,Quay\n");
+    hr.ok(&["roster", "apply", &file]);
+    laptop.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+
+    let (new, code) = (Member::at(&fleet, "new"), fleet.hawser(&["invite", "hr", "--recovery"]));
+    new.ok(&["enrol", str::from_utf8(&code.stdout).unwrap()]);
+    new.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+    assert_eq!(dan.ok(&["groups"]).len(), 1);
+}
+
+#[test]
+fn a_namesake_of_the_clerks_group_does_not_stop_a_roster() {
+    let fleet = Fleet::start(1, "");
+    let [hr, eve, _] = ["hr", "eve", "dan"].map(|it| Member::enrol(&fleet, it, 0));
+    let own = hr.ok(&["create", "Quay"]).remove(0);
+    eve.ok(&["create", "quay", "hr"]);
+    hr.ok(&["roster", "apply", &write(&fleet, "crew.csv", "handle,group\ndan,Quay\n")]);
+    assert!(hr.ok(&["show", text(&own["group"])])[0]["members"].to_string().contains("dan"));
+}
+
+#[test]
+fn a_row_is_done_only_if_its_person_is_in_or_can_get_in() {
+    let fleet = Fleet::init(1, "").with_movable_clock().launched();
+    let (hr, key) = (Member::enrol(&fleet, "hr", 0), appoint(&fleet, "all", &["--prefix="]));
+    let file = write(&fleet, "crew.csv", "handle,group\ndan,Quay\neva,Quay\n");
+    hr.ok(&["roster", "apply", &file, &key]);
+    let (dan, codes) = (Member::at(&fleet, "dan"), invitations(&file));
+    dan.ok(&["enrol", &codes[0].to_code()]);
+    fleet.admin(&["cancel", &codes[1].to_code()]);
+    fleet.hawser(&["invite", "eva", "--another-device"]);
+    for day in [20.0, 40.0] {
+        fleet.skip_to(day);
+        dan.ok(&["status"]);
+    }
+    hr.fails(&["roster", "apply", &file], 10, "a problem in 1 row");
+    assert_eq!(dan.ok(&["groups"]).len(), 1);
+    assert_eq!(hr.ok(&["roster", "apply", &file, &key])[2]["invited"], true);
+    fleet.admin(&["cancel", &invitations(&file)[1].to_code()]);
+    hr.fails(&["roster", "apply", &file, &key], 3, "a problem in 1 row");
+}
+
+#[test]
+fn a_rosters_links_outlast_a_run_without_the_app_and_any_run_can_add_them() {
+    let fleet = Fleet::start(1, "");
+    let (hr, key) = (Member::enrol(&fleet, "hr", 0), appoint(&fleet, "all", &["--prefix="]));
+    let links = |table: &str, options: &[&str]| {
+        let file = write(&fleet, "crew.csv", table);
+        hr.ok(&[&["roster", "apply", &file, &key], options].concat());
+        let saved = std::fs::read_to_string(file.replace(".csv", ".invitations.csv")).unwrap();
+        saved.matches(",\"https://chat.example.org/a,b#hawser1.").count()
+    };
+    assert_eq!(links("handle\ndan\n", &[]), 0);
+    assert_eq!(links("handle\ndan\n", &["--app=https://chat.example.org/a,b"]), 1);
+    assert_eq!(links("handle\ndan\neva\n", &[]), 2);
+}
+
+/// Leaves a roster as if it had been interrupted once it had saved a code for `dan`.
+fn unregistered(fleet: &Fleet) -> (String, Invitation) {
+    let key = std::fs::read_to_string(fleet.dir.path().join("clerks/all.key")).unwrap();
+    let (clerk, rng): (Clerk, _) = (key.parse().unwrap(), &mut rand::rng());
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let terms = Terms::new(AccountId::random("dan", rng), "dan", now_ms);
+    let invitation = clerk.invite(fleet.federation.for_devices(), terms, None, rng).unwrap();
+    write(fleet, "crew.invitations.csv", &invitation.to_code());
+    (write(fleet, "crew.csv", "handle,group\ndan,Quay\n"), invitation)
+}
+
+#[test]
+fn the_operator_can_cancel_a_code_that_a_roster_had_yet_to_register() {
+    let fleet = Fleet::start(1, "");
+    let (hr, key) = (Member::enrol(&fleet, "hr", 0), appoint(&fleet, "all", &["--prefix="]));
+    let (file, invitation) = unregistered(&fleet);
+    fleet.admin(&["cancel", &invitation.to_code()]);
+    hr.fails(&["roster", "apply", &file, &key], 10, "a problem in 1 row");
+    Member::at(&fleet, "finder").fails(&["enrol", &invitation.to_code()], 3, "cancelled");
+}
+
+#[test]
+fn after_a_cold_start_an_interrupted_roster_finishes_even_by_a_slow_clock() {
+    let mut fleet = Fleet::init(1, "").with_movable_clock().launched();
+    let (hr, key) = (Member::enrol(&fleet, "hr", 0), appoint(&fleet, "all", &["--prefix="]));
+    let (file, _) = unregistered(&fleet);
+    fleet.end(0, "KILL");
+    fleet.skip_to(0.1);
+    fleet.launch(0);
+    fleet.await_ready(0);
+    for command in [&["roster", "apply", &file, &key][..], &["clerk", &key, "invite", "eva"]] {
+        let slow = hr.command(command).env_remove("LD_PRELOAD").output().unwrap();
+        assert!(slow.status.success(), "{slow:?}");
+    }
+    Member::at(&fleet, "dan").ok(&["enrol", &invitations(&file)[0].to_code()]);
 }

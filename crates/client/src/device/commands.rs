@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hawser_protocol::limits::{MESSAGE_BYTES, NAME_BYTES};
 use hawser_protocol::rules::judge_group;
 use hawser_protocol::wire::{
-    Federation, Invitation, LabelDigests, LabelTexts, Policy, Reason, Relay,
+    Federation, Invitation, LabelDigests, LabelTexts, Lookup, Policy, Reason, Relay,
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
@@ -175,6 +175,16 @@ impl Device {
     pub fn lookup(&mut self, person: &str, prefix: bool, now_ms: u64) -> LookupId {
         self.set_time(now_ms);
         let id = self.directory.look_up(person, prefix, &mut self.cx);
+        self.hurry();
+        id
+    }
+
+    /// Asks of which groups this person is an admin, even if this device is not in them. It ends as
+    /// a [lookup](Self::lookup) does, and the answer is only the relay's word.
+    pub fn lookup_administered(&mut self, now_ms: u64) -> LookupId {
+        self.set_time(now_ms);
+        let lookup = Lookup { handle: self.person().into(), administered: true, ..<_>::default() };
+        let id = self.directory.ask(lookup, &mut self.cx);
         self.hurry();
         id
     }

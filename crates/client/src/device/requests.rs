@@ -56,6 +56,19 @@ impl Device {
         Ok(())
     }
 
+    /// Whether the device has declined a group, and the relay has yet to say that its log has the leave.
+    pub fn is_declining(&self, group: GroupId) -> bool {
+        let consent = self.groups.get(&group).map(|it| &it.consent);
+        matches!(consent, Some(Consent::Withdrawn { confirmed: false, .. }))
+    }
+
+    /// Those groups, unless it is connected and is offered none of their seats: a relay forgets one
+    /// some time after it has ended.
+    pub fn queued_declines(&self) -> impl Iterator<Item = GroupId> {
+        let may_be_seated = !self.cx.connected || self.inbox.backlog.has_unended();
+        self.groups.keys().copied().filter(move |id| may_be_seated && self.is_declining(*id))
+    }
+
     pub(super) fn give_consent(&mut self, id: GroupId) {
         if self.stir(id).is_some_and(|(group, mut cx)| group.accept(&mut cx)) {
             self.promote_requests();

@@ -206,6 +206,8 @@ pub(super) fn has_expired(package: &KeyPackage, cx: &Scope) -> bool {
 fn put(id: u64, question: &Question, cx: &mut Scope) {
     cx.device.output.request(match question {
         Question::Package(device) => Claim { id, device: *device }.into(),
-        Question::Devices(person) => Lookup { id, handle: person.clone(), prefix: false }.into(),
+        Question::Devices(person) => {
+            Lookup { id, handle: person.clone(), ..Lookup::default() }.into()
+        }
     });
 }

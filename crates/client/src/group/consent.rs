@@ -3,9 +3,9 @@
 use hawser_mls::wire::{Content, PublicMessage};
 use hawser_mls::{Extensions, Proposal};
 use hawser_protocol::DeviceId;
-use hawser_protocol::wire::{Ask, Follow, Message, Seat, Turn, notice::Kind};
+use hawser_protocol::wire::{Ask, Follow, Message, Reason, Seat, Turn, notice::Kind};
 
-use super::{Group, Membership};
+use super::{Group, Membership, Status};
 use crate::consent::Consent;
 use crate::context::{Context, Scope};
 use crate::event::{Failure, GroupEvent};
@@ -162,6 +162,14 @@ impl Group {
             Consent::Pending(_) => true,
             Consent::Given | Consent::Implied(_) => false,
         };
+        let confirmed = self.is_over();
+        if self.status() == Status::Creating {
+            let why = "it was declined before the relays had confirmed it";
+            cx.event(GroupEvent::NotCreated(Reason::NotAMember.because(why)));
+        }
+        if !self.departing.contains(&cx.device.id) {
+            self.intents.give_up_leave(cx);
+        }
         let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));
         let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group).epoch());
         epoch.into_iter().for_each(|epoch| ask_to_leave(epoch, cx));
@@ -180,7 +188,7 @@ impl Group {
         let hidden = is_request && self.past.kept.is_none();
         self.close(next_epoch, &Failure::Unknown, cx);
         (self.breaker, self.read_ms) = (<_>::default(), cx.device.log_ms());
-        self.consent = Consent::Withdrawn { hidden, confirmed: false };
+        self.consent = Consent::Withdrawn { hidden, confirmed };
         if hidden {
             self.name = <_>::default();
             self.believe_if(|_| true, cx);

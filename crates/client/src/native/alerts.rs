@@ -59,8 +59,12 @@ impl Alerts {
                     let (group, preferences) = (entry.group, preferences[&entry.group]);
                     let alert = match mentioning_edit(&entry, &me) {
                         _ if position <= preferences.read => None,
-                        Some(record) => added_mention(messages, group, record, &me, began)?
-                            .filter(|it| it.position == position),
+                        Some(record) => {
+                            // A later message that is unread is told of by itself, with its edits.
+                            let told = began.max(preferences.read);
+                            added_mention(messages, group, record, &me, told)?
+                                .filter(|it| it.position == position)
+                        }
                         None => new_message(messages, position, entry)?
                             .and_then(|it| preferences.alerts(&it, 0, &me).next()),
                     };
@@ -103,16 +107,16 @@ fn mentioning_edit(entry: &Entry, me: &str) -> Option<u64> {
 }
 
 /// An alert at the position of the edit that last added a mention to a message, if that is no later
-/// than `began` and still has it.
+/// than `told` and still has it.
 fn added_mention(
     messages: &mut Messages,
     group: GroupId,
     record: u64,
     me: &str,
-    began: Position,
+    told: Position,
 ) -> Result<Option<Alert>, Error> {
     let mut entries = messages.entries_about(group, record, Amendments::AllEdits)?.into_iter();
-    let Some((position, message)) = entries.next().filter(|it| it.0 <= began) else {
+    let Some((position, message)) = entries.next().filter(|it| it.0 <= told) else {
         return Ok(None);
     };
     let (mut conversation, mut added) = (Conversation::new(group), None);

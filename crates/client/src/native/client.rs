@@ -80,13 +80,25 @@ impl Client {
         watch: impl FnOnce(watch::Receiver<State>),
     ) -> Result<Self, Error> {
         let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
-        let opening =
-            Opening { dir: dir.into(), secret, enrol, awaits_intents, program: Program::App };
-        let client = Self { handle: Handle::start(opening).await? };
-        watch(client.state());
-        if !client.inspect(move |it| it.identity().is_from(&invitation)).await? {
-            return Err(Error::Occupied(dir.into()));
+        let start = async || {
+            let (dir, secret, enrol) = (dir.into(), secret.clone(), enrol.clone());
+            let opening = Opening { dir, secret, enrol, awaits_intents, program: Program::App };
+            Handle::start(opening).await.map(|handle| Self { handle })
+        };
+        let mut client = start().await?;
+        let look = move |it: &Device| {
+            (it.identity().is_from(&invitation), super::enrolment::is_misled(it, &invitation))
+        };
+        match client.inspect(look).await? {
+            (false, _) => return Err(Error::Occupied(dir.into())),
+            (true, false) => {}
+            (true, true) => {
+                client.close_at_once().await;
+                Store::discard(dir)?;
+                client = start().await?;
+            }
         }
+        watch(client.state());
         match client.catch_up().await {
             Err(error @ Error::Rejected(_))
                 if client.inspect(Device::is_invitation_refused).await? =>
@@ -329,6 +341,14 @@ impl Client {
         asking.await
     }
 
+    /// See [`Device::lookup_administered`].
+    pub async fn lookup_administered(&self) -> Result<Listing, Error> {
+        let asking = self.handle.ask(|session, reply| {
+            Question::Lookup(session.device.lookup_administered(session.now_ms()), reply)
+        });
+        asking.await
+    }
+
     /// The account that a handle selects, with all its devices and invitations.
     pub async fn account(&self, person: &str) -> Result<Option<Account>, Error> {
         let list = self.lookup(person, false).await?.list;
@@ -549,12 +569,12 @@ impl Client {
 
     /// Where a mark stands, or 0. No bookmark is a mark, whatever its name.
     pub async fn mark(&self, mark: Mark) -> Result<Position, Error> {
-        self.handle.read(move |store| Ok(store.note(mark.note())?.unwrap_or_default())).await
+        self.handle.read(move |store| Ok(store.note(&mark.note())?.unwrap_or_default())).await
     }
 
     /// Moves a mark.
     pub async fn set_mark(&self, mark: Mark, position: Position) -> Result<(), Error> {
-        self.handle.read(move |store| store.set_note(mark.note(), position)).await
+        self.handle.read(move |store| store.set_note(&mark.note(), position)).await
     }
 
     async fn person(&self) -> Result<String, Error> {

@@ -1,6 +1,7 @@
 //! Why each relay's address could not be reached, since any relay last answered a dial.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// How the [reason](super::State::dial_failures) begins for a dial that may yet succeed.
@@ -8,7 +9,10 @@ pub const PROXY_SILENCE: &str = "no answer yet through the proxy";
 
 /// The latest reason for each address. Clones share it.
 #[derive(Clone, Default)]
-pub(super) struct DialFailures(Arc<Mutex<BTreeMap<String, String>>>);
+pub(super) struct DialFailures {
+    reasons: Arc<Mutex<BTreeMap<String, String>>>,
+    has_succeeded: Arc<AtomicBool>,
+}
 
 /// One link's part in that.
 pub(super) struct Dial {
@@ -23,7 +27,12 @@ impl DialFailures {
     }
 
     pub(super) fn reasons(&self) -> MutexGuard<'_, BTreeMap<String, String>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.reasons.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whether any dial has ever been answered.
+    pub(super) fn has_succeeded(&self) -> bool {
+        self.has_succeeded.load(Ordering::Relaxed)
     }
 }
 
@@ -39,6 +48,7 @@ impl Dial {
     pub(super) fn succeeded(&mut self) {
         if self.address.take().is_some() {
             self.failures.reasons().clear();
+            self.failures.has_succeeded.store(true, Ordering::Relaxed);
         }
     }
 

@@ -182,6 +182,7 @@ impl Driver {
                 failure: state.failure.take(),
                 clock_skew_ms: state.clock_skew_ms,
                 has_connected: state.has_connected,
+                has_reached: state.has_reached,
                 ..State::default()
             };
             self.lock.release()?;

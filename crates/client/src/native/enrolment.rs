@@ -1,8 +1,10 @@
 //! What a person gives to enrol: an invitation or a link, its passcode, and a region's name.
 
 use hawser_protocol::text::fold;
-use hawser_protocol::wire::Invitation;
+use hawser_protocol::wire::{Invitation, Relay};
 use hawser_protocol::{BadInvitation, BadPasscode, LockedInvitation};
+
+use crate::Device;
 
 /// What to [enrol](super::Client::enrol_for) with.
 #[derive(Debug, Clone)]
@@ -37,10 +39,9 @@ impl Enrolment {
         passcode: Option<&str>,
         region: Option<&str>,
     ) -> Result<Self, InvitationError> {
-        let code = text.rsplit('#').next().unwrap_or_default();
-        let invitation = match code.parse::<LockedInvitation>() {
+        let invitation = match text.parse::<LockedInvitation>() {
             Ok(locked) => locked.unlock(passcode.ok_or(InvitationError::NeedsPasscode)?)?,
-            Err(_) => code.parse()?,
+            Err(_) => text.parse()?,
         };
         let regions = &invitation.federation.regions;
         let region =
@@ -48,4 +49,14 @@ impl Enrolment {
         let region = region.ok_or_else(|| InvitationError::Region(regions.clone()))? as u32;
         Ok(Self { invitation, region })
     }
+}
+
+/// Whether a device was made from a mistyped copy of this invitation, by which it can have reached no
+/// relay. A code from an earlier release has no checksum.
+pub(super) fn is_misled(device: &Device, invitation: &Invitation) -> bool {
+    let (known, given) = (device.federation(), &invitation.federation);
+    let is_given = |relay: &Relay| given.relays.iter().any(|it| it.address == relay.address);
+    device.device_list().entries().is_empty()
+        && device.groups().next().is_none()
+        && (known.tls_root != given.tls_root || !known.relays.iter().any(is_given))
 }

@@ -30,6 +30,7 @@ const FOREIGN: [ErrorKind; 4] = [
 pub(super) type Seed = [u8; 32];
 
 /// What a device's database is sealed with. Without it, the database is lost.
+#[derive(Clone)]
 pub enum Secret {
     /// A file of random bytes, which enrolling makes if need be. Keep it apart from the device's
     /// directory, and out of the same backups. One file can serve many devices.

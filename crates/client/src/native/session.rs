@@ -257,6 +257,7 @@ impl DeviceSession {
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());
+        state.has_reached |= self.links.failures.has_succeeded();
         state.transfers = self.device.transfers().collect();
         Ok(())
     }

@@ -19,6 +19,8 @@ pub struct State {
     pub relay: Option<String>,
     /// Whether any relay has served this process.
     pub has_connected: bool,
+    /// Whether any has answered a dial, and so may have heard the device's greeting.
+    pub has_reached: bool,
     /// Why each address could not be reached, since a relay last answered a dial.
     pub dial_failures: BTreeMap<String, String>,
     /// Whether something is waiting for room on the relays' disks.

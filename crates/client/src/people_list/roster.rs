@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::text::{fold, fold_handle};
 
-use super::{BadList, PeopleList, Row, heading, is_garbled, records};
+use super::{BadList, PeopleList, Row, heading, is_garbled, is_heading, records};
 
 /// A CSV table with a column headed `handle`, and perhaps `name`, `groups` and `group`.
 ///
@@ -29,6 +29,8 @@ pub struct RosterRow {
     pub name: String,
     /// The groups' names, each once.
     pub groups: Vec<String>,
+    /// Why nothing is to be done for it. That says nothing against the other rows.
+    pub problem: Option<BadList>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,7 +68,7 @@ impl RosterRow {
             _ if cell.contains(is_garbled) => return Err(BadList::Encoding(number)),
             Column::Name if self.name.is_empty() => self.name = one_line(cell),
             Column::Name if cell.is_empty() || fold(&one_line(cell)) == fold(&self.name) => {}
-            Column::Name => return Err(BadList::TwoNames(self.number, number)),
+            Column::Name => self.problem = Some(BadList::TwoNames(self.number, number)),
             Column::Group => self.join(cell),
             Column::Groups => {
                 cell.split([',', ';', '|', '\n', '，', '；', '、']).for_each(|it| self.join(it))
@@ -85,27 +87,50 @@ impl RosterFile {
     pub fn parse(text: &str) -> Result<Self, BadList> {
         let records = records(text)?;
         let Some((at, handles)) = heading(&records)? else {
+            // In a list this may be somebody's handle, but a roster would invite both it and the title.
+            if records.iter().any(|it| it.cells.iter().any(|it| is_heading(it))) {
+                return Err(BadList::AboveHeadings(records[0].number));
+            }
             let rows = PeopleList::parse(text)?.rows.into_iter().map(Into::into).collect();
             return Ok(Self { rows, ignored: Vec::new() });
         };
         let columns = Vec::from_iter(records[at].cells.iter().map(|it| Column::of(it)));
-        let mut people = BTreeMap::<_, RosterRow>::new();
-        for record in &records[at + 1..] {
-            let row = record.row(handles, Some(columns.len()))?;
+        let (headings, body) = (&records[at], &records[at + 1..]);
+        let (mut people, mut rows) = (BTreeMap::<_, RosterRow>::new(), Vec::new());
+        for record in body {
+            let number = record.number;
+            let row = match record.row(handles, Some(headings)) {
+                _ if record.has_loose_quote => return Err(BadList::SpaceBeforeQuote(number)),
+                _ if record.filled().all(|it| is_heading(&record.cells[it])) => {
+                    return Err(BadList::SecondHeadings(number));
+                }
+                Err(why @ BadList::NoHandle(_)) => {
+                    rows.push(RosterRow { number, problem: Some(why), ..RosterRow::default() });
+                    continue;
+                }
+                row => row?,
+            };
             let row = people.entry(fold_handle(&row.person)).or_insert_with(|| row.into());
             for (column, cell) in columns.iter().zip(&record.cells) {
-                row.read(*column, cell, record.number)?;
+                row.read(*column, cell, number)?;
             }
         }
-        let mut rows = Vec::from_iter(people.into_values());
+        rows.extend(people.into_values());
         rows.sort_by_key(|row| row.number);
         for row in &mut rows {
             let mut seen = BTreeSet::new();
             row.groups.retain(|it| seen.insert(fold(it)));
         }
+        let unread =
+            (0..columns.len()).filter(|it| *it != handles && columns[*it] == Column::Other);
         let ignored =
-            records[at].filled().filter(|it| *it != handles && columns[*it] == Column::Other);
-        let ignored = ignored.map(|it| records[at].cells[it].clone()).collect();
+            Vec::from_iter(unread.filter_map(|column| match &headings.cells[column][..] {
+                "" => {
+                    let is_used = body.iter().any(|row| row.filled().any(|it| it == column));
+                    is_used.then(|| format!("column {}, which has no heading", column + 1))
+                }
+                heading => Some(heading.into()),
+            }));
         if rows.is_empty() { Err(BadList::Empty) } else { Ok(Self { rows, ignored }) }
     }
 }
@@ -139,10 +164,24 @@ mod tests {
         for (text, why) in [
             ("handle,groups\nana,B\u{fffd}ro\n", BadList::Encoding(2)),
             ("handle,groups\nana,Quay,Yard\n", BadList::Ragged(2)),
-            ("handle,name\njo,Jo Ng\njo,Jo Li\n", BadList::TwoNames(2, 3)),
+            ("handle,groups,\nana,Quay,Yard\nbram,Quay,\n", BadList::Ragged(2)),
+            ("handle,name,groups\nana, \"Ana\", \"Quay; Yard\"\n", BadList::SpaceBeforeQuote(2)),
+            ("handle,groups\nana,Quay\n\nhandle,groups\nbram,Yard\n", BadList::SecondHeadings(4)),
+            ("handle,name\nana,Ana\nName,Handle\nBram,bram\n", BadList::SecondHeadings(3)),
+            ("handle\nana\n\nhandle\nbram\n", BadList::SecondHeadings(4)),
+            ("Crew list\nhandle\nana\n", BadList::AboveHeadings(1)),
         ] {
             assert_eq!(RosterFile::parse(text), Err(why));
         }
         assert_eq!(RosterFile::parse("handle,Team\nana,Quay").unwrap().ignored, ["Team"]);
+        let ignored = RosterFile::parse("handle,,name,\nana,Quay,Ana,").unwrap().ignored;
+        assert_eq!(ignored, ["column 2, which has no heading"]);
+    }
+
+    #[test]
+    fn an_unfinished_row_is_a_problem_of_its_own() {
+        let rows = RosterFile::parse("handle,name\njo,Jo Ng\n,Eva\njo,Jo Li\nana,\n").unwrap().rows;
+        let problems = Vec::from_iter(rows.into_iter().map(|it| it.problem));
+        assert_eq!(problems, [Some(BadList::TwoNames(2, 4)), Some(BadList::NoHandle(3)), None]);
     }
 }

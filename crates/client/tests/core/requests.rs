@@ -6,6 +6,7 @@ mod ordering;
 mod partial;
 mod reseats;
 mod revocations;
+mod verdicts;
 
 use hawser_client::{
     CommandError, Failure, GroupEvent, Hold, Intent, IntentId, Outcome, PolicyEdit, Status,

@@ -108,9 +108,11 @@ fn costliest(
             ("Stock", 2, Stock { batch: id + 1, one_time, last_resort }.into())
         }
         Kind::Claim(_) => ("Claim", MANY, Claim { id: 0, device: me.device() }.into()),
-        Kind::Lookup(_) => {
-            ("Lookup", 16, Lookup { id, handle: "eve".into(), prefix: nth % 2 == 1 }.into())
-        }
+        Kind::Lookup(_) => (
+            "Lookup",
+            16,
+            Lookup { id, handle: "eve".into(), prefix: nth % 2 == 1, administered: true }.into(),
+        ),
         Kind::Amend(_) => ("Amend", 8, eve[0].revoke(eve[2 + nth % 2].device()).into()),
         Kind::Register(_) => ("Register", 8, eve[0].certificate().grant.clone().into()),
         Kind::Upload(_) => {

@@ -8,7 +8,7 @@ use hawser_protocol::handle::may_select;
 use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, TYPED_HANDLE_BYTES};
 use hawser_protocol::text::{fold_handle, search_key};
 use hawser_protocol::wire::{DeviceList, Found, Lookup, Reason};
-use hawser_protocol::{AccountId, Denial};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 use crate::state::State;
 
@@ -16,8 +16,14 @@ use crate::state::State;
 /// every answer. It can still be found by its whole handle.
 const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
 
-pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
+/// The most memberships that are searched for the groups that an account administers.
+const SEARCHED_PLACES: usize = 8192;
+
+pub(super) fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Denial> {
     let mut found = Found { id: lookup.id, ..Found::default() };
+    if let Some(account) = state.person(asker).filter(|_| lookup.administered) {
+        (found.administered, found.more) = administered(state, account);
+    }
     if lookup.handle.len() > TYPED_HANDLE_BYTES {
         return Ok(found);
     }
@@ -39,7 +45,7 @@ pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
         }
         alike
     };
-    found.more = accounts.len() > FOUND_ACCOUNTS;
+    found.more |= accounts.len() > FOUND_ACCOUNTS;
     for (_, id) in accounts.into_iter().take(FOUND_ACCOUNTS) {
         let entries = state.directory(id).entries(id);
         let bytes: usize = entries.iter().map(Bytes::len).sum();
@@ -54,6 +60,20 @@ pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
         found.lists.push(list_from(id, entries, 0));
     }
     Ok(found)
+}
+
+/// The groups that are not over and of which this account is an admin, and whether there may be more.
+fn administered(state: &State, id: AccountId) -> (Vec<GroupId>, bool) {
+    let (account, shards) =
+        (state.account(id), (0..state.layout.shards()).map(|it| state.shard(it)));
+    let vacant = shards.flat_map(|it| it.roll_index.vacancies(id, GroupId::default())).map(Some);
+    let spans = account.devices().iter().flat_map(|it| state.spans(it.id));
+    let mut places = vacant.chain(spans.map(|it| it.last_record.is_none().then_some(it.group)));
+    let is_admin = |group: &GroupId| {
+        state.group(*group).is_some_and(|it| !it.is_over() && it.policy.is_admin(id))
+    };
+    let groups = BTreeSet::from_iter(places.by_ref().take(SEARCHED_PLACES).flatten());
+    (groups.into_iter().filter(is_admin).collect(), places.next().is_some())
 }
 
 /// The first accounts of all shards whose handles' skeletons are at least this, in that order.

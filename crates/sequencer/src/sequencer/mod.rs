@@ -181,7 +181,7 @@ impl Sequencer {
             let denial = Reason::Overloaded.because("earlier requests are still being checked");
             let retry_after_ms = job_quota::RETRY.as_millis() as u32;
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
-        } else if let Some(wait_ms) = self.quota_wait_ms(origin.device, about.subject) {
+        } else if let Some(wait_ms) = self.quota_wait_ms(origin.device, about.subject, &request) {
             let denial = Reason::Overloaded.because("this person has stored too much today");
             let retry_after_ms = wait_ms.try_into().unwrap_or(u32::MAX);
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
@@ -219,9 +219,12 @@ impl Sequencer {
     }
 
     /// Someone who is over the quota can still read, leave, remove others and revoke.
-    fn quota_wait_ms(&self, device: DeviceId, subject: Subject) -> Option<u64> {
+    fn quota_wait_ms(&self, device: DeviceId, subject: Subject, request: &Request) -> Option<u64> {
         use Subject::{Commit, Create, Post, Stock};
-        let stores = matches!(subject, Post | Commit | Create | Stock);
+        // Without a last-resort key package, a new phone could be seated nowhere.
+        let is_first = matches!(&request.kind, Some(Kind::Stock(it)) if !it.last_resort.is_empty())
+            && self.state.device(device).is_some_and(|it| it.last_resort.is_empty());
+        let stores = matches!(subject, Post | Commit | Create | Stock) && !is_first;
         stores.then(|| self.quota.wait_ms(|| self.state.person(device), self.now.wall_ms))?
     }
 
@@ -254,7 +257,7 @@ impl Sequencer {
                 Ok(())
             }
             Some(Kind::Lookup(lookup)) => {
-                self.notify(origin, lookups::look_up(&self.state, &lookup)?);
+                self.notify(origin, lookups::look_up(&self.state, origin.device, &lookup)?);
                 Ok(())
             }
             Some(

@@ -120,7 +120,7 @@ impl History {
 
     /// The relay's list for a person, checked as a device would check it.
     fn list(&mut self, person: usize) -> Account {
-        let lookup = Lookup { id: 1, handle: PEOPLE[person].into(), prefix: false };
+        let lookup = Lookup { id: 1, handle: PEOPLE[person].into(), ..Lookup::default() };
         let found = |it| if let Kind::Found(found) = it { Some(found) } else { None };
         let found = self.dock.send(ACCOMPLICE, lookup).into_iter().find_map(found).unwrap();
         let verify = |list| Account::verify(list, &self.dock.authority.trust()).unwrap();

@@ -107,7 +107,7 @@ fn a_device_sponsors_its_owners_next_until_it_is_revoked() {
         dock.unbox(&invitation)
     });
     assert_eq!(dock.refusal(second, dock.hello(second)), None);
-    let lookup = Lookup { id: 1, handle: "docker 1".into(), prefix: false };
+    let lookup = Lookup { id: 1, handle: "docker 1".into(), ..Lookup::default() };
     let [Kind::Found(found)] = &dock.send(0, lookup)[..] else { panic!() };
     assert_eq!(
         Account::verify(&found.lists[0], &dock.authority.trust()).unwrap().valid_devices().count(),

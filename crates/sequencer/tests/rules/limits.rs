@@ -92,6 +92,19 @@ fn a_person_who_has_stored_a_days_quota_must_wait_and_nobody_else() {
 }
 
 #[test]
+fn over_the_quota_a_new_device_can_stock_once_so_that_it_can_be_seated() {
+    let mut dock = Dock::open(2);
+    dock.node.host.sequencer.set_quota(1 << 20);
+    post_until_refused(&mut dock, 1, 100_000);
+    let new = dock.sponsor(1);
+    for (batch, refusal) in [(1, None), (2, Some(Reason::Overloaded))] {
+        let package = dock.phones[new].key_package(dock.node.host.now.wall_ms).key_package();
+        let stock = Stock { batch, last_resort: package.to_bytes().into(), ..Stock::default() };
+        assert_eq!(dock.refusal(new, stock), refusal);
+    }
+}
+
+#[test]
 fn one_person_can_make_a_large_group_download_only_so_much_whatever_their_devices() {
     let mut dock = Dock::open(6);
     dock.add_siblings(2..6, 62);

@@ -18,14 +18,17 @@ pub(super) struct InvitationFile {
     pub(super) path: PathBuf,
     /// By folded handle.
     invitations: BTreeMap<String, Invitation>,
+    /// The web app that its links lead to.
+    app: Option<String>,
     is_changed: bool,
     /// The file's folder, which is locked against another run.
     folder: File,
 }
 
 impl InvitationFile {
-    /// Reads the codes in it wherever they are, as a spreadsheet may have saved it since.
-    pub(super) fn open(path: &Path) -> Result<Self> {
+    /// Reads the codes in it wherever they are, as a spreadsheet may have saved it since. Without an `app`,
+    /// it keeps the one that its links have.
+    pub(super) fn open(path: &Path, app: Option<&str>) -> Result<Self> {
         let path = std::path::absolute(path)?;
         let named = || path.display().to_string();
         let folder = File::open(path.parent().unwrap_or(&path)).with_context(named)?;
@@ -47,7 +50,9 @@ impl InvitationFile {
                 named()
             )));
         }
-        Ok(Self { path, invitations, is_changed: false, folder })
+        let is_changed = app.is_some() && !invitations.is_empty();
+        let app = app.or_else(|| linked_app(&text)).map(Into::into);
+        Ok(Self { path, invitations, app, is_changed, folder })
     }
 
     pub(super) fn get(&self, person: &str) -> Option<&Invitation> {
@@ -64,8 +69,9 @@ impl InvitationFile {
     }
 
     /// Replaces the file at one stroke, with one that only its owner can read.
-    pub(super) fn save(&mut self, app: Option<&str>) -> Result<()> {
-        if !std::mem::take(&mut self.is_changed) && (app.is_none() || self.invitations.is_empty()) {
+    pub(super) fn save(&mut self) -> Result<()> {
+        let app = self.app.as_deref();
+        if !std::mem::take(&mut self.is_changed) {
             return Ok(());
         }
         let mut text = String::new();
@@ -93,4 +99,12 @@ impl InvitationFile {
         };
         write().with_context(|| format!("cannot write {}", self.path.display()))
     }
+}
+
+/// The address before the first link's fragment.
+fn linked_app(text: &str) -> Option<&str> {
+    let (before, _) = text.split_once("#hawser1.")?;
+    let start =
+        before[..before.find("://")?].trim_end_matches(|it: char| it.is_ascii_alphabetic()).len();
+    Some(&before[start..])
 }

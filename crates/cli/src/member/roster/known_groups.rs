@@ -4,19 +4,26 @@ use std::collections::BTreeMap;
 
 use hawser_client::native::{Client, Error};
 use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{Device, GroupView, HandleSet, Status};
+use hawser_client::{Device, GroupView, HandleSet, Listing, NAME_BYTES, Status};
 use hawser_protocol::text::fold;
 use hawser_protocol::{Account, AccountId, GroupId};
 
 /// How many entries of a timeline are read at once.
 const PAGE: usize = 1024;
 
-/// The device's groups by folded name, or why a roster may not use a name.
-pub(super) type KnownGroups = BTreeMap<String, Result<KnownGroup, &'static str>>;
+/// The groups that a roster's names may mean.
+pub(super) struct KnownGroups {
+    /// By folded name, each with why a roster may not use it, if so.
+    pub(super) named: BTreeMap<String, Result<KnownGroup, &'static str>>,
+    /// Whether the user administers a group whose name this device does not know.
+    has_unnamed: bool,
+}
 
 pub(super) struct KnownGroup {
     pub(super) id: GroupId,
     pub(super) roll: HandleSet,
+    /// Those on the roll who have no device there.
+    pub(super) awaited: HandleSet,
     /// The first epoch of the user's own place.
     since: u64,
     /// Everyone whom the timeline shows coming or going.
@@ -25,36 +32,79 @@ pub(super) struct KnownGroup {
     forgotten_ms: u64,
 }
 
-pub(super) fn known_groups(device: &Device) -> KnownGroups {
-    let mut known = KnownGroups::new();
-    for group in device.groups().filter(|it| it.status() != Status::Removed) {
-        let entry = known.entry(fold(group.latest_name()));
-        let entry = entry.and_modify(|it| *it = Err("several of your groups have that name"));
-        entry.or_insert_with(|| KnownGroup::new(group, device.account()));
+impl KnownGroups {
+    /// `administered` is the relay's list of the groups that the user is an admin of.
+    pub(super) fn new(device: &Device, administered: &Listing) -> Self {
+        let (mut named, mut others) = (BTreeMap::new(), Vec::new());
+        for group in device.groups().filter(|it| it.status() != Status::Removed) {
+            let name = fold(group.latest_name());
+            match own_since(group, device.account()) {
+                Ok(since) => {
+                    let several = "several of your groups have that name";
+                    let entry = named.entry(name).and_modify(|it| *it = Err(several));
+                    entry.or_insert_with(|| KnownGroup::new(group, since));
+                }
+                Err(why) => others.push((name, why)),
+            }
+        }
+        let (mut has_unnamed, has_sibling) =
+            (administered.more, device.device_list().valid_devices().count() > 1);
+        for group in administered.administered.iter().map(|it| device.group(*it)) {
+            match group {
+                Some(it) if it.status() == Status::Removed => {
+                    others.extend(has_sibling.then(|| {
+                        (fold(it.latest_name()), "this device has left the group of that name")
+                    }))
+                }
+                Some(it) if it.request().is_some() || !it.latest_name().is_empty() => {}
+                _ => has_unnamed = true,
+            }
+        }
+        // Somebody else's group is no rival to her own.
+        others.into_iter().for_each(|(name, why)| _ = named.entry(name).or_insert(Err(why)));
+        Self { named, has_unnamed }
     }
-    known
+
+    /// The group of this name, or `None` if it is to be made.
+    pub(super) fn find(&self, name: &str) -> Result<Option<&KnownGroup>, &'static str> {
+        match self.named.get(&fold(name)) {
+            Some(group) => group.as_ref().map(Some).map_err(|why| *why),
+            None if name.len() > NAME_BYTES => Err("that is too long for a group's name"),
+            None if self.has_unnamed => Err(
+                "this may be a group of yours that this device has yet to join or learn the name of; \
+                 use a device that has all of them, or `hawser create` it if it is new",
+            ),
+            None => Ok(None),
+        }
+    }
+}
+
+/// The first epoch of the user's place, if the group is her own. Anybody can put her in a group of any
+/// name, and make her its admin. So she must also have made it or accepted it.
+fn own_since(group: GroupView, me: AccountId) -> Result<u64, &'static str> {
+    let is_admin = group.policy().is_some_and(|it| it.is_admin(me));
+    match group.member_since(me).filter(|_| is_admin) {
+        None => Err("you are no admin of the group of that name"),
+        Some(_) if group.request().is_some() => {
+            Err("the group of that name is a request, which you have not accepted")
+        }
+        Some(1..) if !group.is_accepted() => Err(
+            "somebody else made the group of that name; if it is the right one, `hawser accept` it",
+        ),
+        Some(since) => Ok(since),
+    }
 }
 
 impl KnownGroup {
-    /// Anybody can put the user in a group of any name, and make her its admin. So she must also
-    /// have made it or accepted it.
-    fn new(group: GroupView, me: AccountId) -> Result<Self, &'static str> {
-        let is_admin = group.policy().is_some_and(|it| it.is_admin(me));
-        let since = group.member_since(me).filter(|_| is_admin);
-        let since = since.ok_or("you are no admin of the group of that name")?;
-        if group.request().is_some() {
-            Err("the group of that name is a request, which you have not accepted")
-        } else if since > 0 && !group.is_accepted() {
-            Err(
-                "somebody else made the group of that name; if it is the right one, `hawser accept` it",
-            )
-        } else if group.status() == Status::Unconfirmed {
+    fn new(group: GroupView, since: u64) -> Result<Self, &'static str> {
+        if group.status() == Status::Unconfirmed {
             Err("the group of that name is unconfirmed; see `hawser confirm`")
         } else if group.is_rolled_back() || group.is_set_aside() {
             Err("the group of that name is in trouble; see `hawser show`")
         } else {
             let (id, roll) = (group.id(), group.handles());
-            Ok(Self { id, roll, since, seen: HandleSet::default(), forgotten_ms: 0 })
+            let awaited = group.awaited().into_iter().map(|it| it.person).collect();
+            Ok(Self { id, roll, awaited, since, seen: HandleSet::default(), forgotten_ms: 0 })
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use hawser_client::HandleSet;
 use hawser_client::native::ClerkSession;
 use hawser_client::people_list::RosterRow;
-use hawser_client::{HandleSet, NAME_BYTES};
 use hawser_protocol::limits::DISPLAY_NAME_BYTES;
 use hawser_protocol::text::fold;
 use hawser_protocol::{Account, GroupId, InvitationState, handle};
@@ -50,12 +50,26 @@ impl PersonPlan {
                 may_act.clone().map(|()| (true, true))?
             }
             Some(it) if it.is_closed() => return Err("this person has been off-boarded".into()),
-            // A list must not replace a phone, nor an invitation that somebody has cancelled.
-            Some(it) if !it.devices().is_empty() => (false, false),
-            Some(it) => (
-                it.invitations(now_ms).all(|(_, state)| state == InvitationState::Expired),
-                it.display_name().is_empty(),
-            ),
+            Some(it) => {
+                // A list must not replace a phone, nor an invitation that somebody has cancelled.
+                let latest = it.invitations(now_ms).last().map(|(_, state)| state);
+                let has_enrolled = !it.devices().is_empty();
+                let is_shut_out = it.valid_devices().next().is_none()
+                    && it.invitations(now_ms).all(|(_, state)| state != InvitationState::Open);
+                let is_due =
+                    is_shut_out && !has_enrolled && latest == Some(InvitationState::Expired);
+                if is_shut_out && !(is_due && may_act.is_ok()) {
+                    self.problems.push(match is_due {
+                        true => "the invitation has expired, and a new one needs a --clerk for this handle".into(),
+                        false => format!(
+                            "this person has no device and no open invitation; to let them in: \
+                             hawser clerk invite {:?} --another-device",
+                            self.handle
+                        ),
+                    });
+                }
+                (is_due, !has_enrolled && it.display_name().is_empty())
+            }
         };
         let is_named = is_unnamed && may_act.is_ok() && !self.row.name.is_empty();
         if is_named && self.row.name.len() > DISPLAY_NAME_BYTES {
@@ -71,11 +85,7 @@ impl PersonPlan {
         name: &str,
         known: &'a KnownGroups,
     ) -> Result<Option<&'a KnownGroup>, &'static str> {
-        let group = match known.get(&fold(name)) {
-            Some(group) => group.as_ref().map_err(|why| *why)?,
-            None if name.len() <= NAME_BYTES => return Ok(None),
-            None => return Err("that is too long for a group's name"),
-        };
+        let Some(group) = known.find(name)? else { return Ok(None) };
         let outsider = self.account.as_ref().filter(|it| !group.roll.contains(it.handle()));
         outsider.map_or(Ok(()), |it| group.check_newcomer(it)).map(|()| Some(group))
     }
@@ -128,6 +138,7 @@ impl Plan {
             let mut person =
                 PersonPlan { row, handle, account, is_invited, is_named, added, problems };
             let decided = match near {
+                _ if let Some(why) = &person.row.problem => Err(why.to_string()),
                 Some(it) => Err(format!(
                     "nobody has this handle, but there is {:?}; correct the row, or use `hawser clerk invite`",
                     it.handle()
@@ -152,7 +163,13 @@ impl Plan {
                     GroupPlan { name, id: existing.map(|it| it.id), newcomers: Vec::new(), others }
                 });
                 let is_member = group.others.remove(&person.handle) || person.handle == me;
-                if !is_member {
+                // A new device is seated by itself only for so long.
+                let is_unseated = existing.is_some_and(|it| it.awaited.contains(&person.handle))
+                    && person
+                        .account
+                        .as_ref()
+                        .is_some_and(|it| it.valid_devices().next().is_some());
+                if !is_member || is_unseated {
                     group.newcomers.push(index);
                     person.added.push(group.name.clone());
                 }

@@ -324,7 +324,7 @@ fn costly(me: &Identity, groups: &[GroupId], nth: u64) -> Vec<(&'static str, Req
         ("Commit", Commit { group, epoch: 1, ..Commit::default() }.into()),
         ("Stock", Stock { batch: nth, ..Stock::default() }.into()),
         ("Claim", Claim { id: nth, device }.into()),
-        ("Lookup", Lookup { id: nth, handle: "eve".into(), prefix: false }.into()),
+        ("Lookup", Lookup { id: nth, handle: "eve".into(), ..Lookup::default() }.into()),
         ("search", Lookup { id: nth, prefix: true, ..Lookup::default() }.into()),
         ("Amend", me.revoke(<_>::default()).into()),
         ("Register", Grant::default().into()),

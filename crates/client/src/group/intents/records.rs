@@ -400,6 +400,11 @@ impl Intents {
         std::mem::take(&mut self.striking).iter().for_each(|_| cx.touch(Part::Striking));
         self.failed_removal = None;
     }
+
+    /// The device will read no more, so it will not see the record that would end a leave.
+    pub(in crate::group) fn give_up_leave(&mut self, cx: &mut Scope) {
+        self.end_if(|it, _| matches!(it.aim, Aim::Leave).then_some(Outcome::Unknown), cx);
+    }
 }
 
 impl Pending {

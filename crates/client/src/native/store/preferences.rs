@@ -1,6 +1,6 @@
 //! Preferences among the store's notes. Each has its own, so two processes never undo each other's.
 
-use hawser_protocol::GroupId;
+use hawser_protocol::{AccountId, GroupId};
 
 use super::Store;
 use crate::native::Error;
@@ -30,13 +30,16 @@ pub enum Mark {
     Notified,
     /// The last entry that was searched for [failures](super::Client::failures_after).
     Failures,
+    /// 1 from before a clerk opens this account until she has been shown its invitation.
+    UntoldInvitation(AccountId),
 }
 
 impl Mark {
-    pub(in crate::native) fn note(self) -> &'static str {
+    pub(in crate::native) fn note(self) -> String {
         match self {
-            Self::Notified => "bookmark/notify",
-            Self::Failures => "bookmark/failures",
+            Self::Notified => "bookmark/notify".into(),
+            Self::Failures => "bookmark/failures".into(),
+            Self::UntoldInvitation(account) => format!("untold invitation/{account}"),
         }
     }
 }
