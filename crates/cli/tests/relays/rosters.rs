@@ -242,7 +242,8 @@ fn the_operator_can_cancel_a_code_that_a_roster_had_yet_to_register() {
 
 #[test]
 fn after_a_cold_start_an_interrupted_roster_finishes_even_by_a_slow_clock() {
-    let mut fleet = Fleet::init(1, "").with_movable_clock().launched();
+    let tables = "[cluster]\nlist_lifetime_s = 86400";
+    let mut fleet = Fleet::init(1, tables).with_movable_clock().launched();
     let (hr, key) = (Member::enrol(&fleet, "hr", 0), appoint(&fleet, "all", &["--prefix="]));
     let (file, _) = unregistered(&fleet);
     fleet.end(0, "KILL");

@@ -15,7 +15,7 @@ use super::session::{DeviceSession, Question, REFUSED_NAME};
 use super::store::preferences;
 use super::store::{End, RESTORED, Store};
 use super::wall_clock::wall_ms;
-use super::{Alerts, CatchUp, Enrolment, Error, Mark, Preference, Reader, Secret, State, reader};
+use super::{Alerts, CatchUp, Error, Mark, Preference, Reader, Secret, State, reader};
 use crate::preferences::GroupPreferences;
 use crate::timeline::{Entry, Kind, Operation, Position};
 use crate::{Announcement, CommandError, Device, GroupView, Intent, Listing};
@@ -44,72 +44,6 @@ pub struct Ticket {
 }
 
 impl Client {
-    /// Makes a device in `dir`, and returns once the relays know it and others can add it.
-    /// `region` is an index into the federation's regions: those relays are tried first.
-    ///
-    /// If this is interrupted, repeat it or [open](Self::open) the device. If the relays turn
-    /// the invitation down, `dir` is left free for another.
-    pub async fn enrol(
-        dir: impl AsRef<Path>,
-        secret: Secret,
-        invitation: &Invitation,
-        region: u32,
-    ) -> Result<Self, Error> {
-        Self::enrol_watched(dir, secret, invitation, region, drop).await
-    }
-
-    /// The same, and gives `watch` the [state](Self::state) before it waits for the relays.
-    pub async fn enrol_watched(
-        dir: impl AsRef<Path>,
-        secret: Secret,
-        invitation: &Invitation,
-        region: u32,
-        watch: impl FnOnce(watch::Receiver<State>),
-    ) -> Result<Self, Error> {
-        let enrolment = Enrolment { invitation: invitation.clone(), region };
-        Self::enrol_for(dir, secret, enrolment, true, watch).await
-    }
-
-    /// The same, for a caller that does or does not [await its
-    /// intents](crate::Config::awaits_intents).
-    pub async fn enrol_for(
-        dir: impl AsRef<Path>,
-        secret: Secret,
-        Enrolment { invitation, region }: Enrolment,
-        awaits_intents: bool,
-        watch: impl FnOnce(watch::Receiver<State>),
-    ) -> Result<Self, Error> {
-        let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
-        let start = async || {
-            let (dir, secret, enrol) = (dir.into(), secret.clone(), enrol.clone());
-            let opening = Opening { dir, secret, enrol, awaits_intents, program: Program::App };
-            Handle::start(opening).await.map(|handle| Self { handle })
-        };
-        let mut client = start().await?;
-        let look = move |it: &Device| {
-            (it.identity().is_from(&invitation), super::enrolment::is_misled(it, &invitation))
-        };
-        match client.inspect(look).await? {
-            (false, _) => return Err(Error::Occupied(dir.into())),
-            (true, false) => {}
-            (true, true) => {
-                client.close_at_once().await;
-                Store::discard(dir)?;
-                client = start().await?;
-            }
-        }
-        watch(client.state());
-        match client.catch_up().await {
-            Err(error @ Error::Rejected(_))
-                if client.inspect(Device::is_invitation_refused).await? =>
-            {
-                client.close().await;
-                Store::discard(dir).and(Err(error))
-            }
-            result => result.map(|()| client),
-        }
-    }
-
     /// Opens the device in `dir`, and starts connecting. It needs no network.
     pub async fn open(dir: impl AsRef<Path>, secret: Secret) -> Result<Self, Error> {
         Self::open_for(dir, secret, true).await
