@@ -40,7 +40,7 @@ impl Office {
     }
 
     fn look_up(&mut self, handle: &str) -> Vec<Account> {
-        let lookup = Lookup { id: 1, handle: handle.into(), prefix: false };
+        let lookup = Lookup { id: 1, handle: handle.into(), ..Lookup::default() };
         let [Kind::Found(found)] = &self.dock.send(0, lookup)[..] else { panic!() };
         found.lists.iter().map(|it| Account::replay(it.account, &it.entries).unwrap()).collect()
     }
