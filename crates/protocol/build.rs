@@ -72,6 +72,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     config.boxed(".hawser.v1.Ask.query").boxed(".hawser.v1.PushReport.subscription");
     config.boxed(".hawser.v1.Chunk.rest.entry").boxed(".hawser.v1.Chunk.rest.range");
     config.boxed(".hawser.v1.Grant.clerk").boxed(".hawser.v1.Hello.recovery");
+    config.boxed(".hawser.v1.Lookup.administered").boxed(".hawser.v1.Found.next_place");
     for id in IDS {
         config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
     }

@@ -161,6 +161,7 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
         more: found.more,
         administered: found.administered.clone(),
+        next_place: found.next_place.clone(),
         list: accounts.first().filter(|_| !prefix).and(found.lists.first()).cloned().map(Box::new),
     };
     let account = accounts.first().filter(|_| !prefix && !is_false);

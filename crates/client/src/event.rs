@@ -395,7 +395,7 @@ impl From<Certificate> for Peer {
 }
 
 /// What the directory holds for a search.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Listing {
     /// The valid devices, in order of handle.
     pub devices: Vec<Peer>,
@@ -411,6 +411,8 @@ pub struct Listing {
     pub list: Option<Box<hawser_protocol::wire::DeviceList>>,
     /// The answer to [`Device::lookup_administered`](crate::Device::lookup_administered).
     pub administered: Vec<GroupId>,
+    /// Where the next page of that begins, if there is one.
+    pub next_place: Option<Box<hawser_protocol::wire::PlaceCursor>>,
 }
 
 impl Listing {

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use hawser_client::native::{ClerkSession, Error};
 use hawser_client::people_list::{RosterFile, RosterRow};
 use hawser_client::timeline::Operation;
-use hawser_client::{Device, Intent, Listing};
+use hawser_client::{Device, Intent};
 use hawser_protocol::text::fold;
 use hawser_protocol::wire::{Grant, Invitation, Policy, Who};
 use hawser_protocol::{Account, AccountId, Terms};
@@ -83,7 +83,7 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
         async move { client.account(&person).await }
     });
     let accounts = run_all("Looking up", lookups.collect(), session).await?;
-    let administered = session.ask(client.lookup_administered()).await?;
+    let administered = session.ask(client.administered_groups()).await?;
     let look = move |it: &Device| (KnownGroups::new(it, &administered), it.person().to_owned());
     let (mut known, me) = client.inspect(look).await?;
     read_histories(&rows, &accounts, &mut known, session).await?;
@@ -142,7 +142,7 @@ async fn tell_of_queued(session: &Session) -> Result<()> {
 /// What an interrupted run left queued comes first, so that nothing is planned twice.
 async fn finish_queued(session: &Session) -> Result<()> {
     let look = |device: &Device| {
-        let named = KnownGroups::new(device, &Listing::default()).named;
+        let named = KnownGroups::new(device, &BTreeSet::new()).named;
         let usable = BTreeSet::from_iter(named.into_values().flatten().map(|it| it.id));
         let mut tickets = queued(device);
         tickets.retain(|it| {

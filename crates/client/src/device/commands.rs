@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hawser_protocol::limits::{MESSAGE_BYTES, NAME_BYTES};
 use hawser_protocol::rules::judge_group;
 use hawser_protocol::wire::{
-    Federation, Invitation, LabelDigests, LabelTexts, Lookup, Policy, Reason, Relay,
+    Federation, Invitation, LabelDigests, LabelTexts, Lookup, PlaceCursor, Policy, Reason, Relay,
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
@@ -179,11 +179,11 @@ impl Device {
         id
     }
 
-    /// Asks of which groups this person is an admin, even if this device is not in them. It ends as
-    /// a [lookup](Self::lookup) does, and the answer is only the relay's word.
-    pub fn lookup_administered(&mut self, now_ms: u64) -> LookupId {
+    /// Asks for a page of the groups that this person is an admin of, which this device need not be in.
+    /// It ends as a [lookup](Self::lookup) does, and the answer is only the relay's word.
+    pub fn lookup_administered(&mut self, from: PlaceCursor, now_ms: u64) -> LookupId {
         self.set_time(now_ms);
-        let lookup = Lookup { handle: self.person().into(), administered: true, ..<_>::default() };
+        let lookup = Lookup { administered: Some(from.into()), ..Lookup::default() };
         let id = self.directory.ask(lookup, &mut self.cx);
         self.hurry();
         id

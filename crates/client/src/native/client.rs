@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use hawser_protocol::wire::{Invitation, Payload, Policy};
+use hawser_protocol::wire::{Invitation, Payload, PlaceCursor, Policy};
 use hawser_protocol::{Account, AccountId, DeviceId, GroupId};
 use tokio::sync::watch;
 
@@ -275,12 +275,22 @@ impl Client {
         asking.await
     }
 
-    /// See [`Device::lookup_administered`].
-    pub async fn lookup_administered(&self) -> Result<Listing, Error> {
-        let asking = self.handle.ask(|session, reply| {
-            Question::Lookup(session.device.lookup_administered(session.now_ms()), reply)
-        });
-        asking.await
+    /// The groups that the relay says this person is an admin of, on any device or with none.
+    pub async fn administered_groups(&self) -> Result<BTreeSet<GroupId>, Error> {
+        let look = |it: &Device| Vec::from_iter(it.device_list().devices().iter().map(|it| it.id));
+        let devices = self.inspect(look).await?.into_iter().chain([DeviceId::default()]);
+        let mut pages =
+            Vec::from_iter(devices.map(|device| PlaceCursor { device, ..<_>::default() }));
+        let mut groups = BTreeSet::new();
+        while let Some(from) = pages.pop() {
+            let asking = self.handle.ask(move |session, reply| {
+                Question::Lookup(session.device.lookup_administered(from, session.now_ms()), reply)
+            });
+            let Listing { administered, next_place, .. } = asking.await?;
+            groups.extend(administered);
+            pages.extend(next_place.map(|it| *it));
+        }
+        Ok(groups)
     }
 
     /// The account that a handle selects, with all its devices and invitations.

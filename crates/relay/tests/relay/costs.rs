@@ -16,9 +16,9 @@ use hawser_protocol::limits::{
 use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::wire::{
     Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost, DeviceFrame,
-    Enter, Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers, Ping, Post,
-    Propose, PushCursor, PushReport, PushSubscription, ReadRange, Record, Request, Resume, Sleep,
-    Stock, Unfollow, Upload, record::Body, request::Kind,
+    Enter, Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers, Ping,
+    PlaceCursor, Post, Propose, PushCursor, PushReport, PushSubscription, ReadRange, Record,
+    Request, Resume, Sleep, Stock, Unfollow, Upload, record::Body, request::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, tagged_data};
 use hawser_relay::Charge;
@@ -108,11 +108,16 @@ fn costliest(
             ("Stock", 2, Stock { batch: id + 1, one_time, last_resort }.into())
         }
         Kind::Claim(_) => ("Claim", MANY, Claim { id: 0, device: me.device() }.into()),
-        Kind::Lookup(_) => (
-            "Lookup",
-            16,
-            Lookup { id, handle: "eve".into(), prefix: nth % 2 == 1, administered: true }.into(),
-        ),
+        Kind::Lookup(_) => {
+            // Eve's first device has made all her groups.
+            let places = PlaceCursor { device: eve[0].device(), ..<_>::default() };
+            let administered = (nth >= 16).then(|| places.into());
+            (
+                "Lookup",
+                18,
+                Lookup { id, handle: "eve".into(), prefix: nth % 2 == 1, administered }.into(),
+            )
+        }
         Kind::Amend(_) => ("Amend", 8, eve[0].revoke(eve[2 + nth % 2].device()).into()),
         Kind::Register(_) => ("Register", 8, eve[0].certificate().grant.clone().into()),
         Kind::Upload(_) => {

@@ -6,23 +6,23 @@ use std::collections::{BTreeSet, BinaryHeap};
 use bytes::Bytes;
 use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, TYPED_HANDLE_BYTES};
 use hawser_protocol::text::{fold_handle, search_key};
-use hawser_protocol::wire::{DeviceList, Found, Lookup, Reason};
+use hawser_protocol::wire::{DeviceList, Found, Lookup, PlaceCursor, Reason};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
-use crate::state::State;
 use crate::state::handle_key::HandleKey;
+use crate::state::{Span, State};
 
 /// A search by prefix leaves out a list that is longer than this, so that one account cannot fill
 /// every answer. It can still be found by its whole handle.
 const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
 
-/// The most memberships that are searched for the groups that an account administers.
-const SEARCHED_PLACES: usize = 8192;
+/// How many of an account's places one answer covers.
+const PAGE_PLACES: usize = 128;
 
 pub(super) fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Denial> {
     let mut found = Found { id: lookup.id, ..Found::default() };
-    if let Some(account) = state.person(asker).filter(|_| lookup.administered) {
-        (found.administered, found.more) = administered(state, account);
+    if let Some(from) = &lookup.administered {
+        return Ok(Found { id: lookup.id, ..administered(state, asker, from)? });
     }
     if lookup.handle.len() > TYPED_HANDLE_BYTES {
         return Ok(found);
@@ -48,7 +48,7 @@ pub(super) fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result
         }
         accounts
     };
-    found.more |= accounts.len() > FOUND_ACCOUNTS;
+    found.more = accounts.len() > FOUND_ACCOUNTS;
     for (_, id) in accounts.into_iter().take(FOUND_ACCOUNTS) {
         let entries = state.directory(id).entries(id);
         let bytes: usize = entries.iter().map(Bytes::len).sum();
@@ -65,18 +65,35 @@ pub(super) fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result
     Ok(found)
 }
 
-/// The groups that are not over and of which this account is an admin, and whether there may be more.
-fn administered(state: &State, id: AccountId) -> (Vec<GroupId>, bool) {
-    let (account, shards) =
-        (state.account(id), (0..state.layout.shards()).map(|it| state.shard(it)));
-    let vacant = shards.flat_map(|it| it.roll_index.vacancies(id, GroupId::default())).map(Some);
-    let spans = account.devices().iter().flat_map(|it| state.spans(it.id));
-    let mut places = vacant.chain(spans.map(|it| it.last_record.is_none().then_some(it.group)));
-    let is_admin = |group: &GroupId| {
-        state.group(*group).is_some_and(|it| !it.is_over() && it.policy.is_admin(id))
+/// The groups in one page of the asker's account's places that it is an admin of, and that are not over.
+fn administered(state: &State, asker: DeviceId, from: &PlaceCursor) -> Result<Found, Denial> {
+    let &PlaceCursor { device, group, record } = from;
+    let (is_vacant, is_start) = (device == DeviceId::default(), group == GroupId::default());
+    let account = state.person(asker).filter(|it| is_vacant || state.person(device) == Some(*it));
+    let account = account.ok_or_else(|| Reason::Forbidden.because("that is another's device"))?;
+    let mut places: Vec<_> = if is_vacant {
+        let first = if is_start { 0 } else { state.layout.group_shard(group) };
+        let groups = (first..state.layout.shards()).flat_map(|shard| {
+            let from = if shard == first { group } else { GroupId::default() };
+            state.shard(shard).roll_index.vacancies(account, from)
+        });
+        let place = |group| Span { group, record: 0, epoch: 0, last_record: None };
+        groups.map(place).take(PAGE_PLACES + 1).collect()
+    } else {
+        let first = (!is_start).then_some(Span { group, record, epoch: 0, last_record: None });
+        state.spans_from(device, first).take(PAGE_PLACES + 1).collect()
     };
-    let groups = BTreeSet::from_iter(places.by_ref().take(SEARCHED_PLACES).flatten());
-    (groups.into_iter().filter(is_admin).collect(), places.next().is_some())
+    let next = places.split_off(places.len().min(PAGE_PLACES)).pop();
+    let is_admin = |place: &&Span| {
+        let group = state.group(place.group).filter(|_| place.last_record.is_none());
+        group.is_some_and(|it| !it.is_over() && it.policy.is_admin(account))
+    };
+    Ok(Found {
+        administered: places.iter().filter(is_admin).map(|it| it.group).collect(),
+        next_place: next
+            .map(|Span { group, record, .. }| PlaceCursor { device, group, record }.into()),
+        ..Found::default()
+    })
 }
 
 /// The first accounts of all shards whose handles' skeletons are at least this, in that order.

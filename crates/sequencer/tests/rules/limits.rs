@@ -7,7 +7,9 @@ use hawser_mls::{Group, Padding, SigningKey};
 use hawser_protocol::limits::{
     CREDENTIAL_BYTES, HANDLE_BYTES, PERSON_DEVICES, PERSON_GROUPS, TREE_BYTES,
 };
-use hawser_protocol::wire::{Claim, Create, Policy, Post, Reason, Stock, notice::Kind};
+use hawser_protocol::wire::{
+    Claim, Create, Lookup, PlaceCursor, Policy, Post, Reason, Stock, notice::Kind,
+};
 use hawser_protocol::{AccountId, GroupId, Identity, Terms, sequence_data};
 use hawser_sequencer::sim::steps;
 
@@ -142,6 +144,29 @@ fn a_person_founds_only_so_many_groups_whatever_their_devices() {
     assert!((1..=PERSON_GROUPS).all(|number| found([1, twin][number % 2], number).is_none()));
     assert_eq!([found(1, 0), found(twin, 0)], [Some(Reason::TooLarge); 2]);
     assert_eq!(found(0, 0), None);
+}
+
+#[test]
+fn the_groups_that_a_person_administers_are_listed_in_pages_and_only_to_her() {
+    let mut dock = Dock::open(2);
+    let (twin, account) = (dock.sponsor(1), dock.phones[1].identity.account());
+    for number in 1..=300 {
+        let (id, Phone { identity, trust, rng, .. }) =
+            (GroupId::from_bytes(u128::to_be_bytes(number)), &mut dock.phones[1]);
+        let rules = Policy { admins: vec![account], ..Policy::open() }.to_extensions();
+        let group = Group::create(&id.to_bytes(), rules, &identity.mls(), trust, rng).unwrap();
+        assert_eq!(dock.refusal(1, creation(&(id, group))), None);
+    }
+    let lookup = |from| Lookup { administered: Some(from), ..Lookup::default() };
+    let start = Box::new(PlaceCursor { device: dock.id(1), ..<_>::default() });
+    assert_eq!(dock.refusal(0, lookup(start.clone())), Some(Reason::Forbidden));
+    let (mut next, mut groups) = (Some(start), Vec::new());
+    while let Some(from) = next {
+        let Some(Kind::Found(found)) = dock.send(twin, lookup(from)).pop() else { panic!() };
+        groups.extend(found.administered);
+        next = found.next_place;
+    }
+    assert!(groups.len() == 300 && !groups.contains(&GROUP), "{}", groups.len());
 }
 
 /// The largest account, in as many groups of its own making as it may have.

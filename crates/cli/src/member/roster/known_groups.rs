@@ -1,10 +1,10 @@
 //! The groups that a roster may fill, and whom it must not bring back into them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::native::{Client, Error};
 use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{Device, GroupView, HandleSet, Listing, NAME_BYTES, Status};
+use hawser_client::{Device, GroupView, HandleSet, NAME_BYTES, Status};
 use hawser_protocol::text::fold;
 use hawser_protocol::{Account, AccountId, GroupId};
 
@@ -34,7 +34,7 @@ pub(super) struct KnownGroup {
 
 impl KnownGroups {
     /// `administered` is the relay's list of the groups that the user is an admin of.
-    pub(super) fn new(device: &Device, administered: &Listing) -> Self {
+    pub(super) fn new(device: &Device, administered: &BTreeSet<GroupId>) -> Self {
         let (mut named, mut others) = (BTreeMap::new(), Vec::new());
         for group in device.groups().filter(|it| it.status() != Status::Removed) {
             let name = fold(group.latest_name());
@@ -48,8 +48,8 @@ impl KnownGroups {
             }
         }
         let (mut has_unnamed, has_sibling) =
-            (administered.more, device.device_list().valid_devices().count() > 1);
-        for group in administered.administered.iter().map(|it| device.group(*it)) {
+            (false, device.device_list().valid_devices().count() > 1);
+        for group in administered.iter().map(|it| device.group(*it)) {
             match group {
                 Some(it) if it.status() == Status::Removed => {
                     others.extend(has_sibling.then(|| {
