@@ -31,11 +31,11 @@ use super::Error;
 use super::freshness::Freshness;
 use super::seal::{Seal, Secret, Seed, create_private_dir, random};
 use crate::conversation::Clock;
-use crate::timeline::{Entry, Operation, Position};
+use crate::timeline::{Entry, Kind, Operation, Position};
 use crate::{Config, Device, LoadError, page_key_prefix};
 
 const FILE: &str = "device.db";
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// That of release 0.1.0, which had no index.
 const RELEASED_VERSION: u32 = 2;
 /// The note that holds the digest of the last save's marks.
@@ -49,12 +49,16 @@ pub(super) const RESTORED: &str = "restored";
 const UNINDEXED: &str = "unindexed";
 /// The note that holds about how much counts towards the [limit](crate::storage).
 const HISTORY_BYTES: &str = "history bytes";
+/// The note that holds the time before which the relays may have dropped a message's file.
+pub(super) const HORIZON: &str = "file horizon";
 /// About what one of their rows takes besides its sealed value: its seed, keys and indexes.
 const ROW_BYTES: i64 = 110;
 /// How many entries are read at once.
 const PAGE: usize = 1000;
 /// The one pair that is not the device's. Notes will not do, as they are not sealed.
 pub(super) const OPERATIONS: &[u8] = b"errands";
+/// Why a damaged entry reads as a notice.
+const DAMAGED: &str = "an entry is damaged on this device's disk";
 /// How long to wait for another process's transaction.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -122,6 +126,10 @@ impl Store {
             store.migrate()?;
         }
         Ok(store)
+    }
+
+    pub(super) fn seal(&self) -> &Seal {
+        &self.seal
     }
 
     /// The device's person, for a process that may not be running it.
@@ -298,6 +306,11 @@ impl Store {
     pub(super) fn set_note(&self, name: &str, number: u64) -> Result<(), Error> {
         set_note(&self.db, name, number)
     }
+}
+
+/// Whether this is the notice that stands for a damaged entry.
+pub(super) fn is_damage(kind: &Kind) -> bool {
+    matches!(kind, Kind::Gap { reason, .. } | Kind::Unknown { reason, .. } if reason == DAMAGED)
 }
 
 fn connect(dir: &Path) -> Result<Connection, Error> {
