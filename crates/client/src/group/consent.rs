@@ -2,10 +2,10 @@
 
 use hawser_mls::wire::{Content, PublicMessage};
 use hawser_mls::{Extensions, Proposal};
-use hawser_protocol::wire::{Ask, Entry, Follow, Message, Seat, Turn, notice::Kind};
+use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Reason, Seat, Turn, notice::Kind};
 use hawser_protocol::{AccountId, DeviceId};
 
-use super::{Group, Membership};
+use super::{Group, Membership, Status};
 use crate::consent::{Consent, Visibility};
 use crate::context::{Context, Scope};
 use crate::event::{Failure, GroupEvent};
@@ -202,6 +202,19 @@ impl Group {
         }
     }
 
+    /// Counts a chunk as it comes, whether or not its download is ever finished. A tree's are counted
+    /// once it ends or begins again, as pausing before then would waste them.
+    pub(crate) fn charge_chunk(&mut self, chunk: &Chunk) {
+        let is_last = chunk.offset as usize + chunk.bytes.len() >= chunk.size as usize;
+        let is_deferred = self.is_fetching_tree() && !is_last;
+        let Consent::Pending(pending) = &mut self.consent else { return };
+        let Some(bytes) = &mut pending.bytes else { return };
+        if chunk.offset == 0 || !is_deferred {
+            *bytes += std::mem::take(&mut pending.arriving);
+        }
+        *(if is_deferred { &mut pending.arriving } else { bytes }) += chunk.encoded_len();
+    }
+
     /// Returns whether consent had yet to be given.
     pub(crate) fn accept(&mut self, cx: &mut Scope) -> bool {
         let is_open = matches!(self.consent, Consent::Implied(_) | Consent::Pending(_));
@@ -253,6 +266,14 @@ impl Group {
             Consent::Pending(_) => true,
             Consent::Given | Consent::Implied(_) => false,
         };
+        let confirmed = self.is_over();
+        if self.status() == Status::Creating {
+            let why = "it was declined before the relays had confirmed it";
+            cx.event(GroupEvent::NotCreated(Reason::NotAMember.because(why)));
+        }
+        if !self.departing.contains(&cx.device.id) {
+            self.intents.give_up_leave(cx);
+        }
         let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));
         let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group).epoch());
         epoch.into_iter().for_each(|epoch| ask_to_leave(epoch, cx));
@@ -271,7 +292,7 @@ impl Group {
         let hidden = is_request && self.past.kept.is_none();
         self.close(next_epoch, &Failure::Unknown, cx);
         (self.breaker, self.read_ms) = (<_>::default(), cx.device.log_ms());
-        self.consent = Consent::Withdrawn { hidden, confirmed: false };
+        self.consent = Consent::Withdrawn { hidden, confirmed };
         if hidden {
             self.name = <_>::default();
             self.believe_if(|_| true, cx);
