@@ -8,6 +8,6 @@ Found by: the independent test of the clients at `414cbc76`.
 
 **Cause.** The last edit in the log wins, whenever it was written.
 
-**Fix.** A device that reads its own person's edit fails any edit of that message which it had queued earlier. The words are kept, to be sent again. One that is sent ahead of a long backlog can still pass an edit in the part that is unread.
+**Fix.** A device that reads its own person's edit fails any edit of that message which it had queued earlier. The words are kept, to be sent again.
 
 **Test.** "a queued edit is searched, and yields to a later one", in `web/tests/words.spec.ts`.

@@ -10,4 +10,4 @@ Found by: the independent test of the web app at `414cbc76`.
 
 **Fix.** It also takes the relay's confirmation, as the command line does. That comes once another member has committed the leave, and until then the app says only that it is unconfirmed.
 
-**Test.** "a quotation, a file and a leave do not wait for a long backlog", in `web/tests/backlog.spec.ts`.
+**Test.** "a leave is confirmed before a long backlog has been read", in `web/tests/backlog.spec.ts`.

@@ -8,6 +8,6 @@ Found by: the independent test of the web app at `414cbc76`.
 
 **Cause.** Quotations were looked for only among those newest messages.
 
-**Fix.** The history is searched too. One that is in neither is called an earlier message.
+**Fix.** The app no longer shows the newest messages ahead of a backlog. Should it again, a quotation is looked for in the history too, and one that is in neither is called an earlier message.
 
-**Test.** "a quotation, a file and a leave do not wait for a long backlog", in `web/tests/backlog.spec.ts`.
+**Test.** "a reply waits until a long backlog has been read", in `web/tests/backlog.spec.ts`.

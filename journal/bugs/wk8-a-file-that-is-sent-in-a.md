@@ -8,6 +8,8 @@ Found by: the independent test of the web app at `414cbc76`.
 
 **Cause.** Uploads began only in a group that had caught up, although messages go once the newest have been read.
 
-**Fix.** Uploads also begin while the newest messages are on show. `hawser attach`, which shows none, still waits.
+**Fix.** Nothing is sent ahead of a backlog any more, so a file holds up nothing that would have gone.
 
-**Test.** "a quotation, a file and a leave do not wait for a long backlog", in `web/tests/backlog.spec.ts`.
+**Tried.** Uploading once the newest messages had been read passed in a browser. It was taken out with the promise that it served.
+
+**Test.** "a reply waits until a long backlog has been read", in `web/tests/backlog.spec.ts`.

@@ -108,33 +108,16 @@ test("a reply waits until a long backlog has been read", async ({ harbor, phone 
   await expect(ada.page.getByRole("progressbar", { name: "Catching up" })).toHaveCount(0);
 });
 
-// Bugs WK8, WK10 and WK11.
-test("a quotation, a file and a leave do not wait for a long backlog", async ({
-  harbor,
-  phone,
-}) => {
-  const { ada, eve, said } = await begin(harbor, await phone());
-  await ada.say("Who has the key?");
-  await ada.reads(["Who has the key?"]);
-  const [{ record }] = await said();
+// Bug WK10.
+test("a leave is confirmed before a long backlog has been read", async ({ harbor, phone }) => {
+  const { ada, eve } = await begin(harbor, await phone());
   await ada.offline(async () => {
     await eve(["send", GROUP], "Old\n".repeat(1200));
-    await eve(["send", GROUP, `--reply-to=${record}`, "I have"]);
     await ada.page.reload();
     await ada.sees(/You were added/);
     await deviceWorker(ada.page).evaluate(withholdBacklog, undefined);
   });
-  const newest = ada.page.getByRole("log", { name: "Newest messages" });
-  await expect(newest.locator(".quote")).toContainText("Who has the key?");
-  const file = { name: "key.txt", mimeType: "text/plain", buffer: Buffer.from("brass") };
-  await ada.page.getByLabel("Attach photos or files", { exact: true }).setInputFiles(file);
-  await ada.say("This one");
-  await ada.say("Thanks");
-  await expect(newest.locator("[data-record] .words").last()).toHaveText("Thanks");
-  expect((await said()).slice(-2)).toMatchObject([
-    { file: { name: "key.txt" } },
-    { text: "Thanks" },
-  ]);
+  await expect(ada.page.getByRole("progressbar", { name: "Catching up" })).toBeVisible();
   await ada.manage(GROUP);
   for (const name of ["Leave group", "Leave"]) await ada.tap(name);
   const people = async () => (await eve(["show", GROUP]))[0].devices;

@@ -142,10 +142,7 @@ impl Device {
 
     pub(super) fn advance_files(&mut self) {
         let Context { uploads, output, rng, now_ms, .. } = &mut self.cx;
-        let ready = |id| {
-            let view = self.groups.get(&id).map(|group| group.view(id));
-            view.is_some_and(|it| it.is_caught_up() || it.shows_newest())
-        };
+        let ready = |id| self.groups.get(&id).is_some_and(|group| group.view(id).is_caught_up());
         uploads.advance(ready, output, rng, *now_ms);
         self.downloads.advance(&mut self.cx);
         self.repeat_by(self.cx.uploads.repeat.deadline());
