@@ -8,6 +8,6 @@ Found by: the independent test of the clients at `414cbc76`.
 
 **Cause.** Any Hangul or hiragana after ASCII was taken for a particle.
 
-**Fix.** It is not if it counts a date, or if more of an address follows it.
+**Fix.** A link that begins the text or follows a space is cut only at a known particle. Looking for more of an address after the letters was tried first, and still cut the names of articles.
 
 **Test.** "a link is the address that was written, and search needs no accents", in `web/tests/text.spec.ts`.

@@ -12,13 +12,10 @@ const BREAK = /(?=[、。〈-】！（），：；？\p{Bidi_Control}])|(?<=[^\0
  * skip a link that begins the text or follows a space, as its writer would put a space after it too.
  */
 const SCRIPT_BREAK =
-  /(?<!\S)https:\/\/[!-.0-~]+\/(?:(?!https:)\S)*|(?<=[a-z\d])(?=[\p{sc=Han}\p{sc=Kana}\p{sc=Thai}])/giu;
-/**
- * And at a Japanese or Korean particle after ASCII. Those letters are no particle if they count a
- * date, or if more of an address follows them.
- */
+  /(?<!\S)https:\/\/[!-.0-~]+\/(?:(?!https:)\S)*|(?<=[a-z\d])(?=[\p{sc=Han}\p{sc=Hang}\p{sc=Hira}\p{sc=Kana}\p{sc=Thai}])/giu;
+/** Even that link ends at a Korean particle that closes its word, or a Japanese one that begins none. */
 const PARTICLE =
-  /(?<=[a-z\d])(?=[\p{sc=Hira}\p{sc=Hang}])(?!(?<=\d)[년월일]|(?:(?!https:)[\p{L}\p{N}]){1,64}[_/.=&-][\p{L}\p{N}_/.=&-]{0,64}?(?<=[_/.=&-])(?!https:)[a-z\d])/iu;
+  /(?<=[a-z\d])(?=(?:[은는이가을를의와과도만]|에서?|으?로|입니다)(?![\p{L}\p{N}_/-]|\.\w)|を|です)/iu;
 
 /** The stretches of a text that no link crosses. */
 function runs(text: string) {
