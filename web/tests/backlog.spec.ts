@@ -2,6 +2,7 @@
 
 import { expect } from "@playwright/test";
 import { opened } from "./burglar";
+import { begin } from "./pair";
 import { deviceWorker, test } from "./phone";
 
 const GROUP = "Night shift";
@@ -105,4 +106,28 @@ test("a reply waits until a long backlog has been read", async ({ harbor, phone 
   await ada.offline(() => deviceWorker(ada.page).evaluate("withholding = false"));
   await expect.poll(newest).toBe("I can");
   await expect(ada.page.getByRole("progressbar", { name: "Catching up" })).toHaveCount(0);
+});
+
+// Bug WK10.
+test("a leave is confirmed before a long backlog has been read", async ({ harbor, phone }) => {
+  const { ada, eve } = await begin(harbor, await phone());
+  await ada.offline(async () => {
+    await eve(["send", GROUP], "Old\n".repeat(1200));
+    await ada.page.reload();
+    await ada.sees(/You were added/);
+    await deviceWorker(ada.page).evaluate(withholdBacklog, undefined);
+  });
+  await expect(ada.page.getByRole("progressbar", { name: "Catching up" })).toBeVisible();
+  await ada.manage(GROUP);
+  for (const name of ["Leave group", "Leave"]) await ada.tap(name);
+  const people = async () => (await eve(["show", GROUP]))[0].devices;
+  await expect.poll(people).toBe(1);
+  await eve(["send", GROUP, "She has gone"]);
+  // A backlog that moved would have the screen drawn again.
+  const details = async () => (
+    await ada.visit(),
+    await ada.manage(GROUP),
+    ada.page.locator("main").innerText()
+  );
+  await expect.poll(details).toContain("You are no longer in this group");
 });

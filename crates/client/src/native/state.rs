@@ -21,6 +21,8 @@ pub struct State {
     pub relay: Option<String>,
     /// Whether any relay has served this process.
     pub has_connected: bool,
+    /// Whether any has answered a dial, and so may have heard the device's greeting.
+    pub has_reached: bool,
     /// Why each address could not be reached, since a relay last answered a dial.
     pub dial_failures: BTreeMap<String, String>,
     /// Whether something is waiting for room on the relays' disks.
@@ -62,12 +64,13 @@ impl State {
 
     /// Forgets what ends with a spell of running the device, or of watching another run it.
     pub(super) fn hand_over(&mut self, running: bool) {
-        let Self { newest, has_connected, clock_skew_ms, relay_clock, .. } = *self;
+        let Self { newest, has_connected, has_reached, clock_skew_ms, relay_clock, .. } = *self;
         let failure = self.failure.take();
         *self = Self {
             newest,
             running,
             has_connected,
+            has_reached,
             clock_skew_ms,
             relay_clock,
             failure,
