@@ -130,7 +130,7 @@ impl Archive {
     /// Gives a node's latest report of its disk. This node's own is among them, and must give its
     /// [`keeper_bytes`](Self::keeper_bytes) as the cache.
     pub fn set_disk_space(&mut self, node: NodeId, space: DiskSpace) {
-        self.context.disk_space.insert(node, space);
+        self.context.set_disk_space(node, space);
         if node == self.context.me {
             self.keeper.set_disk_space(&space, &mut self.context);
         }
@@ -348,7 +348,9 @@ impl Archive {
                 let (made, audited) = (context.stamp(), self.local_inventory.audited(shard));
                 let lacking = self.local_inventory.lacking(shard).take(MAX_REPORTED).collect();
                 let holds_share = self.debts.share() == Share::Held;
-                let report = Report { shard, called, made, audited, lacking, holds_share };
+                let lacks_only_lost = self.local_inventory.lacks_only_lost(shard, context);
+                let report =
+                    Report { shard, called, made, audited, lacking, holds_share, lacks_only_lost };
                 context.outbox.send(from, &Message::Report(report));
                 self.repairs.ask(
                     shard,
@@ -479,7 +481,11 @@ impl Archive {
         let [records, blobs] = [shard, shard.annex()].map(|shard| {
             let (health, _) = self.inventory_poll.health(shard, &self.context)?;
             let is_whole = self.local_inventory.whole(shard).is_some();
-            Some(health.and(Health { settled: is_whole, allows_change: is_whole, ..health }))
+            // What this node lacks can only disprove a verdict that counts on it.
+            let is_counted = self.inventory_poll.holders(shard).any(|it| it == self.context.me);
+            let allows_change =
+                !is_counted || self.local_inventory.lacks_only_lost(shard, &self.context);
+            Some(health.and(Health { settled: is_whole, allows_change, ..health }))
         });
         Some(records?.and(blobs?))
     }

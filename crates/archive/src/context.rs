@@ -34,6 +34,8 @@ pub(crate) struct Context {
     processes: BTreeMap<NodeId, u64>,
     /// What each node last said of its disk. One that is down keeps its last report.
     pub disk_space: BTreeMap<NodeId, DiskSpace>,
+    /// Since when each node that has no room for fragments has had none.
+    full_since: BTreeMap<NodeId, Duration>,
     pub leaders: Vec<Option<NodeId>>,
     pub shards: Vec<Shard>,
     /// The segments that were built here and stored last.
@@ -56,6 +58,7 @@ impl Context {
             lapses: BTreeMap::new(),
             processes: BTreeMap::new(),
             disk_space: BTreeMap::new(),
+            full_since: BTreeMap::new(),
             leaders: vec![None; shards.into()],
             shards: (0..shards.into()).map(|index| Shard::new(ShardId::at(index))).collect(),
             recent: Cache::new(config.recent_bytes),
@@ -85,6 +88,21 @@ impl Context {
     pub(crate) fn is_presumed_lost(&self, node: NodeId) -> bool {
         let overdue = |since: &Duration| self.now >= *since + self.config.presume_lost_after;
         !self.node_list.is_live(node) && self.lapses.get(&node).is_some_and(overdue)
+    }
+
+    pub(crate) fn set_disk_space(&mut self, node: NodeId, space: DiskSpace) {
+        self.disk_space.insert(node, space);
+        match space.takes_fragments() {
+            true => _ = self.full_since.remove(&node),
+            false => _ = self.full_since.entry(node).or_insert(self.now),
+        }
+    }
+
+    /// Whether a node has been full for so long that, had it been down, it would be presumed lost.
+    pub(crate) fn has_long_been_full(&self, node: NodeId) -> bool {
+        self.full_since
+            .get(&node)
+            .is_some_and(|at| self.now >= *at + self.config.presume_lost_after)
     }
 
     /// A new process is a lapse, though the node was never seen to be down.

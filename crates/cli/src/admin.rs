@@ -26,15 +26,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hawser_protocol::{DeviceId, GroupId, Shortening};
-use hawser_relay::federation::{Directory, Member, load_authority};
+use hawser_relay::federation::{Directory, load_authority};
 
 pub(crate) use self::accounts::{Accounts, Invitee, date, invitation_id};
-use self::console::{Console, joiners};
+use self::console::{Console, Survey, joiners};
 use self::nodes::{Goal, Mode};
 
 /// Look after a running cluster, as its operator
 ///
 /// A command that changes the cluster waits until that is done. It is safe to interrupt and repeat.
+/// With --timeout, it gives up waiting after so long, and exits with 5.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(subcommand)]
@@ -103,7 +104,7 @@ enum Command {
         #[command(flatten)]
         mode: Mode,
     },
-    /// Call off every addition and removal that is not complete, and any move or drain that is not recorded yet
+    /// Call off every addition and removal that is not complete, and any other order that is not recorded yet
     CallOff,
     /// Stop reporting a change that the cluster called off by itself, if you will not repeat it
     AcknowledgeCallOff,
@@ -220,10 +221,10 @@ fn open(federation: &Path) -> Result<Directory> {
         .context("--federation must name the directory that `hawser init` made")
 }
 
-pub(crate) fn run(args: Args, json: bool) -> Result<()> {
+pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<()> {
     let directory = open(&args.federation)?;
     let accounts = |directory| Accounts::new(Console::new(directory, json)?);
-    let console = |directory| Console::new(directory, json);
+    let console = |directory| Console::new(directory, json).map(|it| it.with_timeout(timeout));
     // For commands that do not bring the directory up to date as they go.
     let reconciled = |directory| {
         let mut console = console(directory)?;
@@ -232,14 +233,23 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let all = |goal, names: Vec<String>| names.into_iter().map(|name| (name, goal)).collect();
     match args.command {
         Command::Certify { nodes, lifetime } => {
-            certificates::certify(refreshed(directory)?.0, &nodes, lifetime.valid_for, json)
+            let (directory, survey) = refreshed(directory)?;
+            certificates::check_push_key(&directory, &survey)?;
+            certificates::certify(directory, &nodes, lifetime.valid_for, json)
         }
         Command::Renew { nodes, lifetime } => {
-            let (directory, joining) = refreshed(directory)?;
+            let (directory, survey) = refreshed(directory)?;
+            let views = survey.best().into_iter().map(|(_, view)| view);
+            let joining =
+                Vec::from_iter(views.flat_map(|it| joiners(&directory.federation, it)).cloned());
             certificates::renew(&directory, &joining, &nodes, lifetime.valid_for, json)
         }
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
-        Command::EnablePush => certificates::enable_push(&directory, json),
+        Command::EnablePush => {
+            let (directory, survey) = refreshed(directory)?;
+            certificates::check_push_key(&directory, &survey)?;
+            certificates::enable_push(&directory, json)
+        }
         Command::Status => status::show(&mut console(directory)?),
         Command::Wait => status::wait(&mut console(directory)?),
         Command::Resume(args) => resume::run(console(directory)?, &args),
@@ -285,17 +295,15 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     }
 }
 
-/// The directory, brought up to date, and the joining nodes, if the cluster can be asked. Certificates
+/// The directory, brought up to date, and what the nodes said, if the cluster can be asked. Certificates
 /// must be issuable without it: the cluster may be down, or the operator's own certificate expired.
-fn refreshed(directory: Directory) -> Result<(Directory, Vec<Member>)> {
+fn refreshed(directory: Directory) -> Result<(Directory, Survey)> {
     let Ok(mut console) = Console::new(directory.clone(), false) else {
-        return Ok((directory, Vec::new()));
+        return Ok((directory, Survey(Vec::new())));
     };
     let survey = console.reconcile(&[])?;
-    let Ok((_, view)) = survey.best() else {
+    if survey.best().is_err() {
         eprintln!("No node answers, so this directory has not been checked against the cluster.");
-        return Ok((console.directory, Vec::new()));
-    };
-    let joining = joiners(&console.directory.federation, view).cloned().collect();
-    Ok((console.directory, joining))
+    }
+    Ok((console.directory, survey))
 }

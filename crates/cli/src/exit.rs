@@ -45,6 +45,8 @@ pub(crate) enum Stop {
     Unsure(#[source] Error),
     #[error("writes have stopped: {0}")]
     WritesStopped(String),
+    #[error("the cluster had not got there when --timeout ran out")]
+    GaveUp,
     #[error("this was done only in part")]
     Partial,
 }
@@ -120,6 +122,9 @@ pub(crate) fn report(error: &anyhow::Error, json: bool) -> ExitCode {
 fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
     let (code, advice) = match (error.downcast_ref(), error.downcast_ref()) {
         (Some(Stop::Usage(_)), _) => (2, ""),
+        (Some(Stop::GaveUp), _) => {
+            (5, "Any order that was given still stands. Repeat the command to go on waiting.")
+        }
         (Some(Stop::Queued), _) => (
             4,
             "It is safe on this device, and goes out with the next command that connects, such as \

@@ -106,6 +106,10 @@ pub(crate) fn node_at(
         Some((host, port)) => (host, port.parse().ok()),
         None => (address, Some(default_port)),
     };
+    ensure!(
+        !host.contains(':') || host.starts_with('[') && host.ends_with(']'),
+        "write an IPv6 address in brackets, as in [2001:db8::1] or [2001:db8::1]:7400"
+    );
     let port =
         port.filter(|port| (1..=65533).contains(port)).context("a port is from 1 to 65533")?;
     Ok(NodePlan::new(name, region, host, [port, port + 1, port + 2]))

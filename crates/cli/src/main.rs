@@ -106,7 +106,11 @@ fn may_be_words() -> bool {
 fn run(command: Command, options: member::Options) -> Result<()> {
     match command {
         Command::Member(command) => member::run(command, options),
-        Command::Admin(args) => admin::run(args, options.json),
+        Command::Admin(args) => {
+            // HAWSER_TIMEOUT suits a device's commands, and a change of the nodes may take a day.
+            let is_given = arguments().any(|it| it.as_encoded_bytes().starts_with(b"--timeout"));
+            admin::run(args, options.json, options.timeout.filter(|_| is_given))
+        }
         Command::Init(args) => init::run(args, options.json),
         Command::Invite(args) => invite::run(args, options.json),
         Command::Relay(args) => relay::run(args, options.json),

@@ -45,6 +45,8 @@ pub(crate) struct Context {
     pub(crate) requests: Vec<Request>,
     /// The changes that were called off under this version of the list. A leader may have logged one.
     withdrawn: Vec<Change>,
+    /// When each node was last learned to have a new standing or new addresses, since the start.
+    pub(crate) changed_at: BTreeMap<NodeId, Instant>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
     pub(crate) fetch_windows: FetchWindows,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
@@ -97,6 +99,7 @@ impl Context {
             config,
             requests: Vec::new(),
             withdrawn: Vec::new(),
+            changed_at: BTreeMap::new(),
             peers: BTreeMap::new(),
             fetch_windows: FetchWindows::default(),
             leavers: BTreeSet::new(),
@@ -335,6 +338,11 @@ impl Context {
             };
             self.requests = self.requests.iter().filter(stands).cloned().collect();
             self.withdrawn.clear();
+            for (id, entry) in &node_list.nodes {
+                if self.now > self.started && self.node_list.nodes.get(id) != Some(entry) {
+                    self.changed_at.insert(*id, self.now);
+                }
+            }
             self.node_list = node_list.clone();
             self.regions = Region::all(node_list, self.config.id);
             self.placement =
@@ -366,6 +374,7 @@ impl Context {
             };
             if is_due {
                 request.changes().iter().for_each(|it| self.drop_requests_about(it.subject()));
+                self.requests.retain(|it| it.action != request.action);
                 self.requests.push(request);
             }
             is_recorded &= !is_due;
@@ -373,13 +382,16 @@ impl Context {
         Ok(is_recorded)
     }
 
+    /// A death stays, as a cold start may have gone by it.
     pub(crate) fn drop_requests_about(&mut self, node: NodeId) {
-        self.requests.retain(|it| it.changes().iter().all(|change| change.subject() != node));
+        let is_about = |it: &Request| it.changes().iter().any(|change| change.subject() == node);
+        self.requests.retain(|it| it.is_death() || !is_about(it));
     }
 
     /// Asks for a call-off in place of the requests that it would make void, and returns their changes.
-    pub(crate) fn call_off(&mut self, since: u64) -> Vec<Change> {
-        let void = self.requests.extract_if(.., |it| it.since <= since && !it.is_death());
+    pub(crate) fn call_off(&mut self, since: u64, keeps_deaths: bool) -> Vec<Change> {
+        let is_void = |it: &mut Request| it.since <= since && !(keeps_deaths && it.is_death());
+        let void = self.requests.extract_if(.., is_void);
         for change in void.flat_map(|request| request.changes().to_vec()) {
             if !self.withdrawn.contains(&change) {
                 self.withdrawn.push(change);

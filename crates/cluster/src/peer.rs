@@ -230,7 +230,12 @@ impl Peer {
         self.node_heartbeat.map(|(at, _)| at) > since
     }
 
-    /// Whether it is live, and votes in every shard.
+    /// Whether it is live, and has a vote in every shard and room to use it.
+    pub(crate) fn votes(&self) -> bool {
+        self.live && self.node_heartbeat().is_some_and(|it| it.sync_time.is_some())
+    }
+
+    /// Whether it is live, and says that it is level with every shard's leader.
     pub(crate) fn is_current(&self) -> bool {
         self.live && self.node_heartbeat().is_some_and(|node_heartbeat| node_heartbeat.current)
     }

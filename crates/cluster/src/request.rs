@@ -43,10 +43,10 @@ impl Request {
         if self.action == Action::CallOff {
             return Ok((node_list.version <= self.since).then(|| node_list.called_off()));
         }
+        let is_touched = |change: &Change| node_list.last_touched(change.subject()) > self.since;
         let mut next = None;
         for change in self.changes() {
-            let id = change.subject();
-            let is_touched = node_list.last_touched(id) > self.since;
+            let (id, is_touched) = (change.subject(), is_touched(change));
             let is_due = match change {
                 Change::DeclareDead(_) => !node_list.shows(change)?,
                 _ if !is_touched && node_list.called_off_in <= self.since => true,
@@ -58,7 +58,14 @@ impl Request {
                 next.get_or_insert_with(|| node_list.successor()).apply(change)?;
             }
         }
-        Ok(next)
+        // What another request has done of this one must not leave the rest to be done by itself.
+        let mut parts = self.changes().iter().filter(|it| !matches!(it, Change::SkipWait(_)));
+        match parts.clone().find(|it| is_touched(it)) {
+            Some(done) if parts.any(|it| !is_touched(it)) => {
+                Err(ChangeError::Conflict(done.subject()))
+            }
+            _ => Ok(next),
+        }
     }
 
     pub(crate) fn encode(&self, out: &mut Writer) {

@@ -17,6 +17,8 @@ use std::{
 };
 
 use super::{Disk, Durability, space::DiskSpace};
+use rustix::fs::{Access, access};
+
 use crate::model::format::VERSION;
 
 /// A [`Disk`] in a directory of its own.
@@ -61,6 +63,15 @@ impl FileDisk {
     /// Sets [`DiskSpace::reserve_bytes`], in place of the default.
     pub fn set_reserve(&mut self, bytes: u64) {
         self.reserve_bytes = Some(bytes);
+    }
+
+    /// Checks that this user may write in the folder of fragments, and in each shard's within it.
+    pub fn check_fragment_folders(&self) -> io::Result<()> {
+        let top = self.root.join("fragments");
+        let shards = unless_missing(fs::read_dir(&top).map(Some))?.into_iter().flatten().flatten();
+        shards.map(|it| it.path()).filter(|it| it.is_dir()).chain([top]).try_for_each(|folder| {
+            unless_missing(access(folder, Access::WRITE_OK | Access::EXEC_OK).map_err(Into::into))
+        })
     }
 
     fn durable(&self) -> MutexGuard<'_, HashSet<PathBuf>> {

@@ -29,7 +29,7 @@ pub struct DiskSpace {
     /// The whole segments that the node keeps for its region. It gives their room to anything else.
     #[serde(default)]
     pub cache_bytes: u64,
-    /// Whether the last trial write failed although there was room. Real writes are still tried.
+    /// Whether the last trial write has hung, or failed with room. Real writes are still tried.
     #[serde(default)]
     pub unwritable: bool,
 }

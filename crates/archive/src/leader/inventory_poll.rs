@@ -68,6 +68,7 @@ struct Finding {
     audited: Option<u64>,
     lacking: Vec<u64>,
     holds_share: bool,
+    lacks_only_lost: bool,
 }
 
 impl Finding {
@@ -108,13 +109,16 @@ impl InventoryPoll {
     }
 
     pub(crate) fn report(&mut self, from: NodeId, report: Report, context: &Context) {
-        let Report { shard, called, made, audited, lacking, holds_share } = report;
+        let Report { shard, called, made, audited, lacking, holds_share, lacks_only_lost } = report;
         let findings = &mut self.shards[shard.index()].findings;
         if let Some(called) = context.made_at(called)
             && findings.get(&from).is_none_or(|last| last.called < called)
         {
             let came = context.now;
-            findings.insert(from, Finding { called, made, came, audited, lacking, holds_share });
+            findings.insert(
+                from,
+                Finding { called, made, came, audited, lacking, holds_share, lacks_only_lost },
+            );
         }
     }
 
@@ -142,7 +146,7 @@ impl InventoryPoll {
     }
 
     /// The size of the segments that are [exposed](Redundancy::is_exposed). Nobody counts as a holder
-    /// unless the verdict allows a change, since only then does it name none that lacks anything.
+    /// unless the verdict allows a change, since only then does it name none that lacks what could be repaired.
     pub(crate) fn exposed_bytes(
         &self,
         shard: ShardId,
@@ -243,7 +247,7 @@ impl ShardPoll {
         // Without a majority's word, this node may not be the leader that it thinks it is.
         let is_leader = node_list.survivors(holds) > 0;
         let spare_nodes = holders.len().saturating_sub(1) as u32;
-        let allows_change = is_leader && node_list.next().is_majority(|id| node_list.is_live(id));
+        let (allows_change, counted) = judge_change(shard, &audited, context);
         let (readability, witnesses) = readability(shard, &audited, &holders, context);
         let mut health = Health { spare_nodes, settled: is_leader, allows_change, readability };
         for layout in context.catalog(shard).layouts() {
@@ -251,12 +255,43 @@ impl ShardPoll {
             health.spare_nodes = health.spare_nodes.min(spare);
             health.settled &=
                 node_list.lists().all(|list| redundancy::outlasts(layout, list, holds));
-            health.allows_change &= redundancy::allows_change(layout, node_list, holds, |id| {
-                context.is_presumed_lost(id)
-            });
         }
-        (health, holders.union(&witnesses).copied().collect())
+        let counted = if allows_change { counted } else { holders };
+        (health, counted.union(&witnesses).copied().collect())
     }
+}
+
+/// Whether the next list may take over, and the holders that this counts on.
+///
+/// No wait brings back a segment that is beyond repair, so those are left out, unless the change
+/// takes a node away while some node that could have their fragments has not been heard.
+fn judge_change(
+    shard: ShardId,
+    audited: &BTreeMap<NodeId, &Finding>,
+    context: &Context,
+) -> (bool, BTreeSet<NodeId>) {
+    let (node_list, next) = (&context.node_list, context.node_list.next());
+    let ids = || node_list.nodes().iter().map(|node| node.id);
+    let excuses_losses =
+        ids().all(|id| next.contains(id)) || ids().all(|id| audited.contains_key(&id));
+    let holders = audited
+        .iter()
+        .filter(|(_, it)| it.lacking.is_empty() || excuses_losses && it.lacks_only_lost);
+    let holders: BTreeSet<_> = holders.map(|(id, _)| *id).collect();
+    let holds = |id| holders.contains(&id);
+    // A node that stays full will never hold all, and nothing is recoded for it.
+    let is_lost = |id| {
+        context.is_presumed_lost(id)
+            || context.has_long_been_full(id) && next.contains(id) && !holds(id)
+    };
+    let allows = |layout: &Layout| {
+        excuses_losses && !suffices(layout, |id| node_list.present().contains(id))
+            || redundancy::allows_change(layout, node_list, holds, is_lost)
+    };
+    let is_allowed = node_list.survivors(holds) > 0
+        && next.is_majority(|id| node_list.is_live(id))
+        && context.catalog(shard).layouts().all(|layout| allows(layout));
+    (is_allowed, holders)
 }
 
 /// Judges by what each `audited` node lacks, segment by segment. If the `whole` ones are not enough,

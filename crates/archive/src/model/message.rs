@@ -74,6 +74,8 @@ pub(crate) struct Report {
     pub lacking: Vec<u64>,
     /// Whether the node has [made good](crate::Share) what it lacked when it started.
     pub holds_share: bool,
+    /// Whether all that it lacks is beyond repair.
+    pub lacks_only_lost: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,6 +21,11 @@ use crate::{
 /// Each queue here is this long at most. A request beyond it is dropped, and comes again.
 const MAX_QUEUED: usize = 4096;
 
+/// While this much waits for the disk, no new segment's fragment is pulled, and repair makes it good
+/// later. Repair itself stops sooner, so that a fragment which a majority needs waits behind little.
+const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+const MAX_UNWRITTEN_BYTES_FOR_REPAIR: usize = 16 << 20;
+
 /// Timeouts in a row before a pull is given up.
 const TIME_LIMIT: u32 = 3;
 const BULK_TIME_LIMIT: u32 = 2;
@@ -36,6 +41,8 @@ pub(crate) struct Holder {
     /// Requests that came before the segment was built here, as most do: a leader applies first.
     early: BTreeMap<SegmentId, (Asker, Fragment)>,
     serving: usize,
+    /// The size of the fragments that have been given to the disk, and are not written yet.
+    unwritten_bytes: usize,
 }
 
 impl Holder {
@@ -63,6 +70,10 @@ impl Holder {
         } else if supplied {
             let range = 0..fragment.width() as u32;
             let is_repair = context.own_fragment(fragment.segment) == Some(fragment);
+            let most = if is_repair { MAX_UNWRITTEN_BYTES_FOR_REPAIR } else { MAX_UNWRITTEN_BYTES };
+            if self.unwritten_bytes >= most {
+                return;
+            }
             let is_deposit = !is_repair && fragment.generation == 1;
             // A leader may be storing any number of blobs, so even small ones can fill its link.
             let bulk = is_deposit || range.end > PIECE_BYTES;
@@ -82,9 +93,14 @@ impl Holder {
             && content == fragment.content
         {
             let source = Source::Segment(bytes.clone());
-            context.outbox.run(Work::Write { fragment, source });
+            self.write(fragment, source, context);
             self.busy.insert(fragment, None);
         }
+    }
+
+    fn write(&mut self, fragment: Fragment, source: Source, context: &mut Context) {
+        self.unwritten_bytes += fragment.width();
+        context.outbox.run(Work::Write { fragment, source });
     }
 
     /// Takes up the early requests of a shard whose segments have since been built, or passed by.
@@ -107,9 +123,7 @@ impl Holder {
     ) {
         let Some(fragment) = self.pulls.remove(&transfer) else { return };
         match pieces {
-            Some(pieces) => {
-                context.outbox.run(Work::Write { fragment, source: Source::Pieces(pieces) })
-            }
+            Some(pieces) => self.write(fragment, Source::Pieces(pieces), context),
             None => drop(self.busy.remove(&fragment)),
         }
     }
@@ -120,7 +134,8 @@ impl Holder {
         result: io::Result<()>,
         context: &mut Context,
     ) {
-        let leader = self.busy.remove(&fragment).flatten();
+        let leader = self.busy.remove(&fragment);
+        self.unwritten_bytes -= leader.map_or(0, |_| fragment.width());
         if let Err(error) = result {
             // Expiry may remove a bucket from under a write.
             if !context.is_expired(fragment.segment) {
@@ -129,7 +144,7 @@ impl Holder {
             return;
         }
         context.stats.fragments_written += 1;
-        if let Some((leader, asked)) = leader {
+        if let Some((leader, asked)) = leader.flatten() {
             context.outbox.send(leader, &Message::Held { fragment, asked });
         }
     }

@@ -53,6 +53,11 @@ impl LocalInventory {
         self.shards[shard.index()].audited.filter(|_| self.lacking(shard).next().is_none())
     }
 
+    /// Whether the audit has found nothing lacking, other than what is beyond repair.
+    pub(crate) fn lacks_only_lost(&self, shard: ShardId, context: &Context) -> bool {
+        self.audited(shard).is_some() && self.repairable(shard, 0, context).next().is_none()
+    }
+
     /// How many of the shard's manifests the audit covers.
     pub(crate) fn audited(&self, shard: ShardId) -> Option<u64> {
         self.shards[shard.index()].audited

@@ -1,8 +1,5 @@
 //! `hawser admin move`.
 
-use std::thread::sleep;
-use std::time::Duration;
-
 use anyhow::{Context, Result, bail};
 use hawser_relay::admin::{NodeStatus, Order, Status};
 use hawser_relay::federation::{Federation, Member, NodePlan};
@@ -10,17 +7,22 @@ use serde_json::json;
 
 use super::console::{Console, Survey, joiners, member};
 use super::nodes::give;
+use super::reconcile;
 use crate::exit::usage;
 use crate::init;
 
-const PAUSE: Duration = Duration::from_millis(300);
-
 pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
-    console.checked_survey(&[])?;
+    let survey = console.checked_survey(&[])?;
     let all_moved = |console: &Console| -> Result<Vec<_>> {
         specs.iter().map(|spec| moved(&console.directory.federation, spec)).collect()
     };
     let moved = all_moved(&console)?;
+    if let Ok((_, view)) = survey.best()
+        && moved.iter().any(|node| is_taken(view, node))
+        && let Some(conflict) = reconcile::conflict(&console.directory.federation, view)
+    {
+        return Err(usage(conflict));
+    }
     // The cluster would take addresses that no `federation.toml` could then hold.
     console.directory.clone().update(&moved)?;
     let arrived = find_at_new_addresses(&mut console, &moved)?;
@@ -108,6 +110,10 @@ pub(super) fn record(
         let survey = survey(console, &[])?;
         let (asked, view) = survey.best()?;
         let free = || nodes.iter().filter(|node| !is_taken(view, node));
+        // An identity never changes, so any node's word for that will do.
+        if free().next().is_none() {
+            break;
+        }
         let names = || Vec::from_iter(free().map(|node| node.name.as_str())).join(", ");
         let orders = free().cloned().map(Order::Move).collect();
         let is_recorded = give(console, asked, since, orders).with_context(names)?;
@@ -117,7 +123,7 @@ pub(super) fn record(
         if attempt == 10 {
             eprintln!("Waiting: the cluster has yet to record the change, which takes a majority.");
         }
-        sleep(PAUSE);
+        console.pause()?;
     }
     Ok(())
 }

@@ -2,25 +2,28 @@
 //!
 //! A call-off voids every order that is not in the log yet. But a leader may have logged one as it
 //! lost its majority, and that is committed first. So the command reverts what it withdrew and
-//! then finds recorded, with an ordinary compare-and-set.
+//! then finds recorded, with an ordinary compare-and-set. It leaves a change that any node had on
+//! record before the command began, as that may have been confirmed to somebody.
 
 use std::collections::BTreeMap;
-use std::thread::sleep;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use hawser_relay::admin::{NodeState, NodeStatus, Order, Status, Withdrawn};
 use hawser_relay::federation::Member;
 use serde_json::json;
 
-use super::console::Console;
-use super::nodes::{PAUSE, give};
+use super::console::{Console, Survey};
+use super::nodes::give;
 
 pub(super) fn run(mut console: Console) -> Result<()> {
     // Each node as it was first seen, or as it was last seen joining or leaving.
     let mut before = BTreeMap::new();
     let (mut withdrawn, mut since, mut attempts) = (Vec::new(), None, 0);
     let saved = console.directory.federation.nodes.clone();
-    let mut after = loop {
+    let began = Instant::now();
+    let (mut after, survey, elapsed_ms) = loop {
+        let elapsed_ms = began.elapsed().as_millis() as u64;
         let survey = console.checked_survey(&[])?;
         console.skip_silent(&survey);
         let (_, view) = survey.best()?;
@@ -44,16 +47,16 @@ pub(super) fn run(mut console: Console) -> Result<()> {
                 }
             }
         } else if survey.statuses().filter(|it| it.ready).all(shows) {
-            break view.clone();
+            break (view.clone(), survey, elapsed_ms);
         }
         attempts += 1;
         if attempts == if since.is_some() { 10 } else { 1 } {
             eprintln!("Waiting: the cluster has yet to record that, which takes a majority.");
         }
-        sleep(PAUSE);
+        console.pause()?;
     };
-    let reverts =
-        withdrawn.iter().filter_map(|(it, was)| revert(it, was.as_ref()?, &after, &saved));
+    let unconfirmed = withdrawn.iter().filter(|(it, _)| !is_older(&survey, it.node, elapsed_ms));
+    let reverts = unconfirmed.filter_map(|(it, was)| revert(it, was.as_ref()?, &after, &saved));
     let reverts = Vec::from_iter(reverts);
     if !reverts.is_empty() {
         after = record(&mut console, after.called_off_in, &reverts)?;
@@ -65,6 +68,12 @@ pub(super) fn run(mut console: Console) -> Result<()> {
         console.directory.save()?;
     }
     report(&mut console, before.into_values(), &after, withdrawn.len())
+}
+
+/// Whether some node that is ready has had its present entry for this one for so long.
+fn is_older(survey: &Survey, id: u16, age_ms: u64) -> bool {
+    let seen = survey.statuses().filter(|it| it.ready).flat_map(|it| &it.nodes);
+    seen.filter(|it| it.id == id).any(|it| it.changed_ms_ago.is_none_or(|ago| ago > age_ms))
 }
 
 /// The order that reverts a withdrawn change, if it was recorded ahead of the call-off.
@@ -94,7 +103,7 @@ fn record(console: &mut Console, since: u64, orders: &[Order]) -> Result<Status>
         if give(console, survey.best()?.0, since, orders.into())? {
             return Ok(console.checked_survey(&[])?.best()?.1.clone());
         }
-        sleep(PAUSE);
+        console.pause()?;
     }
 }
 
@@ -112,7 +121,7 @@ fn report(
         let outcome = match (was.standing, node.standing) {
             (Leaving, Active | Draining) => "is no longer leaving",
             (Joining, Removed) => "is removed, and may be switched off",
-            (_, Dead) => continue,
+            (Dead, _) => continue,
             (old, new) => {
                 let has_changed = old != new || !has_same_addresses(&was.entry, &node.entry);
                 missed.extend(has_changed.then_some(was.name));
@@ -120,7 +129,7 @@ fn report(
             }
         };
         undone += 1;
-        console.directory.set_listed(&node.name, node.standing.is_member())?;
+        console.set_listed(&node.name, node.standing.is_member());
         console.say(
             json!({ "node": node.name, "outcome": outcome }),
             format!("{} {outcome}.", node.name),

@@ -7,7 +7,7 @@ use hawser_relay::federation::{Directory, Member};
 use serde_json::json;
 
 use super::addresses;
-use super::console::{Console, member};
+use super::console::{Console, Survey, member};
 use crate::init;
 use crate::output::say;
 
@@ -87,6 +87,22 @@ pub(super) fn renew(
         folders.join("\n  ")
     );
     say(json, json!({ "nodes": names, "folders": folders }), text)
+}
+
+/// Fails if the nodes have a key for Web Push, and this directory has none or another.
+pub(super) fn check_push_key(directory: &Directory, survey: &Survey) -> Result<()> {
+    let (ours, mut holders) =
+        (directory.public_push_key()?, survey.statuses().filter(|it| it.push_key.is_some()));
+    if let Some(holder) = holders.clone().next() {
+        ensure!(
+            holders.any(|it| it.push_key == ours),
+            "this directory lacks the push.key that the nodes use, and a second key would void every \
+             subscription. Copy it from beside the relay.toml of {} to {}",
+            holder.name,
+            directory.path.display()
+        );
+    }
+    Ok(())
 }
 
 pub(super) fn enable_push(directory: &Directory, json: bool) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Reaching the nodes, and answering the operator.
 
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hawser_relay::admin::{NodeState, Operator, Order, OrderError, Status};
@@ -11,12 +12,19 @@ use serde_json::Value;
 use super::reconcile;
 use crate::exit::{Stop, usage};
 
+/// The time between two looks at a change.
+const PAUSE: Duration = Duration::from_millis(300);
+
 pub(super) struct Console {
     pub(super) directory: Directory,
     operator: Operator,
     json: bool,
     /// Nodes that surveys leave out, since each would wait for their timeout.
     silent: Vec<String>,
+    /// When to give up waiting.
+    deadline: Option<Instant>,
+    /// Whether the directory's conflict was first met in an outage, and so has been let pass.
+    tolerates_conflict: bool,
 }
 
 /// What each node said when all were asked at once.
@@ -25,7 +33,34 @@ pub(super) struct Survey(pub(super) Vec<(Member, Result<Status, OrderError>)>);
 impl Console {
     pub(super) fn new(directory: Directory, json: bool) -> Result<Self> {
         let operator = Operator::load(&directory).context("cannot act as the operator")?;
-        Ok(Self { directory, operator, json, silent: Vec::new() })
+        Ok(Self {
+            directory,
+            operator,
+            json,
+            silent: Vec::new(),
+            deadline: None,
+            tolerates_conflict: false,
+        })
+    }
+
+    pub(super) fn with_timeout(self, timeout: Option<Duration>) -> Self {
+        Self { deadline: timeout.and_then(|it| Instant::now().checked_add(it)), ..self }
+    }
+
+    /// Waits before the next look, unless the operator's time is up.
+    pub(super) fn pause(&self) -> Result<()> {
+        if self.deadline.is_some_and(|it| Instant::now() >= it) {
+            return Err(Stop::GaveUp.into());
+        }
+        thread::sleep(PAUSE);
+        Ok(())
+    }
+
+    /// Notes what the cluster has made of a node. A directory that is read-only does not undo that.
+    pub(super) fn set_listed(&mut self, name: &str, listed: bool) {
+        if let Err(error) = self.directory.set_listed(name, listed) {
+            eprintln!("federation.toml is out of date: {error}.");
+        }
     }
 
     pub(super) fn operator_expires_s(&self) -> u64 {
@@ -62,13 +97,24 @@ impl Console {
     }
 
     /// Like [`Console::reconcile`], but a conflict is an error. Changes are ordered only after this.
+    /// One that is not about these nodes must not keep an operator from ending an outage.
     pub(super) fn checked_survey(&mut self, others: &[String]) -> Result<Survey> {
         let survey = self.reconcile(others)?;
         let view = survey.best().ok().map(|(_, view)| view);
-        match view.and_then(|view| reconcile::conflict(&self.directory.federation, view)) {
-            Some(conflict) => Err(usage(conflict)),
-            None => Ok(survey),
+        let federation = &self.directory.federation;
+        if let Some(view) = view
+            && let Some(conflict) = reconcile::conflict(federation, view)
+        {
+            let is_named =
+                reconcile::clashing(federation, view).any(|it| others.contains(&it.name));
+            if is_named || view.ready && !self.tolerates_conflict {
+                return Err(usage(conflict));
+            }
+            if !std::mem::replace(&mut self.tolerates_conflict, true) {
+                eprintln!("Warning: {conflict}");
+            }
         }
+        Ok(survey)
     }
 
     /// Leaves out of the next surveys the nodes that did not answer this one, and that the cluster
@@ -80,11 +126,18 @@ impl Console {
         self.silent = silent.map(|node| node.name.clone()).collect();
     }
 
-    /// Asks the listed nodes, and these others, for their status.
+    /// Asks the listed nodes, and these others, for their status. If none is ready, it adds any of
+    /// the rest that is: the cluster may have completed their addition after the command had ended.
     pub(super) fn survey(&self, others: &[String]) -> Survey {
         let nodes = self.directory.federation.nodes.iter();
-        let nodes = nodes.filter(|node| node.listed || others.contains(&node.name));
-        self.ask(nodes.filter(|node| !self.silent.contains(&node.name)))
+        let nodes = nodes.filter(|node| !self.silent.contains(&node.name));
+        let is_wanted = |node: &&Member| node.listed || others.contains(&node.name);
+        let mut survey = self.ask(nodes.clone().filter(is_wanted));
+        if !survey.statuses().any(|it| it.ready) {
+            let rest = self.ask(nodes.filter(|node| !is_wanted(node))).0.into_iter();
+            survey.0.extend(rest.filter(|(_, it)| it.as_ref().is_ok_and(|it| it.ready)));
+        }
+        survey
     }
 
     /// Asks just these nodes for their status, at the addresses given.
@@ -143,10 +196,17 @@ impl Survey {
         Some([other.min_by_key(|view| view.list_version)?, newest])
     }
 
+    /// Whether some node holds an order that declares this one dead, which the list has yet to show.
+    pub(super) fn is_declared_dead(&self, name: &String) -> bool {
+        self.statuses().any(|it| it.declared_dead.contains(name))
+    }
+
     /// The node whose view is most to be trusted.
     pub(super) fn best(&self) -> Result<(&Member, &Status)> {
         let answers =
             self.0.iter().filter_map(|(node, status)| Some((node, status.as_ref().ok()?)));
+        // A node that was never added knows only its own configuration, and can pass no order on.
+        let answers = answers.filter(|(node, status)| node.listed || status.list_version > 0);
         let best = answers.max_by_key(|(node, status)| {
             let applied: u64 = status.shards.iter().map(|shard| shard.applied).sum();
             (status.ready, node.listed, status.list_version, status.spare_nodes, applied)

@@ -97,7 +97,9 @@ impl Estimate {
 
 fn explain(obstacle: Obstacle, added: &[&Member]) -> String {
     match obstacle {
-        Obstacle::NoMajority => "a majority of the nodes that stay must be up".into(),
+        Obstacle::NoMajority => "a majority of the nodes that stay must be up, have room and be \
+                                 linked with each other; see `hawser admin status`"
+            .into(),
         Obstacle::Unreadable => "some history cannot be read without the nodes that are down; \
                                  bring some back, or use declare-dead with --accept-loss"
             .into(),

@@ -66,6 +66,10 @@ pub(super) fn describe(report: &HaltReport) -> String {
     lines.push(match report.cause {
         HaltCause::NobodyOnline => "No member is online. The first that connects will resume it.",
         HaltCause::TreeUnreadable => "Its tree cannot be read. Members are being asked for it.",
+        HaltCause::DisksFull => {
+            "The relays' disks are too full for commits, or have just been. It resumes once there \
+             is room: see `hawser admin status`."
+        }
         HaltCause::TurnsFailed => {
             "The members that are online do not commit the departure. Any other member will, on \
              connecting.\nIf all of them fail, they doubt the warrant: `hawser admin revoke` the \

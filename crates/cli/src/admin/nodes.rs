@@ -4,9 +4,6 @@
 //! gives one order, which holds only if no other has touched those nodes since the list was read.
 //! The nodes do the rest by themselves.
 
-use std::thread::sleep;
-use std::time::Duration;
-
 use anyhow::{Context, Result, bail, ensure};
 use hawser_relay::admin::{NodeState, NodeStatus, Order, OrderError, Status};
 use hawser_relay::federation::Member;
@@ -18,8 +15,6 @@ use super::disks::remedy_for_absence;
 use super::forecast::Estimate;
 use super::{holdings, returning};
 use crate::exit::usage;
-
-pub(super) const PAUSE: Duration = Duration::from_millis(300);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Goal {
@@ -101,6 +96,10 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     let mut orders = Vec::from_iter(goals.iter().map(|(node, goal)| goal.order(node)));
     if mode.skip_wait {
         let members = view.nodes.iter().filter(|it| it.standing.is_member()).map(|it| &it.entry);
+        let is_dying = |(node, goal): &(Member, Goal), member: &Member| {
+            node.uid == member.uid && matches!(goal, Goal::Dead { .. })
+        };
+        let members = members.filter(|member| !goals.iter().any(|it| is_dying(it, member)));
         let added = goals.iter().filter(|(_, goal)| *goal == Goal::Active).map(|(node, _)| node);
         orders.extend(members.chain(added).map(|node| Order::SkipWait(node.clone())));
     }
@@ -128,11 +127,11 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
             eprintln!("Waiting: {progress}.");
             said = progress;
         }
-        sleep(PAUSE);
+        console.pause()?;
     }
 
     for (node, goal) in &goals {
-        console.directory.set_listed(&node.name, goal.stays())?;
+        console.set_listed(&node.name, goal.stays());
         let outcome = goal.outcome();
         console.say(
             json!({ "node": node.name, "outcome": outcome }),
@@ -221,6 +220,11 @@ fn obstacle(view: &Status, is_recorded: bool) -> String {
         _ if !is_recorded => "the cluster has yet to record the change".into(),
         (Some(node), _) => format!("{} is not in touch with {}", node.name, view.name),
         _ if view.completion_delay_s > 0 => describe_delay(view.completion_delay_s),
+        (_, Some(_)) if view.spare_after(&[], &[]) < 0 => {
+            "too few nodes of the next list are up and have room. Mend those, or run \
+             `hawser admin call-off`"
+                .into()
+        }
         (_, Some(_)) => {
             let remedy = remedy_for_absence(view).map(|it| format!(", and nodes are down. {it}"));
             let (shards, remedy) = (view.shards.len(), remedy.unwrap_or_default());
@@ -261,12 +265,18 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
                     "{name} is running; remove it instead, or stop it for good first"
                 );
                 let voters = members.iter().filter(|node| node.standing != NodeState::Joining);
-                let dying = voters.clone().filter(|node| goal_of(&node.name).is_some()).count();
+                let is_dying = |node: &NodeStatus| {
+                    goal_of(&node.name).is_some() || survey.is_declared_dead(&node.name)
+                };
+                let dying = voters.clone().filter(|node| is_dying(node)).count();
                 // A cold start cannot have recorded earlier deaths, so all whom it lacks count.
                 // One that has just answered us is not gone, whatever its peers have yet heard.
-                let absent = (voters.clone().filter(|node| survey.of(&node.name).is_none()))
-                    .filter(|node| !node.live || view.awaited.contains(&node.name));
-                let lost = if view.spare_nodes < 0 { absent.count().max(dying) } else { dying };
+                let is_absent = |node: &NodeStatus| {
+                    survey.of(&node.name).is_none()
+                        && (!node.live || view.awaited.contains(&node.name))
+                };
+                let gone = voters.clone().filter(|node| is_dying(node) || is_absent(node));
+                let lost = if view.spare_nodes < 0 { gone.count() } else { dying };
                 ensure!(
                     *accept_loss || 2 * lost < voters.count(),
                     "half of the nodes or more are gone, so acknowledged messages may be too; \

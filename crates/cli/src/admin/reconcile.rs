@@ -9,7 +9,8 @@ use hawser_relay::admin::Status;
 use hawser_relay::federation::{Federation, Member};
 
 /// The cluster's entries that the directory should take up. `answers` says whether a node has just
-/// been reached at the directory's address for it, which is then kept.
+/// been reached at the directory's address for it, which is then kept. A member's other addresses are
+/// always the cluster's, as invitations are made from them.
 pub(super) fn updates(
     federation: &Federation,
     view: &Status,
@@ -20,8 +21,11 @@ pub(super) fn updates(
             let is_free = !federation.nodes.iter().any(|node| node.clashes_with(entry));
             return is_free.then(|| entry.clone());
         };
-        let new =
-            Member { listed: entry.listed, ..if answers(ours) { ours } else { entry }.clone() };
+        let new = match (answers(ours), entry.listed) {
+            (true, true) => Member { admin_address: ours.admin_address.clone(), ..entry.clone() },
+            (true, false) => Member { listed: false, ..ours.clone() },
+            (false, _) => entry.clone(),
+        };
         // A node that has not caught up may have an older list than ours. It is still right about
         // which nodes there have been, since an identity never changes.
         (view.ready && new != *ours).then_some(new)
@@ -29,10 +33,17 @@ pub(super) fn updates(
     view.nodes.iter().filter_map(|node| update(&node.entry)).collect()
 }
 
-/// Says which of the directory's nodes can never be members, if any, and what to do.
+/// The directory's nodes that can never be members.
+pub(super) fn clashing<'a>(
+    federation: &'a Federation,
+    view: &Status,
+) -> impl Iterator<Item = &'a Member> {
+    federation.nodes.iter().filter(|node| view.nodes.iter().any(|it| it.entry.clashes_with(node)))
+}
+
+/// Names those, if there are any, and says what to do.
 pub(super) fn conflict(federation: &Federation, view: &Status) -> Option<String> {
-    let clashes = |node: &&Member| view.nodes.iter().any(|it| it.entry.clashes_with(node));
-    let names = Vec::from_iter(federation.nodes.iter().filter(clashes).map(|it| it.name.as_str()));
+    let names = Vec::from_iter(clashing(federation, view).map(|it| it.name.as_str()));
     (!names.is_empty()).then(|| {
         format!(
             "this directory was out of date when it certified {}: the cluster has other nodes with \

@@ -1,7 +1,5 @@
 //! `hawser admin resume`.
 
-use std::thread::sleep;
-
 use anyhow::{Result, bail, ensure};
 use hawser_relay::admin::{NodeState, Order, Status};
 use hawser_relay::federation::{Federation, Member, load_authority};
@@ -9,7 +7,6 @@ use serde_json::json;
 
 use super::accounts::Accounts;
 use super::console::{Console, Survey, member};
-use super::nodes::PAUSE;
 
 #[derive(clap::Args)]
 pub(super) struct Args {
@@ -55,7 +52,7 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
             said.clone_from(&view.waiting_for);
             said.iter().for_each(|why| eprintln!("Waiting: {why}."));
         }
-        sleep(PAUSE);
+        console.pause()?;
     }
     let text = if has_ordered { "The cluster has resumed." } else { "The cluster is running." };
     console.say(json!({ "resumed": has_ordered }), text)?;

@@ -82,7 +82,7 @@ pub(super) fn wait(console: &mut Console) -> Result<()> {
             eprintln!("Waiting: {lacking}.");
             said = lacking;
         }
-        thread::sleep(5 * PAUSE);
+        console.pause()?;
     }
     console.say(json!({ "whole": true }), "Every node votes, and history outlasts any minority.")
 }
@@ -128,10 +128,13 @@ fn lack(survey: &Survey, view: &Status) -> Option<String> {
     let absent = view.nodes.iter().filter(|node| node.standing.is_member());
     let absent = absent.filter(|node| is_behind(&node.name) || node.votes < view.shards.len());
     let absent: Vec<_> = absent.map(|node| node.name.as_str()).collect();
+    let impaired = view.impairments().into_iter().filter(|(node, it)| node.live && it.is_lasting());
+    let impaired = Vec::from_iter(impaired.map(|(node, it)| format!("{} {it}", node.name)));
     match view.history() {
         _ if survey.finds_history_unreadable() => Some("some history cannot be read".into()),
         _ if view.list_expired => view.waiting_for.clone(),
         _ if view.completion_delay_s > 0 => Some(describe_delay(view.completion_delay_s)),
+        _ if !impaired.is_empty() => Some(impaired.join("; ")),
         _ if !absent.is_empty() => Some(format!("not caught up: {}", absent.join(", "))),
         Some(health) if health.settled => None,
         _ if view.archive.short_of_space => {
@@ -172,6 +175,9 @@ fn row(node: &NodeStatus, view: &Status, own: Option<&Status>) -> [String; 9] {
     let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let state = match (own, node.live) {
         (Some(own), _) => own.waiting_for.as_deref().unwrap_or("ready"),
+        (None, true) if node.condition.certificate_expired => {
+            "its certificate has expired: renew it"
+        }
         (None, true) => "up, but does not answer here",
         (None, false) => "DOWN",
     };

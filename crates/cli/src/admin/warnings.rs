@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use hawser_relay::admin::{NodeStatus, Status};
+use hawser_relay::admin::{Impairment, NodeStatus, Status};
 use hawser_relay::federation::{Federation, Member};
 
 use super::console::{Console, Survey};
@@ -21,6 +21,9 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(mixed_nodes_per_leader(answers().map(|(_, status)| status)));
     warnings.extend(answers().filter_map(|(_, status)| web_certificate(status)));
     warnings.extend(view.nodes.iter().filter_map(unwritable_archive));
+    warnings.extend(view.impairments().into_iter().filter_map(impaired));
+    warnings.extend(view.nodes.iter().filter_map(|node| waiting_death(survey, node)));
+    warnings.extend(mixed_push_keys(answers().map(|(_, status)| status)));
     warnings.extend(slow_disks(view));
     warnings.extend(clocks(view));
     warnings.extend(expiring_operator(console.operator_expires_s()));
@@ -37,6 +40,37 @@ fn unwritable_archive(node: &NodeStatus) -> Option<String> {
         format!(
             "{} cannot write to its archive, so it stores no history. Its log says why.",
             node.name
+        )
+    })
+}
+
+/// The table, the lines on disks and other warnings show the rest.
+fn impaired((node, impairment): (&NodeStatus, Impairment)) -> Option<String> {
+    use Impairment::{CertificateExpired, HistoryStuck, Unlinked};
+    matches!(impairment, CertificateExpired | HistoryStuck | Unlinked(_))
+        .then(|| format!("{} {impairment}, so it does not count as a spare.", node.name))
+}
+
+fn waiting_death(survey: &Survey, node: &NodeStatus) -> Option<String> {
+    (node.standing.is_member() && survey.is_declared_dead(&node.name)).then(|| {
+        format!(
+            "{} has been declared dead, and will be struck off as soon as the cluster can record \
+             that. If that was a mistake, run `hawser admin call-off` now.",
+            node.name
+        )
+    })
+}
+
+fn mixed_push_keys<'a>(answers: impl Iterator<Item = &'a Status>) -> Option<String> {
+    let mut names = BTreeMap::<_, Vec<_>>::new();
+    answers.for_each(|it| names.entry(&it.push_key).or_default().push(it.name.as_str()));
+    let each = names.iter().map(|(key, names)| {
+        format!("{} on {}", if key.is_some() { "one" } else { "none" }, names.join(", "))
+    });
+    (names.len() > 1).then(|| {
+        format!(
+            "the nodes need the same push.key, but there is {}.",
+            Vec::from_iter(each).join("; ")
         )
     })
 }

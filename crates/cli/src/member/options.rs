@@ -23,7 +23,7 @@ pub(crate) struct Options {
     /// How long to wait for the relays [default: 30s without progress, or 5s where old news will do]
     #[arg(long, global = true, value_name = "TIME", env = "HAWSER_TIMEOUT")]
     #[arg(value_parser = humantime::parse_duration)]
-    pub(super) timeout: Option<Duration>,
+    pub(crate) timeout: Option<Duration>,
     /// Print one JSON object a line
     // This gives output that programs can parse. It is off because text is easier for people to
     // read. Give it in scripts. The gain was not measured, and no journal entry covers it.

@@ -8,7 +8,7 @@ mod introductions;
 mod io;
 mod stall;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -22,7 +22,7 @@ use crate::config::{Config, ConfigError};
 use crate::context::Context;
 use crate::egress::Egress;
 use crate::event::Event;
-use crate::ids::{NodeId, ShardId};
+use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::recovered::{Recovered, StoredShard};
@@ -73,6 +73,8 @@ pub struct Cluster {
     links: Vec<Node>,
     introductions: Introductions,
     clock: Clock,
+    /// Its replicas' ids when it took the oldest death that still waits. A cold start changes one.
+    ids_at_death: Vec<ReplicaId>,
 }
 
 /// Bytes to send to a peer, whole or not at all.
@@ -132,6 +134,7 @@ impl Cluster {
             links: Vec::new(),
             introductions: Introductions::default(),
             clock: Clock::default(),
+            ids_at_death: Vec::new(),
         };
         cluster.choose_links();
         Ok(cluster)
@@ -388,7 +391,20 @@ impl Cluster {
         since: u64,
         changes: Vec<Change>,
     ) -> Result<bool, ChangeError> {
+        if self.declared_dead().is_empty() {
+            self.ids_at_death = self.shards.iter().map(Replica::id).collect();
+        }
         self.context.request(since, changes)
+    }
+
+    /// The nodes that this one has been told are dead, though the list does not show it yet.
+    pub fn declared_dead(&self) -> Vec<NodeId> {
+        self.context.declared_dead()
+    }
+
+    /// When it last learned of a new standing or new addresses, for each node of which it has since it started.
+    pub fn changed_at(&self) -> BTreeMap<NodeId, Instant> {
+        self.context.changed_at.clone()
     }
 
     /// [Requests](Self::request_changes) one change to the list as this node has it, unless that
@@ -411,10 +427,13 @@ impl Cluster {
     }
 
     /// Asks that no node join or leave after all, if the list is still at version `since`. That
-    /// also voids every earlier request but a death. Returns the changes that were waiting here, and
-    /// does so again until the list changes. One that a leader has logged is recorded all the same.
+    /// also voids every earlier request, but for a death that a cold start may have gone by. Returns
+    /// the changes that were waiting here, and does so again until the list changes. One that a
+    /// leader has logged is recorded all the same.
     pub fn call_off(&mut self, since: u64) -> Vec<Change> {
-        self.context.call_off(since)
+        let ids = self.shards.iter().map(Replica::id);
+        let has_started_cold = !ids.eq(self.ids_at_death.iter().copied());
+        self.context.call_off(since, has_started_cold)
     }
 
     /// Calls off the joining and leaving without an operator, and marks those nodes in the

@@ -7,6 +7,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::node_list::NodeList;
+use crate::peer::Peer;
 use crate::status::ShardStatus;
 
 /// A replica notes a commit index this often, and keeps this many that it has yet to reach.
@@ -123,12 +124,17 @@ impl Replica {
         self.log().memberships_from(self.writes.durable().commit).any(|it| it.has_voter_on(node))
     }
 
-    /// A node that is live but has restarted is no help until it serves again.
+    /// A peer is no spare unless it is current. But one that only some shard has left out still
+    /// votes, and so keeps the figure from being negative.
     pub(crate) fn spare_nodes(&self, context: &Context) -> i32 {
-        self.membership.spare(|id: ReplicaId| match id.node() {
-            node if node == context.config.id => id == self.id(),
-            node => context.peers.get(&node).is_some_and(|peer| peer.is_current()),
-        })
+        let spare = |counts: fn(&Peer) -> bool| {
+            self.membership.spare(|id: ReplicaId| match id.node() {
+                node if node == context.config.id => id == self.id(),
+                node => context.peers.get(&node).is_some_and(counts),
+            })
+        };
+        let is_going_on = self.leader.is_some() && spare(Peer::votes) >= 0;
+        spare(Peer::is_current).max(if is_going_on { 0 } else { i32::MIN })
     }
 
     pub(crate) fn status(&self) -> ShardStatus {

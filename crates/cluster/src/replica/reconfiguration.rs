@@ -184,7 +184,10 @@ impl Replica {
             let able = follower.keeping_up && self.membership.voters.contains(&follower.id);
             let yields =
                 peer.node_heartbeat().is_some_and(|it| context.connectivity.yields_to(it.degree));
-            (able && (outgoing || settled || yields || should_go && peer.is_fit()))
+            // A node that has lost a link might be left out by another leader, and give way again.
+            let is_linked =
+                peer.node_heartbeat().is_some_and(|it| it.degree >= context.connectivity.degree());
+            (able && (outgoing || settled && is_linked || yields || should_go && peer.is_fit()))
                 .then_some(follower.id)
         })
     }

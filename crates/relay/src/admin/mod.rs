@@ -4,6 +4,7 @@
 //! certificates from the federation's root, and the caller's must be the operator's. Every order
 //! can be repeated safely, and none waits for its effect: the caller watches for that.
 
+mod impairment;
 mod operator;
 pub(crate) mod pass;
 mod status;
@@ -17,6 +18,8 @@ pub use hawser_sequencer::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::impairment::is_indispensable;
+pub use self::impairment::{Condition, Impairment};
 pub use self::operator::{Operator, OrderError};
 pub use self::status::{ArchiveStatus, NodeState, NodeStatus, ShardStatus, Status, WebCertificate};
 use crate::federation::{Member, Uid};

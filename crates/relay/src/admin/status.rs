@@ -10,6 +10,7 @@ use hawser_protocol::wire::Retention;
 use hawser_sequencer::{HaltCounts, Rollback};
 use serde::{Deserialize, Serialize};
 
+use super::impairment::{Condition, Impairment, impairments};
 use crate::federation::{Member, Uid};
 
 /// One node's view, at one instant.
@@ -38,11 +39,14 @@ pub struct Status {
     pub waiting_for: Option<String>,
     /// The nodes that hold up a cold start, until they are mended or declared dead.
     pub awaited: Vec<String>,
+    /// The nodes that this one has been told are dead, though the list does not show it yet.
+    #[serde(default)]
+    pub declared_dead: Vec<String>,
     /// How many more nodes may be lost before some shard stops. Negative if one already has. This
     /// counts only votes: see [`Self::spare_for_writes`].
     pub spare_nodes: i32,
-    /// Whether restarting this node would stop the cluster, until those that are down are back or
-    /// are declared dead.
+    /// Whether restarting this node would stop the cluster, until others are mended or are
+    /// declared dead.
     #[serde(default)]
     pub restart_would_stop_cluster: bool,
     /// What the cluster refuses for want of room on its disks.
@@ -64,6 +68,9 @@ pub struct Status {
     /// Its certificate for browsers, if it has one.
     #[serde(default)]
     pub web_certificate: Option<WebCertificate>,
+    /// The public half of its `push.key`, in hexadecimal, if it has one.
+    #[serde(default)]
+    pub push_key: Option<String>,
     /// Its `cluster.nodes_per_leader`, which should be the same on every node.
     pub nodes_per_leader: u8,
     /// The version of its list of nodes, which rises with every change.
@@ -149,6 +156,13 @@ pub struct NodeStatus {
     pub change_aborted: bool,
     /// What it last said of its disk, if the node that was asked has heard.
     pub disk: Option<DiskSpace>,
+    /// What else it last said was wrong with it.
+    #[serde(default)]
+    pub condition: Condition,
+    /// How long ago the node that was asked learned of its present standing and addresses, unless
+    /// it knew them when it started.
+    #[serde(default)]
+    pub changed_ms_ago: Option<u64>,
 }
 
 /// A [`hawser_cluster::NodeState`], as it is sent.
@@ -262,18 +276,16 @@ impl Status {
         (!slow.is_empty() && is_majority_up && self.awaited.is_empty()).then(|| slow.join(", "))
     }
 
-    /// How many more nodes may be lost with writes going on. They take a majority's votes, a
-    /// majority with room for messages, and enough of the next list to archive them.
+    /// The voters that cannot be counted on, and why.
+    pub fn impairments(&self) -> Vec<(&NodeStatus, Impairment)> {
+        impairments(self.list_without(NodeState::Joining))
+    }
+
+    /// How many more nodes may be lost with writes going on. They take a majority that has no
+    /// [impairment](Self::impairments), and enough of the next list to archive them.
     pub fn spare_for_writes(&self) -> u32 {
-        let voters = self.list_without(NodeState::Joining);
-        let has_room = |it: &&NodeStatus| {
-            it.live
-                && it
-                    .disk
-                    .is_none_or(|disk| disk.level() < SpaceLevel::NoMessages && !disk.unwritable)
-        };
-        let with_room = voters.clone().filter(has_room).count() as i32;
-        let spare = self.spare_nodes.min(with_room - (voters.count() as i32 / 2 + 1));
+        let voters = self.list_without(NodeState::Joining).count();
+        let spare = self.spare_nodes.min(spare(voters, self.impairments().len()));
         spare.min(self.spare_in_next_list().unwrap_or(spare)).max(0).unsigned_abs()
     }
 
@@ -320,7 +332,23 @@ impl Status {
         });
         let new = added.iter().filter(|(id, _)| members().all(|it| it.id != *id));
         let new = new.map(|&(id, disk)| (node(id, true, Role::Joining), disk));
-        Forecast::new(&self.archive.inventory, &Vec::from_iter(listed.chain(new)))
+        let forecast = Forecast::new(&self.archive.inventory, &Vec::from_iter(listed.chain(new)))?;
+        let spare = self.spare_after(added, removed);
+        if spare < 0 && spare_once_caught_up(self.list_without(NodeState::Joining), &[]) >= 0 {
+            return Err(Obstacle::NoMajority);
+        }
+        Ok(Forecast { minority_nodes: spare.try_into().unwrap_or(0), ..forecast })
+    }
+
+    /// How many nodes there would be to spare after such a change. Negative if writes would stop.
+    pub fn spare_after(&self, added: &[(u16, Option<DiskSpace>)], removed: &[u16]) -> i32 {
+        let members = || self.nodes.iter().filter(|it| it.standing.is_member());
+        let stays = |node: &&NodeStatus| {
+            let is_added = added.iter().any(|(id, _)| *id == node.id);
+            !removed.contains(&node.id) && (is_added || node.standing != NodeState::Leaving)
+        };
+        let new = added.iter().filter(|(id, _)| members().all(|it| it.id != *id));
+        spare_once_caught_up(members().filter(stays), &Vec::from_iter(new.map(|it| it.1)))
     }
 
     /// Whether this node knows that some history cannot be read. One that is not ready may have old
@@ -344,6 +372,20 @@ impl Status {
         let best = Health { spare_nodes, settled: true, allows_change: true, readability };
         self.shards.iter().try_fold(best, |worst, shard| Some(worst.and(shard.history?)))
     }
+}
+
+/// How many more than a majority can be counted on, of these nodes and new ones with these disks.
+fn spare_once_caught_up<'a>(
+    nodes: impl Iterator<Item = &'a NodeStatus> + Clone,
+    new: &[Option<DiskSpace>],
+) -> i32 {
+    let impaired = impairments(nodes.clone()).iter().filter(|(_, it)| it.is_lasting()).count();
+    let full = new.iter().flatten().filter(|it| it.level() >= SpaceLevel::NoMessages).count();
+    spare(nodes.count() + new.len(), impaired + full)
+}
+
+fn spare(voters: usize, impaired: usize) -> i32 {
+    (voters - impaired) as i32 - (voters / 2 + 1) as i32
 }
 
 impl NodeStatus {

@@ -100,8 +100,8 @@ impl Directory {
         let _lock = self.lock_and_merge()?;
         self.edit(|members| members.retain(|node| node.name != name))?;
         let folder = self.folder(name);
-        for path in
-            ["node.key", "node.crt", "relay.toml", KEY_FILE, FILE].map(|file| folder.join(file))
+        for path in ["node.key", "node.crt", "directory.key", "relay.toml", KEY_FILE, FILE]
+            .map(|file| folder.join(file))
         {
             match fs::remove_file(&path) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
@@ -162,6 +162,11 @@ impl Directory {
         let nodes = self.federation.nodes.iter();
         let nodes = nodes.filter(|node| node.listed || self.folder(&node.name).is_dir());
         nodes.map(|node| self.copy_push_key(&node.name)).collect()
+    }
+
+    /// The public half of this directory's key for Web Push, as a node's status gives it.
+    pub fn public_push_key(&self) -> Result<Option<String>, FileError> {
+        Ok(VapidKey::load(&self.push_key())?.map(|key| hex::encode(key.public_key())))
     }
 
     pub(super) fn make_push_key(&self) -> Result<(), DirectoryError> {

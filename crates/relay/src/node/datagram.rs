@@ -10,6 +10,7 @@ use hawser_protocol::wire::{Message, Notice, Request, Retention, request::Kind};
 use hawser_protocol::{DeviceId, GroupId};
 
 use super::balance::Report;
+use crate::admin::Condition;
 use crate::link::{Caller, SessionId};
 
 #[derive(Debug, Clone, PartialEq)]
@@ -33,8 +34,8 @@ pub(crate) enum Datagram {
     },
     /// To every node: the sender's load.
     Report(Report),
-    /// To every node: the sender's disk.
-    Space(DiskSpace),
+    /// To every node: the sender's disk, and what else is wrong with it.
+    Space(DiskSpace, Condition),
     /// To shard 0's leader: the operator's change.
     Retain(Retention),
 }
@@ -74,7 +75,7 @@ impl Datagram {
                 out.put_u8(7);
                 [devices, delay_ms, room, intake].into_iter().for_each(|it| out.put_u32(*it));
             }
-            Self::Space(space) => {
+            Self::Space(space, condition) => {
                 out.put_u8(8);
                 out.put_u64(space.capacity_bytes);
                 out.put_u64(space.free_bytes);
@@ -82,6 +83,9 @@ impl Datagram {
                 out.put_u64(space.unarchived_bytes);
                 out.put_u64(space.cache_bytes);
                 out.put_u8(space.unwritable.into());
+                out.put_u8(condition.certificate_expired.into());
+                out.put_u8(condition.history_stuck.into());
+                condition.unheard.iter().for_each(|node| out.put_u16(*node));
             }
             Self::Retain(retention) => {
                 out.put_u8(9);
@@ -126,14 +130,17 @@ impl Datagram {
                 room: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 intake: bytes.try_get_u32().map_err(|_| Unreadable)?,
             }),
-            8 => Self::Space(DiskSpace {
-                capacity_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
-                free_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
-                reserve_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
-                unarchived_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
-                cache_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
-                unwritable: bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
-            }),
+            8 => Self::Space(
+                DiskSpace {
+                    capacity_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
+                    free_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
+                    reserve_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
+                    unarchived_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
+                    cache_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
+                    unwritable: bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
+                },
+                get_condition(&mut bytes)?,
+            ),
             9 => Self::Retain(get_message(&bytes)?),
             _ => return Err(Unreadable),
         })
@@ -155,6 +162,14 @@ fn put_caller(caller: &Caller, out: &mut Vec<u8>) {
 fn get_caller(bytes: &mut Bytes) -> Result<Caller, Unreadable> {
     let session = SessionId(bytes.try_get_u64().map_err(|_| Unreadable)?);
     Ok(Caller { session, device: DeviceId::from_bytes(get_id(bytes)?) })
+}
+
+fn get_condition(bytes: &mut Bytes) -> Result<Condition, Unreadable> {
+    let certificate_expired = bytes.try_get_u8().map_err(|_| Unreadable)? != 0;
+    let history_stuck = bytes.try_get_u8().map_err(|_| Unreadable)? != 0;
+    let unheard = std::iter::from_fn(|| bytes.has_remaining().then(|| bytes.try_get_u16()));
+    let unheard = unheard.collect::<Result<_, _>>().map_err(|_| Unreadable)?;
+    Ok(Condition { certificate_expired, history_stuck, unheard })
 }
 
 fn get_id(bytes: &mut Bytes) -> Result<[u8; 16], Unreadable> {
@@ -181,14 +196,21 @@ mod tests {
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::PresenceQuery { group, is_repeat: true },
             Datagram::Report(Report { devices: 9, delay_ms: 4, room: 7, intake: 2 }),
-            Datagram::Space(DiskSpace {
-                capacity_bytes: 9,
-                free_bytes: 5,
-                reserve_bytes: 2,
-                unarchived_bytes: 1,
-                cache_bytes: 3,
-                unwritable: true,
-            }),
+            Datagram::Space(
+                DiskSpace {
+                    capacity_bytes: 9,
+                    free_bytes: 5,
+                    reserve_bytes: 2,
+                    unarchived_bytes: 1,
+                    cache_bytes: 3,
+                    unwritable: true,
+                },
+                Condition {
+                    certificate_expired: true,
+                    history_stuck: false,
+                    unheard: vec![2, 300],
+                },
+            ),
             Datagram::Retain(Retention { serial: 1, days: 7, ..Retention::default() }),
             Datagram::Mark { shard: 2, mark: 1 << 60 },
             Datagram::Present(group, vec![caller; 3]),

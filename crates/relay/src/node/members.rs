@@ -114,6 +114,9 @@ impl Node {
         if !waiting || !with(NodeState::Joining).all(|node| cluster.is_live(node.id)) {
             return;
         }
+        if self.would_change_stop_messages() {
+            return;
+        }
         // The archive's verdicts hold only for the list that it was last given.
         self.list_nodes();
         let allows = |shard| self.archive.health(ShardId(shard)).is_some_and(|it| it.allows_change);

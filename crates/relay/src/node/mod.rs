@@ -3,7 +3,8 @@
 mod admission;
 mod balance;
 mod batch_timer;
-pub(crate) mod datagram;
+pub(crate) mod conditions;
+mod datagram;
 mod deferred;
 mod error;
 mod files;
@@ -40,6 +41,7 @@ use self::admission::BaseDelay;
 use self::balance::Balance;
 pub use self::balance::Load;
 use self::batch_timer::{Batch, BatchTimer};
+pub use self::conditions::Faults;
 use self::datagram::Datagram;
 pub use self::deferred::Deferred;
 pub use self::error::NodeError;
@@ -121,6 +123,7 @@ pub struct Node {
     alarms: u64,
     change_timeout: members::ChangeTimeout,
     space: space::Space,
+    conditions: conditions::Conditions,
     started: Instant,
     /// Its `wall_ms` is the cluster's time, never this machine's.
     now: Now,
@@ -167,6 +170,7 @@ impl Node {
             alarms: 0,
             change_timeout: members::ChangeTimeout::default(),
             space: space::Space::default(),
+            conditions: conditions::Conditions::default(),
             started: now.instant,
             now: Now { wall_ms: 0, ..now },
             clock: LocalClock::new(now.instant),
@@ -500,7 +504,10 @@ impl Node {
             Ok(Datagram::Mark { shard, mark }) => self.log_mark(shard, mark),
             Ok(Datagram::Report(report)) => self.balance.hear(self.now.instant, from, report),
             Ok(Datagram::Retain(retention)) => self.log_retention(retention),
-            Ok(Datagram::Space(space)) => self.archive.set_disk_space(archive_id(from), space),
+            Ok(Datagram::Space(space, condition)) => {
+                self.archive.set_disk_space(archive_id(from), space);
+                self.conditions.heard.insert(from, condition);
+            }
             Ok(Datagram::Archive(bytes)) => {
                 if let Err(error) = self.archive.handle_datagram(archive_id(from), bytes) {
                     tracing::warn!(peer = from.0, %error);

@@ -4,7 +4,7 @@ use hawser_cluster::ShardId;
 use hawser_protocol::wire::{ClerkRevocation, Request};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 use hawser_sequencer::{
-    AccountQuery, AccountReport, GroupReport, HaltCounts, HaltReport, Rollback,
+    AccountQuery, AccountReport, GroupReport, HaltCause, HaltCounts, HaltReport, Rollback,
 };
 
 use super::Node;
@@ -18,7 +18,8 @@ const NOBODY: Caller =
 impl Node {
     /// Describes a group, if there is one. Ask again if its tree is not loaded yet.
     pub fn inspect_group(&mut self, group: GroupId) -> Option<GroupReport> {
-        let report = self.sequencer.inspect_group(self.now, group);
+        let mut report = self.sequencer.inspect_group(self.now, group);
+        report.iter_mut().flat_map(|it| &mut it.halt).for_each(|it| self.blame_disks(it));
         self.drain_sequencer();
         report
     }
@@ -30,7 +31,17 @@ impl Node {
 
     /// Describes the first of them.
     pub fn list_halts(&self) -> Vec<HaltReport> {
-        self.sequencer.list_halts()
+        let mut reports = self.sequencer.list_halts();
+        reports.iter_mut().for_each(|it| self.blame_disks(it));
+        reports
+    }
+
+    /// A commit that is refused for want of room never reaches the sequencer, which blames its sender.
+    fn blame_disks(&self, report: &mut HaltReport) {
+        if report.cause == HaltCause::TurnsFailed && self.has_refused_commits_lately() {
+            report.cause = HaltCause::DisksFull;
+            report.failed_turns.retain(|it| it.refusal.is_some());
+        }
     }
 
     /// Bars a member's owner from committing in a group. Once that is saved, it returns the

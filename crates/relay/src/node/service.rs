@@ -121,6 +121,7 @@ impl Node {
     fn due_service(&self) -> Service {
         let now = self.now.instant;
         match self.service {
+            _ if self.conditions.own.history_stuck => Service::Closed,
             Service::Closed if !self.knows_time() || self.is_restoring() => Service::Closed,
             _ if self.cluster.is_available() => Service::Open,
             Service::Open | Service::Lagging(_) | Service::Stalled(..)

@@ -12,23 +12,29 @@ use hawser_protocol::wire::{Need, Reason, Refusal, Request, request::Kind};
 
 use super::datagram::Datagram;
 use super::{Node, archive_id};
+use crate::admin::Condition;
 
-/// How often a node repeats its report, unless its level has changed.
+/// How often a node repeats its report, unless its level or its condition has changed.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a refused device first waits. It waits longer each time.
 const RETRY_AFTER_MS: u32 = 2000;
+/// How long after room has returned a group may still wait for a member's next turn to commit.
+const TURNS_RESUME: Duration = Duration::from_secs(120);
 
 /// What a node last reported of its own disk, and last concluded of the cluster's.
 #[derive(Default)]
 pub(super) struct Space {
-    reported: Option<(Instant, SpaceLevel)>,
+    reported: Option<(Instant, (SpaceLevel, Condition))>,
     level: SpaceLevel,
+    /// When that was last [`SpaceLevel::NoCommits`].
+    refused_commits_at: Option<Instant>,
 }
 
 impl Space {
     /// Whether to send a report now.
-    fn is_report_due(&mut self, now: Instant, own: SpaceLevel) -> bool {
-        let due = self.reported.is_none_or(|(at, told)| told != own || now >= at + REPORT_INTERVAL);
+    fn is_report_due(&mut self, now: Instant, own: (SpaceLevel, Condition)) -> bool {
+        let last = self.reported.as_ref();
+        let due = last.is_none_or(|(at, told)| *told != own || now >= *at + REPORT_INTERVAL);
         if due {
             self.reported = Some((now, own));
         }
@@ -69,15 +75,19 @@ impl Node {
         let levels = live.iter().copied().filter(votes).map(level).collect();
         let before = self.space.level;
         self.space.judge(levels, voters);
+        if self.space.level == SpaceLevel::NoCommits {
+            self.space.refused_commits_at = Some(self.now.instant);
+        }
         self.sequencer.set_short_of_room(self.space.level > SpaceLevel::Ample);
         // Unarchived records count in full, and their fragments are smaller, so sealing makes room.
         if self.space.level > before {
             shards.for_each(|shard| self.archive.seal_soon(shard));
         }
 
-        if self.space.is_report_due(self.now.instant, space.level()) {
+        let condition = self.condition(me);
+        if self.space.is_report_due(self.now.instant, (space.level(), condition.clone())) {
             let others = live.into_iter().filter(|node| *node != me);
-            others.for_each(|node| _ = self.send(node, Datagram::Space(space)));
+            others.for_each(|node| _ = self.send(node, Datagram::Space(space, condition.clone())));
         }
     }
 
@@ -89,6 +99,23 @@ impl Node {
     /// What the cluster as a whole has no room for.
     pub fn space_level(&self) -> SpaceLevel {
         self.space.level
+    }
+
+    /// Whether a group may still be halted only because its commits found no room.
+    pub(super) fn has_refused_commits_lately(&self) -> bool {
+        self.space.refused_commits_at.is_some_and(|at| self.now.instant < at + TURNS_RESUME)
+    }
+
+    /// Whether messages are taken now, and too few nodes of the next list have room for them.
+    pub(super) fn would_change_stop_messages(&self) -> bool {
+        let members = || self.cluster.members().map(|node| node.id);
+        let next = || members().filter(|it| self.cluster.standing(*it) != Some(NodeState::Leaving));
+        let has_room = |node: &NodeId| {
+            self.cluster.is_live(*node)
+                && self.disk_space(*node).is_none_or(|it| it.level() < SpaceLevel::NoMessages)
+        };
+        self.space.level < SpaceLevel::NoMessages
+            && 2 * next().filter(has_room).count() <= next().count()
     }
 
     /// The refusal of a request that must wait for room. Only a shard's leader knows whether a

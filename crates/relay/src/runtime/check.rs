@@ -102,7 +102,10 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     if days < 30 {
         warnings.push(format!("the certificate expires in {days} days"));
     }
-    warnings.extend(certificate.web_status().and_then(|it| it.warning));
+    let listed = running.as_ref().and_then(|it| it.node(&file.name)).map(|it| &it.entry);
+    warnings.extend(
+        certificate.web_status(&listed.unwrap_or(member).address).and_then(|it| it.warning),
+    );
     if file.cluster.may_found && config.log_dir().exists() {
         warnings.push("`cluster.may_found` is on, though this node has run before".into());
     }

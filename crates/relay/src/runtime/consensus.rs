@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 
 use hawser_cluster::{Cluster, Driver};
 
+use super::admin;
 use super::check::NO_SPARE_NODE;
 use super::error::RelayError;
-use super::shared::{ConsensusMail, GatewayMail, Shared, now};
+use super::shared::{ConsensusMail, GatewayMail, NodeMail, Shared, now};
+use crate::admin::is_indispensable;
 use crate::consensus::Consensus;
 use crate::founding::Permit;
 use crate::link::Update;
@@ -61,9 +63,7 @@ pub(super) fn run(
                 ConsensusMail::Visit(visit) => visit(&mut consensus),
                 ConsensusMail::Renew(tls) => driver.renew_tls(*tls)?,
                 ConsensusMail::Leave => {
-                    if consensus.cluster().status().restart_would_stop_cluster() {
-                        tracing::error!("{NO_SPARE_NODE}");
-                    }
+                    warn_if_indispensable(consensus.cluster(), shared);
                     tracing::info!("handing over");
                     consensus.cluster_mut().hand_over();
                     leaving_since.get_or_insert_with(Instant::now);
@@ -72,6 +72,15 @@ pub(super) fn run(
         }
     }
     Ok(())
+}
+
+fn warn_if_indispensable(cluster: &Cluster, shared: &Shared) {
+    let (id, status) = (cluster.id().0, cluster.status());
+    shared.node.post([NodeMail::Visit(Box::new(move |node| {
+        if status.spare_nodes >= 0 && is_indispensable(id, &admin::nodes(node, &status)) {
+            tracing::error!("{NO_SPARE_NODE}");
+        }
+    }))]);
 }
 
 fn has_left(cluster: &Cluster, shared: &Shared, since: Instant) -> bool {

@@ -3,7 +3,8 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, select};
 use hawser_archive::{FileDisk, Job};
@@ -19,6 +20,27 @@ const DISK_THREADS: usize = 16;
 const DECODING_THREADS: usize = 2;
 /// The most inputs that are taken before their outputs are passed on.
 const ROUND_INPUTS: usize = 256;
+
+/// However idle the history's thread is, it begins a round this often.
+const ROUND_GAP: Duration = Duration::from_secs(1);
+/// Every device is sent away from a relay that is stuck, so this is far longer than any round.
+const STUCK_AFTER: Duration = Duration::from_secs(8);
+
+/// Watches the history's thread from the node's. Time for which both were held up does not count.
+#[derive(Default)]
+pub(super) struct Watchdog {
+    rounds: u64,
+    silence: Duration,
+}
+
+impl Watchdog {
+    /// Takes the count of its rounds, and the time since the last call.
+    pub(super) fn finds_stuck(&mut self, rounds: u64, passed: Duration) -> bool {
+        let has_run = std::mem::replace(&mut self.rounds, rounds) != rounds;
+        self.silence = if has_run { Duration::ZERO } else { self.silence + passed.min(ROUND_GAP) };
+        self.silence > STUCK_AFTER
+    }
+}
 
 struct Ports {
     peers: DirectSender,
@@ -85,7 +107,9 @@ fn run(
             recv(inputs) -> input => input.ok(),
             recv(timer) -> _ => None,
             recv(stopped) -> _ => return,
+            default(ROUND_GAP) => None,
         };
+        shared.history_rounds.fetch_add(1, Relaxed);
         history.handle_time(Instant::now());
         for input in first.into_iter().chain(inputs.try_iter()).take(ROUND_INPUTS) {
             history.handle_input(input);
@@ -111,5 +135,20 @@ fn run(
                 gateway.mailbox.post([GatewayMail::Update(update)]);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug F8.
+    #[test]
+    fn the_thread_is_stuck_once_it_alone_has_stood_still_for_seconds() {
+        let (mut watchdog, step) = (Watchdog::default(), Duration::from_millis(250));
+        assert!(!watchdog.finds_stuck(1, step));
+        assert!(!watchdog.finds_stuck(1, Duration::from_secs(600)), "the whole process was paused");
+        assert_eq!((0..100).position(|_| watchdog.finds_stuck(1, step)), Some(28));
+        assert!(!watchdog.finds_stuck(2, step));
     }
 }

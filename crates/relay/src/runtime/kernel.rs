@@ -1,19 +1,49 @@
 //! What Linux says of the machine's packets. On other systems every figure is zero.
 
+use std::collections::BTreeMap;
+
 use crate::flow::PacketCounters;
 
+/// An interface that was given less than one in this many of the packets carries few of the relay's.
+const LEAST_SHARE: u64 = 10;
+
+/// The counters of TCP. [`Drops`] has the other one.
 pub(super) fn packet_counters() -> PacketCounters {
-    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
-    PacketCounters {
-        dropped: parse_drops(&read("/proc/net/dev")),
-        ..parse_tcp(&read("/proc/net/snmp"))
-    }
+    parse_tcp(&std::fs::read_to_string("/proc/net/snmp").unwrap_or_default())
 }
 
-/// Each interface has a line, whose twelfth figure is the packets that it could not send.
-fn parse_drops(interfaces: &str) -> u64 {
-    let figures = interfaces.lines().filter_map(|line| Some(line.rsplit_once(':')?.1));
-    figures.filter_map(|it| it.split_whitespace().nth(11)?.parse::<u64>().ok()).sum()
+/// Counts the packets that the busy interfaces could not send.
+#[derive(Default)]
+pub(super) struct Drops {
+    /// The packets that each interface had sent and dropped, at the last reading.
+    last: BTreeMap<String, [u64; 2]>,
+    total: u64,
+}
+
+impl Drops {
+    pub(super) fn read(&mut self) -> u64 {
+        self.count(&std::fs::read_to_string("/proc/net/dev").unwrap_or_default())
+    }
+
+    /// Each interface has a line, whose tenth and twelfth figures are those.
+    fn count(&mut self, interfaces: &str) -> u64 {
+        let parse = |line: &str| {
+            let (name, figures) = line.rsplit_once(':')?;
+            let figure = |nth| figures.split_whitespace().nth(nth)?.parse::<u64>().ok();
+            Some((name.trim().to_owned(), [figure(9)?, figure(11)?]))
+        };
+        let last =
+            std::mem::replace(&mut self.last, interfaces.lines().filter_map(parse).collect());
+        let news = self.last.iter().filter_map(|(name, [sent, dropped])| {
+            let [was_sent, was_dropped] = last.get(name)?;
+            let dropped = dropped.saturating_sub(*was_dropped);
+            Some((sent.saturating_sub(*was_sent) + dropped, dropped))
+        });
+        let all: u64 = news.clone().map(|(given, _)| given).sum();
+        let busy = news.filter(|(given, _)| given * LEAST_SHARE >= all);
+        self.total += busy.map(|(_, dropped)| dropped).sum::<u64>();
+        self.total
+    }
 }
 
 /// One line names the counters, and the next has their values.
@@ -36,11 +66,20 @@ fn parse_tcp(snmp: &str) -> PacketCounters {
 mod tests {
     use super::*;
 
+    /// Bug O9.
     #[test]
-    fn drops_on_the_way_out_are_summed_over_interfaces() {
-        let interfaces =
-            "Inter-| Receive\n  lo: 1 1 0 9 0 0 0 0 1 1 0 2 0\neth0:1 1 0 9 0 0 0 0 1 1 0 5 0";
-        assert_eq!(parse_drops(interfaces), 7);
+    fn drops_on_the_way_out_count_only_on_interfaces_that_carry_much() {
+        let table = |figures: [(&str, u64, u64); 3]| {
+            let line =
+                |(name, sent, lost)| format!("\n  {name}:1 1 0 9 0 0 0 0 1 {sent} 0 {lost} 0");
+            format!("Inter-| Receive{}", figures.map(line).concat())
+        };
+        let mut drops = Drops::default();
+        assert_eq!(drops.count(&table([("lo", 0, 0), ("eth0", 0, 0), ("vpn0", 90_000, 4)])), 0);
+        assert_eq!(
+            drops.count(&table([("lo", 900, 2), ("eth0", 2000, 5), ("vpn0", 90_000, 34)])),
+            7
+        );
     }
 
     #[test]

@@ -32,6 +32,7 @@ mod web_certificate;
 mod workers;
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -155,6 +156,8 @@ impl Relay {
         let consensus_mailbox = Mailbox::new(move || waker.wake());
         let mut threads = Threads::new(Shared::new(node_mailbox, consensus_mailbox, posts));
 
+        threads.shared.certificate_expires_s.store(certificate.expires_s(), Relaxed);
+
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
         let vapid = vapid_key.map(|key| Vapid::new(key, config.push_contact()));
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
@@ -184,7 +187,7 @@ impl Relay {
         })?;
         let (name, gateways) = (&config.file.name, config.gateways());
         tracing::info!(name, devices = %listen.devices, admin = %listen.admin, gateways, "started");
-        let port = admin::Port::new(config, certificate.clone());
+        let port = admin::Port::new(config, certificate.clone(), &push_key);
         threads.spawn("admin", move |shared| {
             port.serve(admin, shared);
             Ok(())
@@ -223,6 +226,7 @@ impl Remote {
     /// Has it read its certificate and key again. If they are not sound, it keeps the old ones.
     pub fn renew(&self) -> Result<(), FileError> {
         self.certificate.reload()?;
+        self.shared.certificate_expires_s.store(self.certificate.expires_s(), Relaxed);
         self.shared.consensus.post([ConsensusMail::Renew(Box::new(self.certificate.for_peers()))]);
         tracing::info!(expires_s = self.certificate.expires_s(), "using a renewed certificate");
         Ok(())

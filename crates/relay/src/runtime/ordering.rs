@@ -8,7 +8,8 @@ use hawser_sequencer::Push;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::error::RelayError;
-use super::kernel::packet_counters;
+use super::history::Watchdog;
+use super::kernel::{Drops, packet_counters};
 use super::mailbox::Sleeper;
 use super::rest::Rest;
 use super::shared::{GatewayMail, GatewayPost, Shared, now};
@@ -17,11 +18,12 @@ use crate::flow::PacketCounters;
 use crate::history::Input;
 use crate::latency::Stage;
 use crate::link::Update;
-use crate::node::Node;
+use crate::node::{Faults, Node};
 use crate::round::{Machine, Round};
 
 /// The real clock and kernel.
-struct Host;
+#[derive(Default)]
+struct Host(Drops);
 
 impl Machine for Host {
     fn instant(&mut self) -> Instant {
@@ -29,7 +31,7 @@ impl Machine for Host {
     }
 
     fn packet_counters(&mut self) -> PacketCounters {
-        packet_counters()
+        PacketCounters { dropped: self.0.read(), ..packet_counters() }
     }
 }
 
@@ -47,7 +49,8 @@ pub(super) fn run(
 ) -> Result<(), RelayError> {
     let (mut mail, mut round) = (Vec::new(), Round::new(balanced));
     let mut batches: Vec<Vec<Update>> = shared.gateways.iter().map(|_| Vec::new()).collect();
-    let (mut began, mut host) = (Instant::now(), Host);
+    let (mut began, mut host) = (Instant::now(), Host::default());
+    let mut watchdog = Watchdog::default();
     let mut rests = Rest::new(began, longest_rest);
     while !shared.is_stopped() {
         let rest = rests.duration(node.batch_interval());
@@ -64,6 +67,11 @@ pub(super) fn run(
             node.cluster_mut().handle_report(report);
         }
         let (now, load) = (now(), shared.take_load());
+        let passed = now.instant.saturating_duration_since(began);
+        let history_stuck = watchdog.finds_stuck(shared.history_rounds.load(Relaxed), passed);
+        shared.is_history_stuck.store(history_stuck, Relaxed);
+        let certificate_expired = now.wall_ms / 1000 > shared.certificate_expires_s.load(Relaxed);
+        node.set_faults(Faults { certificate_expired, history_stuck });
         began = now.instant;
         rests.count_mail(began, mail.len());
         round.run(&mut node, now, mail.drain(..), load, &shared.backpressure, &mut host)?;

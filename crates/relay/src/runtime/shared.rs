@@ -36,7 +36,12 @@ pub(super) struct Shared {
     pub(super) commands: Slot<Commands>,
     /// Set until the node has decoded the snapshots that it started from.
     pub(super) is_starting: AtomicBool,
-    /// The least time between two of those threads' rounds.
+    /// When the node's certificate expires, in seconds since 1970.
+    pub(super) certificate_expires_s: AtomicU64,
+    /// How many rounds the history's thread has begun, and whether the node's finds it stuck.
+    pub(super) history_rounds: AtomicU64,
+    pub(super) is_history_stuck: AtomicBool,
+    /// The least time between two rounds of the node's thread, or of the consensus thread.
     rest_us: AtomicU64,
     history_stats: Mutex<hawser_archive::Stats>,
     /// Set when every thread should return.
@@ -124,6 +129,9 @@ impl Shared {
             reports: Slot::new(),
             commands: Slot::new(),
             is_starting: true.into(),
+            certificate_expires_s: u64::MAX.into(),
+            history_rounds: 0.into(),
+            is_history_stuck: false.into(),
             rest_us: 0.into(),
             history_stats: Mutex::default(),
             stopped: false.into(),
@@ -170,8 +178,10 @@ impl Shared {
         load
     }
 
-    pub(super) fn is_any_gateway_stuck(&self) -> bool {
-        self.gateways.iter().any(|it| it.silence() > TIMEOUT)
+    /// Whether a gateway's thread or the history's has stopped running.
+    pub(super) fn is_any_thread_stuck(&self) -> bool {
+        self.is_history_stuck.load(Ordering::Relaxed)
+            || self.gateways.iter().any(|it| it.silence() > TIMEOUT)
     }
 
     pub(super) fn is_overloaded(&self) -> bool {
@@ -273,10 +283,10 @@ mod tests {
     fn a_gateway_that_has_begun_no_round_for_seconds_is_late_and_stuck() {
         let gateways = vec![(Mailbox::new(|| {}), FollowedGroups::new())];
         let shared = Shared::new(Mailbox::new(|| {}), Mailbox::new(|| {}), gateways);
-        assert!(!shared.is_any_gateway_stuck());
+        assert!(!shared.is_any_thread_stuck());
         shared.gateways[0].note_round(Instant::now() - 2 * TIMEOUT);
         let load = shared.take_load();
-        assert!(shared.is_any_gateway_stuck() && load.is_any_stuck && load.worst_lag > TIMEOUT);
+        assert!(shared.is_any_thread_stuck() && load.is_any_stuck && load.worst_lag > TIMEOUT);
     }
 
     /// A visitor waits for as long as its sender exists.

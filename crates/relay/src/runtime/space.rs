@@ -1,7 +1,7 @@
 //! The threads that measure the data directory's file system, and try writing to it.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,36 +11,52 @@ use super::shared::{NodeMail, Shared};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
+/// A trial that has taken this many intervals has failed, until it ends.
+const TRIAL_LIMIT: u32 = 50;
 /// In the folder that every fragment passes through, and that each start empties.
 const TRIAL_FILE: &str = "incoming/trial";
 /// Less than this may be too little for a new node's first files and directories.
 const START_BYTES: u64 = 4 << 20;
 
+#[derive(Default)]
+struct Trials {
+    is_failing: AtomicBool,
+    /// For how many intervals none has ended. A pause of the whole process adds none.
+    waited: AtomicU32,
+}
+
 /// Tells the node of its disk until the relay stops.
 pub(super) fn watch(disk: &Arc<FileDisk>, shared: &Shared) -> std::io::Result<()> {
-    let failing = Arc::new(AtomicBool::new(false));
+    let trials = Arc::new(Trials::default());
+    let limit = TRIAL_LIMIT + TRIAL_INTERVAL.div_duration_f32(INTERVAL) as u32;
     // A sync may hang, which must hold up neither the measuring nor a stop. So nothing joins this.
-    let (tried, outcome) = (disk.clone(), Arc::downgrade(&failing));
+    let (tried, outcome) = (disk.clone(), Arc::downgrade(&trials));
     std::thread::Builder::new().name("trial".into()).spawn(move || try_writes(&tried, &outcome))?;
     while !shared.is_stopped() {
-        shared.node.post(disk.space().map(|space| {
-            NodeMail::DiskSpace(DiskSpace { unwritable: failing.load(Relaxed), ..space })
-        }));
+        let waited = trials.waited.fetch_add(1, Relaxed);
+        if waited == limit {
+            tracing::warn!("a write to the archive has hung");
+        }
+        let unwritable = waited >= limit || trials.is_failing.load(Relaxed);
+        let space = disk.space().map(|space| DiskSpace { unwritable, ..space });
+        shared.node.post(space.map(NodeMail::DiskSpace));
         std::thread::sleep(INTERVAL);
     }
     Ok(())
 }
 
-/// Writes a file as a fragment is written, again and again until `failing` is dropped.
-fn try_writes(disk: &FileDisk, failing: &Weak<AtomicBool>) {
+/// Writes a file as a fragment is written, again and again until `trials` is dropped.
+fn try_writes(disk: &FileDisk, trials: &Weak<Trials>) {
     loop {
         std::thread::sleep(TRIAL_INTERVAL);
-        let Some(failing) = failing.upgrade() else { return };
+        let Some(trials) = trials.upgrade() else { return };
         let written = disk.write(TRIAL_FILE, b"trial", Durability::Synced);
         let outcome = written.and_then(|()| disk.remove(TRIAL_FILE));
+        let outcome = outcome.and_then(|()| disk.check_fragment_folders());
         // A full disk is reported as full, which ends as soon as there is room.
         let error = outcome.err().filter(|_| disk.space().is_none_or(|it| it.takes_fragments()));
-        match (failing.swap(error.is_some(), Relaxed), error) {
+        trials.waited.store(0, Relaxed);
+        match (trials.is_failing.swap(error.is_some(), Relaxed), error) {
             (false, Some(error)) => tracing::error!(%error, "the archive cannot be written"),
             (true, None) => tracing::info!("the archive no longer counts as unwritable"),
             _ => {}

@@ -46,10 +46,10 @@ impl Certificate {
         self.current().expires_s
     }
 
-    /// How the one for browsers stands now, if there is one.
-    pub(super) fn web_status(&self) -> Option<WebCertificate> {
+    /// How the one for browsers stands now, if there is one, for devices that are told this address.
+    pub(super) fn web_status(&self, address: &str) -> Option<WebCertificate> {
         let public = self.public.read().unwrap_or_else(PoisonError::into_inner).clone()?;
-        Some(web_certificate::judge(public.cert.first()?, &self.config))
+        Some(web_certificate::judge(public.cert.first()?, address, &self.config))
     }
 
     /// A copy of the present one, which a reload does not change.

@@ -16,9 +16,9 @@ const DAY_S: u64 = 86_400;
 /// Automatic renewal should have happened well before only this many days are left.
 const NOTICE_DAYS: u64 = 10;
 
-pub(super) fn judge(leaf: &CertificateDer, config: &Config) -> WebCertificate {
+pub(super) fn judge(leaf: &CertificateDer, address: &str, config: &Config) -> WebCertificate {
     let (valid, now_s) = (validity_s(&config.federation, leaf), UnixTime::now().as_secs());
-    let host = split_address(&config.member().address).map_or("", |(host, _)| host);
+    let host = split_address(address).map_or("", |(host, _)| host);
     let name = ServerName::try_from(host).ok().filter(|it| matches!(it, ServerName::DnsName(_)));
     let name = name.filter(|_| !host.eq_ignore_ascii_case(&config.file.name));
     let refusal = match (ParsedCertificate::try_from(leaf), name) {

@@ -62,6 +62,8 @@ pub enum HaltCause {
     TurnsFailed,
     /// The leader cannot read the group's tree from history, and no member has supplied it.
     TreeUnreadable,
+    /// The relays have had no room for commits. Only the node knows that, and never the sequencer.
+    DisksFull,
 }
 
 /// A device that must be removed, and on whose word.

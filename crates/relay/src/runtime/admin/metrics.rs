@@ -101,7 +101,7 @@ const NODE: &[Metric<Report>] = &[
     ("damaged_logs", "Logs that were found damaged and set aside, and are yet to be deleted.",
         |it| it.has_damaged_log.into()),
     ("archive_disk_faults_total", "Failures of the archive's disk.", |it| it.node.disk_faults),
-    ("archive_unwritable", "Whether the last trial write to the archive failed, although there is room.",
+    ("archive_unwritable", "Whether the last trial write to the archive has hung, or failed although there is room.",
         |it| disk(it, |disk| disk.unwritable.into())),
     ("archive_unsettled_shards", "Shards whose history is not known to outlast any minority.",
         |it| shards(it, |shard| !shard.history.is_some_and(|health| health.settled))),

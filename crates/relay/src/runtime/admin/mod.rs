@@ -7,7 +7,7 @@
 //! | The holder of the operator's certificate | also give [orders](crate::admin) |
 //!
 //! Every answer needs a visit to the consensus thread and to the node's, so a relay is not healthy
-//! if either is stuck. Nor is it if a gateway's is.
+//! if either is stuck. Nor is it if a gateway's is, or the history's.
 
 mod callers;
 pub(crate) mod http;
@@ -26,6 +26,7 @@ use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use self::callers::{Caller, Callers};
 use self::http::{Hurried, Request, Response};
 use self::report::Report;
+pub(super) use self::report::nodes;
 use super::listener::Listener;
 use super::shared::Shared;
 use super::tls::Certificate;
@@ -48,11 +49,13 @@ pub(super) struct Port {
     config: Config,
     certificate: Arc<Certificate>,
     tls: Arc<ServerConfig>,
+    push_key: Option<String>,
 }
 
 impl Port {
-    pub(super) fn new(config: Config, certificate: Arc<Certificate>) -> Self {
-        Self { config, tls: certificate.for_operators(), certificate }
+    pub(super) fn new(config: Config, certificate: Arc<Certificate>, push_key: &[u8]) -> Self {
+        let push_key = (!push_key.is_empty()).then(|| hex::encode(push_key));
+        Self { config, tls: certificate.for_operators(), certificate, push_key }
     }
 
     /// Answers each caller on a thread of its own, until the relay stops.
@@ -127,9 +130,10 @@ impl Port {
     }
 
     fn answer(&self, request: &Request, rank: Rank, shared: &Shared) -> Option<Response> {
-        let report = || Report::gather(&self.config, &self.certificate, shared);
+        let report =
+            || Report::gather(&self.config, &self.certificate, self.push_key.clone(), shared);
         Some(match request.path.as_str() {
-            "/healthz" if shared.is_any_gateway_stuck() => Response::text(503, report::STUCK),
+            "/healthz" if shared.is_any_thread_stuck() => Response::text(503, report::STUCK),
             "/healthz" => {
                 shared.visit_consensus(|_| ())?;
                 shared.visit(|_| Response::text(200, "healthy"))?

@@ -10,7 +10,9 @@ use hawser_cluster::{ColdStart, Driver, NodeId, PeerTraffic};
 use hawser_protocol::wire::Retention;
 use rustls::pki_types::UnixTime;
 
-use crate::admin::{ArchiveStatus, HaltCounts, NodeStatus, Rollback, ShardStatus, Status};
+use crate::admin::{
+    ArchiveStatus, HaltCounts, NodeStatus, Rollback, ShardStatus, Status, is_indispensable,
+};
 use crate::config::Config;
 use crate::federation::Member;
 use crate::flow::PacketCounters;
@@ -65,8 +67,7 @@ struct Inside {
     peer_traffic: PeerTraffic,
     cluster: hawser_cluster::Status,
     history: Vec<Option<(Health, Duration)>>,
-    /// In the order of the cluster's nodes.
-    disks: Vec<Option<DiskSpace>>,
+    nodes: Vec<NodeStatus>,
     /// In order of shard.
     rollbacks: Vec<Option<Rollback>>,
     halts: HaltCounts,
@@ -81,12 +82,24 @@ impl Report {
     pub(super) fn gather(
         config: &Config,
         certificate: &Certificate,
+        push_key: Option<String>,
         shared: &Shared,
     ) -> Option<Self> {
         // The node has then applied at least as much as the cluster's status says.
-        let (cluster, traffic) =
-            shared.visit_consensus(|it| (it.cluster().status(), it.cluster().peer_traffic()))?;
+        let (cluster, traffic, dead, changed) = shared.visit_consensus(|it| {
+            let cluster = it.cluster();
+            (
+                cluster.status(),
+                cluster.peer_traffic(),
+                cluster.declared_dead(),
+                cluster.changed_at(),
+            )
+        })?;
         let mut inside = shared.visit(move |node| Inside::of(node, cluster, traffic))?;
+        for node in &mut inside.nodes {
+            let at = changed.get(&NodeId(node.id));
+            node.changed_ms_ago = at.map(|at| at.elapsed().as_millis() as u64);
+        }
         inside.archive.add_reader(&shared.history_stats());
         inside.peer_traffic.all.bytes += inside.archive.reader_sent_bytes;
         inside.peer_traffic.wide_area.bytes += inside.archive.reader_wide_area_bytes;
@@ -95,10 +108,12 @@ impl Report {
         let expired = UnixTime::now().as_secs() > certificate.expires_s();
         let waiting_for = match expired {
             true => Some("its certificate has expired: renew it".into()),
-            false if shared.is_any_gateway_stuck() => Some(STUCK.into()),
+            false if shared.is_any_thread_stuck() => Some(STUCK.into()),
             false => (!inside.ready).then(|| inside.why_not_ready(config)),
         };
         let listen = &config.file.listen;
+        let own = inside.nodes.iter().find(|it| it.name == config.file.name);
+        let address = own.map_or(&config.member().address, |it| &it.entry.address);
         let status = Status {
             name: config.file.name.clone(),
             uid: config.member().uid,
@@ -110,8 +125,10 @@ impl Report {
             ready: waiting_for.is_none(),
             waiting_for,
             awaited: inside.awaited(config),
+            declared_dead: dead.into_iter().map(|id| inside.name(id, config)).collect(),
             spare_nodes: inside.cluster.spare_nodes,
-            restart_would_stop_cluster: inside.cluster.restart_would_stop_cluster(),
+            restart_would_stop_cluster: inside.cluster.spare_nodes >= 0
+                && is_indispensable(config.member().id, &inside.nodes),
             space: inside.space,
             retention: inside.retention.clone(),
             archive: ArchiveStatus {
@@ -128,13 +145,14 @@ impl Report {
             connections: gateways.iter().map(|it| it.gateway.sessions).sum(),
             halts: inside.halts,
             certificate_expires_s: certificate.expires_s(),
-            web_certificate: certificate.web_status(),
+            web_certificate: certificate.web_status(address),
+            push_key,
             nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
             list_version: inside.cluster.list_version,
             called_off_in: inside.cluster.called_off_in,
             list_expired: inside.cluster.cold_start == Some(ColdStart::Expired),
             completion_delay_s: inside.cluster.completion_delay.as_secs(),
-            nodes: inside.nodes(),
+            nodes: inside.nodes.clone(),
             shards: inside.shards(config),
         };
         let Inside { node, archive, egress_delay, peer_traffic, log_blocked, .. } = inside;
@@ -193,7 +211,7 @@ impl Inside {
             peer_traffic,
             history: history.collect(),
             rollbacks: cluster.shards.iter().map(|it| node.rollback(it.shard.0)).collect(),
-            disks: cluster.nodes.iter().map(|it| node.disk_space(it.node.id)).collect(),
+            nodes: nodes(node, &cluster),
             cluster,
             halts: node.count_halts(),
             node: node.stats(),
@@ -242,8 +260,8 @@ impl Inside {
     }
 
     fn takes_fragments(&self, config: &Config) -> bool {
-        let own = self.cluster.nodes.iter().position(|it| it.node.name == config.file.name);
-        own.and_then(|at| self.disks[at]).is_none_or(|disk| disk.takes_fragments())
+        let own = self.nodes.iter().find(|it| it.name == config.file.name);
+        own.and_then(|it| it.disk).is_none_or(|disk| disk.takes_fragments())
     }
 
     fn awaited(&self, config: &Config) -> Vec<String> {
@@ -253,24 +271,6 @@ impl Inside {
             }
             _ => Vec::new(),
         }
-    }
-
-    fn nodes(&self) -> Vec<NodeStatus> {
-        let nodes = self.cluster.nodes.iter().zip(&self.disks).map(|(it, disk)| NodeStatus {
-            id: it.node.id.0,
-            name: it.node.name.clone(),
-            region: it.node.region.clone(),
-            entry: Member::from_cluster(&it.node, it.standing.votes()),
-            standing: it.standing.into(),
-            change_aborted: it.change_aborted,
-            live: it.live,
-            serving: it.serving,
-            current: it.current,
-            slow_disk: it.slow_disk,
-            votes: it.votes,
-            disk: *disk,
-        });
-        nodes.collect()
     }
 
     fn shards(&self, config: &Config) -> Vec<ShardStatus> {
@@ -298,6 +298,27 @@ impl Inside {
             });
         shards.collect()
     }
+}
+
+/// Every node, as the cluster sees it and as it has described itself.
+pub(in crate::runtime) fn nodes(node: &Node, cluster: &hawser_cluster::Status) -> Vec<NodeStatus> {
+    let nodes = cluster.nodes.iter().map(|it| NodeStatus {
+        id: it.node.id.0,
+        name: it.node.name.clone(),
+        region: it.node.region.clone(),
+        entry: Member::from_cluster(&it.node, it.standing.votes()),
+        standing: it.standing.into(),
+        change_aborted: it.change_aborted,
+        live: it.live,
+        serving: it.serving,
+        current: it.current,
+        slow_disk: it.slow_disk,
+        votes: it.votes,
+        disk: node.disk_space(it.node.id),
+        condition: node.condition(it.node.id),
+        changed_ms_ago: None,
+    });
+    nodes.collect()
 }
 
 impl Machine {
