@@ -27,12 +27,18 @@ impl LearnedNodes {
         federation::write(&self.0, &text, federation::PUBLIC)
     }
 
+    /// None if there is no such file, or it cannot be read.
+    pub(crate) fn load(&self) -> Vec<Member> {
+        let read = || file::read(&self.0).and_then(|it| file::parse_toml::<Contents>(&self.0, &it));
+        let warn = |error: &_| tracing::warn!(%error, "ignoring the learned nodes");
+        let saved = self.0.exists().then(read).and_then(|it| it.inspect_err(warn).ok());
+        saved.map(|it| it.node).unwrap_or_default()
+    }
+
     /// The saved members that `federation`, which was read from `path`, does not list.
     pub(crate) fn missing_from(&self, federation: &Federation, path: &Path) -> Vec<Member> {
         let modified = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
         let Some(saved_at) = modified(&self.0) else { return Vec::new() };
-        let saved = file::read(&self.0).and_then(|it| file::parse_toml::<Contents>(&self.0, &it));
-        let saved = saved.inspect_err(|error| tracing::warn!(%error, "ignoring the learned nodes"));
         // An unlisted node was either not added yet or removed since, so the later file decides.
         let is_later = modified(path) < Some(saved_at);
         let is_missing = |node: &Member| {
@@ -41,6 +47,6 @@ impl LearnedNodes {
                 false => !known.clashes_with(node),
             })
         };
-        saved.into_iter().flat_map(|it| it.node).filter(is_missing).collect()
+        self.load().into_iter().filter(is_missing).collect()
     }
 }

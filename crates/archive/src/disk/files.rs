@@ -16,8 +16,9 @@ use std::{
     },
 };
 
-use super::{Disk, Durability, space::DiskSpace};
 use rustix::fs::{Access, access};
+
+use super::{Disk, Durability, space::DiskSpace};
 
 use crate::model::format::VERSION;
 

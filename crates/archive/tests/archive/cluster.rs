@@ -106,6 +106,8 @@ pub(crate) struct Cluster<D> {
     pub deaf: Vec<NodeId>,
     /// Nodes with a slow link inward: its bytes a second, and when it is next idle.
     pub links: BTreeMap<NodeId, (u64, Duration)>,
+    /// The jobs of the nodes whose disks are held up.
+    held_jobs: BTreeMap<NodeId, Vec<Job>>,
     /// Whether nodes take snapshots.
     pub trims: bool,
     pub faults: Vec<Fault>,
@@ -134,6 +136,7 @@ impl<D: Disk> Cluster<D> {
             loss: 0.0,
             deaf: Vec::new(),
             links: BTreeMap::new(),
+            held_jobs: BTreeMap::new(),
             trims: true,
             faults: Vec::new(),
             sent_bytes: 0,
@@ -208,6 +211,16 @@ impl<D: Disk> Cluster<D> {
         let log = &mut self.logs[usize::from(shard.0)];
         log.entries.push_back(entry);
         log.end() - 1
+    }
+
+    pub(crate) fn hold_jobs(&mut self, node: NodeId) {
+        self.held_jobs.insert(node, Vec::new());
+    }
+
+    /// Returns how many had been held.
+    pub(crate) fn release_jobs(&mut self, node: NodeId) -> usize {
+        let jobs = self.held_jobs.remove(&node).unwrap_or_default();
+        jobs.into_iter().map(|job| self.schedule(node, 0..40, Event::Run(job))).count()
     }
 
     pub(crate) fn run_for(&mut self, duration: Duration) {
@@ -351,6 +364,9 @@ impl<D: Disk> Cluster<D> {
                     }
                 }
                 Output::Send { to, datagram } => self.send(node, to, &datagram, Event::Datagram),
+                Output::Job(job) if self.held_jobs.contains_key(&node) => {
+                    self.held_jobs.entry(node).or_default().push(job);
+                }
                 Output::Job(job) => {
                     let slowest = if job.is_urgent() { 2 } else { 40 };
                     self.schedule(node, 0..slowest, Event::Run(job));

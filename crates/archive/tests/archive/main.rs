@@ -1,6 +1,7 @@
 //! Archives in a simulated cluster, with every answer checked against what was appended.
 
 mod blobs;
+mod changes;
 mod chaos;
 mod cluster;
 mod disk;

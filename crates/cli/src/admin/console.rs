@@ -175,7 +175,7 @@ impl Survey {
         self.0.iter().find(|(node, _)| node.name == name)?.1.as_ref().ok()
     }
 
-    pub(super) fn statuses(&self) -> impl Iterator<Item = &Status> {
+    pub(super) fn statuses(&self) -> impl Iterator<Item = &Status> + Clone {
         self.0.iter().filter_map(|(_, status)| status.as_ref().ok())
     }
 

@@ -43,6 +43,28 @@ fn is_withdrawn(mut fleet: Fleet, order: impl FnOnce(Member) -> Order) {
     assert_eq!(entry(&fleet), before);
 }
 
+/// Bug K20. The drain is on record, and a node that has not heard so is given it again.
+#[test]
+fn a_drain_that_was_on_record_before_the_call_off_began_is_left_as_it_is() {
+    let mut fleet = Fleet::start(3, "");
+    fleet.admin(&["wait"]);
+    fleet.end(2, "KILL");
+    fleet.admin(&["drain", "n1"]);
+    (0..2).for_each(|node| fleet.signal(node, "STOP"));
+    fleet.launch(2);
+    assert_eq!(fleet.status(2)["nodes"][1]["standing"], "active");
+    let directory = Directory::open(fleet.dir.path()).unwrap();
+    let (operator, nodes) = (Operator::load(&directory).unwrap(), &directory.federation.nodes);
+    assert!(!operator.order::<bool>(&nodes[2], &Order::Drain(nodes[1].uid)).unwrap());
+
+    let mut command = begin_call_off(&fleet);
+    (0..2).for_each(|node| fleet.signal(node, "CONT"));
+    eventually("the command to end", || command.try_wait().unwrap());
+    let output = command.wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("too late for n1"), "{output:?}");
+    assert_eq!(fleet.status(0)["nodes"][1]["standing"], "draining");
+}
+
 #[test]
 fn a_move_that_a_leader_has_logged_is_withdrawn() {
     let fleet = Fleet::start(2, "");

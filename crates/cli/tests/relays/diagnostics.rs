@@ -5,6 +5,8 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::process::Command;
 
+use hawser_relay::admin::{Operator, Order};
+use hawser_relay::federation::Directory;
 use rcgen::{CertificateParams, KeyPair, date_time_ymd};
 
 use crate::fleet::{Fleet, eventually};
@@ -90,6 +92,22 @@ fn the_check_status_and_metrics_tell_of_a_certificate_that_browsers_refuse() {
         });
         assert_eq!(fleet.metric(0, "web_certificate_unusable"), unusable, "{warning}");
     }
+}
+
+/// Bug S10.
+#[test]
+fn the_certificate_for_browsers_is_judged_by_the_address_that_devices_are_told() {
+    let fleet = Fleet::init(1, WEB);
+    certify(&fleet, "quay.example", [-1, 60]);
+    let fleet = fleet.launched();
+    assert_eq!(fleet.metric(0, "web_certificate_unusable"), 1);
+    let directory = Directory::open(fleet.dir.path()).unwrap();
+    let (operator, node) = (Operator::load(&directory).unwrap(), &directory.federation.nodes[0]);
+    let mut moved = node.clone();
+    moved.address = "quay.example:7400".into();
+    let order = Order::Move(moved);
+    eventually("the move", || operator.order::<bool>(node, &order).unwrap().then_some(()));
+    assert_eq!(fleet.metric(0, "web_certificate_unusable"), 0);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 //! If that has several addresses, another thread races them.
 //!
 //! A peer's address comes from the cluster's list. That list may be older than this node's
-//! configuration, as when the peer moved while this node was down, so the two are tried in turn.
+//! configuration, as when the peer moved while this node was down, so the two are tried in turn. So is
+//! the address that an earlier run had learned, as an emptied node's list is only its configuration.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -28,6 +29,8 @@ pub(super) struct Dialer {
     overrides: BTreeMap<String, String>,
     /// The addresses in the configuration, by the peer's uid.
     configured: BTreeMap<u64, String>,
+    /// Those that an earlier run had learned, likewise.
+    pub(super) learned: BTreeMap<u64, String>,
     attempts: BTreeMap<(NodeId, Lane), Attempts>,
 }
 
@@ -35,8 +38,8 @@ pub(super) struct Dialer {
 struct Attempts {
     count: u32,
     next: Option<Instant>,
-    /// One for the listed address, and one for the configured one.
-    resolvers: [Resolver; 2],
+    /// One for each address that a peer may have.
+    resolvers: [Resolver; 3],
     race: Option<JoinHandle<io::Result<TcpStream>>>,
     /// The last reason that was logged, since the link was last up.
     failure: Option<String>,
@@ -52,7 +55,7 @@ struct Resolver {
 impl Dialer {
     pub(super) fn new(config: &Config, overrides: BTreeMap<String, String>) -> Self {
         let configured = config.nodes.iter().map(|node| (node.uid, node.address.clone())).collect();
-        Self { overrides, configured, attempts: BTreeMap::new() }
+        Self { overrides, configured, learned: BTreeMap::new(), attempts: BTreeMap::new() }
     }
 
     /// A socket that is connected or connecting, if it is time for one and the address is known.
@@ -71,11 +74,12 @@ impl Dialer {
         if attempts.next > Some(now) {
             return None;
         }
-        let names = match (self.overrides.get(&node.name), self.configured.get(&node.uid)) {
-            (Some(only), _) => &[only][..],
-            (None, Some(configured)) if *configured != node.address => &[&node.address, configured],
-            (None, _) => &[&node.address],
-        };
+        let mut names = vec![&node.address];
+        for name in [&self.configured, &self.learned].into_iter().filter_map(|it| it.get(&node.uid))
+        {
+            names.extend((!names.contains(&name)).then_some(name));
+        }
+        let names = self.overrides.get(&node.name).map_or(names, |only| vec![only]);
         let (round, turn) =
             (attempts.count as usize / names.len(), attempts.count as usize % names.len());
         let addresses = match names[turn].parse() {

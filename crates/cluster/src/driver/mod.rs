@@ -122,6 +122,11 @@ impl Driver {
         Ok((Self { network, disk, generation, waker }, cluster))
     }
 
+    /// Has it also try these nodes' addresses, which an earlier run had learned from the list.
+    pub fn also_dial(&mut self, nodes: impl Iterator<Item = crate::Node>) {
+        self.network.dialer.learned = nodes.map(|node| (node.uid, node.address)).collect();
+    }
+
     /// Checks that a configuration makes sense, and that `data_dir` is not another node's or another
     /// cluster's. It changes nothing, and is safe while the node runs.
     pub fn check(config: &Config, data_dir: &Path) -> Result<(), DriverError> {

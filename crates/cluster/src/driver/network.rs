@@ -50,7 +50,7 @@ pub(super) struct Network {
     routes: BTreeMap<(NodeId, Lane), Token>,
     /// Links that have more to read than one turn allows.
     unread: Vec<Token>,
-    dialer: Dialer,
+    pub(super) dialer: Dialer,
     /// None unless the application uses the direct lane.
     pub(super) direct: Option<Handover>,
     /// The latest connection on which each node was offered our list, and when to make the next.

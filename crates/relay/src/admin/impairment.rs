@@ -43,7 +43,7 @@ pub enum Impairment {
 }
 
 /// Those of `nodes` that the others cannot count on.
-pub fn impairments<'a>(
+pub(super) fn impairments<'a>(
     nodes: impl Iterator<Item = &'a NodeStatus>,
 ) -> Vec<(&'a NodeStatus, Impairment)> {
     let (mut impaired, mut rest) = (Vec::new(), Vec::new());

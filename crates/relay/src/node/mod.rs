@@ -3,8 +3,8 @@
 mod admission;
 mod balance;
 mod batch_timer;
-pub(crate) mod conditions;
-mod datagram;
+mod conditions;
+pub(crate) mod datagram;
 mod deferred;
 mod error;
 mod files;

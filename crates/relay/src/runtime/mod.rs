@@ -118,6 +118,7 @@ impl Relay {
         check::check_folders(&config)?;
         formats::check(data_dir).map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         let (mut driver, cluster) = Driver::open(config.cluster(), site)?;
+        driver.also_dial(config.learned_nodes().load().iter().map(Into::into));
         let mut disk = formats::record(data_dir)
             .and_then(|()| FileDisk::open(data_dir.join("archive")))
             .and_then(|disk| crate::file::sync_above(data_dir).map(|()| disk))

@@ -83,3 +83,25 @@ fn some_node_serves_although_each_has_lost_half_of_its_links() {
     world.run(secs(40));
     assert!(ids(0..9).into_iter().any(|id| world.cluster(id).serving()), "bug N380");
 }
+
+/// Bug S18.
+#[test]
+fn one_lost_link_between_leaders_moves_their_shards_once_and_never_looks_like_a_lost_quorum() {
+    for nodes in [3, 5] {
+        let mut world = World::serving(40, nodes, 3);
+        let terms = |world: &mut World| {
+            Vec::from_iter(world.cluster(NodeId(0)).status().shards.iter().map(|it| it.term))
+        };
+        cut(&mut world, 1, 2);
+        for second in 0..30 {
+            world.run(secs(1));
+            let status = world.cluster(NodeId(0)).status();
+            let is_led = status.shards.iter().all(|it| it.leader.is_some());
+            assert!(status.spare_nodes >= 0 || !is_led, "after {second} s");
+        }
+        let settled = terms(&mut world);
+        world.run(secs(90));
+        assert!(world.all_serve());
+        assert_eq!(terms(&mut world), settled);
+    }
+}

@@ -7,7 +7,6 @@ use serde_json::json;
 
 use super::*;
 use crate::admin::Status;
-use crate::federation::NodePlan;
 
 #[derive(Clone, Copy, PartialEq, Debug)]
 enum Fault {
@@ -61,7 +60,10 @@ impl World {
         let all = || 0..self.faults.len();
         let node = |id: usize| {
             let (fault, live) = (self.faults[id], self.hears(viewer, id));
-            let plan = NodePlan::new(&format!("n{id}"), "quay", "127.0.0.1", [1, 2, 3]);
+            let entry = json!({
+                "id": id, "uid": "0000000000000000", "name": format!("n{id}"), "region": "quay",
+                "address": "", "peer_address": "", "admin_address": "", "listed": true,
+            });
             let disk = DiskSpace {
                 capacity_bytes: 1000,
                 free_bytes: if fault == Fault::Full { 9 } else { 900 },
@@ -76,7 +78,7 @@ impl World {
             };
             let current = live && fault != Fault::Behind;
             json!({
-                "id": id, "name": plan.name, "region": "quay", "entry": plan.member(id as u16, true),
+                "id": id, "name": entry["name"], "region": "quay", "entry": entry,
                 "standing": "active", "live": live, "serving": current, "current": current,
                 "votes": 1, "disk": disk, "condition": condition,
             })
