@@ -17,6 +17,7 @@ use crate::membership::majority;
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::peer::Peer;
 use crate::placement::Placement;
+use crate::read_times::ReadTimes;
 use crate::request::{Action, Request};
 use crate::slowness::Slowness;
 use crate::storage::{DiskError, Job};
@@ -66,6 +67,7 @@ pub(crate) struct Context {
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
     pub(crate) sync_times: SyncTimes,
+    pub(crate) read_times: ReadTimes,
     /// The application's own work on the disk is overdue.
     pub(crate) storage_is_slow: bool,
     /// How far behind the application is with the events that it has polled.
@@ -113,6 +115,7 @@ impl Context {
             leaving: false,
             disk_is_slow: false,
             sync_times: SyncTimes::default(),
+            read_times: ReadTimes::default(),
             storage_is_slow: false,
             application_lag: Duration::ZERO,
             application_pause: Duration::ZERO,
@@ -308,9 +311,9 @@ impl Context {
     }
 
     /// Takes up a list from this node's own log. An emptied node may have believed another cluster's
-    /// list before it had a log, and that gives way.
-    pub(crate) fn learn_from_log(&mut self, node_list: &NodeList) {
-        if ![0, self.node_list.lineage].contains(&node_list.lineage) {
+    /// list before it had a log, or one that the log has since disowned, and that gives way.
+    pub(crate) fn learn_from_log(&mut self, node_list: &NodeList, is_disowned: bool) {
+        if is_disowned || ![0, self.node_list.lineage].contains(&node_list.lineage) {
             (self.node_list.version, self.node_list.lineage) = (0, 0);
         }
         self.learn(node_list);

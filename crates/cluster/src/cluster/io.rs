@@ -6,11 +6,13 @@ use bytes::Bytes;
 
 use super::{Cluster, Frame};
 use crate::codec::Malformed;
+use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, LinkState};
 use crate::node_list::Node;
 use crate::peer::Peer;
+use crate::read_times::Queue;
 use crate::replica::Replica;
 use crate::storage::{DiskError, Done, Job, Write};
 use crate::wire::{Item, Route, ShardItem};
@@ -62,7 +64,13 @@ impl Cluster {
                     news |= self.clock.is_news(&node_heartbeat.clock);
                 }
                 Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
+                Item::NodeList(node_list) if self.shards[0].disowns(&node_list) => {}
                 Item::NodeList(node_list) => context.learn(&node_list),
+                Item::Rewound(session) => {
+                    if context.outbox(from, Lane::Log).is_some_and(|it| it.session() == session) {
+                        self.shards.iter_mut().for_each(|it| it.halt(DiskError::Resumed, context));
+                    }
+                }
                 Item::Leavers(nodes) => context.leavers.extend(nodes),
                 Item::Request(request) => self.shards[0].change_node_list(&request, context),
                 // Raft allows any message to be lost. Taking these would only fill memory.
@@ -105,12 +113,16 @@ impl Cluster {
                 }
             }
             Done::Read(read, entries) => {
+                let bytes = entries.iter().flatten().map(|entry| entry.data.len()).sum();
+                context.read_times.end(Queue::Entries, Some(bytes), context.awake);
                 self.shards[usize::from(read.shard.0)].entries_read(read, entries, context);
             }
             Done::SnapshotSaved { shard, index } => {
                 self.shards[usize::from(shard.0)].snapshot_saved(index, context);
             }
             Done::SnapshotLoaded { shard, index, data } => {
+                let bytes = data.as_ref().map(Bytes::len);
+                context.read_times.end(Queue::Snapshots, bytes, context.awake);
                 self.shards[usize::from(shard.0)].snapshot_loaded(index, data, context);
             }
             Done::Failed(error) => self.halt(error),
@@ -195,7 +207,12 @@ impl Cluster {
                 return Some(Job::Write(Write { parts, ids }));
             }
         }
-        self.context.jobs.pop_front()
+        let Context { jobs, read_times, awake, .. } = &mut self.context;
+        jobs.pop_front().inspect(|job| match job {
+            Job::Read(_) => read_times.begin(Queue::Entries, *awake),
+            Job::LoadSnapshot { .. } => read_times.begin(Queue::Snapshots, *awake),
+            _ => {}
+        })
     }
 
     fn write_due(&self) -> Option<Instant> {

@@ -24,6 +24,7 @@ use std::time::Duration;
 use super::Replica;
 use super::adapter::RaftNode;
 use super::leader::Phase;
+use crate::branch::Mark;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -105,6 +106,7 @@ impl Replica {
     fn is_beyond_election(&self, context: &Context) -> bool {
         let timeout = TIMEOUT * context.config.timing.election_timeout;
         self.is_stranded(context)
+            || self.is_stuck_behind_commit(context)
             || self.election.failing_for(context) >= timeout && !self.can_elect(context)
     }
 
@@ -121,6 +123,20 @@ impl Replica {
     fn is_stranded(&self, context: &Context) -> bool {
         let running = |id| self.end_of(id, context).is_some();
         !self.log().memberships_from(self.state.commit).any(|it| it.has_quorum(running))
+    }
+
+    /// Whether the ids still running make a quorum only of memberships that nobody can come to go by.
+    /// That takes a commit, and with every node heard from, none is known or can be made.
+    fn is_stuck_behind_commit(&self, context: &Context) -> bool {
+        let running = |id| self.end_of(id, context).is_some();
+        let is_heard =
+            |node| node == context.config.id || self.election.report(node, context).is_some();
+        let commit = self.known_commit(context);
+        let (log, committed) = (self.log(), self.log().membership_at(commit));
+        self.election.reports(context).all(|it| it.commit.index <= commit)
+            && log.memberships_from(commit).all(|it| it.replicas().all(|id| is_heard(id.node())))
+            && !committed.has_quorum(running)
+            && !log.memberships_from(commit).any(|it| it.cold && it.has_quorum(running))
     }
 
     /// Whether Raft could be restarted from the log without losing anything.
@@ -175,6 +191,11 @@ impl Replica {
                 Some(report) => drop(reports.insert(node, report.clone())),
                 None => missing.push(node),
             }
+        }
+        let has_diverged = |node: &NodeId| self.divergences.contains(*node, context);
+        let diverged = Vec::from_iter(missing.iter().copied().filter(has_diverged));
+        if !diverged.is_empty() {
+            return Err(ColdStart::Diverged(diverged));
         }
         if !missing.is_empty() {
             return Err(ColdStart::Missing(missing));
@@ -346,10 +367,16 @@ impl Replica {
         let last_cold_start = is_suspect.then(|| context.expiry.now());
         let is_dated = context.expiry.is_on() && last.lineage == 0;
         let founded_at = if is_dated { context.expiry.now() } else { last.founded_at };
+        let mut branch = last.branch.clone();
+        if last.lineage != 0 {
+            let (term, index) = (self.node.term(), self.end().index + 1);
+            branch.push(Mark { id: self.id().0, term, index, list_version: newest.version });
+        }
         let membership = Membership {
             voters,
             node_list,
             lineage,
+            branch,
             cold: true,
             last_cold_start,
             founded_at,
