@@ -26,16 +26,6 @@ pub struct Status {
     pub cold_start: Option<ColdStart>,
 }
 
-impl Status {
-    /// Whether restarting the node whose view this is would stop the cluster until an operator acts:
-    /// it has no vote to spare, and the cold start would wait for a member that is down.
-    pub fn restart_would_stop_cluster(&self) -> bool {
-        self.spare_nodes == 0
-            && self.shards.iter().any(|shard| shard.voter)
-            && self.nodes.iter().any(|node| node.standing.is_member() && !node.live)
-    }
-}
-
 /// How one node looks from here.
 #[derive(Clone, Debug)]
 pub struct NodeStatus {

@@ -64,6 +64,8 @@ pub enum Done {
         /// The last entry that it covers.
         index: u64,
     },
+    /// A snapshot has found no room, and will be tried again. Say so at each attempt.
+    SnapshotWaits,
     /// A snapshot has been read.
     SnapshotLoaded {
         /// Whose it is.

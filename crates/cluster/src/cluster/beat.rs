@@ -48,6 +48,12 @@ impl Cluster {
         if writing_for > DISK_TIMEOUT {
             return self.halt(DiskError::Failed(format!("a write has taken {writing_for:.0?}")));
         }
+        // One thread saves and loads snapshots and purges the log, so this times all of those.
+        let is_saving = self.shards.iter().any(Replica::is_saving_snapshot);
+        self.saving_since = is_saving.then(|| self.saving_since.unwrap_or(context.awake));
+        if self.saving_since.is_some_and(|since| context.awake - since > DISK_TIMEOUT) {
+            return self.halt(DiskError::Failed(format!("a snapshot has taken {DISK_TIMEOUT:?}")));
+        }
         let is_overdue = context.storage_is_slow || writing_for > timing.election_timeout;
         context.disk_is_slow = context.disk_is_full || is_overdue;
         if is_overdue && !context.disk_is_full {

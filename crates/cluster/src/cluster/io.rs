@@ -92,7 +92,11 @@ impl Cluster {
     pub fn handle_done(&mut self, now: Instant, done: Done) {
         let context = &mut self.context;
         context.set_time(now);
+        if matches!(done, Done::Full | Done::SnapshotWaits | Done::SnapshotSaved { .. }) {
+            self.saving_since = None;
+        }
         match done {
+            Done::SnapshotWaits => {}
             _ if context.failure.is_some() => {}
             Done::Written => {
                 let since = self.writing_since.take().unwrap_or(context.awake);

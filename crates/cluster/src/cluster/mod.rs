@@ -63,6 +63,8 @@ pub struct Cluster {
     next_write: Instant,
     /// When the one write in flight began, on the context's waking clock.
     writing_since: Option<Duration>,
+    /// Since when a snapshot has waited for the disk with no answer, on the same clock.
+    saving_since: Option<Duration>,
     /// Links found to have a frame due, and not yet served.
     due: VecDeque<(NodeId, Lane)>,
     /// Whether anything has happened that may let a shard fetch more.
@@ -128,6 +130,7 @@ impl Cluster {
             next_beat: now,
             next_write: now,
             writing_since: None,
+            saving_since: None,
             due: VecDeque::new(),
             may_fetch: false,
             is_catching_up: false,

@@ -303,6 +303,9 @@ fn tend(
             unsaved.pop_front();
             answer(Done::SnapshotSaved { shard, index });
         }
+        if !unsaved.is_empty() {
+            answer(Done::SnapshotWaits);
+        }
         if purged.elapsed() >= PURGE_INTERVAL {
             engine.purge()?;
             purged = Instant::now();

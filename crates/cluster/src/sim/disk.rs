@@ -34,6 +34,8 @@ pub struct Disk {
     pub damaged_snapshots: Vec<ShardId>,
     /// Whether every job fails, and every read after the first such job.
     pub broken: bool,
+    /// Whether no snapshot is ever saved, as when its sync hangs.
+    pub hangs_on_snapshots: bool,
     /// A job that would take the contents beyond this many bytes waits for room.
     pub capacity_bytes: Option<u64>,
     /// A planted bug: answer writes at once, and sync them only every second.
@@ -216,6 +218,7 @@ impl Disk {
                 Some(Done::Written)
             }
             Job::Read(_) => unreachable!("it has been done"),
+            Job::SaveSnapshot { .. } if self.hangs_on_snapshots => None,
             Job::SaveSnapshot { shard, index, data } => {
                 self.damaged_snapshots.retain(|it| *it != shard);
                 snapshots.insert((shard, index), without_copy(data));

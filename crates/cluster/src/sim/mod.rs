@@ -426,6 +426,7 @@ impl Hardware {
             Job::SaveSnapshot { .. } if !(has_room && first) => {
                 machine.unsaved.push_back(job);
                 if first {
+                    self.schedule(now, node, Kind::Done(Done::SnapshotWaits));
                     self.schedule(now + RETRY_INTERVAL, node, Kind::RetrySaves);
                 }
             }

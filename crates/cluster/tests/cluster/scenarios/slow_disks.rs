@@ -153,3 +153,14 @@ fn no_leader_hands_over_while_every_majority_needs_a_slow_disk() {
         }
     }
 }
+
+/// Bug C8.
+#[test]
+fn a_node_whose_snapshot_hangs_takes_itself_out() {
+    let mut world = World::serving(9, 3, 1);
+    world.snapshots = 0.1;
+    world.hardware.disk(NodeId(2)).hangs_on_snapshots = true;
+    let is_out = |world: &World| !world.processes.contains_key(&NodeId(2));
+    assert!(world.run_until("it has failed", secs(70), is_out) > secs(59));
+    world.drain(&ids(0..2), secs(5));
+}
