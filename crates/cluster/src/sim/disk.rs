@@ -107,6 +107,7 @@ impl Default for Disk {
             broken,
             capacity_bytes,
             skips_sync,
+            hangs_on_snapshots: false,
             skips_stamps,
             memory,
             unanswered,
