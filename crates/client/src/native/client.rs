@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use hawser_protocol::wire::{Invitation, Payload, Policy};
-use hawser_protocol::{Account, AccountId, DeviceId, GroupId};
+use hawser_protocol::{Account, DeviceId, GroupId};
 use tokio::sync::watch;
 
 use super::driver::Opening;
@@ -285,16 +285,6 @@ impl Client {
     /// See [`Device::decline`]. What was stored of a request is erased.
     pub async fn decline(&self, group: GroupId) -> Result<(), Error> {
         self.run(move |device, now| device.decline(group, now)).await
-    }
-
-    /// See [`Device::block`]. The relays have it once the account has [caught up](Self::catch_up_on).
-    pub async fn block(&self, account: AccountId, handle: String) -> Result<(), Error> {
-        self.run(move |device, now| device.block(account, &handle, now)).await
-    }
-
-    /// See [`Device::unblock`].
-    pub async fn unblock(&self, account: AccountId) -> Result<(), Error> {
-        self.run(move |device, now| device.unblock(account, now)).await
     }
 
     /// See [`Device::retry_group`].
