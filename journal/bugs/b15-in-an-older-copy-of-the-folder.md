@@ -4,10 +4,10 @@ Bug: B15, S17
 
 Found by: the independent test of upgrades at `414cbc76`.
 
-Open: In an older copy of the folder, `certify` omits the push key, and `enable-push` makes a second.
-
 **How it showed.** In a second copy of the folder, `certify` leaves out push.key and `enable-push` makes another, both without a word.
 
-**Not reached.** No fix has been tried.
+**Cause.** Both commands went by the folder alone, and no node reported its key.
 
-**Test.** [`s17_a_second_push_key.py`](../../audit/bugs/operator/s17_a_second_push_key.py) and [`b15_second_push_key.py`](../../audit/bugs/upgrade/b15_second_push_key.py), expected to fail.
+**Fix.** Each node's status has the public key. `certify` and `enable-push` refuse a folder whose key is not the nodes', say where to copy it from, and say so if no node could be asked. Status warns if the nodes differ. The guide has operators back up `push.key`.
+
+**Test.** `a_folder_without_the_push_key_makes_neither_another_nor_a_node_without_one` in [`copies.rs`](../../crates/cli/tests/relays/copies.rs).

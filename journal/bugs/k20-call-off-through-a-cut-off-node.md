@@ -4,10 +4,10 @@ Bug: K20
 
 Found by: the review of the project's own records at `414cbc76`.
 
-Open: `call-off` through a cut-off node undoes a confirmed order.
-
 **How it showed.** `call-off` through a cut-off node undoes a `drain` that the cluster had confirmed.
 
-**Not reached.** No fix has been tried.
+**Cause.** The command reverted whatever it had withdrawn and then found recorded, whenever that had been recorded.
 
-**Test.** [`k20_call_off_reverts.py`](../../audit/bugs/leads/k20_call_off_reverts.py), expected to fail.
+**Fix.** Each node reports how long it has had each entry of the list. The command leaves a change that any ready node had before the command began, and fails as too late.
+
+**Test.** `a_drain_that_was_on_record_before_the_call_off_began_is_left_as_it_is` in [`call_off.rs`](../../crates/cli/tests/relays/call_off.rs).

@@ -4,10 +4,10 @@ Bug: O9
 
 Found by: the independent test of what lies outside the product at `414cbc76`.
 
-Open: The write limit reads the wrong count of dropped packets.
-
 **How it showed.** The write limit, while an interface that no relay uses drops packets.
 
-**Not reached.** No fix has been tried.
+**Cause.** The drops of every interface were summed, whatever it carried.
 
-**Test.** [`o9_interface_drops.py`](../../audit/bugs/outside/o9_interface_drops.py), expected to fail.
+**Fix.** An interface's drops count only over a period in which it was given a tenth of all packets. A queueing discipline's drops are still not read, as many drop early on purpose. Those show as retransmissions, which the limit also goes by.
+
+**Test.** `drops_on_the_way_out_count_only_on_interfaces_that_carry_much` in [`kernel.rs`](../../crates/relay/src/runtime/kernel.rs).

@@ -4,10 +4,12 @@ Bug: S11
 
 Found by: the independent test of the operator's tools at `414cbc76`.
 
-Open: After any history is lost, no node can be added until it expires.
-
 **How it showed.** Once any history is lost, no node can be added until it expires.
 
-**Not reached.** No fix has been tried.
+**Cause.** A node that lacked a lost fragment counted as holding nothing, and a layout with too few rows could never be safe.
 
-**Test.** [`s11_no_node_can_join_after_a_loss.py`](../../audit/bugs/operator/s11_no_node_can_join_after_a_loss.py), expected to fail.
+**Fix.** Each node reports whether all that it lacks is beyond repair. Such segments are left out of the verdict on a change, if it removes no node or every node has been heard. Otherwise a node that is only down might be removed with the fragments that would bring them back.
+
+**Cost.** The archive's datagrams have format 7.
+
+**Test.** `nodes_can_be_added_although_history_is_lost`, `no_node_leaves_on_the_ground_that_history_is_lost_while_its_holders_are_only_down` in [`changes.rs`](../../crates/archive/tests/archive/changes.rs).

@@ -4,10 +4,10 @@ Bug: S12
 
 Found by: the independent test of the operator's tools at `414cbc76`.
 
-Open: No change of nodes completes while the first shard's leader has a full disk.
-
 **How it showed.** No change of the nodes completes while shard 0's leader has a full disk.
 
-**Not reached.** No fix has been tried.
+**Cause.** A node that lacked any fragment itself vetoed every verdict, and only shard 0's leader completes changes.
 
-**Test.** [`s12_one_full_disk_holds_up_every_change.py`](../../audit/bugs/operator/s12_one_full_disk_holds_up_every_change.py), expected to fail.
+**Fix.** Its lack vetoes only a verdict that counts it as a holder.
+
+**Test.** `a_node_that_is_full_allows_a_change_that_does_not_count_on_it` in [`changes.rs`](../../crates/archive/tests/archive/changes.rs).

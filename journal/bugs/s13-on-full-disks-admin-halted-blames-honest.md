@@ -4,10 +4,10 @@ Bug: S13
 
 Found by: the independent test of the operator's tools at `414cbc76`.
 
-Open: On full disks, `admin halted` blames honest members.
-
 **How it showed.** On full disks, `admin halted` blames honest members and says to revoke an innocent device.
 
-**Not reached.** No fix has been tried.
+**Cause.** The node refuses a commit for want of room before the sequencer sees it, so the sequencer found that members had sent none.
 
-**Test.** [`s13_halted_blames_members_for_full_disks.py`](../../audit/bugs/operator/s13_halted_blames_members_for_full_disks.py), expected to fail.
+**Fix.** While commits are refused, and for two minutes after, the node gives the cause as `disks_full`, and blames no member for silence.
+
+**Test.** `a_halt_on_full_disks_is_not_blamed_on_the_members` in [`spares.rs`](../../crates/cli/tests/relays/spares.rs).

@@ -4,10 +4,10 @@ Bug: S2
 
 Found by: the independent test of the operator's tools at `414cbc76`.
 
-Open: In an outage, a folder that has certified a spare node can neither `declare-dead` nor `forget`.
-
 **How it showed.** In an outage, a folder with a clashing spare can neither `declare-dead` nor `forget`.
 
-**Not reached.** No fix has been tried.
+**Cause.** Any conflict in the folder failed every order, and `forget` waited for a majority although it had no order to give.
 
-**Test.** [`s2_a_clashing_copy_cannot_end_an_outage.py`](../../audit/bugs/operator/s2_a_clashing_copy_cannot_end_an_outage.py), expected to fail.
+**Fix.** `forget` needs only some node's word that the id or name is taken. In an outage, a conflict about other nodes than those named is a warning.
+
+**Test.** `a_folder_with_a_clashing_spare_can_end_an_outage` in [`copies.rs`](../../crates/cli/tests/relays/copies.rs).

@@ -4,10 +4,10 @@ Bug: S4
 
 Found by: the independent test of the operator's tools at `414cbc76`.
 
-Open: `relay --check` counts a node with a full disk as spare.
-
 **How it showed.** `relay --check` gives no warning when the spare node is lost to a full disk, and the reboot stops the cluster.
 
-**Not reached.** No fix has been tried.
+**Cause.** The warning wanted a member that was down. One whose log is blocked is up, yet a cold start waits for it.
 
-**Test.** [`s4_check_misses_a_full_spare.py`](../../audit/bugs/operator/s4_check_misses_a_full_spare.py), expected to fail.
+**Fix.** `--check` and the error that is logged on SIGTERM go by [one rule](../decisions/one-rule-for-spare-nodes.md).
+
+**Test.** `a_full_node_is_no_spare_and_makes_up_for_no_removal` in [`spares.rs`](../../crates/cli/tests/relays/spares.rs), and `a_node_whose_restart_would_stop_writes_is_warned` in [`tests.rs`](../../crates/relay/src/admin/impairment/tests.rs).
