@@ -8,6 +8,6 @@ Found by: the independent test of upgrades at `414cbc76`.
 
 **Cause.** Both commands went by the folder alone, and no node reported its key.
 
-**Fix.** Each node's status has the public key. `certify` and `enable-push` refuse a folder whose key is not the nodes', say where to copy it from, and say so if no node could be asked. Status warns if the nodes differ. The guide has operators back up `push.key`.
+**Fix.** Each node's status has the public key. In a folder whose key is not the nodes', `enable-push` refuses and `certify` warns. Both say where to copy it from, or that no node could be asked. Status warns if the nodes differ. The guide has operators back up `push.key`.
 
-**Test.** `a_folder_without_the_push_key_makes_neither_another_nor_a_node_without_one` in [`copies.rs`](../../crates/cli/tests/relays/copies.rs).
+**Test.** `a_folder_without_the_push_key_makes_no_other_and_warns_of_a_node_without_one` in [`copies.rs`](../../crates/cli/tests/relays/copies.rs).

@@ -234,7 +234,9 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
     match args.command {
         Command::Certify { nodes, lifetime } => {
             let (directory, survey) = refreshed(directory)?;
-            certificates::check_push_key(&directory, &survey)?;
+            if let Err(lack) = certificates::check_push_key(&directory, &survey) {
+                eprintln!("Warning: {lack}, and to each new node's folder.");
+            }
             certificates::certify(directory, &nodes, lifetime.valid_for, json)
         }
         Command::Renew { nodes, lifetime } => {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use hawser_archive::{Blob, DiskSpace, NodeId, Role};
+use hawser_archive::{Blob, DiskSpace, Durability, NodeId, Role};
 
 use crate::world::{SHARD, World, seconds, uncached};
 
 /// Tells every node that this one has no room for fragments, and has it take none.
 fn fill_disk(world: &mut World, node: NodeId) {
     let space = DiskSpace { capacity_bytes: 1 << 30, reserve_bytes: 1 << 20, ..<_>::default() };
+    world.cluster.disks[&node].set_full(true);
     world.cluster.running.values_mut().for_each(|it| it.archive.set_disk_space(node, space));
 }
 
@@ -78,7 +79,7 @@ fn no_node_leaves_on_the_ground_that_history_is_lost_while_its_holders_are_only_
         world.cluster.run_for(seconds(1));
         assert!(!allows_change(&mut world, 0));
     }
-    assert!(world.total(|it| it.lost_fragments) > 0);
+    assert!(world.total(|it| it.lacking_fragments) > 0);
 }
 
 /// Bug C7.
@@ -97,7 +98,8 @@ fn a_disk_that_falls_behind_is_given_a_bounded_amount_and_is_repaired_later() {
             world.cluster.run_for(Duration::from_millis(10));
         }
     }
-    let waiting = world.cluster.release_jobs(slow);
-    assert!((50..80).contains(&waiting), "{waiting} jobs, most of them of 1 MiB");
+    world.cluster.release_jobs(slow);
+    let waited_mib = world.cluster.disks[&slow].bytes(Durability::Synced) >> 20;
+    assert!((50..80).contains(&waited_mib), "{waited_mib} MiB");
     world.run_until("it holds all", |world| world.is_settled());
 }

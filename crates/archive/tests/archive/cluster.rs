@@ -217,10 +217,11 @@ impl<D: Disk> Cluster<D> {
         self.held_jobs.insert(node, Vec::new());
     }
 
-    /// Returns how many had been held.
-    pub(crate) fn release_jobs(&mut self, node: NodeId) -> usize {
-        let jobs = self.held_jobs.remove(&node).unwrap_or_default();
-        jobs.into_iter().map(|job| self.schedule(node, 0..40, Event::Run(job))).count()
+    /// Runs the jobs that were held, at once.
+    pub(crate) fn release_jobs(&mut self, node: NodeId) {
+        for job in self.held_jobs.remove(&node).unwrap_or_default() {
+            self.handle(node, Event::Run(job));
+        }
     }
 
     pub(crate) fn run_for(&mut self, duration: Duration) {

@@ -96,8 +96,8 @@ pub(super) fn check_push_key(directory: &Directory, survey: &Survey) -> Result<(
     if let Some(holder) = holders.clone().next() {
         ensure!(
             holders.any(|it| it.push_key == ours),
-            "this directory lacks the push.key that the nodes use, and a second key would void every \
-             subscription. Copy it from beside the relay.toml of {} to {}",
+            "this directory lacks the push.key that the nodes use, and no other key can wake their \
+             devices. Copy it from beside the relay.toml of {} to {}",
             holder.name,
             directory.path.display()
         );

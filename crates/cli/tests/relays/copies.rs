@@ -105,16 +105,20 @@ fn a_folder_takes_up_a_move_although_the_old_admin_address_answers() {
 
 /// Bugs B15 and S17.
 #[test]
-fn a_folder_without_the_push_key_makes_neither_another_nor_a_node_without_one() {
+fn a_folder_without_the_push_key_makes_no_other_and_warns_of_a_node_without_one() {
     let fleet = Fleet::start(1, "");
     let (folder, node) = (copy(&fleet, &[]), format!("n1,r0,{}", fleet.address(1)));
-    for args in [&["enable-push"][..], &["certify", &node]] {
+    for (args, is_done) in [(&["enable-push"][..], false), (&["certify", &node], true)] {
         let output = admin_in(&fleet, &folder, args);
         let said = String::from_utf8(output.stderr).unwrap();
-        assert!(!output.status.success() && said.contains("lacks the push.key"), "{said}");
+        assert!(
+            output.status.success() == is_done && said.contains("lacks the push.key"),
+            "{said}"
+        );
     }
+    assert!(!folder.join("push.key").exists());
     fs::copy(fleet.path(0, "push.key"), folder.join("push.key")).unwrap();
-    succeeds(admin_in(&fleet, &folder, &["certify", &node]));
+    succeeds(admin_in(&fleet, &folder, &["enable-push"]));
 }
 
 /// Bug S6.

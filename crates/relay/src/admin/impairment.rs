@@ -7,21 +7,9 @@
 
 use std::fmt;
 
-use hawser_archive::SpaceLevel;
-use serde::{Deserialize, Serialize};
+use hawser_archive::{DiskSpace, Forecast, Node, NodeId, Obstacle, Role, SpaceLevel};
 
-use super::status::{NodeState, NodeStatus};
-
-/// What only a node itself knows to be wrong with it, besides its disk. It tells all the others.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Condition {
-    /// Whether its certificate has expired. The links that it has stay open, but it can make no more.
-    pub certificate_expired: bool,
-    /// Whether its thread for reading history has stopped.
-    pub history_stuck: bool,
-    /// The ids of the members that it is not in touch with.
-    pub unheard: Vec<u16>,
-}
+use super::status::{NodeState, NodeStatus, Status};
 
 /// Why a node cannot be counted on.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,8 +30,77 @@ pub enum Impairment {
     CatchingUp,
 }
 
+impl Status {
+    /// The voters that cannot be counted on, and why.
+    pub fn impairments(&self) -> Vec<(&NodeStatus, Impairment)> {
+        impairments(self.list_without(NodeState::Joining))
+    }
+
+    /// How many more nodes may be lost with writes going on. They take a majority that has no
+    /// [impairment](Self::impairments), and enough of the next list to archive them.
+    pub fn spare_for_writes(&self) -> u32 {
+        let voters = self.list_without(NodeState::Joining).count();
+        let spare = self.spare_nodes.min(spare(voters, self.impairments().len()));
+        spare.min(self.spare_in_next_list().unwrap_or(spare)).max(0).unsigned_abs()
+    }
+
+    /// What would come of adding the running nodes that have these ids and disks, and removing
+    /// those others, together with any change that is under way.
+    pub fn forecast(
+        &self,
+        added: &[(u16, Option<DiskSpace>)],
+        removed: &[u16],
+    ) -> Result<Forecast, Obstacle> {
+        let node = |id: u16, live, role| Node { id: NodeId(id.into()), region: 0, live, role };
+        let members = || self.nodes.iter().filter(|it| it.standing.is_member());
+        let is_added = |id: u16| added.iter().any(|(added, _)| *added == id);
+        let listed = members().filter_map(|it| match (it.standing, removed.contains(&it.id)) {
+            (NodeState::Joining, true) => None,
+            (NodeState::Joining, false) => Some((node(it.id, it.live, Role::Joining), None)),
+            (NodeState::Leaving, _) if !is_added(it.id) => {
+                Some((node(it.id, it.live, Role::Leaving), None))
+            }
+            (_, true) => Some((node(it.id, it.live, Role::Leaving), None)),
+            (_, false) => Some((node(it.id, it.live, Role::Member), it.disk)),
+        });
+        let new = added.iter().filter(|(id, _)| members().all(|it| it.id != *id));
+        let new = new.map(|&(id, disk)| (node(id, true, Role::Joining), disk));
+        let forecast = Forecast::new(&self.archive.inventory, &Vec::from_iter(listed.chain(new)))?;
+        let spare = self.spare_after(added, removed);
+        if spare < 0 && spare_once_caught_up(self.list_without(NodeState::Joining), &[]) >= 0 {
+            return Err(Obstacle::NoMajority);
+        }
+        Ok(Forecast { minority_nodes: spare.try_into().unwrap_or(0), ..forecast })
+    }
+
+    /// How many nodes there would be to spare after such a change. Negative if writes would stop.
+    pub fn spare_after(&self, added: &[(u16, Option<DiskSpace>)], removed: &[u16]) -> i32 {
+        let members = || self.nodes.iter().filter(|it| it.standing.is_member());
+        let stays = |node: &&NodeStatus| {
+            let is_added = added.iter().any(|(id, _)| *id == node.id);
+            !removed.contains(&node.id) && (is_added || node.standing != NodeState::Leaving)
+        };
+        let new = added.iter().filter(|(id, _)| members().all(|it| it.id != *id));
+        spare_once_caught_up(members().filter(stays), &Vec::from_iter(new.map(|it| it.1)))
+    }
+}
+
+/// How many more than a majority can be counted on, of these nodes and new ones with these disks.
+fn spare_once_caught_up<'a>(
+    nodes: impl Iterator<Item = &'a NodeStatus> + Clone,
+    new: &[Option<DiskSpace>],
+) -> i32 {
+    let impaired = impairments(nodes.clone()).iter().filter(|(_, it)| it.is_lasting()).count();
+    let full = new.iter().flatten().filter(|it| it.level() >= SpaceLevel::NoMessages).count();
+    spare(nodes.count() + new.len(), impaired + full)
+}
+
+fn spare(voters: usize, impaired: usize) -> i32 {
+    (voters - impaired) as i32 - (voters / 2 + 1) as i32
+}
+
 /// Those of `nodes` that the others cannot count on.
-pub(super) fn impairments<'a>(
+fn impairments<'a>(
     nodes: impl Iterator<Item = &'a NodeStatus>,
 ) -> Vec<(&'a NodeStatus, Impairment)> {
     let (mut impaired, mut rest) = (Vec::new(), Vec::new());

@@ -18,10 +18,12 @@ pub use hawser_sequencer::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::impairment::Impairment;
 pub(crate) use self::impairment::is_indispensable;
-pub use self::impairment::{Condition, Impairment};
 pub use self::operator::{Operator, OrderError};
-pub use self::status::{ArchiveStatus, NodeState, NodeStatus, ShardStatus, Status, WebCertificate};
+pub use self::status::{
+    ArchiveStatus, Condition, NodeState, NodeStatus, ShardStatus, Status, WebCertificate,
+};
 use crate::federation::{Member, Uid};
 
 /// Where orders are posted. It names their version.

@@ -1,12 +1,11 @@
 //! Whatever is called spare can be lost, in clusters with random faults and from every node's view.
 
-use hawser_archive::DiskSpace;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
 use super::*;
-use crate::admin::Status;
+use crate::admin::Condition;
 
 #[derive(Clone, Copy, PartialEq, Debug)]
 enum Fault {
