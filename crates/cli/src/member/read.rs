@@ -11,6 +11,7 @@ use super::follow::Follower;
 use super::json;
 use super::naming::Which;
 use super::session::Session;
+use super::showing;
 use super::text::{self, DIM};
 
 pub(super) const PAGE: usize = 500;
@@ -41,22 +42,10 @@ pub(crate) struct Args {
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
-    let client = &session.client;
-    let group = match args {
-        Args { follow: false, all: false, new: false, after: None, last, .. } => {
-            match super::preview::print_or_catch_up(session, &args.which, last).await? {
-                Some(group) => group,
-                None => return Ok(()),
-            }
-        }
-        Args { follow, .. } => {
-            let group = args.which.find(session).await?;
-            if !follow {
-                session.freshen().await?;
-            }
-            group
-        }
-    };
+    let (group, client) = (args.which.find(session).await?, &session.client);
+    if !args.follow {
+        session.freshen().await?;
+    }
     session.warn(group).await?;
     let end = client.newest().await?;
     client.erase_expired_in(group).await?;
@@ -115,23 +104,34 @@ struct Printer<'a> {
 
 impl Printer<'_> {
     async fn print(&mut self, position: Position, entry: &Entry) -> Result<()> {
-        let text = text::entry(entry).unwrap_or_default();
-        self.session.say(json::entry(position, entry), text)?;
+        let session = self.session;
+        if showing::withholds(session) && self.unshown(entry).await?.is_some() {
+            self.mark().await?;
+            (self.moves_mark, self.printed) = (false, position);
+            return session.options.say_aside(showing::WITHHELD);
+        }
+        session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())?;
         self.printed = position;
         // The next line may never be printed, if the command is interrupted.
         if entry.has_lifetime() {
-            self.session.client.mark_shown(self.group, [position..=position]).await?;
-        }
-        // An edit shows the words of a disappearing message that was left out.
-        if self.start > 0
-            && let Some(record) = edited_record(entry)
-            && let Some(item) = self.session.client.message(self.group, record).await?
-            && item.position <= self.start
-            && item.said().is_some_and(|it| it.is_unshown())
+            showing::start(session, self.group, position).await?;
+        } else if self.start > 0
+            && let Some(left_out) = self.unshown(entry).await?
         {
-            self.session.client.mark_shown(self.group, [item.position..=item.position]).await?;
+            showing::start(session, self.group, left_out).await?;
         }
         Ok(())
+    }
+
+    /// The position of the unshown message that an entry is, or is an edit of.
+    async fn unshown(&self, entry: &Entry) -> Result<Option<Position>> {
+        let record = match &entry.kind {
+            Kind::Message(message) if entry.has_lifetime() => message.record,
+            _ => edited_record(entry),
+        };
+        let Some(record) = record else { return Ok(None) };
+        let item = self.session.client.message(self.group, record).await?;
+        Ok(item.filter(|it| it.said().is_some_and(|it| it.is_unshown())).map(|it| it.position))
     }
 
     async fn mark(&self) -> Result<(), Error> {

@@ -174,7 +174,9 @@ impl Client {
             Question::Seats(session.device.lookup(&person, false, session.now_ms()), on, reply)
         });
         asking.await?;
-        if matches!(on, CatchUp::All | CatchUp::Newest(None)) && self.may_be_restored().await? {
+        if matches!(on, CatchUp::All | CatchUp::Newest(None) | CatchUp::Keys)
+            && self.may_be_restored().await?
+        {
             self.handle.read(|store| store.set_note(RESTORED, 0)).await?;
         }
         Ok(())
@@ -573,7 +575,7 @@ impl Client {
     }
 }
 
-fn queue(
+pub(super) fn queue(
     session: &mut DeviceSession,
     store: &Store,
     group: GroupId,
@@ -581,9 +583,6 @@ fn queue(
     payload: &Payload,
 ) -> Result<Ticket, Error> {
     let note = key.map(|key| format!("sent/{group}/{key}"));
-    let id = session.send(store, group, note, payload.words(), |device, now_ms| {
-        let bytes = payload.to_bytes();
-        Ok((device.send(group, bytes.clone(), now_ms)?, bytes))
-    })?;
+    let id = session.send_payload(store, group, note, payload)?;
     Ok(Ticket { group, operation: Operation::Message(id) })
 }
