@@ -97,7 +97,7 @@ fn a_halt_on_full_disks_is_not_blamed_on_the_members() {
     bram.sees("Quay", "devices", 2);
     volumes[0].leave_free(5 << 19);
     await_status(&fleet, "key changes wait on devices");
-    let _online = ada.spawn(&["listen"]);
+    let _online = ada.spawn(&["notify"]);
     fleet.admin(&["revoke", crate::member::text(&bram.ok(&["status"])[0]["device"])]);
     let said = eventually("turns to fail", || {
         Some(fleet.admin(&["halted"])).filter(|it| it.contains("too full") || it.contains("turns"))
