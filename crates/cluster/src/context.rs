@@ -28,6 +28,8 @@ pub(crate) struct Context {
     pub(crate) config: Config,
     /// The election timeout before any stretching. That in `config` is the one in force.
     pub(crate) configured_timeout: Duration,
+    /// The heartbeat before [any peer's](Self::review_heartbeat) has shortened it, likewise.
+    pub(crate) configured_heartbeat: Duration,
     pub(crate) rng: fastrand::Rng,
     /// Random, so that an echo of an earlier run's stamp is not taken for one of ours.
     first_stamp: u64,
@@ -91,6 +93,7 @@ impl Context {
         let node_list = NodeList::configured(&config.nodes);
         Self {
             configured_timeout: config.timing.election_timeout,
+            configured_heartbeat: config.timing.heartbeat,
             first_stamp: rng.u64(1..1 << 55),
             rng,
             started: now,
@@ -217,6 +220,15 @@ impl Context {
         if least != self.placement.nodes_per_leader() {
             self.placement = Placement::new(&self.node_list, &self.config.homes, least);
         }
+    }
+
+    /// Beats as often as its quickest peer, which judges it by a timeout that suits that pace.
+    pub(crate) fn review_heartbeat(&mut self) {
+        let since = self.now.checked_sub(self.config.timing.touch_timeout());
+        let heard = self.peers.values().filter(|peer| peer.was_heard_after(since));
+        let theirs = heard.filter_map(Peer::node_heartbeat).map(|it| it.interval);
+        self.config.timing.heartbeat =
+            theirs.filter(|it| !it.is_zero()).fold(self.configured_heartbeat, Ord::min);
     }
 
     pub(crate) fn is_complete(&self) -> bool {

@@ -88,6 +88,8 @@ pub(crate) struct NodeHeartbeat {
     pub(crate) nodes_per_leader: u8,
     /// How many other voters the sender is in touch with.
     pub(crate) degree: u32,
+    /// The time between heartbeats that it is configured with. It is sent rounded up to 10 ms.
+    pub(crate) interval: Duration,
     /// How long its round trips to its neighbours spend in queues.
     pub(crate) link_delay: Duration,
     /// How far behind it is with applying the logs.
@@ -194,8 +196,9 @@ impl Item {
                     out.varint(delay.as_millis().min(u16::MAX.into()) as u64);
                 }
                 out.byte(node_heartbeat.slow.into());
-                let NodeHeartbeat { catching_up, slow_reads, .. } = *node_heartbeat;
-                out.byte(u8::from(catching_up) | u8::from(slow_reads) << 1);
+                let NodeHeartbeat { catching_up, slow_reads, interval, .. } = *node_heartbeat;
+                let interval_cs = interval.as_millis().div_ceil(10) as u64;
+                out.varint(u64::from(catching_up) | u64::from(slow_reads) << 1 | interval_cs << 2);
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
@@ -262,8 +265,9 @@ impl NodeHeartbeat {
             slow: input.flag()?,
             ..Self::default()
         };
-        let bits = input.byte()?;
-        Ok(Self { catching_up: bits & 1 != 0, slow_reads: bits & 2 != 0, ..head })
+        let bits = input.varint()?;
+        let interval = Duration::from_millis((bits >> 2).saturating_mul(10));
+        Ok(Self { catching_up: bits & 1 != 0, slow_reads: bits & 2 != 0, interval, ..head })
     }
 }
 

@@ -38,6 +38,7 @@ impl Cluster {
             }
         }
         context.review_placement();
+        context.review_heartbeat();
         context.fetch_windows.expire(&context.peers, context.now, &timing);
         let voters =
             context.peers.iter().filter(|(id, it)| it.live && context.node_list.votes(**id));
@@ -327,6 +328,7 @@ impl Cluster {
             slow_disk: context.has_slow_disk(context.config.id),
             node_list_version: context.node_list.version,
             nodes_per_leader: context.config.nodes_per_leader.get(),
+            interval: context.configured_heartbeat,
             degree: context.connectivity.degree(),
             link_delay: context.slowness.link_delay(),
             lag: context.slowness.lag(),

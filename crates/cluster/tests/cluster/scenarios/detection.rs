@@ -37,3 +37,20 @@ fn a_pause_during_a_bare_majoritys_election_sends_no_device_elsewhere() {
         assert!(ids(4..8).into_iter().all(|id| world.cluster(id).stall().is_none()));
     }
 }
+
+/// Bug S20.
+#[test]
+fn a_longer_heartbeat_can_be_rolled_out() {
+    let mut world = World::serving(3, 3, 3);
+    (world.config.timing.heartbeat, world.config.timing.election_timeout) = (secs(2), secs(10));
+    for id in ids(0..3) {
+        world.stop(id);
+        world.start(id);
+        world.run_until("it serves again", secs(60), World::all_serve);
+        world.run(secs(30));
+        for step in 0..100 {
+            world.run(ms(100));
+            assert!(world.all_serve(), "step {step} after the restart of {id}");
+        }
+    }
+}
