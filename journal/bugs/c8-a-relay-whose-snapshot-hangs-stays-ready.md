@@ -8,6 +8,6 @@ Found by: the independent test of the core at `414cbc76`.
 
 **Cause.** Only writes of the log were timed.
 
-**Fix.** A node takes itself out once snapshots have waited for a minute with no answer from the disk. One thread saves and loads them and purges the log, so that covers all three. A disk that says it has no room has answered.
+**Fix.** Once snapshots have waited for a minute with no answer, the node's disk counts as slow, and it takes itself out when its log has also grown by 16 MiB. One thread saves and loads them and purges the log, so that covers all three. A disk that says it has no room has answered. Failing on the time alone came first, and stopped a quiet node whose snapshot was only slow.
 
-**Test.** `a_node_whose_snapshot_hangs_takes_itself_out` in [`slow_disks.rs`](../../crates/cluster/tests/cluster/scenarios/slow_disks.rs).
+**Test.** `a_node_whose_snapshot_hangs_is_called_slow_and_takes_itself_out_once_its_log_has_grown` in [`slow_disks.rs`](../../crates/cluster/tests/cluster/scenarios/slow_disks.rs).

@@ -19,6 +19,9 @@ use crate::wire::{Item, NodeHeartbeat};
 
 /// A write that takes this long has failed.
 const DISK_TIMEOUT: Duration = Duration::from_secs(60);
+/// A snapshot that takes as long makes the disk slow. It has failed once the log, which cannot be
+/// trimmed meanwhile, has also grown by this much.
+const MOST_GROWTH_BYTES: usize = 16 << 20;
 /// How many election timeouts a serving node's shard may go without news, as in a slow election.
 const GRACE_TIMEOUTS: u32 = 5;
 /// An echo that is this old says nothing of the present queues.
@@ -51,11 +54,13 @@ impl Cluster {
         }
         // One thread saves and loads snapshots and purges the log, so this times all of those.
         let is_saving = self.shards.iter().any(Replica::is_saving_snapshot);
-        self.saving_since = is_saving.then(|| self.saving_since.unwrap_or(context.awake));
-        if self.saving_since.is_some_and(|since| context.awake - since > DISK_TIMEOUT) {
-            return self.halt(DiskError::Failed(format!("a snapshot has taken {DISK_TIMEOUT:?}")));
+        self.saving_since = is_saving.then(|| self.saving_since.unwrap_or((context.awake, 0)));
+        let hung = self.saving_since.filter(|(since, _)| context.awake - *since > DISK_TIMEOUT);
+        if hung.is_some_and(|(_, grown_bytes)| grown_bytes > MOST_GROWTH_BYTES) {
+            return self.halt(DiskError::Failed("a snapshot has hung, and the log grows".into()));
         }
-        let is_overdue = context.storage_is_slow || writing_for > timing.election_timeout;
+        let is_overdue =
+            context.storage_is_slow || hung.is_some() || writing_for > timing.election_timeout;
         context.disk_is_slow = context.disk_is_full || is_overdue;
         if is_overdue && !context.disk_is_full {
             context.sync_times.note_overdue(context.awake);

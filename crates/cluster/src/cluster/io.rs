@@ -206,6 +206,10 @@ impl Cluster {
                 shards.filter_map(|(it, id)| Some((id, it.take_write()?))).collect();
             if !parts.is_empty() {
                 self.writing_since = Some(self.context.awake);
+                if let Some((_, grown_bytes)) = &mut self.saving_since {
+                    let entries = parts.iter().flat_map(|(_, part)| &part.entries);
+                    *grown_bytes += entries.map(|entry| entry.data.len()).sum::<usize>();
+                }
                 self.next_write = now + self.context.config.timing.sync_gap;
                 let ids = self.shards.iter().map(Replica::id).collect();
                 return Some(Job::Write(Write { parts, ids }));

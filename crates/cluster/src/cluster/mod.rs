@@ -63,8 +63,9 @@ pub struct Cluster {
     next_write: Instant,
     /// When the one write in flight began, on the context's waking clock.
     writing_since: Option<Duration>,
-    /// Since when a snapshot has waited for the disk with no answer, on the same clock.
-    saving_since: Option<Duration>,
+    /// Since when a snapshot has waited for the disk with no answer, on the same clock, and how
+    /// many bytes the log has taken meanwhile.
+    saving_since: Option<(Duration, usize)>,
     /// Links found to have a frame due, and not yet served.
     due: VecDeque<(NodeId, Lane)>,
     /// Whether anything has happened that may let a shard fetch more.

@@ -156,11 +156,13 @@ fn no_leader_hands_over_while_every_majority_needs_a_slow_disk() {
 
 /// Bug C8.
 #[test]
-fn a_node_whose_snapshot_hangs_takes_itself_out() {
+fn a_node_whose_snapshot_hangs_is_called_slow_and_takes_itself_out_once_its_log_has_grown() {
     let mut world = World::serving(9, 3, 1);
-    world.snapshots = 0.1;
+    (world.snapshots, world.large) = (0.1, 0.0);
     world.hardware.disk(NodeId(2)).hangs_on_snapshots = true;
-    let is_out = |world: &World| !world.processes.contains_key(&NodeId(2));
-    assert!(world.run_until("it has failed", secs(70), is_out) > secs(59));
+    world.run(secs(70));
+    assert!(world.cluster(NodeId(0)).status().nodes[2].slow_disk);
+    (world.snapshots, world.padding) = (0.0, 100_000);
+    world.run_until("it has failed", secs(120), |it| !it.processes.contains_key(&NodeId(2)));
     world.drain(&ids(0..2), secs(5));
 }
