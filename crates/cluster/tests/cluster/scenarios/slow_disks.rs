@@ -158,7 +158,7 @@ fn no_leader_hands_over_while_every_majority_needs_a_slow_disk() {
 #[test]
 fn a_node_whose_snapshot_hangs_is_called_slow_and_takes_itself_out_once_its_log_has_grown() {
     let mut world = World::serving(9, 3, 1);
-    (world.snapshots, world.large) = (0.1, 0.0);
+    world.snapshots = 0.1;
     world.hardware.disk(NodeId(2)).hangs_on_snapshots = true;
     world.run(secs(70));
     assert!(world.cluster(NodeId(0)).status().nodes[2].slow_disk);
