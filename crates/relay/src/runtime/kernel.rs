@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::flow::PacketCounters;
 
-/// An interface that was given less than one in this many of the packets carries few of the relay's.
+/// An interface that has sent no more than one in this many of the packets carries few of the relay's.
 const LEAST_SHARE: u64 = 10;
 
 /// The counters of TCP. [`Drops`] has the other one.
@@ -36,11 +36,10 @@ impl Drops {
             std::mem::replace(&mut self.last, interfaces.lines().filter_map(parse).collect());
         let news = self.last.iter().filter_map(|(name, [sent, dropped])| {
             let [was_sent, was_dropped] = last.get(name)?;
-            let dropped = dropped.saturating_sub(*was_dropped);
-            Some((sent.saturating_sub(*was_sent) + dropped, dropped))
+            Some((sent.saturating_sub(*was_sent), dropped.saturating_sub(*was_dropped)))
         });
-        let all: u64 = news.clone().map(|(given, _)| given).sum();
-        let busy = news.filter(|(given, _)| given * LEAST_SHARE >= all);
+        let all: u64 = news.clone().map(|(sent, _)| sent).sum();
+        let busy = news.filter(|(sent, _)| sent * LEAST_SHARE > all);
         self.total += busy.map(|(_, dropped)| dropped).sum::<u64>();
         self.total
     }
@@ -80,6 +79,8 @@ mod tests {
             drops.count(&table([("lo", 900, 2), ("eth0", 2000, 5), ("vpn0", 90_000, 34)])),
             7
         );
+        let lull = table([("lo", 901, 2), ("eth0", 2000, 5), ("vpn0", 90_000, 64)]);
+        assert_eq!(drops.count(&lull), 7);
     }
 
     #[test]
