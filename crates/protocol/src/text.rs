@@ -225,7 +225,7 @@ fn may_precede_mention(before: &str) -> bool {
     let start = before.rfind([' ', '@']).unwrap_or(0);
     let word = &before[start..];
     let is_link = word.contains("://") || (word.contains('.') && !word.starts_with('@'));
-    !(is_link && word.ends_with('/')) && !word.trim_end_matches('-').ends_with(is_in_word)
+    !(word.trim_end_matches('-').ends_with(is_in_word) || is_link && word.ends_with('/'))
 }
 
 fn is_in_word(it: char) -> bool {
