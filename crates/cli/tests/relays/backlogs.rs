@@ -174,10 +174,11 @@ fn a_restore_that_leaves_no_trace_is_found_in_the_log_even_by_a_command_that_fai
     );
     // With this the copy has proved its keys, and takes itself for the only one.
     copy.ok(&["status"]);
-    fill(&ada, "Busy", 20_000, 100);
+    fill(&ada, "Busy", 60_000, 100);
     bram.ok(&["rotate", "Busy"]);
 
-    copy.fails(&["add", "Quiet", "nobody"], 3, "nobody");
+    let quiet = ada.ok(&["show", "Quiet"]).remove(0);
+    copy.fails(&["add", quiet["group"].as_str().unwrap(), "nobody"], 3, "nobody");
     ada.ok(&["send", "Busy", "welcome"]);
     assert_eq!(said(&copy.ok(&["read", "Busy", "-n1"])), ["ada: welcome"]);
 }

@@ -239,9 +239,8 @@ fn a_device_that_enrolled_and_was_ended_in_a_lost_period_does_not_enrol_again() 
     Member::enrol(&fleet, "chidi", 0);
 }
 
-/// Bugs B12 and N670.
-#[test]
-fn a_device_whose_removal_was_lost_says_so_and_a_group_that_was_lost_can_be_left() {
+/// The relays lose Bram's removal from one group, and all of another.
+fn a_lost_removal() -> (Fleet, Member, Member) {
     let mut fleet = Fleet::start(3, "");
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
@@ -252,7 +251,23 @@ fn a_device_whose_removal_was_lost_says_so_and_a_group_that_was_lost_can_be_left
     bram.sees("Quay", "status", "removed");
     copy_folders(&mut fleet, &NODES, "backup", "data");
 
+    (fleet, ada, bram)
+}
+
+/// Bug B12, which is open.
+#[test]
+#[should_panic(expected = "he is not warned")]
+fn a_device_whose_removal_was_lost_is_warned() {
+    let (_fleet, _ada, bram) = a_lost_removal();
     bram.ok(&["status"]);
+    assert_eq!(alarms(&bram, "Quay").len(), 1, "he is not warned");
+}
+
+/// Bugs B12 and N670.
+#[test]
+fn a_group_that_a_restore_has_stopped_or_lost_says_so_and_can_be_left() {
+    let (_fleet, ada, _bram) = a_lost_removal();
+    ada.ok(&["status"]);
     ada.fails(&["--timeout=1s", "send", "Quay", "held"], 4, "the relays have lost part of it");
     for group in ["Quay", "Lost"] {
         ada.ok(&["leave", group]);
