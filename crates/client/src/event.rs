@@ -409,6 +409,10 @@ pub struct Listing {
     pub absence: Option<Absence>,
     /// The verified device list, if a whole handle was asked for and has an account.
     pub list: Option<Box<hawser_protocol::wire::DeviceList>>,
+    /// The answer to [`Device::lookup_administered`](crate::Device::lookup_administered).
+    pub administered: Vec<GroupId>,
+    /// Where the next page of that begins, if there is one.
+    pub next_place: Option<Box<hawser_protocol::wire::PlaceCursor>>,
 }
 
 impl Listing {
