@@ -271,7 +271,8 @@ impl Group {
             let why = "it was declined before the relays had confirmed it";
             cx.event(GroupEvent::NotCreated(Reason::NotAMember.because(why)));
         }
-        if !self.departing.contains(&cx.device.id) {
+        // In a log that has been rolled back, this is how a leave is made.
+        if !self.departing.contains(&cx.device.id) && !self.feed.is_refused() {
             self.intents.give_up_leave(cx);
         }
         let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));
