@@ -105,7 +105,9 @@ export class Firefox {
   sees = (name: string) =>
     this.find(`//*[text()="${name}" or @aria-label="${name}" or @title="${name}"]`);
 
+  /** Unlike Playwright, WebDriver does not wait for the guard against double taps to go. */
   async tap(name: string) {
+    await this.find('//body[not(.//*[@class="shield"])]');
     await this.command("WebDriver:ElementClick", { id: await this.sees(name) });
   }
 
