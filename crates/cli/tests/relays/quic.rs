@@ -38,9 +38,23 @@ fn greeted(fleet: &Fleet, person: &str) -> Client {
     client
 }
 
-/// One relay behind a firewall, which passes TCP. Of each UDP flow it passes all that the device
-/// sends, and the relay's packets until it has passed this many that have a short header.
-fn behind_a_firewall(short_packets: usize) -> Fleet {
+/// What a firewall passes. A packet with a short header is one that follows the handshake.
+#[derive(Clone, Copy)]
+struct Firewall {
+    /// Otherwise a connection is accepted, and then hears nothing.
+    passes_tcp: bool,
+    /// Each flow's packets from the relay stop once so many with a short header have passed.
+    short_down: usize,
+    passes_short_up: bool,
+    /// So many UDP flows are treated thus, and later ones pass whole.
+    flows: usize,
+}
+
+const OPEN: Firewall =
+    Firewall { passes_tcp: true, short_down: usize::MAX, passes_short_up: true, flows: usize::MAX };
+
+/// One relay behind a firewall.
+fn behind(firewall: Firewall) -> Fleet {
     let fleet = Fleet::init(1, "");
     let (public, config) = (fleet.address(0), fleet.path(0, "relay.toml"));
     let (tcp, udp) = (TcpListener::bind(&public).unwrap(), UdpSocket::bind(&public).unwrap());
@@ -49,6 +63,10 @@ fn behind_a_firewall(short_packets: usize) -> Fleet {
     let text = fs::read_to_string(&config).unwrap();
     fs::write(config, text.replace(&public, &private.to_string())).unwrap();
     let join = move |near: TcpStream| -> io::Result<()> {
+        if !firewall.passes_tcp {
+            thread::spawn(move || io::copy(&mut &near, &mut io::sink()));
+            return Ok(());
+        }
         let far = TcpStream::connect(private)?;
         for (mut from, mut to) in [(near.try_clone()?, far.try_clone()?), (far, near)] {
             thread::spawn(move || {
@@ -63,11 +81,12 @@ fn behind_a_firewall(short_packets: usize) -> Fleet {
     thread::spawn(move || {
         let (mut flows, mut packet) = (std::collections::HashMap::new(), [0; 1500]);
         while let Ok((len, device)) = udp.recv_from(&mut packet) {
-            let far = flows.entry(device).or_insert_with(|| {
+            let rules = if flows.len() < firewall.flows { firewall } else { OPEN };
+            let (far, rules) = flows.entry(device).or_insert_with(|| {
                 let far = UdpSocket::bind((private.ip(), 0)).unwrap();
                 let (from, to) = (far.try_clone().unwrap(), udp.try_clone().unwrap());
                 thread::spawn(move || {
-                    let (mut left, mut packet) = (short_packets, [0; 1500]);
+                    let (mut left, mut packet) = (rules.short_down, [0; 1500]);
                     while left > 0
                         && let Ok(len) = from.recv(&mut packet)
                     {
@@ -75,9 +94,11 @@ fn behind_a_firewall(short_packets: usize) -> Fleet {
                         _ = to.send_to(&packet[..len], device);
                     }
                 });
-                far
+                (far, rules)
             });
-            _ = far.send_to(&packet[..len], private);
+            if rules.passes_short_up || packet[0] >= 0x80 {
+                _ = far.send_to(&packet[..len], private);
+            }
         }
     });
     fleet.launched()
@@ -123,16 +144,30 @@ fn an_idle_device_sleeps() {
 
 #[test]
 fn a_device_falls_back_where_udp_is_dropped() {
-    let fleet = behind_a_firewall(0);
+    let fleet = behind(Firewall { short_down: 0, ..OPEN });
     Member::enrol(&fleet, "ada", 0).ok(&["create", "quay"]);
     eventually("a try", || (fleet.metric(0, "quic_received_packets_total") > 0).then_some(()));
 }
 
 #[test]
 fn a_device_falls_back_where_udp_is_cut_after_the_handshake() {
-    let fleet = behind_a_firewall(1);
+    let fleet = behind(Firewall { short_down: 1, ..OPEN });
     Member::enrol(&fleet, "ada", 0);
     eventually("a try", || (fleet.metric(0, "quic_received_packets_total") > 0).then_some(()));
+}
+
+/// Bug U2. The relay's own packets keep coming.
+#[test]
+fn a_device_falls_back_where_only_its_own_udp_is_cut() {
+    let fleet = behind(Firewall { passes_short_up: false, ..OPEN });
+    Member::enrol(&fleet, "ada", 0).ok(&["create", "quay"]);
+}
+
+/// Bug U4.
+#[test]
+fn a_device_goes_back_to_quic_where_tcp_is_dropped() {
+    let fleet = behind(Firewall { passes_tcp: false, short_down: 1, flows: 2, ..OPEN });
+    Member::enrol(&fleet, "ada", 0).ok(&["create", "quay"]);
 }
 
 #[test]

@@ -3,6 +3,8 @@
 //! The attackers here are next to the leader, and commit in no time at all. The sender needs half a
 //! second between reading an epoch and its message reaching the gate.
 
+mod steady;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
