@@ -416,7 +416,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SA4: Repeating a change of nodes that a rollback lost can stop sends](bugs/sa4-repeating-a-change-of-nodes-that-a.md) (not reached)
 - [SA5: A suspended person who tries to link or add can then neither send nor leave](bugs/sa5-a-suspended-person-who-tries-to-link.md) (not reached)
 - [SB1: At relays of `414cbc76`, this release's `admin remove` returns before history is safe](bugs/sb1-at-relays-of-414cbc76-this-releases-admin.md) (not reached)
-- [SB2: Relays of `414cbc76` open disks that this release has upgraded](bugs/sb2-relays-of-414cbc76-open-disks-that-this.md) (not reached)
 - [SB3: During a handover, an order says that a cold start waits for nodes that are running](bugs/sb3-during-a-handover-an-order-says-that.md) (not reached)
 - [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md) (not reached)
 - [U4: Where TCP is dropped, one silent relay costs ten minutes offline](bugs/u4-where-tcp-is-dropped-one-silent-relay.md) (not reached)
@@ -830,6 +829,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [S7: Relays do not log invitations](bugs/s7-relays-do-not-log-invitations-even-those.md)
 - [S9: A new node was ready before it held any history](bugs/s9-a-new-node-is-ready-without-its-share.md)
 - [S21: One slow clock brought a shortening of retention forward](bugs/s21-a-slow-clock-makes-a-shorter-retention.md)
+- [SB2: Relays of `414cbc76` open disks that this release has upgraded](bugs/sb2-relays-of-414cbc76-open-disks-that-this.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
 - [T15: Just after an outage, a short connection left another group's old messages to expire](bugs/t15-on-a-starved-machine-a-short-connection.md)
 - [U1, O2: A limit on a nearly full disk stopped the device](bugs/u1-a-limit-on-a-full-disk-stopped-the-device.md)
