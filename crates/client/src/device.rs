@@ -45,6 +45,9 @@ use crate::uploads::Uploads;
 pub use commands::PAYLOAD_BYTES;
 pub use frame_queue::{Arrival, FrameQueue, VerifyJob};
 
+/// A device that is running is given the time far more often than this.
+const LEAP_MS: u64 = 60 * 60 * 1000;
+
 /// A relay that answers pings, but has ignored this many repeats of one request, is left.
 const SILENCES: u8 = 4;
 
@@ -97,6 +100,8 @@ pub struct Device {
     mid_frame: bool,
     /// Whether repeats wait for the next whole frame, whatever their timers say.
     repeats_held: bool,
+    /// Whether a relay has given its time since the device's last leapt.
+    knows_skew: bool,
     window: ReceiveWindow,
     chunks: ChunkReceiver,
     /// The time in the last Ready, from which packed messages are dated.
@@ -200,6 +205,7 @@ impl Device {
             relays_full: false,
             mid_frame: false,
             repeats_held: false,
+            knows_skew: false,
             window: ReceiveWindow::default(),
             chunks: ChunkReceiver::default(),
             ready_ms: 0,
@@ -324,6 +330,7 @@ impl Device {
     fn set_time(&mut self, now_ms: u64) {
         /// How long a relay has to correct the clock of a device that has just been loaded.
         const GREETING_MS: u64 = 4000;
+        self.knows_skew &= now_ms <= self.cx.now_ms.saturating_add(LEAP_MS);
         self.cx.now_ms = self.cx.now_ms.max(now_ms);
         self.cx.clock_trusted_ms = self.cx.clock_trusted_ms.min(now_ms.saturating_add(GREETING_MS));
     }
@@ -400,6 +407,7 @@ impl Device {
             while let Some(id) = self.stirred.pop() {
                 self.advance_group(id);
             }
+            self.reconsider_provisional();
             self.stirred.extend(self.inbox.review(&mut self.groups, &mut self.cx));
         }
         if self.cx.connected {
@@ -456,6 +464,7 @@ impl Device {
     }
 
     fn advance_group(&mut self, id: GroupId) {
+        self.apply_answers(id);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
         self.cx.uploads.retain(id, |message| group.needs_file(message), &mut self.cx.output);

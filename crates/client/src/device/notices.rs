@@ -264,6 +264,7 @@ impl Device {
         self.ready_ms = ready.time_ms;
         self.connection.set_idle_limit(ready.idle_s);
         self.cx.clock_trusted_ms = 0;
+        self.knows_skew = true;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
         if let Some(relay) = self.connection.relay() {
             self.cx.output.event(Event::Connected { relay });
@@ -319,7 +320,7 @@ impl Device {
             Subject::Push => return self.push.handle_refusal(refusal, &mut self.cx),
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
-            Subject::BlockList => return self.cx.put_off(refusal, &mut self.blocks.repeat),
+            Subject::BlockList => return self.blocks.handle_refusal(refusal, &mut self.cx),
             Subject::Amend if self.directory.submissions.handle_refusal(refusal) => return,
             Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),
             Subject::Lookup if self.account.is_asking(refusal.number) => {

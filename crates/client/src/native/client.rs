@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use hawser_protocol::wire::{Invitation, Payload, Policy};
-use hawser_protocol::{Account, AccountId, DeviceId, GroupId};
+use hawser_protocol::{Account, DeviceId, GroupId};
 use tokio::sync::watch;
 
 use super::driver::Opening;
@@ -174,7 +174,9 @@ impl Client {
             Question::Seats(session.device.lookup(&person, false, session.now_ms()), on, reply)
         });
         asking.await?;
-        if matches!(on, CatchUp::All | CatchUp::Newest(None)) && self.may_be_restored().await? {
+        if matches!(on, CatchUp::All | CatchUp::Newest(None) | CatchUp::Keys)
+            && self.may_be_restored().await?
+        {
             self.handle.read(|store| store.set_note(RESTORED, 0)).await?;
         }
         Ok(())
@@ -285,16 +287,6 @@ impl Client {
     /// See [`Device::decline`]. What was stored of a request is erased.
     pub async fn decline(&self, group: GroupId) -> Result<(), Error> {
         self.run(move |device, now| device.decline(group, now)).await
-    }
-
-    /// See [`Device::block`]. The relays have it once the account has [caught up](Self::catch_up_on).
-    pub async fn block(&self, account: AccountId, handle: String) -> Result<(), Error> {
-        self.run(move |device, now| device.block(account, &handle, now)).await
-    }
-
-    /// See [`Device::unblock`].
-    pub async fn unblock(&self, account: AccountId) -> Result<(), Error> {
-        self.run(move |device, now| device.unblock(account, now)).await
     }
 
     /// See [`Device::retry_group`].
@@ -583,7 +575,7 @@ impl Client {
     }
 }
 
-fn queue(
+pub(super) fn queue(
     session: &mut DeviceSession,
     store: &Store,
     group: GroupId,
@@ -591,9 +583,6 @@ fn queue(
     payload: &Payload,
 ) -> Result<Ticket, Error> {
     let note = key.map(|key| format!("sent/{group}/{key}"));
-    let id = session.send(store, group, note, payload.words(), |device, now_ms| {
-        let bytes = payload.to_bytes();
-        Ok((device.send(group, bytes.clone(), now_ms)?, bytes))
-    })?;
+    let id = session.send_payload(store, group, note, payload)?;
     Ok(Ticket { group, operation: Operation::Message(id) })
 }

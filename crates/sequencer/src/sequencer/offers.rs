@@ -21,7 +21,8 @@ use crate::state::Span;
 /// A slice ends once it has looked up this many memberships and groups.
 const SLICE_LOOKUPS: usize = 256;
 /// For so long after it enrols, a device may be a replacement. Without this limit, a stranger could
-/// always get past a device's quota by first adding another of its owner's.
+/// always get past a device's quota by first adding another of its owner's. So it does not
+/// apply to a device whose owner has no other.
 const REPLACING_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 
 /// Whose share an offer counts against.
@@ -159,7 +160,7 @@ impl Sequencer {
         let certificate = self.state.device(adder).map(|it| self.state.certificate(it));
         let certificate = certificate.unwrap_or_default();
         let (account, handle) = (certificate.account(), certificate.handle().into());
-        Seat { group, record, epoch, adder, account, handle, ..Seat::default() }
+        Seat { group, record, epoch, adder, account, handle, is_origin: true, ..Seat::default() }
     }
 
     /// The Seat for one of them instead, if it takes a place that was on the roll already.
@@ -169,8 +170,15 @@ impl Sequencer {
     }
 
     fn offer_to(&self, device: DeviceId, group: GroupId, record: u64, epoch: u64) -> Seat {
-        let is_replacement = self.is_replacement(device, group);
-        Seat { is_replacement, ..self.offer_by(self.adder(device, group), group, record, epoch) }
+        let seat = self.state.group(group).and_then(|it| it.find_seat(device));
+        let is_present = seat.is_some_and(|it| it.record <= record);
+        let place = self.place_of(device, group).filter(|_| is_present);
+        Seat {
+            is_replacement: self.is_replacement(device, group),
+            since: place.map(|it| it.since),
+            is_origin: is_present && place.is_none_or(|it| it.adder.is_some()),
+            ..self.offer_by(self.adder(device, group), group, record, epoch)
+        }
     }
 
     /// A member's place, if that is older than its seat.
@@ -188,7 +196,11 @@ impl Sequencer {
         let is_new = self.now.wall_ms < enrolled_ms.saturating_add(REPLACING_MS);
         let is_replaced =
             |it| self.state.has_ended(it) || self.state.superseded_owner(it).is_some();
-        is_new && place.devices.iter().all(|other| *other == id || is_replaced(*other))
+        let is_alone = || self.state.account(device.account).valid_devices().all(|it| it.id == id);
+        // A device that came with this one, or after it, is no sign of how the place began.
+        let seated = |it| Some(self.state.group(group)?.find_seat(it)?.epoch);
+        (is_new || is_alone())
+            && place.devices.iter().all(|it| seated(*it) >= seated(id) || is_replaced(*it))
     }
 
     /// The record that began a device's last membership of a group before this record, if it is kept.
