@@ -4,10 +4,10 @@ Bug: VB2
 
 Found by: the independent test of the clients at `9c3e7339`.
 
-Open: `chat` exits with 0 in silence while a `/remove` is still queued.
-
 **How it showed.** `chat` does not end as if all were done while a removal that was typed there is still queued.
 
-**Not reached.** No fix has been tried.
+**Cause.** As it ended, `chat` listed only unsent messages.
 
-**Test.** [`vb2_chat_quits_in_silence_with_a_removal_queued.py`](../../audit/bugs/signal/vb2_chat_quits_in_silence_with_a_removal_queued.py), expected to fail.
+**Fix.** It also says how many changes are still queued.
+
+**Test.** `leaving_a_chat_tells_of_a_change_that_is_still_queued`.

@@ -4,10 +4,10 @@ Bug: VB4
 
 Found by: the independent test of the clients at `9c3e7339`.
 
-Open: A `stop` whose wait is cancelled leaves the client running.
-
 **How it showed.** Revoking the program's own device succeeds. VB4: a `stop` whose wait is cancelled still stops.
 
-**Not reached.** No fix has been tried.
+**Cause.** `close` told the device to stop only after its wait for old backlogs, which V14's fix had added.
 
-**Test.** [`vb3_vb4_python_revoke_and_stop.py`](../../audit/bugs/signal/vb3_vb4_python_revoke_and_stop.py), expected to fail.
+**Fix.** Dropping that wait stops it too.
+
+**Test.** `a_close_whose_wait_is_cancelled_stops_the_client`.

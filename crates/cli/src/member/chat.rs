@@ -127,7 +127,12 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             .iter()
             .try_for_each(|it| session.options.say_aside(it))?;
     }
-    Ok(())
+    match session.view(group, |it| it.intents().count()).await? {
+        0 => Ok(()),
+        count => session.options.say_aside(format!(
+            "{ALERT}Changes to this group that are not made yet: {count}.{ALERT:#} They stay queued for your next command."
+        )),
+    }
 }
 
 impl Chat<'_> {

@@ -108,3 +108,16 @@ fn words_that_look_like_a_request_for_help_do_not_pass_for_sent() {
     ana.ok(&["send", "Quay", "--", "-hatch 3 is open"]);
     assert_eq!(said(&ana.timeline("Quay")), ["ana: -hatch 3 is open"]);
 }
+
+/// Bug VB2.
+#[test]
+fn leaving_a_chat_tells_of_a_change_that_is_still_queued() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, _] = pair(&fleet);
+    fleet.end(0, "KILL");
+    let chat = Chat::open(&ana, "Quay");
+    chat.paste("/remove Bram de Vries\r");
+    chat.shows("1 waiting");
+    chat.paste("\x04");
+    chat.shows("not made yet: 1");
+}

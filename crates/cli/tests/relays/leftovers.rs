@@ -95,3 +95,15 @@ fn a_device_that_was_removed_over_a_month_ago_and_added_again_can_send_at_once()
     bram.ok(&["send", "Quay", "hello again"]);
     assert_eq!(said(&ada.ok(&["read", "Quay"])).last().unwrap(), "bram: hello again");
 }
+
+/// Bug VB4.
+#[test]
+fn a_close_whose_wait_is_cancelled_stops_the_client() {
+    let fleet = Fleet::start(1, "");
+    as_app(&fleet, &Member::enrol(&fleet, "ada", 0), async |client| {
+        client.catch_up().await.unwrap();
+        client.state().wait_for(|it| it.relay.is_some()).await.unwrap();
+        tokio::select! { biased; () = client.clone().close() => {}, () = async {} => {} }
+        assert!(client.inspect(|_| ()).await.is_err());
+    });
+}

@@ -35,8 +35,9 @@ impl Handle {
         answer.await.unwrap_or(Err(Error::Stopped)).map(|()| handle)
     }
 
-    /// Stops, but first catches up on what is overdue if it is connected.
+    /// Stops, but first catches up on what is overdue if it is connected. Cancelling ends that wait.
     pub(super) async fn stop(&self) {
+        let _stop_on_drop = Inputs(self.inputs.0.clone());
         let is_connected = |it: &State| it.running && it.relay.is_some();
         if is_connected(&self.state.borrow()) {
             drop(self.catch_up_on_overdue().await);

@@ -22,7 +22,7 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_tungstenite::tungstenite::{self, Message};
 
 use self::quic::Quic;
-use self::transport::{Closer, Opened, Transports};
+use self::transport::{Closer, Opened, Race, Transports};
 use self::websocket::{Broken, WebSocket};
 use super::dial_failures::{Dial, DialFailures};
 use super::tls;
@@ -57,7 +57,7 @@ struct Link {
     task: AbortHandle,
     frames: mpsc::UnboundedSender<Bytes>,
     moved: Arc<AtomicBool>,
-    _closer: Closer,
+    closer: Closer,
 }
 
 impl Drop for Link {
@@ -114,6 +114,8 @@ impl Links {
     }
 
     fn dial(&mut self, link: LinkId, relay: Relay) {
+        // The silence of an open link may be why this one is dialled.
+        self.open.values().for_each(|it| it.closer.judge());
         let ((frames, outgoing), moved) = (mpsc::unbounded_channel(), Arc::default());
         let (transports, (closer, attempt)) = (self.transports.clone(), self.transports.closer());
         let (flag, failures) = (Arc::clone(&moved), self.failures.clone());
@@ -129,12 +131,16 @@ impl Links {
                 if let Some(proxy) = route.proxy() {
                     dial.goes_through(&proxy);
                 }
-                let opened = transports.open(&relay.address, &route, &attempt, &flag).await?;
+                let (transports, address, route) = (&transports, &relay.address, &route);
+                let race = Race { transports, address, route, attempt: &attempt, moved: &flag };
+                let opened = race.run().await?;
                 let room = Arc::new(Semaphore::new(FRAME_BYTES + FRAME_OVERHEAD));
                 let inbound = Inbound { dial: &mut dial, report: &report, room, challenged: false };
                 match opened {
                     Opened::Quic(quic, first, end) => {
-                        carry_quic(&quic, first, end, outgoing, inbound).await
+                        let ended = carry_quic(&quic, first, end, outgoing, inbound).await;
+                        transports.judge(&quic);
+                        ended
                     }
                     Opened::WebSocket(socket) => carry_websocket(*socket, outgoing, inbound).await,
                 }
@@ -148,7 +154,7 @@ impl Links {
             }
             report(News::Closed);
         });
-        self.open.insert(link, Link { task: task.abort_handle(), frames, moved, _closer: closer });
+        self.open.insert(link, Link { task: task.abort_handle(), frames, moved, closer });
     }
 }
 

@@ -148,6 +148,16 @@ impl Client {
         self.state.progress
     }
 
+    /// Whether all that it has sent has been acknowledged.
+    pub fn is_acknowledged(&mut self) -> bool {
+        self.state.held.is_some() || self.state.stream.connection.poll_timeout().is_none()
+    }
+
+    /// Has a queued handshake send again, which will show if its relay has gone.
+    pub fn end_waiting(&mut self) {
+        self.state.clock.set_stopped(false);
+    }
+
     /// Its socket, only to wait on.
     pub fn socket(&self) -> &UdpSocket {
         &self.socket.udp

@@ -31,8 +31,10 @@ pub(super) struct Quic {
 
 struct State {
     client: Client,
-    /// The first send since anything was last heard.
+    /// The first send since the relay last showed that it hears the device.
     unanswered: Option<Instant>,
+    /// The network has turned a packet back.
+    is_rejected: bool,
     /// The last read left packets in the socket.
     has_more: bool,
 }
@@ -42,7 +44,7 @@ impl Quic {
     pub(super) fn new(client: Client, moved: Arc<AtomicBool>) -> io::Result<Self> {
         Ok(Self {
             readiness: UdpSocket::from_std(client.socket().try_clone()?)?,
-            state: State { client, unanswered: None, has_more: false }.into(),
+            state: State { client, unanswered: None, is_rejected: false, has_more: false }.into(),
             sent: Notify::new(),
             moved,
             dialled: Instant::now(),
@@ -68,11 +70,15 @@ impl Quic {
         for interest in [Interest::READABLE, Interest::ERROR] {
             let _ = self.readiness.try_io::<()>(interest, || Err(io::ErrorKind::WouldBlock.into()));
         }
-        let State { client, unanswered, has_more } = &mut *self.lock();
-        let (heard, progress) = (client.heard(), client.progress());
+        let State { client, unanswered, is_rejected, has_more } = &mut *self.lock();
+        let progress = client.progress();
         let outcome = client.receive(FRAME_BYTES, |frame| frames.push(frame));
-        unanswered.take_if(|_| outcome.is_err() || client.heard() != heard);
-        self.moved.fetch_or(client.progress() != progress, Ordering::Relaxed);
+        let has_moved = client.progress() != progress;
+        // Only the system's errors have a number. The relay's own close or reset has none.
+        *is_rejected |= outcome.as_ref().is_err_and(|it| it.raw_os_error().is_some());
+        let is_closed = outcome.is_err() && !*is_rejected;
+        unanswered.take_if(|_| has_moved || is_closed || client.is_acknowledged());
+        self.moved.fetch_or(has_moved, Ordering::Relaxed);
         outcome.map(|more| *has_more = more)
     }
 
@@ -93,11 +99,17 @@ impl Quic {
 
     /// Whether its path carried the first packets, and then no more.
     pub(super) fn fell_silent_early(&self) -> bool {
-        let State { client, unanswered, .. } = &*self.lock();
-        client.heard().is_some_and(|at| at < self.dialled + EARLY)
-            && unanswered.is_some_and(|since| {
-                since < self.dialled + EARLY && since.elapsed() > SILENCE + 2 * client.round_trip()
-            })
+        let State { client, unanswered, is_rejected, .. } = &*self.lock();
+        unanswered.is_some_and(|since| {
+            since < self.dialled + EARLY
+                && (*is_rejected || since.elapsed() > SILENCE + 2 * client.round_trip())
+        })
+    }
+
+    /// Has a queued handshake find out whether its relay is still there.
+    pub(super) fn end_waiting(&self) {
+        self.lock().client.end_waiting();
+        self.sent.notify_one();
     }
 
     pub(super) fn close(&self) {

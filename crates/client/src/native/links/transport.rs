@@ -1,4 +1,8 @@
-//! Choosing between QUIC and WebSocket for each dial, by a race in which QUIC has a head start.
+//! Choosing between QUIC and WebSocket for each dial, by a race.
+//!
+//! QUIC usually has the head start. WebSocket has it while QUIC is in disfavour, and while another of
+//! the device's QUIC handshakes is under way, as several at once can fill a thin uplink. Neither is
+//! ever left out of the race, since the other may be blocked.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -6,9 +10,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_net::Route;
-use hawser_net::quic::Dialer;
+use hawser_net::quic::{Dialer, is_refusal};
 use hawser_protocol::wire::Federation;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 
@@ -21,8 +25,10 @@ use crate::native::tls;
 const HEAD_START: Duration = Duration::from_millis(100);
 /// How much longer QUIC is left alone once the relay has answered it.
 const ANSWERED_HEAD_START: Duration = Duration::from_secs(2);
-/// How long QUIC is not tried after a connection has fallen silent early.
-const AVOIDANCE: Duration = Duration::from_secs(600);
+/// That of a WebSocket, when it goes first.
+const WEBSOCKET_HEAD_START: Duration = Duration::from_secs(3);
+/// How long QUIC is in disfavour after a connection has fallen silent early.
+const DISFAVOUR: Duration = Duration::from_secs(600);
 
 /// A connection on which the relay has spoken, or is about to.
 pub(super) enum Opened {
@@ -36,19 +42,35 @@ pub(super) enum Opened {
 pub(super) struct Transports {
     tls: Option<TlsConnector>,
     quic: Option<Dialer>,
-    quic_avoided_until: Arc<Mutex<Option<Instant>>>,
+    quic_disfavoured_until: Arc<Mutex<Option<Instant>>>,
+    /// Held by a QUIC handshake that has the head start, from its first answer to its end.
+    handshake: Arc<Semaphore>,
 }
 
 /// Ends a link's QUIC connection when it is dropped. The link's task would do that too, but its
 /// process may exit first, and no kernel tells the relay of that.
 pub(super) struct Closer {
     attempt: Attempt,
-    quic_avoided_until: Arc<Mutex<Option<Instant>>>,
+    transports: Transports,
 }
 
 /// Where a dial leaves its QUIC connection for the [`Closer`].
 #[derive(Clone, Default)]
 pub(super) struct Attempt(Arc<Mutex<Weak<Quic>>>);
+
+/// One dial.
+pub(super) struct Race<'a> {
+    pub(super) transports: &'a Transports,
+    pub(super) address: &'a str,
+    pub(super) route: &'a Route,
+    pub(super) attempt: &'a Attempt,
+    /// Set at each sign of life.
+    pub(super) moved: &'a Arc<AtomicBool>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("another QUIC handshake is under way")]
+struct Outrun;
 
 impl Transports {
     /// `HAWSER_TRANSPORT` may allow only `quic` or only `websocket`.
@@ -58,44 +80,61 @@ impl Transports {
         Self {
             quic: Dialer::new(config.clone()).ok().filter(|_| !is_only("websocket")),
             tls: (!is_only("quic")).then(|| Arc::new(config).into()),
-            quic_avoided_until: Arc::default(),
+            quic_disfavoured_until: Arc::default(),
+            handshake: Semaphore::new(1).into(),
         }
     }
 
     pub(super) fn closer(&self) -> (Closer, Attempt) {
-        let (attempt, quic_avoided_until) = (Attempt::default(), self.quic_avoided_until.clone());
-        (Closer { attempt: attempt.clone(), quic_avoided_until }, attempt)
+        let attempt = Attempt::default();
+        (Closer { attempt: attempt.clone(), transports: self.clone() }, attempt)
     }
 
+    /// Puts QUIC in disfavour if this connection has fallen silent early.
+    pub(super) fn judge(&self, quic: &Quic) {
+        if quic.fell_silent_early() {
+            *lock(&self.quic_disfavoured_until) = Some(Instant::now() + DISFAVOUR);
+        }
+    }
+}
+
+impl Race<'_> {
     /// If both fail, the error is the WebSocket's. A proxy is never bypassed, so it rules out QUIC.
-    pub(super) async fn open(
-        &self,
-        address: &str,
-        route: &Route,
-        attempt: &Attempt,
-        moved: &Arc<AtomicBool>,
-    ) -> Result<Opened, Broken> {
-        let websocket = async || {
-            let tls = self.tls.as_ref().ok_or("HAWSER_TRANSPORT=quic cannot go through a proxy")?;
-            Ok(Opened::WebSocket(websocket::open(address, route, tls, moved.clone()).await?.into()))
+    pub(super) async fn run(&self) -> Result<Opened, Broken> {
+        let Transports { tls, quic, quic_disfavoured_until, handshake } = self.transports;
+        let Some(dialer) = quic.as_ref().filter(|_| self.route.proxy().is_none()) else {
+            return self.websocket().await;
         };
-        let is_avoided =
-            self.tls.is_some() && *lock(&self.quic_avoided_until) > Some(Instant::now());
-        let Some(dialer) = self.quic.as_ref().filter(|_| route.proxy().is_none() && !is_avoided)
-        else {
-            return websocket().await;
-        };
+        if tls.is_none() {
+            return self.quic(dialer, || Ok(())).await;
+        }
+        let is_favoured = *lock(quic_disfavoured_until) <= Some(Instant::now());
+        if is_favoured && handshake.available_permits() > 0 {
+            match self.quic_first(dialer, handshake).await {
+                Err(error) if error.is::<Outrun>() => {}
+                opened => return opened,
+            }
+        }
+        self.websocket_first(dialer).await
+    }
+
+    /// QUIC gives way if its handshake is answered while `handshake` is taken.
+    async fn quic_first(&self, dialer: &Dialer, handshake: &Semaphore) -> Result<Opened, Broken> {
         let (answered, failed) = (Notify::new(), Notify::new());
         let quic = async {
-            let opened = open_quic(dialer, address, route.host(), attempt, moved, &answered).await;
-            opened.inspect_err(|_| failed.notify_one())
+            let mut permit = None;
+            let on_answer = || {
+                if permit.is_none() {
+                    permit = Some(handshake.try_acquire().map_err(|_| Outrun)?);
+                }
+                answered.notify_one();
+                Ok(())
+            };
+            self.quic(dialer, on_answer).await.inspect_err(|_| failed.notify_one())
         };
-        if self.tls.is_none() {
-            return quic.await;
-        }
         let after = async |head_start| {
             tokio::select! { () = sleep(head_start) => {}, () = failed.notified() => {} }
-            websocket().await
+            self.websocket().await
         };
         let fallback = async {
             tokio::select! {
@@ -109,64 +148,97 @@ impl Transports {
         tokio::select! {
             biased;
             opened = &mut quic => match opened {
-                // The relay has no room, and TCP would only cost it more.
-                Err(error) if !hawser_net::quic::is_refusal(&*error) => fallback.await,
+                // If the relay has no room, TCP would only cost it more.
+                Err(error) if !is_refusal(&*error) && !error.is::<Outrun>() => fallback.await,
                 opened => opened,
             },
             opened = &mut fallback => match opened {
-                Err(error) if attempt.is_answered() => quic.await.map_err(|_| error),
+                Err(error) if self.attempt.end_waiting() => {
+                    quic.await.map_err(|it| if it.is::<Outrun>() { it } else { error })
+                }
                 opened => opened,
             },
         }
     }
-}
 
-/// Tries the host's addresses in turn. If one is silent, the WebSocket will find another.
-async fn open_quic(
-    dialer: &Dialer,
-    address: &str,
-    host: &str,
-    attempt: &Attempt,
-    moved: &Arc<AtomicBool>,
-    answered: &Notify,
-) -> Result<Opened, Broken> {
-    let mut failure = std::io::ErrorKind::NotFound.into();
-    for address in tokio::net::lookup_host(address).await? {
-        let quic = match dialer.dial(address, host) {
-            Ok(client) => Arc::new(Quic::new(client, moved.clone())?),
-            Err(error) => {
-                failure = error;
-                continue;
-            }
+    async fn websocket_first(&self, dialer: &Dialer) -> Result<Opened, Broken> {
+        let late_quic = async {
+            sleep(WEBSOCKET_HEAD_START).await;
+            self.quic(dialer, || Ok(())).await
         };
-        *lock(&attempt.0) = Arc::downgrade(&quic);
-        let mut frames = Vec::new();
-        failure = loop {
-            match quic.receive(&mut frames).await {
-                outcome if !frames.is_empty() => return Ok(Opened::Quic(quic, frames, outcome)),
-                Ok(()) if quic.is_answered() => answered.notify_one(),
-                Ok(()) => {}
-                Err(error) if quic.is_answered() => return Err(error.into()),
-                Err(error) => break error,
-            }
+        let websocket = self.websocket();
+        tokio::pin!(websocket);
+        let opened = tokio::select! {
+            biased;
+            opened = &mut websocket => opened,
+            opened = late_quic => if opened.is_ok() { opened } else { websocket.await },
         };
+        match opened {
+            // Only the usual race tells a relay that is down from a network that refuses TCP.
+            Err(_) => self.quic_first(dialer, &Semaphore::new(1)).await,
+            opened => opened,
+        }
     }
-    Err(failure.into())
+
+    async fn websocket(&self) -> Result<Opened, Broken> {
+        let tls = self.transports.tls.as_ref();
+        let tls = tls.ok_or("HAWSER_TRANSPORT=quic cannot go through a proxy")?;
+        let opening = websocket::open(self.address, self.route, tls, self.moved.clone());
+        Ok(Opened::WebSocket(opening.await?.into()))
+    }
+
+    /// Tries the host's addresses in turn. If one is silent, the WebSocket will find another.
+    async fn quic(
+        &self,
+        dialer: &Dialer,
+        mut on_answer: impl FnMut() -> Result<(), Outrun>,
+    ) -> Result<Opened, Broken> {
+        let mut failure = std::io::ErrorKind::NotFound.into();
+        for address in tokio::net::lookup_host(self.address).await? {
+            let quic = match dialer.dial(address, self.route.host()) {
+                Ok(client) => Arc::new(Quic::new(client, self.moved.clone())?),
+                Err(error) => {
+                    failure = error;
+                    continue;
+                }
+            };
+            *lock(&self.attempt.0) = Arc::downgrade(&quic);
+            let mut frames = Vec::new();
+            failure = loop {
+                match quic.receive(&mut frames).await {
+                    outcome if !frames.is_empty() => {
+                        return Ok(Opened::Quic(quic, frames, outcome));
+                    }
+                    Ok(()) if quic.is_answered() => on_answer()?,
+                    Ok(()) => {}
+                    Err(error) if quic.is_answered() => return Err(error.into()),
+                    Err(error) => break error,
+                }
+            };
+        }
+        Err(failure.into())
+    }
 }
 
 impl Attempt {
-    fn is_answered(&self) -> bool {
-        lock(&self.0).upgrade().is_some_and(|quic| quic.is_answered())
+    /// Returns whether its relay has answered QUIC. That one may have died since.
+    fn end_waiting(&self) -> bool {
+        let quic = lock(&self.0).upgrade().filter(|quic| quic.is_answered());
+        quic.inspect(|quic| quic.end_waiting()).is_some()
+    }
+}
+
+impl Closer {
+    /// [Judges](Transports::judge) its link's QUIC connection, if it has one.
+    pub(super) fn judge(&self) {
+        lock(&self.attempt.0).upgrade().inspect(|quic| self.transports.judge(quic));
     }
 }
 
 impl Drop for Closer {
     fn drop(&mut self) {
-        let Some(quic) = lock(&self.attempt.0).upgrade() else { return };
-        if quic.fell_silent_early() {
-            *lock(&self.quic_avoided_until) = Some(Instant::now() + AVOIDANCE);
-        }
-        quic.close();
+        self.judge();
+        lock(&self.attempt.0).upgrade().inspect(|quic| quic.close());
     }
 }
 
