@@ -116,8 +116,7 @@ fn leaving_a_chat_tells_of_a_change_that_is_still_queued() {
     let [ana, _] = pair(&fleet);
     fleet.end(0, "KILL");
     let chat = Chat::open(&ana, "Quay");
-    chat.paste("/remove Bram de Vries\r");
-    chat.shows("1 waiting");
+    chat.paste("/rotate\r");
     chat.paste("\x04");
     chat.shows("not made yet: 1");
 }

@@ -201,6 +201,8 @@ struct Foreigner<C: MlsConfig> {
     sent: u64,
     saved: u64,
     turn: Option<Turn>,
+    /// Its latest commit, which it offers again if its turn ran out and it is given another.
+    offered: Commit,
     /// The epoch in which each member joined. Others add and remove nobody after this one has joined.
     since: BTreeMap<DeviceId, u64>,
     entries: Entries,
@@ -225,8 +227,19 @@ impl<C: MlsConfig> Foreigner<C> {
         let device = device_id(keys.current_member_signing_identity().unwrap());
         let members = keys.roster().members_iter().map(|it| device_id(&it.signing_identity));
         let since = members.zip(epochs).collect();
-        let member =
-            Self { line, group, keys, key, device, sent: 0, saved: 0, turn: None, since, entries };
+        let member = Self {
+            line,
+            group,
+            keys,
+            key,
+            device,
+            sent: 0,
+            saved: 0,
+            turn: None,
+            offered: Commit::default(),
+            since,
+            entries,
+        };
         (member, LabelTexts::decode(&name[..]).unwrap().name.unwrap().text)
     }
 
@@ -313,6 +326,9 @@ impl<C: MlsConfig> Foreigner<C> {
     }
 
     fn commit(&mut self, turn: &Turn) {
+        if self.keys.has_pending_commit() {
+            return self.line.send(vec![self.offered.clone().into()]);
+        }
         turn.proposals.iter().for_each(|proposal| drop(self.take(proposal)));
         let members = self.keys.roster().members();
         let note = RollNote { roll_hash: self.entries.hash().into(), reservations: Vec::new() };
@@ -365,6 +381,7 @@ impl<C: MlsConfig> Foreigner<C> {
             group_info: self.next_group_info().to_bytes().unwrap().into(),
             welcome: built.welcome_messages.iter().flat_map(|it| it.to_bytes().unwrap()).collect(),
         };
+        self.offered = commit.clone();
         self.line.send(vec![commit.into()]);
     }
 

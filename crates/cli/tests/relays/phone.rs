@@ -8,8 +8,8 @@ use hawser_mls::{
 };
 use hawser_protocol::rules::judge_commit;
 use hawser_protocol::wire::{
-    Claim, Commit, Create, Enter, Follow, Invitation, Policy, Post, Reason, Record, Request, Stock,
-    notice::Kind, record::Body,
+    Claim, Commit, Create, Enter, Follow, Invitation, Policy, Post, Reason, Record, Refusal,
+    Request, Stock, notice::Kind, record::Body,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, Trust, sequence_data};
 
@@ -124,9 +124,11 @@ impl Phone {
     /// Why a request is refused, passing over a node that is only between leaders.
     pub(crate) fn refusal(&mut self, request: impl Into<Request>) -> Reason {
         let request = request.into();
-        let subject = request.about().subject;
+        let about = request.about();
+        // An earlier request may have been repeated, and so be refused twice.
+        let is_its = |it: &Refusal| it.subject() == about.subject && it.number == about.number;
         self.ask(request, |notice| match notice {
-            Kind::Refusal(it) if it.subject() == subject && it.reason() != Reason::Unavailable => {
+            Kind::Refusal(it) if is_its(it) && it.reason() != Reason::Unavailable => {
                 Some(it.reason())
             }
             _ => None,

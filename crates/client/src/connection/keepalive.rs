@@ -21,6 +21,8 @@ const PONG_MS: u64 = 500;
 const DOWNLOAD_MS: u64 = 4000;
 /// The least time that a Hello is given. It may have to wait for the log.
 const READY_MS: u64 = 1500;
+/// It is also given as long as its handshake took, up to this, as the link may be thin.
+const SLOW_READY_MS: u64 = 8000;
 const MOST_DOUBLINGS: u32 = 6;
 const MOST_TIMEOUT_MS: u64 = 64_000;
 /// The silence after a message that brings the first ping.
@@ -185,7 +187,7 @@ impl Keepalive {
     pub(super) fn deadline(&self, ready: bool) -> u64 {
         if let Some(probed_ms) = self.probed_ms {
             let least_ms = match self.wait {
-                _ if !ready => READY_MS,
+                _ if !ready => (3 * self.round_trip_ms).clamp(READY_MS, SLOW_READY_MS),
                 Wait::Download => DOWNLOAD_MS,
                 // Its radio may have to wake first.
                 Wait::Nothing if self.relies_on_push => DOWNLOAD_MS,

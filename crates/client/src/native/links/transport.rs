@@ -43,7 +43,7 @@ pub(super) struct Transports {
     tls: Option<TlsConnector>,
     quic: Option<Dialer>,
     quic_disfavoured_until: Arc<Mutex<Option<Instant>>>,
-    /// Held by a QUIC handshake that has the head start, from its first answer to its end.
+    /// Held by the QUIC handshake that is under way. One with the head start takes it once answered.
     handshake: Arc<Semaphore>,
 }
 
@@ -164,7 +164,14 @@ impl Race<'_> {
     async fn websocket_first(&self, dialer: &Dialer) -> Result<Opened, Broken> {
         let late_quic = async {
             sleep(WEBSOCKET_HEAD_START).await;
-            self.quic(dialer, || Ok(())).await
+            // It waits its turn, and a dead relay's dial keeps the next one waiting only a while.
+            let permit = self.transports.handshake.acquire().await;
+            let turn = async {
+                sleep(WEBSOCKET_HEAD_START).await;
+                drop(permit);
+                std::future::pending().await
+            };
+            tokio::select! { opened = self.quic(dialer, || Ok(())) => opened, never = turn => never }
         };
         let websocket = self.websocket();
         tokio::pin!(websocket);
