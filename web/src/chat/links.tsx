@@ -3,22 +3,32 @@
 import { find } from "linkifyjs";
 
 /**
- * Where a link ends although no space follows: at Chinese or Japanese punctuation, at a character
- * that turns the text's direction, and at a Japanese or Korean particle after ASCII.
+ * Where a link ends although no space follows: at Chinese or Japanese punctuation, and at a character
+ * that turns the text's direction.
  */
-const BREAK =
-  /(?=[、。〈-】！（），：；？\p{Bidi_Control}])|(?<=[a-z\d])(?=[\p{sc=Hira}\p{sc=Hang}])|(?<=[^\0-~])(?=https:)/iu;
+const BREAK = /(?=[、。〈-】！（），：；？\p{Bidi_Control}])|(?<=[^\0-~])(?=https:)/iu;
 /**
  * Each empty match is another such place, where a script that has no spaces follows ASCII. The others
  * skip a link that begins the text or follows a space, as its writer would put a space after it too.
  */
 const SCRIPT_BREAK =
-  /(?<!\S)https:\/\/[!-.0-~]+\/(?:(?!https:)\S)*|(?<=[a-z\d])(?=[\p{sc=Han}\p{sc=Kana}\p{sc=Thai}])/giu;
+  /(?<!\S)https:\/\/[!-.0-~]+\/(?:(?!https:)\S)*|(?<=[a-z\d])(?=[\p{sc=Han}\p{sc=Hang}\p{sc=Hira}\p{sc=Kana}\p{sc=Thai}])/giu;
+/** Even that link ends at a Korean particle that closes its word, or a Japanese one that begins none. */
+const PARTICLE =
+  /(?<=[a-z\d])(?=(?:[은는이가을를의와과도만]|에서?|으?로|입니다)(?![\p{L}\p{N}_/-]|\.\w)|を|です)/iu;
 
 /** The stretches of a text that no link crosses. */
 function runs(text: string) {
   const cuts = [...text.matchAll(SCRIPT_BREAK)].flatMap((it) => (it[0] ? [] : it.index));
-  return [0, ...cuts].flatMap((start, at) => text.slice(start, cuts[at]).split(BREAK));
+  return [0, ...cuts]
+    .flatMap((start, at) => text.slice(start, cuts[at]).split(BREAK))
+    .flatMap((run) => run.split(PARTICLE));
+}
+
+/** The start of a text, made longer if it would end inside a link. */
+export function withWholeLink(start: string, text: string): string {
+  const isCut = /https:\/\//i.test(start.split(/\s/).at(-1)!);
+  return isCut ? start + /^[!-~]*/.exec(text.slice(start.length))![0] : start;
 }
 
 /** A text cut into parts, of which every second is a link. */

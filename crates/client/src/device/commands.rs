@@ -4,10 +4,10 @@
 //! and ends in an event that bears the id.
 
 use bytes::Bytes;
-use hawser_protocol::limits::{MESSAGE_BYTES, NAME_BYTES};
+use hawser_protocol::limits::{NAME_BYTES, PAYLOAD_BYTES};
 use hawser_protocol::rules::judge_group;
 use hawser_protocol::wire::{
-    Federation, Invitation, LabelDigests, LabelTexts, Policy, Reason, Relay,
+    Federation, Invitation, LabelDigests, LabelTexts, Lookup, PlaceCursor, Policy, Reason, Relay,
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
@@ -20,9 +20,6 @@ use crate::group::{Content, Group, GroupView, salt_label};
 use crate::intent::{Intent, IntentId};
 use crate::label::Label;
 use crate::roster::Roster;
-
-/// The longest payload. The rest of the relay's limit is for the envelope.
-pub const PAYLOAD_BYTES: usize = MESSAGE_BYTES - 512;
 
 impl Device {
     /// Makes a group of one, ordered from the device's region. It can be used at once, and is
@@ -74,8 +71,33 @@ impl Device {
         now_ms: u64,
     ) -> Result<MessageId, CommandError> {
         check_length(payload.len(), PAYLOAD_BYTES)?;
-        let payload = crate::mentions::disambiguate(payload, self.group(group), PAYLOAD_BYTES);
+        let payload = self.disambiguate(group, payload);
         self.write_in(group, now_ms, |group, cx| group.send(Content::Payload(payload), cx))
+    }
+
+    /// Gives a queued message another payload in the same place, and returns that as it is queued. Only
+    /// one that [can be cancelled](crate::GroupView::can_cancel) can be revised.
+    ///
+    /// While `is_paused`, it waits, as does all that must follow it. That is not saved, so a driver
+    /// says it again after loading the device.
+    pub fn revise_message(
+        &mut self,
+        group: GroupId,
+        id: MessageId,
+        payload: Bytes,
+        is_paused: bool,
+        now_ms: u64,
+    ) -> Result<Option<Bytes>, CommandError> {
+        check_length(payload.len(), PAYLOAD_BYTES)?;
+        let payload = self.disambiguate(group, payload);
+        self.command(group, now_ms, |group, cx| {
+            Ok(group.revise(id, payload.clone(), is_paused, cx).then_some(payload))
+        })
+    }
+
+    pub(super) fn disambiguate(&self, group: GroupId, payload: Bytes) -> Bytes {
+        let handles = self.group(group).into_iter().flat_map(GroupView::roll);
+        crate::mentions::disambiguate(payload, handles, PAYLOAD_BYTES)
     }
 
     /// Queues a new name for the group, a new topic, or both, as [`Label::edit`](crate::Label::edit)
@@ -174,6 +196,16 @@ impl Device {
     pub fn lookup(&mut self, person: &str, prefix: bool, now_ms: u64) -> LookupId {
         self.set_time(now_ms);
         let id = self.directory.look_up(person, prefix, &mut self.cx);
+        self.hurry();
+        id
+    }
+
+    /// Asks for a page of the groups that this person is an admin of, which this device need not be in.
+    /// It ends as a [lookup](Self::lookup) does, and the answer is only the relay's word.
+    pub fn lookup_administered(&mut self, from: PlaceCursor, now_ms: u64) -> LookupId {
+        self.set_time(now_ms);
+        let lookup = Lookup { administered: Some(from.into()), ..Lookup::default() };
+        let id = self.directory.ask(lookup, &mut self.cx);
         self.hurry();
         id
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use hawser_protocol::wire::{Invitation, Payload, Policy};
+use hawser_protocol::wire::{Invitation, Payload, PlaceCursor, Policy};
 use hawser_protocol::{Account, DeviceId, GroupId};
 use tokio::sync::watch;
 
@@ -15,7 +15,7 @@ use super::session::{DeviceSession, Question, REFUSED_NAME};
 use super::store::preferences;
 use super::store::{End, RESTORED, Store};
 use super::wall_clock::wall_ms;
-use super::{Alerts, CatchUp, Enrolment, Error, Mark, Preference, Reader, Secret, State, reader};
+use super::{Alerts, CatchUp, Error, Mark, Preference, Reader, Secret, State, reader};
 use crate::preferences::GroupPreferences;
 use crate::timeline::{Entry, Kind, Operation, Position};
 use crate::{Announcement, CommandError, Device, GroupView, Intent, Listing};
@@ -44,60 +44,6 @@ pub struct Ticket {
 }
 
 impl Client {
-    /// Makes a device in `dir`, and returns once the relays know it and others can add it.
-    /// `region` is an index into the federation's regions: those relays are tried first.
-    ///
-    /// If this is interrupted, repeat it or [open](Self::open) the device. If the relays turn
-    /// the invitation down, `dir` is left free for another.
-    pub async fn enrol(
-        dir: impl AsRef<Path>,
-        secret: Secret,
-        invitation: &Invitation,
-        region: u32,
-    ) -> Result<Self, Error> {
-        Self::enrol_watched(dir, secret, invitation, region, drop).await
-    }
-
-    /// The same, and gives `watch` the [state](Self::state) before it waits for the relays.
-    pub async fn enrol_watched(
-        dir: impl AsRef<Path>,
-        secret: Secret,
-        invitation: &Invitation,
-        region: u32,
-        watch: impl FnOnce(watch::Receiver<State>),
-    ) -> Result<Self, Error> {
-        let enrolment = Enrolment { invitation: invitation.clone(), region };
-        Self::enrol_for(dir, secret, enrolment, true, watch).await
-    }
-
-    /// The same, for a caller that does or does not [await its
-    /// intents](crate::Config::awaits_intents).
-    pub async fn enrol_for(
-        dir: impl AsRef<Path>,
-        secret: Secret,
-        Enrolment { invitation, region }: Enrolment,
-        awaits_intents: bool,
-        watch: impl FnOnce(watch::Receiver<State>),
-    ) -> Result<Self, Error> {
-        let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
-        let opening =
-            Opening { dir: dir.into(), secret, enrol, awaits_intents, program: Program::App };
-        let client = Self { handle: Handle::start(opening).await? };
-        watch(client.state());
-        if !client.inspect(move |it| it.identity().is_from(&invitation)).await? {
-            return Err(Error::Occupied(dir.into()));
-        }
-        match client.catch_up().await {
-            Err(error @ Error::Rejected(_))
-                if client.inspect(Device::is_invitation_refused).await? =>
-            {
-                client.close().await;
-                Store::discard(dir).and(Err(error))
-            }
-            result => result.map(|()| client),
-        }
-    }
-
     /// Opens the device in `dir`, and starts connecting. It needs no network.
     pub async fn open(dir: impl AsRef<Path>, secret: Secret) -> Result<Self, Error> {
         Self::open_for(dir, secret, true).await
@@ -321,6 +267,24 @@ impl Client {
         asking.await
     }
 
+    /// The groups that the relay says this person is an admin of, on any device or with none.
+    pub async fn administered_groups(&self) -> Result<BTreeSet<GroupId>, Error> {
+        let look = |it: &Device| Vec::from_iter(it.device_list().devices().iter().map(|it| it.id));
+        let devices = self.inspect(look).await?.into_iter().chain([DeviceId::default()]);
+        let mut pages =
+            Vec::from_iter(devices.map(|device| PlaceCursor { device, ..<_>::default() }));
+        let mut groups = BTreeSet::new();
+        while let Some(from) = pages.pop() {
+            let asking = self.handle.ask(move |session, reply| {
+                Question::Lookup(session.device.lookup_administered(from, session.now_ms()), reply)
+            });
+            let Listing { administered, next_place, .. } = asking.await?;
+            groups.extend(administered);
+            pages.extend(next_place.map(|it| *it));
+        }
+        Ok(groups)
+    }
+
     /// The account that a handle selects, with all its devices and invitations.
     pub async fn account(&self, person: &str) -> Result<Option<Account>, Error> {
         let list = self.lookup(person, false).await?.list;
@@ -541,12 +505,12 @@ impl Client {
 
     /// Where a mark stands, or 0. No bookmark is a mark, whatever its name.
     pub async fn mark(&self, mark: Mark) -> Result<Position, Error> {
-        self.handle.read(move |store| Ok(store.note(mark.note())?.unwrap_or_default())).await
+        self.handle.read(move |store| Ok(store.note(&mark.note())?.unwrap_or_default())).await
     }
 
     /// Moves a mark.
     pub async fn set_mark(&self, mark: Mark, position: Position) -> Result<(), Error> {
-        self.handle.read(move |store| store.set_note(mark.note(), position)).await
+        self.handle.read(move |store| store.set_note(&mark.note(), position)).await
     }
 
     async fn person(&self) -> Result<String, Error> {

@@ -6,18 +6,24 @@ use std::collections::{BTreeSet, BinaryHeap};
 use bytes::Bytes;
 use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, TYPED_HANDLE_BYTES};
 use hawser_protocol::text::{fold_handle, search_key};
-use hawser_protocol::wire::{DeviceList, Found, Lookup, Reason};
-use hawser_protocol::{AccountId, Denial};
+use hawser_protocol::wire::{DeviceList, Found, Lookup, PlaceCursor, Reason};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
-use crate::state::State;
 use crate::state::handle_key::HandleKey;
+use crate::state::{Span, State};
 
 /// A search by prefix leaves out a list that is longer than this, so that one account cannot fill
 /// every answer. It can still be found by its whole handle.
 const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
 
-pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
+/// How many of an account's places one answer covers.
+const PAGE_PLACES: usize = 128;
+
+pub(super) fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Denial> {
     let mut found = Found { id: lookup.id, ..Found::default() };
+    if let Some(from) = &lookup.administered {
+        return Ok(Found { id: lookup.id, ..administered(state, asker, from)? });
+    }
     if lookup.handle.len() > TYPED_HANDLE_BYTES {
         return Ok(found);
     }
@@ -57,6 +63,37 @@ pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
         found.lists.push(list_from(id, entries, 0));
     }
     Ok(found)
+}
+
+/// The groups in one page of the asker's account's places that it is an admin of, and that are not over.
+fn administered(state: &State, asker: DeviceId, from: &PlaceCursor) -> Result<Found, Denial> {
+    let &PlaceCursor { device, group, record } = from;
+    let (is_vacant, is_start) = (device == DeviceId::default(), group == GroupId::default());
+    let account = state.person(asker).filter(|it| is_vacant || state.person(device) == Some(*it));
+    let account = account.ok_or_else(|| Reason::Forbidden.because("that is another's device"))?;
+    let mut places: Vec<_> = if is_vacant {
+        let first = if is_start { 0 } else { state.layout.group_shard(group) };
+        let groups = (first..state.layout.shards()).flat_map(|shard| {
+            let from = if shard == first { group } else { GroupId::default() };
+            state.shard(shard).roll_index.vacancies(account, from)
+        });
+        let place = |group| Span { group, record: 0, epoch: 0, last_record: None };
+        groups.map(place).take(PAGE_PLACES + 1).collect()
+    } else {
+        let first = (!is_start).then_some(Span { group, record, epoch: 0, last_record: None });
+        state.spans_from(device, first).take(PAGE_PLACES + 1).collect()
+    };
+    let next = places.split_off(places.len().min(PAGE_PLACES)).pop();
+    let is_admin = |place: &&Span| {
+        let group = state.group(place.group).filter(|_| place.last_record.is_none());
+        group.is_some_and(|it| !it.is_over() && it.policy.is_admin(account))
+    };
+    Ok(Found {
+        administered: places.iter().filter(is_admin).map(|it| it.group).collect(),
+        next_place: next
+            .map(|Span { group, record, .. }| PlaceCursor { device, group, record }.into()),
+        ..Found::default()
+    })
 }
 
 /// The first accounts of all shards whose handles' skeletons are at least this, in that order.
