@@ -168,6 +168,11 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A push stays due until its service takes it](decisions/a-push-stays-due.md)
 - [An account changes in one step](decisions/accounts-change-in-one-step.md)
 - [Time that was in doubt is logged, and expiry allows for its leaps](decisions/doubted-time-is-logged.md)
+- [Nodes that have all restarted wait for the operator](decisions/a-full-restart-waits-for-the-operator.md)
+- [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
+- [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
+- [A queued text is corrected where it stands](decisions/corrections-stay-in-the-queue.md)
+- [Neither transport is ever left out of the race](decisions/neither-transport-is-left-out.md)
 
 ### Attack and overload
 
@@ -264,86 +269,44 @@ Each says whether a fix has been tried since `414cbc76`.
 
 - [A24: A deposed leader writes old-epoch messages after a removal](bugs/a24-a-deposed-leader-writes-old-epoch-messages.md) (not reached)
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (not reached)
-- [B2: After a rollback, a person's devices keep different block lists](bugs/b2-after-a-rollback-a-persons-devices-keep.md) (not reached)
-- [B4: A rename that was under way in 0.1.0 is reported as failed](bugs/b4-a-rename-that-was-under-way-in.md) (not reached)
-- [B7: Restoring a backup from before a restock of key packages loses unread messages](bugs/b7-restoring-a-backup-from-before-a-restock.md) (not reached)
-- [B8: A device that missed a rename under 0.1.0 never learns the name](bugs/b8-a-device-that-missed-a-rename-under.md) (not reached)
-- [B9: Two kinds of command that worked in 0.1.0 exit with 2](bugs/b9-two-kinds-of-command-that-worked-in.md) (not reached)
-- [B10: A leave that was queued long ago](bugs/b10-a-leave-that-was-queued-long-ago.md) (not reached)
-- [B11: After a cold start, an interrupted roster fails in every row](bugs/b11-after-a-cold-start-an-interrupted-roster.md) (not reached)
-- [B12: After a rollback, a stopped group looks healthy to every command but `read`](bugs/b12-after-a-rollback-a-stopped-group-looks.md) (not reached)
-- [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (not reached)
+- [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
+- [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
 - [B15, S17: In an older copy of the folder, `certify` omits the push key](bugs/b15-in-an-older-copy-of-the-folder.md) (not reached)
-- [B16: After a rollback, relays hand out spent key packages](bugs/b16-after-a-rollback-relays-hand-out-spent.md) (not reached)
-- [C1, F2: A relay that needed many snapshots fetched their first parts for ever](bugs/c1-snapshots-never-arrive.md) (tried)
-- [C2: A relay catches up only from its neighbour](bugs/c2-a-relay-catches-up-only-from-its.md) (not reached)
 - [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
-- [C5: A clean restart on a full disk costs a relay its votes](bugs/c5-a-clean-restart-on-a-full-disk.md) (not reached)
-- [C6: A starting relay does not treat truncated fragments or a damaged log as damage](bugs/c6-a-starting-relay-does-not-treat-truncated.md) (not reached)
 - [C7: A relay with a slow disk queues files in memory without bound](bugs/c7-a-relay-with-a-slow-disk-queues.md) (not reached)
 - [C8: A relay whose snapshot hangs stays ready](bugs/c8-a-relay-whose-snapshot-hangs-stays-ready.md) (not reached)
 - [C9: What a region missed in a long outage crosses to it several times](bugs/c9-what-a-region-missed-in-a-long.md) (not reached)
-- [CA1: `admin remove` from three nodes to two can return while only one holds history](bugs/ca1-admin-remove-from-three-nodes-to-two.md) (not reached)
-- [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md) (not reached)
 - [F8: A relay whose history thread has stopped stays ready](bugs/f8-a-relay-whose-history-thread-has-stopped.md) (not reached)
-- [F9: One damaged snapshot and one emptied disk stop a cluster of three](bugs/f9-one-damaged-snapshot-and-one-emptied-disk.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (not reached)
-- [F22: A restored device whose first command is refused does not rejoin](bugs/f22-a-restored-device-whose-first-command-is.md) (not reached)
-- [F23: A new colleague is taken for a stranger](bugs/f23-a-new-colleague-is-taken-for-a.md) (not reached)
 - [G2: `admin offboard --successor` can drop the successor in silence](bugs/g2-admin-offboard-successor-can-drop-the-successor.md) (not reached)
-- [G3: A roster that is applied from a clerk's other device makes every group again](bugs/g3-a-roster-that-is-applied-from-a.md) (not reached)
-- [G4: Anybody's group of the same name stops a roster](bugs/g4-anybodys-group-of-the-same-name-stops.md) (not reached)
 - [G5: A new group leaves out its founder's other devices](bugs/g5-a-new-group-leaves-out-its-founders.md) (not reached)
-- [G10: Of two new devices that are seated together, the first takes its owner's groups for requests](bugs/g10-of-two-new-devices-that-are-seated.md) (tried)
 - [G16: A suspended admin can still remove people who have no device](bugs/g16-a-suspended-admin-can-still-remove-people.md) (not reached)
 - [G18: Linking skips an unconfirmed group](bugs/g18-linking-skips-an-unconfirmed-group-and-exits.md) (not reached)
-- [G19, F13: A roster says "nothing to do" of people who can never join](bugs/g19-a-roster-says-nothing-to-do-of.md) (not reached)
-- [G20: A new phone that a blocked person seats late leaves its owner's own group](bugs/g20-a-new-phone-that-a-blocked-person.md) (tried)
-- [G21: A blocked person can keep adding you to a group that you have left](bugs/g21-a-blocked-person-can-keep-adding-you.md) (not reached)
-- [G22: An interrupted roster leaves working invitations that nobody can list or cancel](bugs/g22-an-interrupted-roster-leaves-working-invitations-that.md) (not reached)
 - [G23: Where only admins post, a named successor's first message is refused](bugs/g23-where-only-admins-post-a-named-successors.md) (not reached)
-- [G24: `decline` exits with 0 before the leave is saved](bugs/g24-decline-exits-with-0-before-the-leave.md) (not reached)
 - [GA1: `devices revoke-this` ends your place in a group that the phone has been seated in but has not yet entered](bugs/ga1-devices-revoke-this-ends-your-place-in.md) (not reached)
 - [GA2: A queued `devices revoke-this` that would cost a group waits for good](bugs/ga2-a-queued-devices-revoke-this-that-would.md) (not reached)
 - [GA3: One message over the daily quota holds up `devices revoke-this`](bugs/ga3-one-message-over-the-daily-quota-holds.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
 - [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md) (not reached)
-- [I3: A reboot while another relay is regaining its vote delays a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md) (not reached)
 - [I4: `hawser-load` counts a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md) (not reached)
 - [I6: With round trips of over 0.75 s, catching up almost stops](bugs/i6-with-round-trips-of-over-0-75.md) (not reached)
-- [J1, B5, WP1: Blocking somebody can leave a group that you share with them](bugs/j1-blocking-somebody-can-leave-a-group-that.md) (tried)
-- [J4, U3, B6, F5: A queued or restored `unblock` undoes a later `block`](bugs/j4-a-queued-or-restored-unblock-undoes-a.md) (not reached)
-- [J5: Blocking one person can discard the messages of a group that another added you to](bugs/j5-blocking-one-person-can-discard-the-messages.md) (tried)
-- [J6: Accepting a request does not lift its pause on your other devices](bugs/j6-accepting-a-request-does-not-lift-its.md) (not reached)
-- [J7, F17, F12: Clerks' commands and `enrol` can exit with 5 after the change was made](bugs/j7-clerks-commands-and-enrol-can-exit-with.md) (not reached)
-- [J11: Offline, `decline` exits with 0 although the device is still a member](bugs/j11-offline-decline-exits-with-0-although-the.md) (not reached)
-- [J13, V3: Two commands on one device can starve each other on a slow link](bugs/j13-two-commands-on-one-device-can-starve.md) (not reached)
 - [JA1: An admin who is over her quota cannot finish a removal](bugs/ja1-an-admin-who-is-over-her-quota.md) (not reached)
 - [JA2: A device that must rejoin while its owner is suspended or over quota loses the messages of that time](bugs/ja2-a-device-that-must-rejoin-while-its.md) (not reached)
 - [JA3: The last seated device's leave ends a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md) (not reached)
-- [JA4: On full disks or over quota, a recovery ends the old phone but says that it has not enrolled](bugs/ja4-on-full-disks-or-over-quota-a.md) (not reached)
-- [JA5: A device whose clock stood still accuses an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (not reached)
 - [JB1: One removal a second shuts out a slow sender for as long as it lasts](bugs/jb1-one-removal-a-second-shuts-out-a.md) (not reached)
 - [JB2: Somebody who was removed and added again between two commands is told that they are out](bugs/jb2-somebody-who-was-removed-and-added-again.md) (not reached)
 - [JB3: `read` gives up after 5 s in a moving backlog that spans many seats](bugs/jb3-read-gives-up-after-5-s-in.md) (not reached)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md) (not reached)
 - [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md) (not reached)
 - [K3: A revoked clerk's key can still reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md) (not reached)
-- [K4: `admin resume` from an old copy of the folder can fork a group](bugs/k4-admin-resume-from-an-old-copy-of.md) (not reached)
 - [K5: Somebody whose leave an operator's revocation overrode is seated again, unasked](bugs/k5-somebody-whose-leave-an-operators-revocation-overrode.md) (not reached)
-- [K8: A stranger's groups can exceed the quota on downloads](bugs/k8-a-strangers-groups-can-exceed-the-quota.md) (not reached)
-- [K9: A device whose disk is put back from an image can lose messages unless it first runs `status`](bugs/k9-a-device-whose-disk-is-put-back.md) (not reached)
-- [K12: A device that sends ahead of its backlog can encrypt for a revoked phone, if its relay is captured](bugs/k12-a-device-that-sends-ahead-of-its.md) (not reached)
-- [K13: The block list is unsigned](bugs/k13-the-block-list-is-unsigned-so-a.md) (not reached)
+- [K13: The block list is unsigned](bugs/k13-the-block-list-is-unsigned-so-a.md) (tried)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (not reached)
 - [K15: Members who connect only briefly never seat a new phone](bugs/k15-members-who-connect-only-briefly-never-seat.md) (not reached)
-- [K17: A clerk's groups beyond 128](bugs/k17-a-clerks-groups-beyond-128-and-a.md) (not reached)
-- [K18: Disappearing messages went unseen, or stayed](bugs/k18-disappearing-messages-went-unseen-or-stayed.md) (tried)
 - [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K20: `call-off` through a cut-off node undoes a confirmed order](bugs/k20-call-off-through-a-cut-off-node.md) (not reached)
 - [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
-- [K23: Names and mentions that date from 0.1.0 can be wrong](bugs/k23-names-and-mentions-that-date-from-0.md) (not reached)
 - [K24: A failover delays a push by 12 s](bugs/k24-a-failover-delays-a-push-by-12.md) (tried)
 - [K25: Behind a backlog, refusals come late, previews are printed twice](bugs/k25-behind-a-backlog-refusals-come-late-previews.md) (not reached)
 - [K26: An operator's key cannot be revoked, a captured relay can replay an old removal](bugs/k26-an-operators-key-cannot-be-revoked-a.md) (not reached)
@@ -351,7 +314,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K28: Some figures and verdicts in the guides are out of date](bugs/k28-some-figures-and-verdicts-in-the-guides.md) (not reached)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md) (not reached)
 - [M9: A device could be stranded for good](bugs/m9-a-device-could-be-stranded-for-good.md) (not reached)
-- [M17: A paused request loses messages](bugs/m17-a-paused-request-loses-messages.md) (not reached)
+- [M17: A paused request loses messages](bugs/m17-a-paused-request-loses-messages.md) (tried)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (not reached)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (not reached)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (not reached)
@@ -372,20 +335,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
-- [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md) (not reached)
+- [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md) (tried)
 - [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md) (not reached)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
-- [N550: The web app takes a relay of another version for a final rejection](bugs/n550-the-web-app-takes-a-relay-of.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
 - [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
 - [N613: Overload misses its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md) (not reached)
-- [N630: A large download begins again each time that another process takes over the device](bugs/n630-a-large-download-begins-again-each-time.md) (not reached)
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
-- [N660: A group that you have left stays on the list until another member comes online](bugs/n660-a-group-that-you-have-left-stays.md) (not reached)
-- [N661: `@` does not suggest people by display names that have not been on show](bugs/n661-does-not-suggest-people-by-display-names.md) (not reached)
-- [N663: A tap on the push for a new group says that there is no such group, until it has been joined](bugs/n663-a-tap-on-the-push-for-a.md) (not reached)
-- [N670: A group that a restore of the relays has lost cannot be left](bugs/n670-a-group-that-a-restore-of-the.md) (not reached)
-- [N671: The `send` of a member who has just been removed sometimes gives no advice](bugs/n671-the-send-of-a-member-who-has.md) (not reached)
 - [N672: `hawser-load follower` sometimes fails its set-up](bugs/n672-hawser-load-follower-sometimes-fails-its-set.md) (not reached)
 - [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md) (not reached)
 - [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md) (not reached)
@@ -410,85 +366,22 @@ Each says whether a fix has been tried since `414cbc76`.
 - [S19: `call-off` leaves a waiting `declare-dead`](bugs/s19-call-off-leaves-a-waiting-declare-dead.md) (not reached)
 - [S20: Five small answers of the operator's commands are wrong](bugs/s20-five-small-answers-of-the-operators-commands.md) (not reached)
 - [S22: An abandoned `replace` can later remove a sound node](bugs/s22-an-abandoned-replace-can-later-remove-a.md) (not reached)
-- [SA1: After a rollback, one relay that is restored from the lost period can lead](bugs/sa1-after-a-rollback-one-relay-that-is.md) (not reached)
-- [SA2: Putting newer disks back on only some relays leaves the rest forked](bugs/sa2-putting-newer-disks-back-on-only-some.md) (not reached)
 - [SA3: A named successor who recovers her phone before any member connects is passed over](bugs/sa3-a-named-successor-who-recovers-her-phone.md) (not reached)
-- [SA4: Repeating a change of nodes that a rollback lost can stop sends](bugs/sa4-repeating-a-change-of-nodes-that-a.md) (not reached)
 - [SA5: A suspended person who tries to link or add can then neither send nor leave](bugs/sa5-a-suspended-person-who-tries-to-link.md) (not reached)
 - [SB1: At relays of `414cbc76`, this release's `admin remove` returns before history is safe](bugs/sb1-at-relays-of-414cbc76-this-releases-admin.md) (not reached)
 - [SB3: During a handover, an order says that a cold start waits for nodes that are running](bugs/sb3-during-a-handover-an-order-says-that.md) (not reached)
 - [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md) (not reached)
-- [U4: Where TCP is dropped, one silent relay costs ten minutes offline](bugs/u4-where-tcp-is-dropped-one-silent-relay.md) (not reached)
-- [U5: After a mistyped code, the right one no longer works in that home](bugs/u5-after-a-mistyped-code-the-right-one.md) (not reached)
-- [U6: No push comes for a request that was accepted on another device](bugs/u6-no-push-comes-for-a-request-that.md) (not reached)
-- [U7: Some ordinary rosters are misread, with exit code 0](bugs/u7-some-ordinary-rosters-are-misread-with-exit.md) (not reached)
-- [U9: A later run of a roster strips the links from its invitations](bugs/u9-a-later-run-of-a-roster-strips.md) (not reached)
-- [U10: A recovery code is refused in the forms in which people keep it](bugs/u10-a-recovery-code-is-refused-in-the.md) (not reached)
-- [U11: One unfinished row stops a whole roster](bugs/u11-one-unfinished-row-stops-a-whole-roster.md) (not reached)
-- [V1: `read` into a pager takes the whole device off the network](bugs/v1-read-into-a-pager-takes-the-whole.md) (not reached)
-- [V2: Listeners wait in silence behind a suspended command](bugs/v2-listeners-wait-in-silence-behind-a-suspended.md) (not reached)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [V5: On a thin link, `read` never gets past one long message](bugs/v5-on-a-thin-link-read-never-gets.md) (not reached)
-- [V10: `send --no-wait` can exit with 3 although earlier lines are sent](bugs/v10-send-no-wait-can-exit-with-3.md) (not reached)
-- [V11: A command panics if it cannot write to standard error](bugs/v11-a-command-panics-if-it-cannot-write.md) (not reached)
-- [V12: `fetch_file` returns the file of a message that has disappeared](bugs/v12-fetch-file-returns-the-file-of-a.md) (not reached)
-- [V17: `notify` misses a mention that an edit adds](bugs/v17-notify-misses-a-mention-that-an-edit.md) (not reached)
-- [V21: `attach` gives up on a file that another process is uploading](bugs/v21-attach-gives-up-on-a-file-that.md) (not reached)
-- [VA4: In the web app, what is sent behind large files can lose its lifetime](bugs/va4-in-the-web-app-what-is-sent.md) (not reached)
-- [VA5: The web app does not warn that HEIC and MOV files may hold a location](bugs/va5-the-web-app-does-not-warn-that.md) (not reached)
-- [VA6: A mention that a dash follows alerts nobody](bugs/va6-a-mention-that-a-dash-follows-alerts.md) (not reached)
-- [VA7: A mention of a handle with spaces can alert the owner of a shorter one](bugs/va7-a-mention-of-a-handle-with-spaces.md) (not reached)
-- [VA8: The bindings ignore the device's `disappear` setting](bugs/va8-the-bindings-ignore-the-devices-disappear-setting.md) (not reached)
-- [VA9: Some Korean and Japanese links are cut short](bugs/va9-some-korean-and-japanese-links-are-cut.md) (not reached)
-- [VA10: The web app cannot send a file whose original has been deleted, until it is reloaded](bugs/va10-the-web-app-cannot-send-a-file.md) (not reached)
 - [VA12: A cancelled `open` in Kotlin can leave a client that nothing can stop](bugs/va12-a-cancelled-open-in-kotlin-can-leave.md) (not reached)
-- [VA13: A queued edit undoes a later one from another device](bugs/va13-a-queued-edit-undoes-a-later-one.md) (not reached)
-- [VA16: A reply becomes a plain message, without a word, if its target disappears](bugs/va16-a-reply-becomes-a-plain-message-without.md) (not reached)
-- [VA17: Search ignores queued edits](bugs/va17-search-ignores-queued-edits.md) (not reached)
 - [VB1: Linking a new phone and revoking the old one turns a stranger's requests into ordinary groups](bugs/vb1-linking-a-new-phone-and-revoking-the.md) (not reached)
-- [VB2: `chat` exits with 0 in silence while a `/remove` is still queued](bugs/vb2-chat-exits-with-0-in-silence-while.md) (not reached)
 - [VB3: A program that revokes its own device is told that it failed](bugs/vb3-a-program-that-revokes-its-own-device.md) (not reached)
-- [VB4: A `stop` whose wait is cancelled leaves the client running](bugs/vb4-a-stop-whose-wait-is-cancelled-leaves.md) (not reached)
-- [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (not reached)
 - [VB6: A change that is asked for with no signal undoes a later one, if the signal returns within 15 s](bugs/vb6-a-change-that-is-asked-for-with.md) (not reached)
 - [VB7: A message that waits for an offline removal reaches its target, if others have removed and added them meanwhile](bugs/vb7-a-message-that-waits-for-an-offline.md) (not reached)
-- [WA1: Rebuilding a damaged index can erase a disappearing message early](bugs/wa1-rebuilding-a-damaged-index-can-erase-a.md) (not reached)
-- [WA2: One damaged entry can undo an edit](bugs/wa2-one-damaged-entry-can-undo-an-edit.md) (not reached)
-- [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md) (not reached)
-- [WA4: A storage limit deletes the last copy of a newer file before older messages](bugs/wa4-a-storage-limit-deletes-the-last-copy.md) (not reached)
-- [WK4: The web app promises pushes although the relays refuse its push service](bugs/wk4-the-web-app-promises-pushes-although-the.md) (not reached)
-- [WK5: The web app promises pushes although the relays have no push key](bugs/wk5-the-web-app-promises-pushes-although-the.md) (not reached)
-- [WK7: A reply that is written in a backlog can fail out of its writer's sight](bugs/wk7-a-reply-that-is-written-in-a.md) (not reached)
-- [WK8: A file that is sent in a backlog holds up all later words](bugs/wk8-a-file-that-is-sent-in-a.md) (not reached)
-- [WK10: After a leave, the app says that the relays have yet to hear of it](bugs/wk10-after-a-leave-the-app-says-that.md) (not reached)
-- [WK11: A reply says that its message is not on this device](bugs/wk11-a-reply-says-that-its-message-is.md) (not reached)
-- [WK12: A message that is sent just as another tab takes over can be lost or left in the box](bugs/wk12-a-message-that-is-sent-just-as.md) (not reached)
-- [WK13: Several small displays about what is kept are wrong](bugs/wk13-several-small-displays-about-what-is-kept.md) (not reached)
 - [WP2: The web app says that linking succeeded](bugs/wp2-the-web-app-says-that-linking-succeeded.md) (not reached)
-- [WP3: Recovery turns a stranger's requests into ordinary groups](bugs/wp3-recovery-turns-a-strangers-requests-into-ordinary.md) (not reached)
 - [WP4: Linking in the web app leaves false failures in groups](bugs/wp4-linking-in-the-web-app-leaves-false.md) (not reached)
-- [WP5: A stranger's group cannot be got rid of once it has been answered](bugs/wp5-a-strangers-group-cannot-be-got-rid.md) (not reached)
-- [WP7: The web app says of people in your groups that they are in none](bugs/wp7-the-web-app-says-of-people-in.md) (not reached)
-- [WP8: What somebody sent while blocked shows after an unblock](bugs/wp8-what-somebody-sent-while-blocked-shows-after.md) (not reached)
-- [WP9: A revoked phone ignores a new invitation or recovery code](bugs/wp9-a-revoked-phone-ignores-a-new-invitation.md) (not reached)
-- [WP10: Somebody who has been removed is shown wrong details](bugs/wp10-somebody-who-has-been-removed-is-shown.md) (not reached)
-- [WP11: Two members are shown different lists of epochs](bugs/wp11-two-members-are-shown-different-lists-of.md) (not reached)
-- [WP12: Several small displays about people are wrong](bugs/wp12-several-small-displays-about-people-are-wrong.md) (not reached)
-- [WT2: A queued message that is corrected loses its place in the order](bugs/wt2-a-queued-message-that-is-corrected-loses.md) (not reached)
-- [WT8: A link that holds `/@handle` counts as a mention](bugs/wt8-a-link-that-holds-handle-counts-as.md) (not reached)
-- [WT9: "Correct" mixes a queued message with what is being typed](bugs/wt9-correct-mixes-a-queued-message-with-what.md) (not reached)
-- [WT10: "Correct" can make a disappearing message permanent](bugs/wt10-correct-can-make-a-disappearing-message-permanent.md) (not reached)
-- [WT12: The actions sheet and the reply bar show words from before an edit](bugs/wt12-the-actions-sheet-and-the-reply-bar.md) (not reached)
-- [WT14: Several small displays in a chat are wrong](bugs/wt14-several-small-displays-in-a-chat-are.md) (not reached)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
-- [Y2: A clock that leaps forward erases disappearing messages that were never shown](bugs/y2-a-clock-that-leaps-forward-erases-disappearing.md) (not reached)
 - [Y4: After a year, one unused device makes every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (not reached)
-- [Y6: A blocked person can wake a sleeping phone every minute](bugs/y6-a-blocked-person-can-wake-a-sleeping.md) (not reached)
-- [Y7: After `decline`, a contact who adds you back cannot wake you](bugs/y7-after-decline-a-contact-who-adds-you.md) (not reached)
-- [Y10: `connection` calls a device offline while another process runs it](bugs/y10-connection-calls-a-device-offline-while-another.md) (not reached)
-- [Y11: A delayed report of what to push undoes a later one](bugs/y11-a-delayed-report-of-what-to-push.md) (not reached)
-- [Y12: While a restock waits, a connected device says that no relay answers](bugs/y12-while-a-restock-waits-a-connected-device.md) (not reached)
-- [Y13: After `decline`, a leave's ticket succeeds unproved](bugs/y13-after-decline-a-leaves-ticket-succeeds-unproved.md) (not reached)
 - [Z13: A member can mark another person's open invitation or recovery code as spent](bugs/z13-a-member-can-mark-another-persons-open.md) (not reached)
 
 ### Fixed
@@ -517,22 +410,47 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A22: An admin who was being removed still added a stranger](bugs/a22-an-admin-who-was-going-still-added.md)
 - [A23: Two handles could be drawn alike, or differ only in case](bugs/a23-handles-that-are-drawn-alike.md)
 - [B1: After an upgrade that kept the votes, a restore let revoked phones back in](bugs/b1-a-restore-after-a-warm-upgrade.md)
+- [B2: After a rollback, a person's devices keep different block lists](bugs/b2-after-a-rollback-a-persons-devices-keep.md)
 - [B3: `relay --check` does not try the UDP port](bugs/b3-relay-check-does-not-try-the-udp.md)
+- [B4: A rename that was in flight under 0.1.0 was reported as failed, and sent all the same](bugs/b4-a-rename-that-was-under-way-in.md)
+- [B8: A device that missed a rename of 0.1.0 never learnt the name](bugs/b8-a-device-that-missed-a-rename-under.md)
+- [B9: Two kinds of command that worked in 0.1.0 exited with 2](bugs/b9-two-kinds-of-command-that-worked-in.md)
+- [B10: A leave that was queued beyond retention undid a later addition](bugs/b10-a-leave-that-was-queued-long-ago.md)
+- [B11: After a cold start an interrupted roster failed, and a clerk's clock mattered](bugs/b11-after-a-cold-start-an-interrupted-roster.md)
+- [B12: After a rollback a stopped group looked healthy, and a removed device was not warned](bugs/b12-after-a-rollback-a-stopped-group-looks.md)
 - [B13: `enrol` deleted an enrolled device](bugs/b13-enrol-deleted-an-enrolled-device.md)
+- [B16: After a rollback the relays handed out spent key packages](bugs/b16-after-a-rollback-relays-hand-out-spent.md)
 - [B17: The lead encrypted under a commit that the relays had lost](bugs/b17-the-lead-sent-under-a-lost-commit.md)
+- [C1, F2: A relay that needed many snapshots fetched their first parts for ever](bugs/c1-snapshots-never-arrive.md)
+- [C2: A relay caught up only from its neighbour](bugs/c2-a-relay-catches-up-only-from-its.md)
 - [C3: A relay with no neighbour was never ready again while people kept writing](bugs/c3-a-lone-relay-never-draws-level.md)
+- [C5: A clean restart on a full disk cost a relay its votes](bugs/c5-a-clean-restart-on-a-full-disk.md)
+- [C6: A starting relay did not treat truncated fragments or a damaged log as damage](bugs/c6-a-starting-relay-does-not-treat-truncated.md)
 - [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-clock-that-missed-an-outage-makes.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
+- [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
+- [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
 - [F6: A roster added the wrong person](bugs/f6-a-roster-can-add-somebody-whose-handle.md)
 - [F7: One flipped bit stopped every group](bugs/f7-one-flipped-bit-stopped-every-group.md)
+- [F9: One damaged snapshot and one emptied disk stopped a cluster of three](bugs/f9-one-damaged-snapshot-and-one-emptied-disk.md)
 - [F19: Catching up ended after sixteen groups](bugs/f19-catching-up-ended-after-sixteen-groups.md)
+- [F22: A restored device whose first command was refused did not rejoin](bugs/f22-a-restored-device-whose-first-command-is.md)
+- [F23: A new colleague is taken for a stranger](bugs/f23-a-new-colleague-is-taken-for-a.md)
+- [G3: A roster on another of the clerk's devices made every group again](bugs/g3-a-roster-that-is-applied-from-a.md)
+- [G4: Anybody's group of the same name stopped a roster](bugs/g4-anybodys-group-of-the-same-name-stops.md)
 - [G6, Z10: A clerk's Reservations were refused as padding, and their addition never ended](bugs/g6-long-handles-jammed-a-clerks-device.md)
 - [G7: An unconfirmed group held a removal, and every roster](bugs/g7-an-unconfirmed-group-held-a-removal.md)
 - [G8: A roster denied work that it had queued](bugs/g8-a-clerks-roster-can-exit-with-5.md)
 - [G9: Revoking the old phone from itself cost its owner every quiet group](bugs/g9-changing-phones-lost-quiet-groups.md)
+- [G10: Of two new devices that are seated together, the first takes its owner's groups for requests](bugs/g10-of-two-new-devices-that-are-seated.md)
 - [G11: A roster filled a worker's group](bugs/g11-a-roster-fills-a-workers-own-group.md)
 - [G12: An old addition undid a removal, if the person's phone had just been revoked](bugs/g12-an-old-addition-undid-a-removal.md)
 - [G15: A returner never believed that its old seat had gone](bugs/g15-a-returner-never-believed-its-removal.md)
+- [G19, F13: A roster said "nothing to do" of people who could never get in](bugs/g19-a-roster-says-nothing-to-do-of.md)
+- [G20: A new phone that a blocked person seats late leaves its owner's own group](bugs/g20-a-new-phone-that-a-blocked-person.md)
+- [G21: A blocked person can keep adding you to a group that you have left](bugs/g21-a-blocked-person-can-keep-adding-you.md)
+- [G22: An interrupted roster left invitations that nobody could cancel](bugs/g22-an-interrupted-roster-leaves-working-invitations-that.md)
+- [G24: `decline` exited with 0 before the leave was in the log](bugs/g24-decline-exits-with-0-before-the-leave.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](bugs/h2-empty-creates-hung-leaders.md)
 - [H3: Revoking one's own devices hung every relay](bugs/h3-revoking-ones-own-devices-hung-every-relay.md)
@@ -550,17 +468,34 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H15: Long messages froze the page](bugs/h15-long-messages-froze-the-page.md)
 - [H16: A long history stopped the web app](bugs/h16-a-long-history-stops-the-web-app.md)
 - [H17: The web app stopped or went blank](bugs/h17-the-web-app-stopped-or-went-blank.md)
+- [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)
 - [I5: `hawser-load` passed a run in which a relay crashed](bugs/i5-a-run-passed-although-a-relay-crashed.md)
 - [I7: A dead QUIC connection stays open while anything is written to it](bugs/i7-a-dead-quic-connection-stays-open-while.md)
+- [J1, B5, WP1: Blocking somebody can leave a group that you share with them](bugs/j1-blocking-somebody-can-leave-a-group-that.md)
 - [J2, G1: Of a new phone and a device that it had linked, only one ever joined](bugs/j2-a-linked-device-took-the-phones-seat.md)
 - [J3, G14, WK6: A device's revocation of itself dropped its queued removals and messages](bugs/j3-revoke-this-dropped-queued-work.md)
+- [J4, U3, B6, F5: A queued or restored `unblock` undoes a later `block`](bugs/j4-a-queued-or-restored-unblock-undoes-a.md)
+- [J5: Blocking one person can discard the messages of a group that another added you to](bugs/j5-blocking-one-person-can-discard-the-messages.md)
+- [J6: Accepting a request does not lift its pause on your other devices](bugs/j6-accepting-a-request-does-not-lift-its.md)
+- [J7, F17, F12: Clerks' commands and `enrol` exited with 5 after they were done](bugs/j7-clerks-commands-and-enrol-can-exit-with.md)
 - [J8, F3, K6: A recovery code could be used up while the lost phone stayed a member](bugs/j8-a-recovery-code-can-be-used-up.md)
 - [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md)
 - [J10, V19, F20: A stale name picked the wrong group](bugs/j10-a-groups-name-is-resolved-by-stale.md)
+- [J11: Offline, `decline` exited with 0 although the device was still a member](bugs/j11-offline-decline-exits-with-0-although-the.md)
 - [J12, G17: Beside another command, `remove` sat out its timeout before it queued anything](bugs/j12-a-removal-waited-beside-another-command.md)
+- [J13, V3: Two commands that shared a device starved each other](bugs/j13-two-commands-on-one-device-can-starve.md)
+- [JA4: On full disks or over the quota, a recovery said "not enrolled yet"](bugs/ja4-on-full-disks-or-over-quota-a.md)
+- [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md)
+- [K4: `admin resume` from an old copy of the folder could fork a group](bugs/k4-admin-resume-from-an-old-copy-of.md)
 - [K7: Repeating a roster undid a removal](bugs/k7-repeating-a-roster-brings-back-people-whom.md)
+- [K8: A stranger's groups can exceed the quota on downloads](bugs/k8-a-strangers-groups-can-exceed-the-quota.md)
+- [K9: A device whose disk was put back from an image lost messages](bugs/k9-a-device-whose-disk-is-put-back.md)
 - [K10: Connections of 64 KiB never reached the commits](bugs/k10-short-connections-never-reached-the-commits.md)
 - [K11: The library's removal of `ipek` succeeded, and `İpek` read on](bugs/k11-a-removal-by-a-near-name-succeeded.md)
+- [K12: A device that sent ahead of its backlog could encrypt for a revoked phone](bugs/k12-a-device-that-sends-ahead-of-its.md)
+- [K17: A clerk's groups beyond 128](bugs/k17-a-clerks-groups-beyond-128-and-a.md)
+- [K18: Disappearing messages went unseen, or stayed](bugs/k18-disappearing-messages-went-unseen-or-stayed.md)
+- [K23: Names and mentions that dated from 0.1.0 were wrong](bugs/k23-names-and-mentions-that-date-from-0.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
 - [M4: Any member could spend a newcomer's key package](bugs/m4-any-member-could-spend-a-key-package.md)
@@ -794,12 +729,19 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
 - [N514: A command aborted as it exited](bugs/n514-a-command-aborted-as-it-exited.md)
 - [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
+- [N550: The web app takes a relay of another version for a final rejection](bugs/n550-the-web-app-takes-a-relay-of.md)
 - [N570, K16: A lagging relay served a revoked device for 15 s](bugs/n570-a-lagging-relay-served-a-revoked-device.md)
 - [N571: An operator could list itself as a node](bugs/n571-an-operator-could-list-itself-as-a-node.md)
 - [N580: QR codes of one size did not scan](bugs/n580-codes-of-one-size-did-not-scan.md)
 - [N610, I1: A member on a quick link hid those on slow ones](bugs/n610-a-quick-member-hid-the-slow-ones.md)
 - [N611: A late answer doubled every later fetch](bugs/n611-a-late-answer-doubled-every-fetch.md)
+- [N630: A large download began again each time that another process took over the device](bugs/n630-a-large-download-begins-again-each-time.md)
 - [N650: A crowd that was catching up thrashed the page cache](bugs/n650-a-crowd-thrashed-the-page-cache.md)
+- [N660: A group that you have left stays on the list until another member comes online](bugs/n660-a-group-that-you-have-left-stays.md)
+- [N661: `@` does not suggest people by display names that have not been on show](bugs/n661-does-not-suggest-people-by-display-names.md)
+- [N663: A tap on the push for a new group says that there is no such group, until it has been joined](bugs/n663-a-tap-on-the-push-for-a.md)
+- [N670: A group that a restore of the relays had lost could not be left](bugs/n670-a-group-that-a-restore-of-the.md)
+- [N671: The `send` of a member who had just been removed gave no advice](bugs/n671-the-send-of-a-member-who-has.md)
 - [O1: A list of people lost rows](bugs/o1-remove-from-skips-rows-and-exits-with.md)
 - [O3: A Python program can abort as it exits](bugs/o3-a-python-program-can-abort-as-it.md)
 - [O4: The Docker image does not build](bugs/o4-the-docker-image-does-not-build.md)
@@ -829,51 +771,115 @@ Each says whether a fix has been tried since `414cbc76`.
 - [S7: Relays do not log invitations](bugs/s7-relays-do-not-log-invitations-even-those.md)
 - [S9: A new node was ready before it held any history](bugs/s9-a-new-node-is-ready-without-its-share.md)
 - [S21: One slow clock brought a shortening of retention forward](bugs/s21-a-slow-clock-makes-a-shorter-retention.md)
+- [SA1: After a rollback, one disk from the lost period forked the log](bugs/sa1-after-a-rollback-one-relay-that-is.md)
+- [SA2: Putting newer disks back on only some relays left the rest forked](bugs/sa2-putting-newer-disks-back-on-only-some.md)
+- [SA4: Repeating a change of nodes that a rollback had lost stopped sends](bugs/sa4-repeating-a-change-of-nodes-that-a.md)
 - [SB2: Relays of `414cbc76` open disks that this release has upgraded](bugs/sb2-relays-of-414cbc76-open-disks-that-this.md)
+- [T2: A test's browser sent a message while it was meant to be offline](bugs/t2-a-browser-that-was-offline-sent-a-message.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
 - [T15: Just after an outage, a short connection left another group's old messages to expire](bugs/t15-on-a-starved-machine-a-short-connection.md)
 - [U1, O2: A limit on a nearly full disk stopped the device](bugs/u1-a-limit-on-a-full-disk-stopped-the-device.md)
+- [U4: Where TCP is dropped, one silent relay costs ten minutes offline](bugs/u4-where-tcp-is-dropped-one-silent-relay.md)
+- [U5: After a mistyped code, the right one no longer worked in that home](bugs/u5-after-a-mistyped-code-the-right-one.md)
+- [U6: No push comes for a request that was accepted on another device](bugs/u6-no-push-comes-for-a-request-that.md)
+- [U7: Ordinary rosters were misread in silence](bugs/u7-some-ordinary-rosters-are-misread-with-exit.md)
 - [U8: An entry of `push.allow_hosts` that can match nothing passes the check](bugs/u8-an-entry-of-push-allow-hosts-that.md)
+- [U9: A later run of a roster stripped its links](bugs/u9-a-later-run-of-a-roster-strips.md)
+- [U10: A recovery code was refused in the forms in which people keep it](bugs/u10-a-recovery-code-is-refused-in-the.md)
+- [U11: One unfinished row stopped a whole roster](bugs/u11-one-unfinished-row-stops-a-whole-roster.md)
 - [U12: `relay --check` passes a `data_dir` that links to an unmounted volume](bugs/u12-relay-check-passes-a-data-dir-that.md)
+- [V1: `hawser read | less` took the device off the network](bugs/v1-read-into-a-pager-takes-the-whole.md)
+- [V2: Listeners waited in silence behind a suspended command](bugs/v2-listeners-wait-in-silence-behind-a-suspended.md)
 - [V6: A bookmark was the read mark](bugs/v6-a-bookmark-was-the-read-mark.md)
 - [V7: Failures used up the storage limit](bugs/v7-failures-used-up-the-storage-limit.md)
 - [V8: The limit erased an edit in silence](bugs/v8-the-limit-erased-an-edit-in-silence.md)
 - [V9: Saved files passed the limit](bugs/v9-saved-files-passed-the-limit.md)
+- [V10: `send --no-wait` exited with 3 and hid that earlier lines were queued](bugs/v10-send-no-wait-can-exit-with-3.md)
+- [V11: A command panicked if it could not write to its standard error](bugs/v11-a-command-panics-if-it-cannot-write.md)
+- [V12: `fetch_file` returned the file of a message that had disappeared](bugs/v12-fetch-file-returns-the-file-of-a.md)
 - [V13: A killed script had half a line sent, and its repeat called the whole line saved](bugs/v13-a-killed-script-sent-half-a-line.md)
 - [V14, F18: A device that connected every day lost its other groups' messages](bugs/v14-daily-commands-lost-other-groups.md)
 - [V15, F21: `send` never carried out what was queued in another group](bugs/v15-send-left-other-groups-work-queued.md)
 - [V16: The limit went by the order of fetching](bugs/v16-the-limit-went-by-order-of-fetching.md)
+- [V17: `notify` missed a mention that an edit had added](bugs/v17-notify-misses-a-mention-that-an-edit.md)
 - [V18: `read -n` marked what it had left out](bugs/v18-read-marked-what-it-left-out.md)
 - [V20: A fetch pushed out its own message](bugs/v20-a-fetch-pushed-out-its-own-message.md)
+- [V21: `attach` gave up on a file that was making progress in another process](bugs/v21-attach-gives-up-on-a-file-that.md)
 - [VA1: `chat` sent other words than were typed](bugs/va1-chat-drops-tabs-and-line-feeds-and.md)
 - [VA2: `chat` stopped in a paste of over 1 KiB](bugs/va2-chat-stops-in-a-paste-of-over.md)
 - [VA3: Words that began with `-h` exited with 0, and were not sent](bugs/va3-send-attach-and-edit-exit-with-0.md)
+- [VA4: In the web app, what is sent behind large files can lose its lifetime](bugs/va4-in-the-web-app-what-is-sent.md)
+- [VA5: The web app does not warn that HEIC and MOV files may hold a location](bugs/va5-the-web-app-does-not-warn-that.md)
+- [VA6: A mention that a dash follows alerts nobody](bugs/va6-a-mention-that-a-dash-follows-alerts.md)
+- [VA7: A mention of a handle with spaces can alert the owner of a shorter one](bugs/va7-a-mention-of-a-handle-with-spaces.md)
+- [VA8: The bindings ignored the device's `disappear` setting](bugs/va8-the-bindings-ignore-the-devices-disappear-setting.md)
+- [VA9: Some Korean and Japanese links are cut short](bugs/va9-some-korean-and-japanese-links-are-cut.md)
+- [VA10: The web app cannot send a file whose original has been deleted, until it is reloaded](bugs/va10-the-web-app-cannot-send-a-file.md)
 - [VA11: A client that was opened on a relative path fails once the program changes directory](bugs/va11-a-client-that-was-opened-on-a.md)
+- [VA13: A queued edit undoes a later one from another device](bugs/va13-a-queued-edit-undoes-a-later-one.md)
 - [VA14: `chat` sent the line after a `/remove` that it had turned down](bugs/va14-chat-sends-the-line-after-a-remove.md)
 - [VA15: A list of people to remove took the user's own other devices](bugs/va15-a-list-of-people-to-remove-that.md)
+- [VA16: A reply becomes a plain message, without a word, if its target disappears](bugs/va16-a-reply-becomes-a-plain-message-without.md)
+- [VA17: Search ignores queued edits](bugs/va17-search-ignores-queued-edits.md)
+- [VB2: `chat` exits with 0 in silence while a `/remove` is still queued](bugs/vb2-chat-exits-with-0-in-silence-while.md)
+- [VB4: A `stop` whose wait is cancelled leaves the client running](bugs/vb4-a-stop-whose-wait-is-cancelled-leaves.md)
+- [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md)
+- [WA1: Rebuilding a damaged index changed the lifetimes of disappearing messages](bugs/wa1-rebuilding-a-damaged-index-can-erase-a.md)
+- [WA2: One damaged entry undid an edit in silence](bugs/wa2-one-damaged-entry-can-undo-an-edit.md)
+- [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md)
+- [WA4: A storage limit deleted the last copy of a file, and kept older messages](bugs/wa4-a-storage-limit-deletes-the-last-copy.md)
 - [WK1: The limit wiped a whole chat](bugs/wk1-the-limit-wiped-a-whole-chat.md)
 - [WK2: Failed files used up the limit](bugs/wk2-failed-files-used-up-the-limit.md)
 - [WK3: A browser deleted newer messages first](bugs/wk3-a-browser-deleted-newer-messages-first.md)
+- [WK4: The web app promises pushes although the relays refuse its push service](bugs/wk4-the-web-app-promises-pushes-although-the.md)
+- [WK5: The web app promises pushes although the relays have no push key](bugs/wk5-the-web-app-promises-pushes-although-the.md)
+- [WK7: A reply that is written in a backlog can fail out of its writer's sight](bugs/wk7-a-reply-that-is-written-in-a.md)
+- [WK8: A file that is sent in a backlog holds up all later words](bugs/wk8-a-file-that-is-sent-in-a.md)
 - [WK9: Search showed trimmed words](bugs/wk9-search-showed-trimmed-words.md)
+- [WK10: After a leave, the app says that the relays have yet to hear of it](bugs/wk10-after-a-leave-the-app-says-that.md)
+- [WK11: A reply says that its message is not on this device](bugs/wk11-a-reply-says-that-its-message-is.md)
+- [WK12: A message that is sent just as another tab takes over can be lost or left in the box](bugs/wk12-a-message-that-is-sent-just-as.md)
+- [WK13: Several small displays about what is kept are wrong](bugs/wk13-several-small-displays-about-what-is-kept.md)
+- [WP3: Recovery turns a stranger's requests into ordinary groups](bugs/wp3-recovery-turns-a-strangers-requests-into-ordinary.md)
+- [WP5: A stranger's group cannot be got rid of once it has been answered](bugs/wp5-a-strangers-group-cannot-be-got-rid.md)
 - [WP6: A double tap unblocked two people](bugs/wp6-a-double-tap-unblocked-two-people.md)
+- [WP7: The web app says of people in your groups that they are in none](bugs/wp7-the-web-app-says-of-people-in.md)
+- [WP8: What somebody sent while blocked shows after an unblock](bugs/wp8-what-somebody-sent-while-blocked-shows-after.md)
+- [WP9: A revoked phone ignores a new invitation or recovery code](bugs/wp9-a-revoked-phone-ignores-a-new-invitation.md)
+- [WP10: Somebody who has been removed is shown wrong details](bugs/wp10-somebody-who-has-been-removed-is-shown.md)
+- [WP11: Two members are shown different lists of epochs](bugs/wp11-two-members-are-shown-different-lists-of.md)
+- [WP12: Several small displays about people are wrong](bugs/wp12-several-small-displays-about-people-are-wrong.md)
 - [WT1: Messages disappeared unread in a browser](bugs/wt1-messages-disappeared-unread.md)
+- [WT2: A queued message that is corrected loses its place in the order](bugs/wt2-a-queued-message-that-is-corrected-loses.md)
 - [WT3: A double tap cancelled two messages](bugs/wt3-a-double-tap-cancelled-two-messages.md)
 - [WT4: A double tap sent a hidden draft](bugs/wt4-a-double-tap-sent-a-hidden-draft.md)
 - [WT5: Sending cleared unseen mentions](bugs/wt5-sending-cleared-unseen-mentions.md)
 - [WT6: A jump that landed at the end marked all read](bugs/wt6-a-jump-to-the-end-marked-all-read.md)
 - [WT7: Typing stopped a chat from following its end](bugs/wt7-typing-stopped-the-following.md)
+- [WT8: A link that holds `/@handle` counts as a mention](bugs/wt8-a-link-that-holds-handle-counts-as.md)
+- [WT9: "Correct" mixes a queued message with what is being typed](bugs/wt9-correct-mixes-a-queued-message-with-what.md)
+- [WT10: "Correct" can make a disappearing message permanent](bugs/wt10-correct-can-make-a-disappearing-message-permanent.md)
 - [WT11: A queued message's buttons were hidden](bugs/wt11-a-queued-messages-buttons-were-hidden.md)
+- [WT12: The actions sheet and the reply bar show words from before an edit](bugs/wt12-the-actions-sheet-and-the-reply-bar.md)
 - [WT13: "Go to the latest" left the count](bugs/wt13-going-to-the-latest-left-the-count.md)
+- [WT14: Several small displays in a chat are wrong](bugs/wt14-several-small-displays-in-a-chat-are.md)
 - [X1: After a poisoned commit, members dropped messages whose keys they held](bugs/x1-poison-cost-the-keys-of-earlier-epochs.md)
 - [X2: A poisoner switched recovery off by reseating one device](bugs/x2-a-partial-reseat-switched-recovery-off.md)
 - [X4: One member's key packages made every reseat outlast its lease](bugs/x4-unfit-packages-multiplied-a-reseat.md)
 - [X5: A member kept others out of a reseat by copying their public keys](bugs/x5-a-copied-key-kept-a-member-out.md)
 - [X6: Nobody was told who had made a poisoned commit](bugs/x6-nobody-was-told-who-poisoned.md)
 - [Y1: A failover silences a group for an app that is opened during it](bugs/y1-a-failover-silences-a-group-for-an.md)
+- [Y2: A clock that leapt under a running program erased unseen disappearing messages](bugs/y2-a-clock-that-leaps-forward-erases-disappearing.md)
 - [Y3: A command dismissed an app's failed removal](bugs/y3-a-command-dismissed-an-apps-failed-removal.md)
 - [Y5: One hung push service holds up the same person's other pushes](bugs/y5-one-hung-push-service-holds-up-the.md)
+- [Y6: A blocked person can wake a sleeping phone every minute](bugs/y6-a-blocked-person-can-wake-a-sleeping.md)
+- [Y7: After `decline`, a contact who adds you back cannot wake you](bugs/y7-after-decline-a-contact-who-adds-you.md)
 - [Y8: Each change of leader renews an adder's allowance of pushes](bugs/y8-each-change-of-leader-renews-an-adders.md)
 - [Y9: The bindings hid people who had a place but no device](bugs/y9-the-bindings-hid-people-with-no-device.md)
+- [Y10: `connection` called a device offline while another process ran it](bugs/y10-connection-calls-a-device-offline-while-another.md)
+- [Y11: A delayed report of what to push undoes a later one](bugs/y11-a-delayed-report-of-what-to-push.md)
+- [Y12: While a restock waited, a connected device said that no relay answered](bugs/y12-while-a-restock-waits-a-connected-device.md)
+- [Y13: After `decline`, a leave's ticket succeeded unproved, and a creation's never ended](bugs/y13-after-decline-a-leaves-ticket-succeeds-unproved.md)
 - [Z1: A roll that every member accepted could not be loaded](bugs/z1-a-roll-that-could-not-be-loaded.md)
 - [Z2: One QUIC connection grew a relay's memory until it died](bugs/z2-retired-connection-ids-fill-a-relay.md)
 - [Z3: A clerk can fill a person's device list for good](bugs/z3-a-clerk-can-fill-a-persons-device.md)

@@ -4,10 +4,12 @@ Bug: I6
 
 Found by: the independent test of stalls at `414cbc76`.
 
-Open: With round trips of over 0.75 s, catching up almost stops.
-
 **How it showed.** On a long round trip, a returning device's window shrinks to 2 KiB, however wide its link is.
 
-**Not reached.** No fix has been tried.
+**Cause.** The receive window was what had arrived in the last 750 ms. Only one window arrives in a round trip, so on a longer one it shrank each time.
 
-**Test.** [`i6_the_window_collapses_on_a_long_round_trip.py`](../../audit/bugs/stalls/i6_the_window_collapses_on_a_long_round_trip.py), expected to fail.
+**Fix.** The horizon is at least two round trips. That figure is the lesser of the handshake's and the latest ping's, since a ping that waits behind the window would widen it without end.
+
+**Cost.** On such a link an answer can wait for two round trips of backlog.
+
+**Test.** `it_opens_however_long_the_round_trip_is`.

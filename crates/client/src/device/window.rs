@@ -4,10 +4,10 @@
 //! So while there is a backlog, the window is what the device has lately taken in [`HORIZON_MS`], as
 //! in TCP's receive-buffer autotuning. With no backlog it is at least [`LIVE_BYTES`], for bursts of live records.
 
-/// About the longest that an answer waits. A link with a shorter round trip is kept full.
+/// About the longest that an answer waits. Only one window arrives in a round trip, so on a longer
+/// link the horizon is two of those, or the window would shrink each time.
 const HORIZON_MS: u64 = 750;
-/// The delivery rate is measured over at least this long.
-const SAMPLE_MS: u64 = HORIZON_MS / 2;
+const LONGEST_HORIZON_MS: u64 = 10_000;
 const INITIAL_BYTES: u64 = 32 << 10;
 /// All of this may be on its way over a slow link when a backlog begins.
 const LIVE_BYTES: u64 = 1 << 20;
@@ -39,12 +39,14 @@ impl ReceiveWindow {
     }
 
     /// A frame has come.
-    pub(super) fn charge(&mut self, bytes: usize, now_ms: u64) {
+    pub(super) fn charge(&mut self, bytes: usize, round_trip_ms: u64, now_ms: u64) {
+        let horizon_ms = (2 * round_trip_ms).clamp(HORIZON_MS, LONGEST_HORIZON_MS);
+        let least_sample_ms = horizon_ms / 2;
         self.received_bytes += bytes as u64;
         self.sample_bytes += bytes as u64;
         self.sample_ms += now_ms - self.active_ms.replace(now_ms).unwrap_or(now_ms);
-        let measured_bytes = self.sample_bytes * HORIZON_MS / self.sample_ms.max(SAMPLE_MS);
-        if self.sample_ms >= SAMPLE_MS {
+        let measured_bytes = self.sample_bytes * horizon_ms / self.sample_ms.max(least_sample_ms);
+        if self.sample_ms >= least_sample_ms {
             // One sample can only halve it, as the relay may just have paused to read its disk.
             self.size_bytes /= 2;
             (self.sample_bytes, self.sample_ms) = (0, 0);
