@@ -196,6 +196,11 @@ impl Connection {
         self.keepalive.latest_round_trip_ms()
     }
 
+    /// The same, but not counting a backlog that a ping has waited behind.
+    pub(crate) fn unloaded_round_trip_ms(&self) -> u64 {
+        self.keepalive.round_trip_ms().min(self.round_trip_ms())
+    }
+
     pub(crate) fn heard_pong(&mut self, now_ms: u64) {
         self.keepalive.hear_pong(now_ms);
     }

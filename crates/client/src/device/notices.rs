@@ -45,7 +45,7 @@ impl Device {
             }
         }
         if self.connection.is_current(link) {
-            self.window.charge(bytes, self.cx.now_ms);
+            self.window.charge(bytes, self.connection.unloaded_round_trip_ms(), self.cx.now_ms);
             self.size_pages();
             self.connection.heard(self.cx.now_ms);
             self.expectant &= !self.cx.connected;

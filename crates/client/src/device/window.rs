@@ -95,4 +95,17 @@ mod tests {
             assert_eq!(grants, [None, Some(full_bytes.min(LIVE_BYTES) - INITIAL_BYTES), None]);
         }
     }
+
+    /// Bug I6. The link has room for anything, and each window arrives a round trip after the last.
+    #[test]
+    fn it_opens_however_long_the_round_trip_is() {
+        for round_trip_ms in [100, 800, 3000] {
+            let mut window = ReceiveWindow::new(LIVE_BYTES, false);
+            for round in 0..10 {
+                let bytes = window.size_bytes().min(LIVE_BYTES) as usize;
+                window.charge(bytes, round_trip_ms, round * round_trip_ms);
+            }
+            assert!(window.size_bytes() >= LIVE_BYTES, "at {round_trip_ms} ms");
+        }
+    }
 }
