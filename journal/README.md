@@ -287,9 +287,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GA2: A queued `devices revoke-this` that would cost a group waits for good](bugs/ga2-a-queued-devices-revoke-this-that-would.md) (not reached)
 - [GA3: One message over the daily quota holds up `devices revoke-this`](bugs/ga3-one-message-over-the-daily-quota-holds.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
-- [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md) (not reached)
 - [I4: `hawser-load` counts a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md) (not reached)
-- [I6: With round trips of over 0.75 s, catching up almost stops](bugs/i6-with-round-trips-of-over-0-75.md) (not reached)
 - [JA1: An admin who is over her quota cannot finish a removal](bugs/ja1-an-admin-who-is-over-her-quota.md) (not reached)
 - [JA2: A device that must rejoin while its owner is suspended or over quota loses the messages of that time](bugs/ja2-a-device-that-must-rejoin-while-its.md) (not reached)
 - [JA3: The last seated device's leave ends a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md) (not reached)
@@ -370,8 +368,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SA5: A suspended person who tries to link or add can then neither send nor leave](bugs/sa5-a-suspended-person-who-tries-to-link.md) (not reached)
 - [SB1: At relays of `414cbc76`, this release's `admin remove` returns before history is safe](bugs/sb1-at-relays-of-414cbc76-this-releases-admin.md) (not reached)
 - [SB3: During a handover, an order says that a cold start waits for nodes that are running](bugs/sb3-during-a-handover-an-order-says-that.md) (not reached)
-- [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md) (not reached)
-- [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
+- [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md) (tried)
+- [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (tried)
 - [V5: On a thin link, `read` never gets past one long message](bugs/v5-on-a-thin-link-read-never-gets.md) (not reached)
 - [VA12: A cancelled `open` in Kotlin can leave a client that nothing can stop](bugs/va12-a-cancelled-open-in-kotlin-can-leave.md) (not reached)
 - [VB1: Linking a new phone and revoking the old one turns a stranger's requests into ordinary groups](bugs/vb1-linking-a-new-phone-and-revoking-the.md) (not reached)
@@ -468,8 +466,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H15: Long messages froze the page](bugs/h15-long-messages-froze-the-page.md)
 - [H16: A long history stopped the web app](bugs/h16-a-long-history-stops-the-web-app.md)
 - [H17: The web app stopped or went blank](bugs/h17-the-web-app-stopped-or-went-blank.md)
+- [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md)
 - [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)
 - [I5: `hawser-load` passed a run in which a relay crashed](bugs/i5-a-run-passed-although-a-relay-crashed.md)
+- [I6: With round trips of over 0.75 s, catching up almost stops](bugs/i6-with-round-trips-of-over-0-75.md)
 - [I7: A dead QUIC connection stays open while anything is written to it](bugs/i7-a-dead-quic-connection-stays-open-while.md)
 - [J1, B5, WP1: Blocking somebody can leave a group that you share with them](bugs/j1-blocking-somebody-can-leave-a-group-that.md)
 - [J2, G1: Of a new phone and a device that it had linked, only one ever joined](bugs/j2-a-linked-device-took-the-phones-seat.md)
