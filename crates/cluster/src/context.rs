@@ -28,6 +28,8 @@ pub(crate) struct Context {
     pub(crate) config: Config,
     /// The election timeout before any stretching. That in `config` is the one in force.
     pub(crate) configured_timeout: Duration,
+    /// The heartbeat before [any peer's](Self::review_heartbeat) has shortened it, likewise.
+    pub(crate) configured_heartbeat: Duration,
     pub(crate) rng: fastrand::Rng,
     /// Random, so that an echo of an earlier run's stamp is not taken for one of ours.
     first_stamp: u64,
@@ -46,6 +48,8 @@ pub(crate) struct Context {
     pub(crate) requests: Vec<Request>,
     /// The changes that were called off under this version of the list. A leader may have logged one.
     withdrawn: Vec<Change>,
+    /// When each node was last learned to have a new standing or new addresses, since the start.
+    pub(crate) changed_at: BTreeMap<NodeId, Instant>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
     pub(crate) fetch_windows: FetchWindows,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
@@ -89,6 +93,7 @@ impl Context {
         let node_list = NodeList::configured(&config.nodes);
         Self {
             configured_timeout: config.timing.election_timeout,
+            configured_heartbeat: config.timing.heartbeat,
             first_stamp: rng.u64(1..1 << 55),
             rng,
             started: now,
@@ -101,6 +106,7 @@ impl Context {
             config,
             requests: Vec::new(),
             withdrawn: Vec::new(),
+            changed_at: BTreeMap::new(),
             peers: BTreeMap::new(),
             fetch_windows: FetchWindows::default(),
             leavers: BTreeSet::new(),
@@ -214,6 +220,15 @@ impl Context {
         if least != self.placement.nodes_per_leader() {
             self.placement = Placement::new(&self.node_list, &self.config.homes, least);
         }
+    }
+
+    /// Beats as often as its quickest peer, which judges it by a timeout that suits that pace.
+    pub(crate) fn review_heartbeat(&mut self) {
+        let since = self.now.checked_sub(self.config.timing.touch_timeout());
+        let heard = self.peers.values().filter(|peer| peer.was_heard_after(since));
+        let theirs = heard.filter_map(Peer::node_heartbeat).map(|it| it.interval);
+        self.config.timing.heartbeat =
+            theirs.filter(|it| !it.is_zero()).fold(self.configured_heartbeat, Ord::min);
     }
 
     pub(crate) fn is_complete(&self) -> bool {
@@ -341,6 +356,11 @@ impl Context {
             };
             self.requests = self.requests.iter().filter(stands).cloned().collect();
             self.withdrawn.clear();
+            for (id, entry) in &node_list.nodes {
+                if self.now > self.started && self.node_list.nodes.get(id) != Some(entry) {
+                    self.changed_at.insert(*id, self.now);
+                }
+            }
             self.node_list = node_list.clone();
             self.regions = Region::all(node_list, self.config.id);
             self.placement =
@@ -372,6 +392,7 @@ impl Context {
             };
             if is_due {
                 request.changes().iter().for_each(|it| self.drop_requests_about(it.subject()));
+                self.requests.retain(|it| it.action != request.action);
                 self.requests.push(request);
             }
             is_recorded &= !is_due;
@@ -379,13 +400,16 @@ impl Context {
         Ok(is_recorded)
     }
 
+    /// A death stays, as a cold start may have gone by it.
     pub(crate) fn drop_requests_about(&mut self, node: NodeId) {
-        self.requests.retain(|it| it.changes().iter().all(|change| change.subject() != node));
+        let is_about = |it: &Request| it.changes().iter().any(|change| change.subject() == node);
+        self.requests.retain(|it| it.is_death() || !is_about(it));
     }
 
     /// Asks for a call-off in place of the requests that it would make void, and returns their changes.
-    pub(crate) fn call_off(&mut self, since: u64) -> Vec<Change> {
-        let void = self.requests.extract_if(.., |it| it.since <= since && !it.is_death());
+    pub(crate) fn call_off(&mut self, since: u64, keeps_deaths: bool) -> Vec<Change> {
+        let is_void = |it: &mut Request| it.since <= since && !(keeps_deaths && it.is_death());
+        let void = self.requests.extract_if(.., is_void);
         for change in void.flat_map(|request| request.changes().to_vec()) {
             if !self.withdrawn.contains(&change) {
                 self.withdrawn.push(change);

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The version of the datagrams that archives exchange.
-pub const VERSION: u8 = 6;
+pub const VERSION: u8 = 7;
 
 /// The most segments that a [`Report`] names.
 pub(crate) const MAX_REPORTED: usize = 64;
@@ -74,6 +74,8 @@ pub(crate) struct Report {
     pub lacking: Vec<u64>,
     /// Whether the node has [made good](crate::Share) what it lacked when it started.
     pub holds_share: bool,
+    /// Whether all that it lacks is beyond repair.
+    pub lacks_only_lost: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_archive::{
-    DiskSpace, Forecast, Health, Inventory, Node, NodeId, Obstacle, Readability, Role, SpaceLevel,
-};
+use hawser_archive::{DiskSpace, Health, Inventory, Readability, SpaceLevel};
 use hawser_protocol::wire::Retention;
 use hawser_sequencer::{HaltCounts, Rollback};
 use serde::{Deserialize, Serialize};
@@ -38,11 +36,14 @@ pub struct Status {
     pub waiting_for: Option<String>,
     /// The nodes that hold up a cold start, until they are mended or declared dead.
     pub awaited: Vec<String>,
+    /// The nodes that this one has been told are dead, though the list does not show it yet.
+    #[serde(default)]
+    pub declared_dead: Vec<String>,
     /// How many more nodes may be lost before some shard stops. Negative if one already has. This
     /// counts only votes: see [`Self::spare_for_writes`].
     pub spare_nodes: i32,
-    /// Whether restarting this node would stop the cluster, until those that are down are back or
-    /// are declared dead.
+    /// Whether restarting this node would stop the cluster, until others are mended or are
+    /// declared dead.
     #[serde(default)]
     pub restart_would_stop_cluster: bool,
     /// What the cluster refuses for want of room on its disks.
@@ -64,6 +65,9 @@ pub struct Status {
     /// Its certificate for browsers, if it has one.
     #[serde(default)]
     pub web_certificate: Option<WebCertificate>,
+    /// The public half of its `push.key`, in hexadecimal, if it has one.
+    #[serde(default)]
+    pub push_key: Option<String>,
     /// Its `cluster.nodes_per_leader`, which should be the same on every node.
     pub nodes_per_leader: u8,
     /// The version of its list of nodes, which rises with every change.
@@ -152,6 +156,24 @@ pub struct NodeStatus {
     pub change_aborted: bool,
     /// What it last said of its disk, if the node that was asked has heard.
     pub disk: Option<DiskSpace>,
+    /// What else it last said was wrong with it.
+    #[serde(default)]
+    pub condition: Condition,
+    /// How long ago the node that was asked learned of its present standing and addresses, unless
+    /// it knew them when it started.
+    #[serde(default)]
+    pub changed_ms_ago: Option<u64>,
+}
+
+/// What only a node itself knows to be wrong with it, besides its disk. It tells all the others.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// Whether its certificate has expired. The links that it has stay open, but it can make no more.
+    pub certificate_expired: bool,
+    /// Whether its thread for reading history has stopped.
+    pub history_stuck: bool,
+    /// The ids of the members that it is not in touch with.
+    pub unheard: Vec<u16>,
 }
 
 /// A [`hawser_cluster::NodeState`], as it is sent.
@@ -265,24 +287,9 @@ impl Status {
         (!slow.is_empty() && is_majority_up && self.awaited.is_empty()).then(|| slow.join(", "))
     }
 
-    /// How many more nodes may be lost with writes going on. They take a majority's votes, a
-    /// majority with room for messages, and enough of the next list to archive them.
-    pub fn spare_for_writes(&self) -> u32 {
-        let voters = self.list_without(NodeState::Joining);
-        let has_room = |it: &&NodeStatus| {
-            it.live
-                && it
-                    .disk
-                    .is_none_or(|disk| disk.level() < SpaceLevel::NoMessages && !disk.unwritable)
-        };
-        let with_room = voters.clone().filter(has_room).count() as i32;
-        let spare = self.spare_nodes.min(with_room - (voters.count() as i32 / 2 + 1));
-        spare.min(self.spare_in_next_list().unwrap_or(spare)).max(0).unsigned_abs()
-    }
-
     /// During a change, nothing is archived unless more than a minority of the next list take
     /// fragments. This is how many more of them do.
-    fn spare_in_next_list(&self) -> Option<i32> {
+    pub(super) fn spare_in_next_list(&self) -> Option<i32> {
         let next = self.list_without(NodeState::Leaving);
         let usable = next.clone().filter(|it| it.stores_fragments()).count() as i32;
         self.nodes
@@ -298,32 +305,11 @@ impl Status {
         voters.clone().any(NodeStatus::has_unwritable_archive) && 2 * usable < voters.count()
     }
 
-    fn list_without(&self, left_out: NodeState) -> impl Iterator<Item = &NodeStatus> + Clone {
-        self.nodes.iter().filter(move |it| it.standing.is_member() && it.standing != left_out)
-    }
-
-    /// What would come of adding the running nodes that have these ids and disks, and removing
-    /// those others, together with any change that is under way.
-    pub fn forecast(
+    pub(super) fn list_without(
         &self,
-        added: &[(u16, Option<DiskSpace>)],
-        removed: &[u16],
-    ) -> Result<Forecast, Obstacle> {
-        let node = |id: u16, live, role| Node { id: NodeId(id.into()), region: 0, live, role };
-        let members = || self.nodes.iter().filter(|it| it.standing.is_member());
-        let is_added = |id: u16| added.iter().any(|(added, _)| *added == id);
-        let listed = members().filter_map(|it| match (it.standing, removed.contains(&it.id)) {
-            (NodeState::Joining, true) => None,
-            (NodeState::Joining, false) => Some((node(it.id, it.live, Role::Joining), None)),
-            (NodeState::Leaving, _) if !is_added(it.id) => {
-                Some((node(it.id, it.live, Role::Leaving), None))
-            }
-            (_, true) => Some((node(it.id, it.live, Role::Leaving), None)),
-            (_, false) => Some((node(it.id, it.live, Role::Member), it.disk)),
-        });
-        let new = added.iter().filter(|(id, _)| members().all(|it| it.id != *id));
-        let new = new.map(|&(id, disk)| (node(id, true, Role::Joining), disk));
-        Forecast::new(&self.archive.inventory, &Vec::from_iter(listed.chain(new)))
+        left_out: NodeState,
+    ) -> impl Iterator<Item = &NodeStatus> + Clone {
+        self.nodes.iter().filter(move |it| it.standing.is_member() && it.standing != left_out)
     }
 
     /// Whether this node knows that some history cannot be read. One that is not ready may have old
