@@ -102,6 +102,8 @@ pub(crate) struct Connection {
     pub(crate) aliases: Aliases,
     /// The link that was sent a Hello.
     current: Option<Link>,
+    /// When its relay first spoke.
+    pub(crate) challenged_ms: u64,
     /// Whether the current link has answered it.
     ready: bool,
     dials: Vec<Link>,
@@ -126,6 +128,7 @@ impl Connection {
             keepalive: Keepalive::new(idle_ping_ms),
             aliases: Aliases::default(),
             current: None,
+            challenged_ms: 0,
             ready: false,
             dials: Vec::new(),
             search: None,
@@ -246,7 +249,7 @@ impl Connection {
             self.routes.shun(outrun.relay, now_ms);
         }
         self.close_all();
-        self.current = Some(winner);
+        (self.current, self.challenged_ms) = (Some(winner), now_ms);
         self.search.iter_mut().for_each(Search::found_alive);
         self.keepalive.restart(now_ms.saturating_sub(winner.dialled_ms), now_ms);
     }

@@ -63,6 +63,8 @@ pub(crate) struct Reach {
     /// The link in use, and how many have been dialled. Links are numbered from 0.
     pub(crate) link: Option<u32>,
     pub(crate) links_made: u32,
+    /// When the relay of the link in use first spoke.
+    pub(crate) challenged_ms: u64,
 }
 
 impl Context {

@@ -464,6 +464,7 @@ impl Device {
         self.wake_by(self.connection.deadline());
         let reach = &mut self.cx.reach;
         (reach.link, reach.links_made) = self.connection.link_numbers();
+        reach.challenged_ms = self.connection.challenged_ms;
     }
 
     fn advance_group(&mut self, id: GroupId) {

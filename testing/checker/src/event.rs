@@ -116,6 +116,8 @@ pub enum Event {
         /// The plaintext.
         content: Content,
     },
+    /// The relays have told the device that they lack a record which it had been shown.
+    RolledBack,
 }
 
 /// What a hostile member spoils in a commit that the relay cannot fault.

@@ -5,7 +5,7 @@
 //! The nodes do the rest by themselves.
 
 use anyhow::{Context, Result, bail, ensure};
-use hawser_relay::admin::{NodeState, NodeStatus, Order, OrderError, Status};
+use hawser_relay::admin::{ArchiveStatus, NodeState, NodeStatus, Order, OrderError, Status};
 use hawser_relay::federation::Member;
 use indicatif::DecimalBytes;
 use serde_json::json;
@@ -54,6 +54,14 @@ pub(super) fn replace(console: Console, pairs: Vec<String>, mode: Mode) -> Resul
     change(console, new.chain(old).collect(), mode)
 }
 
+/// How much history would not outlast the loss of a minority.
+fn exposed_bytes(archive: &ArchiveStatus) -> Result<u64> {
+    archive.exposed_bytes.context(
+        "the relays run an earlier release, which does not say when history is safe; \
+         remove nodes with that release's program",
+    )
+}
+
 pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mode) -> Result<()> {
     let names: Vec<_> = goals.iter().map(|(name, _)| name.clone()).collect();
     let before = console.directory.federation.clone();
@@ -92,6 +100,9 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
         *goal == Goal::Removed
             && view.node(&node.name).is_some_and(|it| it.standing != NodeState::Joining)
     });
+    if removes_votes {
+        exposed_bytes(&view.archive)?;
+    }
 
     let mut orders = Vec::from_iter(goals.iter().map(|(node, goal)| goal.order(node)));
     if mode.skip_wait {
@@ -112,9 +123,9 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
                 let is_recorded = give(&console, asked, since, orders.clone())
                     .with_context(|| names.join(", "))?;
                 let is_reached = goals.iter().all(|(node, goal)| goal.is_reached(node, &survey));
-                match view.archive.exposed_bytes {
+                match if removes_votes { exposed_bytes(&view.archive)? } else { 0 } {
                     _ if !is_recorded || !is_reached => obstacle(view, is_recorded),
-                    bytes @ 1.. if removes_votes => format!(
+                    bytes @ 1.. => format!(
                         "the votes have changed, and {} of history is still to be recoded or repaired",
                         DecimalBytes(roughly(bytes))
                     ),
@@ -374,5 +385,20 @@ impl Goal {
             Self::Removed => "is removed, and may be switched off",
             Self::Dead { .. } => "is dead, and must never be started again",
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug SB1.
+    #[test]
+    fn a_relay_that_does_not_say_what_is_exposed_is_not_taken_to_say_nothing_is() {
+        let archive = ArchiveStatus { exposed_bytes: Some(7), ..ArchiveStatus::default() };
+        assert_eq!(exposed_bytes(&archive).unwrap(), 7);
+        let mut earlier = serde_json::to_value(archive).unwrap();
+        earlier.as_object_mut().unwrap().remove("exposed_bytes");
+        assert!(exposed_bytes(&serde_json::from_value(earlier).unwrap()).is_err());
     }
 }

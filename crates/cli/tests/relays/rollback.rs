@@ -254,9 +254,8 @@ fn a_lost_removal() -> (Fleet, Member, Member) {
     (fleet, ada, bram)
 }
 
-/// Bug B12, which is open.
+/// Bug B12.
 #[test]
-#[should_panic(expected = "he is not warned")]
 fn a_device_whose_removal_was_lost_is_warned() {
     let (_fleet, _ada, bram) = a_lost_removal();
     bram.ok(&["status"]);

@@ -321,7 +321,9 @@ impl Group {
         let unconfirmed = matches!(self.consent, Consent::Withdrawn { confirmed: false, .. });
         let has_entered = self.feed.cursor > 0 || self.roster().is_some();
         let rank = if self.roster().is_some() { u64::MAX } else { self.read_ms };
-        let cursor = Follow { group: cx.group, next: self.feed.cursor, ..Follow::default() };
+        let was_removed = self.is_over() && !matches!(self.consent, Consent::Withdrawn { .. });
+        let last = if was_removed { self.feed.last } else { <_>::default() };
+        let cursor = Follow { group: cx.group, next: self.feed.cursor, last, ..Follow::default() };
         (has_entered && !unconfirmed).then_some((rank, cursor))
     }
 

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod bystanders;
+mod no_signal;
 mod ordering;
 mod partial;
 mod reseats;

@@ -110,8 +110,8 @@ pub struct ArchiveStatus {
     /// Whether the disks are too small for all of it to outlast the loss of a further minority.
     pub short_of_space: bool,
     /// How much has yet to be recoded or repaired to outlast a minority, since nodes left the list.
-    #[serde(default)]
-    pub exposed_bytes: u64,
+    /// Earlier releases do not say.
+    pub exposed_bytes: Option<u64>,
     /// How many shards have history of which the nodes that are up hold too few fragments.
     pub unreadable_shards: u64,
     /// How many fragments this node should hold, and has found that it does not.

@@ -278,6 +278,11 @@ impl Gateway {
         let cursors = [&hello.cursors[..], &hello.unfollowed].concat();
         let accepted = hello.accepted.min(hello.cursors.len() as u32);
         self.follow(now, caller.session, hello.cursors, Pool::Cursors);
+        let stamped =
+            Vec::from_iter(hello.unfollowed.into_iter().filter(|it| it.last.time_ms != 0));
+        if !stamped.is_empty() {
+            self.command(payer, Command::Locate { caller, cursors: stamped });
+        }
         self.command(payer, Command::Offers(caller, Offers { cursors, accepted, id: 0 }));
 
         // Only an accepted session displaces another.

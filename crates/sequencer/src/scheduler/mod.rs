@@ -566,8 +566,8 @@ impl CommitScheduler {
         }
         // A removal that a rejoin or a policy has overtaken has already waited once.
         if change.is_some_and(|change| change.closes_window) && !self.overtaken {
-            let in_stream = self.turns.space(now);
-            self.starved_senders.note_closing(in_stream, now);
+            self.turns.space(now);
+            self.starved_senders.note_closing(now);
         }
         match repair_bytes {
             Some(bytes) => self.repair.charge(bytes, tree.public.member_count(), now),

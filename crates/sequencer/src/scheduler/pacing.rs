@@ -132,15 +132,13 @@ impl Spacing {
         Self { until: now, firm: false, stream: Bucket::full(now) }
     }
 
-    /// Starts a gap, after a commit whose turn began at `leased_at`. Returns whether it is in a
-    /// long stream.
-    pub(super) fn start(&mut self, leased_at: Instant, now: Instant) -> bool {
+    /// Starts a gap, after a commit whose turn began at `leased_at`.
+    pub(super) fn start(&mut self, leased_at: Instant, now: Instant) {
         self.stream.charge(SENDER_TIME, STREAM_BURST + SENDER_TIME, now);
         let in_stream = self.stream.empty_until(STREAM_BURST, now).is_some();
         // Two gaps in a row are never skipped.
         self.firm = in_stream || leased_at < self.until;
         self.until = now + if in_stream { STREAM_SPACING } else { SPACING };
-        in_stream
     }
 
     /// Until when a removal must wait, if it must.

@@ -1,7 +1,7 @@
-//! Senders that a stream of removals keeps shutting out, and the longer gap that lets them in.
+//! Senders that removals keep shutting out, and the longer gap that lets them in.
 //!
 //! A message that loses a race with a removal must be encrypted again, so a sender whose round trip
-//! is longer than the stream's gaps never wins. Once one has lost for a while, a gap is stretched.
+//! is longer than the gaps between them never wins. Once one has lost for a while, a gap is stretched.
 //!
 //! The removal that waits meanwhile takes effect on time all the same. From the moment at which its
 //! turn would have begun, the gate takes only messages that it had already refused before then. So the
@@ -31,7 +31,7 @@ struct StarvedSender {
 #[derive(Default)]
 pub(crate) struct StarvedSenders {
     senders: HashMap<DeviceId, StarvedSender>,
-    /// When the present epoch began, if that was in a stream of removals.
+    /// When the window last closed.
     gap_began: Option<Instant>,
     /// Set while a gap is being stretched, to when that must end.
     stretched_until: Option<Instant>,
@@ -71,10 +71,10 @@ impl StarvedSenders {
         self.senders.retain(|sender, _| stays(*sender));
     }
 
-    /// A commit has closed the window, in a stream of removals or not.
-    pub(super) fn note_closing(&mut self, in_stream: bool, now: Instant) {
-        (self.gap_began, self.stretched_until) = (in_stream.then_some(now), None);
-        self.senders.retain(|_, late| in_stream && now < late.latest + MEMORY);
+    /// A commit has closed the window.
+    pub(super) fn note_closing(&mut self, now: Instant) {
+        (self.gap_began, self.stretched_until) = (Some(now), None);
+        self.senders.retain(|_, late| now < late.latest + MEMORY);
     }
 
     /// A removal's turn could begin now. Returns until when it should wait instead, if it should.

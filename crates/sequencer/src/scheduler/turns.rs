@@ -473,9 +473,8 @@ impl Turns {
     }
 
     /// A commit has just shut out the messages in flight. Leaves time to send them again.
-    /// Returns whether it is one of a long stream.
-    pub(super) fn space(&mut self, now: Instant) -> bool {
-        self.spacing.start(self.leased_at, now)
+    pub(super) fn space(&mut self, now: Instant) {
+        self.spacing.start(self.leased_at, now);
     }
 
     /// Whether that time is over, and this epoch's removals have had no turn yet.

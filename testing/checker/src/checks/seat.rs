@@ -62,6 +62,12 @@ impl<'a> Seat<'a> {
                 Event::Decrypted { sender, stamp, epoch, .. } => {
                     seat.read(scope, &mut cursor, sender, stamp.n, epoch);
                 }
+                Event::RolledBack => {
+                    scope.flag(
+                        Promise::Saved,
+                        format_args!("{device} at {t}: a record that it had read is gone"),
+                    );
+                }
                 Event::Failed { ref reason } => {
                     scope.flag(Promise::EveryMessage, format_args!("{device} at {t}: {reason}"));
                 }

@@ -9,7 +9,7 @@ use std::time::Instant;
 use hawser_checker::{Commit, Content, Digest, Entry, Event, Roster};
 use hawser_client::{
     Device, Entered, Failure, GapCause, GroupEvent, Intent, IntentId, MessageId, Outcome, Received,
-    Status, Via,
+    RelayMisbehaviour, Status, Via,
 };
 use hawser_protocol::wire::Reason;
 use hawser_workload::{Change, DeviceId, GroupId, RequestId, Stamp};
@@ -264,6 +264,9 @@ impl Seat {
                 self.note_failure(notes, format!("record {record} would not decrypt"));
             }
             GroupEvent::Alarm { record, misbehaviour } => {
+                if misbehaviour == RelayMisbehaviour::RolledBack {
+                    self.note(notes, Event::RolledBack);
+                }
                 self.note_failure(notes, format!("at record {record}, {misbehaviour}"))
             }
             GroupEvent::Unconfirmed(_) => {

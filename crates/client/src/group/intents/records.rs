@@ -165,11 +165,15 @@ impl Intents {
     }
 
     /// Strikes out what a commit did to `before`, and what it has made out of date.
+    ///
+    /// If the device `has_messages_to_hold` until it has read further, no removal ends here. Its
+    /// target may have been added again in what follows, and those messages must then fail.
     pub(in crate::group) fn note(
         &mut self,
         before: &Roster,
         verdict: &Verdict,
         record: u64,
+        has_messages_to_hold: bool,
         cx: &mut Scope,
     ) {
         if self.pending.is_empty() {
@@ -219,6 +223,8 @@ impl Intents {
                         {
                             leavers.take(peer);
                             is_changed = true;
+                        } else if leavers.is_empty() && leavers.would_undo(peer, before) {
+                            is_overtaken = true;
                         }
                     }
                     acted = strike_out(&mut leavers.devices, &change.removed)
@@ -274,7 +280,12 @@ impl Intents {
                 cx.touch(Part::Intent(intent.id));
             }
         }
-        self.end_if(|intent, earlier| intent.is_over(earlier).then(|| intent.conclusion()), cx);
+        let judge = |intent: &mut Pending, earlier: &[Pending]| {
+            let is_over = intent.is_over(earlier);
+            let is_sound_removal = matches!(intent.aim, Aim::Remove(_)) && intent.snag.is_none();
+            (is_over && !(is_sound_removal && has_messages_to_hold)).then(|| intent.conclusion())
+        };
+        self.end_if(judge, cx);
     }
 
     /// The members whom this device's removals name, of those that have yet to begin.

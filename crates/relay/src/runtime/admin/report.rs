@@ -134,7 +134,7 @@ impl Report {
             archive: ArchiveStatus {
                 inventory: inside.inventory.clone(),
                 short_of_space: inside.archive.short_of_space,
-                exposed_bytes: inside.exposed_bytes,
+                exposed_bytes: Some(inside.exposed_bytes),
                 unreadable_shards: inside.archive.unreadable_shards,
                 lacking_fragments: inside.archive.lacking_fragments,
                 audited: inside.archive.audited && !inside.is_restoring,
