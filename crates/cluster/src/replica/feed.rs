@@ -14,6 +14,7 @@ use super::catch_up::{CatchUp, Need};
 use super::dissemination::send_payload;
 use super::overdue::Overdue;
 use super::reassembly::Reassembly;
+use super::replication::LAG_BEATS;
 use super::snapshot_transfer::Download;
 use crate::context::Context;
 use crate::ids::{NodeId, ShardId};
@@ -184,6 +185,10 @@ impl Feed {
 
     pub(super) fn beat(&mut self, raft: &RaftNode, context: &mut Context) {
         self.overdue.expire(context.now);
+        if self.catch_up.is_fetching() {
+            // Fetching stops short of a payload that is expected, and one this old may never come.
+            self.overdue.forget_up_to(self.catch_up.past_end(LAG_BEATS));
+        }
         self.catch_up.beat(self.reassembly.announced, self.reassembly.commit, context);
         match self.catch_up.is_fetching() {
             true => self.tell_holding(|_| true, false, raft, context),
