@@ -45,7 +45,7 @@ impl Device {
             }
         }
         if self.connection.is_current(link) {
-            self.window.charge(bytes, self.cx.now_ms);
+            self.window.charge(bytes, self.connection.unloaded_round_trip_ms(), self.cx.now_ms);
             self.size_pages();
             self.connection.heard(self.cx.now_ms);
             self.expectant &= !self.cx.connected;
@@ -78,6 +78,8 @@ impl Device {
             Kind::Chunk(chunk) if current && self.cx.connected => self.handle_chunk(link, chunk),
             kind if current && self.cx.connected => {
                 self.chunks.charge(&kind, self.cx.now_ms);
+                let group = followed_group(&kind).and_then(|id| self.groups.get_mut(&id));
+                group.filter(|it| !it.is_paused()).into_iter().for_each(|it| it.charge(&kind));
                 self.dispatch(kind);
             }
             _ => {}
@@ -85,11 +87,8 @@ impl Device {
     }
 
     pub(super) fn dispatch(&mut self, kind: Kind) {
-        if let Some(group) = followed_group(&kind).and_then(|id| self.groups.get_mut(&id)) {
-            if group.is_paused() {
-                return;
-            }
-            group.charge(&kind);
+        if followed_group(&kind).is_some_and(|id| self.is_paused(id)) {
+            return;
         }
         match kind {
             Kind::Record(record) => {
@@ -272,6 +271,7 @@ impl Device {
         self.cx.learn_retention(ready.retention);
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.push.handle_ready(&ready.push_key);
+        self.push.hosts.clone_from(&ready.push_hosts);
         self.account.handle_ready(&ready.list, &mut self.cx);
         ready.block_list.into_iter().for_each(|list| self.handle_block_list(list));
         self.stirred.extend(self.groups.keys());
