@@ -1,5 +1,6 @@
 //! Carrying out the [orders](crate::shares) to add the person's other devices.
 
+use hawser_protocol::wire::Policy;
 use hawser_protocol::{DeviceId, GroupId};
 
 use crate::device::Device;
@@ -32,6 +33,30 @@ impl Device {
         let Some(order) = self.account.shares.orders.get(&other) else { return Some(Vec::new()) };
         let additions = order.groups.iter().filter_map(|(group, it)| Some((*group, (*it)?)));
         (order.stage == Stage::Standing).then(|| additions.collect())
+    }
+
+    /// [Makes a group](Self::create_group), and queues the addition of this person's other devices, but
+    /// for any whose [announcement](Self::announcements) stands. This is what an app should call.
+    pub fn create_shared_group(
+        &mut self,
+        name: &str,
+        policy: Policy,
+        now_ms: u64,
+    ) -> Result<GroupId, CommandError> {
+        let id = self.create_group(name, policy, now_ms)?;
+        // An order that is still waiting for key packages covers its device.
+        let orders = &self.account.shares.orders;
+        let is_left_out = |it: &DeviceId| {
+            *it == self.id()
+                || self.account.unannounced(self.id()).any(|unknown| unknown.id == *it)
+                || orders.get(it).is_some_and(|order| order.stage != Stage::Standing)
+        };
+        let others = Vec::from_iter(self.heirs().map(|it| it.id).filter(|it| !is_left_out(it)));
+        for other in others {
+            self.tell(id, |group, cx| _ = group.add_sibling(other, cx));
+            self.hurry();
+        }
+        Ok(id)
     }
 
     pub(super) fn advance_shares(&mut self) {
