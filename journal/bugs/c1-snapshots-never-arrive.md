@@ -20,4 +20,4 @@ With all three, it had all 42 after 81 s, and of three relays after 87 s. Peers 
 **A related wait.** One more byte in a report shifted the timing of `nodes_on_thin_links_delay_nobody_else_and_catch_up_from_their_neighbours`, which then failed. A shard that was 120 entries behind had fetched up to a payload
 that it had expected since its link was thin, and waited 1.9 s for it. A follower that is fetching now waits for no payload that it has known of for a second.
 
-**Tests.** `it_finishes_its_snapshots_though_each_takes_several_fetches` and `a_snapshot_that_fills_a_link_is_finished_from_where_it_was_begun`.
+**Tests.** `it_finishes_its_snapshots_though_each_takes_several_fetches` and `a_snapshot_that_fills_a_link_is_finished_from_where_it_was_begun`. The second bounds the bytes sent, but also passes if a download may leave a slow source, so only real relays have shown that part.
