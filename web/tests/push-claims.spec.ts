@@ -1,9 +1,10 @@
 // The app says truly whether pushes will come. The browser's subscription is at a stand-in on loopback.
 
 import { createECDH, randomBytes } from "node:crypto";
-import { rmSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { expect } from "@playwright/test";
 import { Harbor, RELAYS } from "./harbor";
-import { begin } from "./pair";
+import { begin, GROUP } from "./pair";
 import { test as base, type Phone } from "./phone";
 import { PushService } from "./push-service";
 
@@ -82,4 +83,24 @@ test("with no push key or no subscription, pushes are not promised", async ({
     await ada.page.reload();
     await ada.sees(reason);
   });
+});
+
+// Bug WK4.
+test("a push service that the relays forbid is named", async ({ harbor, phone, service }) => {
+  const { ada, eve } = await begin(harbor, await subscribing(await phone(), service));
+  const allow = (host: string) =>
+    reconfigure(harbor, (folder) => {
+      const rest = readFileSync(`${folder}/relay.toml`, "utf8").replace(/^allow_hosts.*\n/m, "");
+      const listed = rest.replace(/^\[push\]\n/m, `[push]\nallow_hosts = ["${host}"]\n`);
+      writeFileSync(`${folder}/relay.toml`, listed);
+    });
+  await ada.visit("You and your devices");
+  await ada.sees(CLOSED);
+  await allow("push.invalid");
+  await ada.sees("your operator does not allow your browser’s push service, 127.0.0.1");
+  await allow("127.0.0.1");
+  await ada.sees(CLOSED);
+  await ada.page.close();
+  await eve(["send", GROUP, "Berth 4, @ada"]);
+  await expect.poll(() => service.answers.length).toBeGreaterThan(0);
 });
