@@ -12,6 +12,8 @@
 mod additions;
 mod aim;
 mod early;
+mod leaves;
+mod order;
 mod records;
 mod renames;
 
@@ -90,6 +92,9 @@ pub(super) struct Intents {
     /// in the belief that it is still queued may be sent.
     pub(super) is_failure_untold: bool,
     pub(super) queries: SeatQueries,
+    /// An operator's suspension has put off those up to this one. They stay queued, as a signed
+    /// Addition cannot be taken back without a commit, but nothing waits for them.
+    pub(super) suspended: IntentId,
     /// The accounts whose places the log says are to end. The intents have been told of each.
     pub(super) striking: BTreeSet<AccountId>,
 }
@@ -103,6 +108,10 @@ pub(super) struct Grounds<'a> {
     pub(super) keyed_epoch: u64,
     /// Whether nothing may be encrypted for the present members, as one is being revoked.
     pub(super) is_held: bool,
+    /// Whether the relay has put off what is queued for so long that a leave goes ahead of it.
+    pub(super) is_put_off: bool,
+    /// Whether the device is offering to make a commit that the relay has asked for.
+    pub(super) is_summoned: bool,
 }
 
 impl Intents {
@@ -163,7 +172,8 @@ impl Intents {
 
     /// The earliest addition or removal that has not ended. Later messages wait for it.
     pub(super) fn first_hold(&self) -> Option<(IntentId, Hold)> {
-        self.pending.iter().find_map(|intent| Some((intent.id, intent.hold()?)))
+        let mut holds = self.pending.iter().filter_map(|intent| Some((intent.id, intent.hold()?)));
+        holds.find(|(id, hold)| *id > self.suspended || *hold != Hold::Addition)
     }
 
     pub(super) fn has_removal(&self) -> bool {
@@ -268,11 +278,15 @@ impl Intents {
             let Some((intent, later)) = rest.split_first_mut() else { break };
             intent.asked.fix();
             let is_held = grounds.is_held && intent.aim.is_rename();
+            let must_wait = match intent.aim {
+                Aim::Leave => intent.leave_must_wait((earlier, later), self.suspended, grounds, cx),
+                _ => intent.must_wait(earlier, later, grounds.first_pending_message),
+            };
             if intent.begun.is_none()
-                && !intent.must_wait(earlier, later, grounds.first_pending_message)
-                && !is_held
+                && !(must_wait || is_held)
                 && !intent.awaits_departure(grounds.roster, grounds.departing, succeeds)
             {
+                intent.refuse_if_stranding(grounds, cx);
                 intent.begin(grounds.roster, grounds.keyed_epoch, cx);
             }
             match intent.outcome(earlier, grounds, cx) {
@@ -419,52 +433,6 @@ impl Pending {
             Aim::Remove(_) => Some(Hold::Removal),
             Aim::Leave | Aim::Rotate | Aim::Policy(_) => None,
         }
-    }
-
-    fn must_wait(
-        &self,
-        earlier: &[Self],
-        later: &[Self],
-        first_pending_message: Option<MessageId>,
-    ) -> bool {
-        let in_the_way = |other: &Self| match (&other.aim, &self.aim) {
-            // A relay may put off anything but a removal, for as long as its disks are full.
-            (_, Aim::Remove(_)) | (Aim::Rotate, Aim::Leave) => false,
-            // Only a name that release 0.1.0 queued, before the leave, can come after one.
-            (Aim::Leave, aim) if aim.is_rename() => false,
-            (Aim::Leave | Aim::Policy(_), _) | (_, Aim::Leave | Aim::Policy(_)) => true,
-            (Aim::Remove(leavers), Aim::Add(entrants)) => leavers.may_meet(entrants),
-            // Giving up a device does so for every addition that has begun.
-            (Aim::Add(entrants), Aim::Add(_)) => entrants.has_bars(),
-            _ => false,
-        };
-        let unsent = first_pending_message.is_some_and(|pending| pending <= self.after);
-        let waits = match self.aim {
-            // Otherwise its devices would read what was written before they were asked for.
-            Aim::Add(_) => unsent,
-            // A device that is going removes nobody.
-            Aim::Leave => {
-                unsent
-                    || later.iter().any(|it| matches!(it.aim, Aim::Remove(_)) || it.aim.is_rename())
-            }
-            _ => false,
-        };
-        waits || earlier.iter().any(in_the_way)
-    }
-
-    /// A device that has left is still in the roster, and can be added only once it is out.
-    /// Likewise, a person who `succeeds` the last admin has the rights only then.
-    fn awaits_departure(
-        &self,
-        roster: &Roster,
-        departing: &BTreeSet<DeviceId>,
-        succeeds: bool,
-    ) -> bool {
-        if succeeds && !matches!(self.aim, Aim::Leave | Aim::Rotate) {
-            return true;
-        }
-        let mut going = departing.iter().filter_map(|device| roster.peer(*device));
-        self.entrants().is_some_and(|entrants| going.any(|peer| entrants.names(&peer)))
     }
 
     fn begin(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {

@@ -184,7 +184,7 @@ impl Sequencer {
             let denial = Reason::Overloaded.because("earlier requests are still being checked");
             let retry_after_ms = job_quota::RETRY.as_millis() as u32;
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
-        } else if let Some(wait_ms) = self.quota_wait_ms(origin.device, about.subject, &request) {
+        } else if let Some(wait_ms) = self.quota_wait_ms(origin.device, about, &request) {
             let denial = Reason::Overloaded.because("this person has stored too much today");
             let retry_after_ms = wait_ms.try_into().unwrap_or(u32::MAX);
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
@@ -221,14 +221,24 @@ impl Sequencer {
         is_limited && self.state.person(device).is_some_and(is_spent)
     }
 
-    /// Someone who is over the quota can still read, leave, remove others and revoke.
-    fn quota_wait_ms(&self, device: DeviceId, subject: Subject, request: &Request) -> Option<u64> {
+    /// Someone who is over the quota can still read, leave, remove others and revoke. Reading may take
+    /// a rejoin, or a new device's first key packages.
+    fn quota_wait_ms(&mut self, device: DeviceId, about: About, request: &Request) -> Option<u64> {
         use Subject::{Commit, Create, Post, Stock};
-        // Without a last-resort key package, a new phone could be seated nowhere.
-        let is_first = matches!(&request.kind, Some(Kind::Stock(it)) if !it.last_resort.is_empty())
-            && self.state.device(device).is_some_and(|it| it.last_resort.is_empty());
-        let stores = matches!(subject, Post | Commit | Create | Stock) && !is_first;
-        stores.then(|| self.quota.wait_ms(|| self.state.person(device), self.now.wall_ms))?
+        let stores = matches!(about.subject, Post | Commit | Create | Stock);
+        let wait_ms = stores
+            .then(|| self.quota.wait_ms(|| self.state.person(device), self.now.wall_ms))??;
+        let is_exempt = match &request.kind {
+            Some(Kind::Commit(_)) => {
+                self.scheduler(about.group).is_ok_and(|it| it.is_exempt_from_quota(device))
+            }
+            // Without a last-resort key package, a new phone could be seated nowhere.
+            Some(Kind::Stock(stock)) if !stock.last_resort.is_empty() => {
+                self.state.device(device).is_some_and(|it| it.last_resort.is_empty())
+            }
+            _ => false,
+        };
+        (!is_exempt).then_some(wait_ms)
     }
 
     fn dispatch(&mut self, origin: Origin, about: About, request: Request) -> Result<(), Denial> {
