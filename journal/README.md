@@ -173,6 +173,9 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
 - [A queued text is corrected where it stands](decisions/corrections-stay-in-the-queue.md)
 - [Neither transport is ever left out of the race](decisions/neither-transport-is-left-out.md)
+- [Leaving and reading are never put off for hours](decisions/leaving-and-reading-are-never-put-off.md)
+- [One rule says which nodes can be counted on](decisions/one-rule-for-spare-nodes.md)
+- [A succession is committed in order](decisions/succession-is-committed-in-order.md)
 
 ### Attack and overload
 
@@ -271,39 +274,19 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (not reached)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [B15, S17: In an older copy of the folder, `certify` omits the push key](bugs/b15-in-an-older-copy-of-the-folder.md) (not reached)
 - [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
-- [C7: A relay with a slow disk queues files in memory without bound](bugs/c7-a-relay-with-a-slow-disk-queues.md) (not reached)
-- [C8: A relay whose snapshot hangs stays ready](bugs/c8-a-relay-whose-snapshot-hangs-stays-ready.md) (not reached)
 - [C9: What a region missed in a long outage crosses to it several times](bugs/c9-what-a-region-missed-in-a-long.md) (not reached)
-- [F8: A relay whose history thread has stopped stays ready](bugs/f8-a-relay-whose-history-thread-has-stopped.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (not reached)
-- [G2: `admin offboard --successor` can drop the successor in silence](bugs/g2-admin-offboard-successor-can-drop-the-successor.md) (not reached)
-- [G5: A new group leaves out its founder's other devices](bugs/g5-a-new-group-leaves-out-its-founders.md) (not reached)
-- [G16: A suspended admin can still remove people who have no device](bugs/g16-a-suspended-admin-can-still-remove-people.md) (not reached)
-- [G18: Linking skips an unconfirmed group](bugs/g18-linking-skips-an-unconfirmed-group-and-exits.md) (not reached)
-- [G23: Where only admins post, a named successor's first message is refused](bugs/g23-where-only-admins-post-a-named-successors.md) (not reached)
-- [GA1: `devices revoke-this` ends your place in a group that the phone has been seated in but has not yet entered](bugs/ga1-devices-revoke-this-ends-your-place-in.md) (not reached)
-- [GA2: A queued `devices revoke-this` that would cost a group waits for good](bugs/ga2-a-queued-devices-revoke-this-that-would.md) (not reached)
-- [GA3: One message over the daily quota holds up `devices revoke-this`](bugs/ga3-one-message-over-the-daily-quota-holds.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
 - [I4: `hawser-load` counts a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md) (not reached)
-- [JA1: An admin who is over her quota cannot finish a removal](bugs/ja1-an-admin-who-is-over-her-quota.md) (not reached)
-- [JA2: A device that must rejoin while its owner is suspended or over quota loses the messages of that time](bugs/ja2-a-device-that-must-rejoin-while-its.md) (not reached)
-- [JA3: The last seated device's leave ends a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md) (not reached)
-- [JB1: One removal a second shuts out a slow sender for as long as it lasts](bugs/jb1-one-removal-a-second-shuts-out-a.md) (not reached)
+- [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
 - [JB2: Somebody who was removed and added again between two commands is told that they are out](bugs/jb2-somebody-who-was-removed-and-added-again.md) (not reached)
 - [JB3: `read` gives up after 5 s in a moving backlog that spans many seats](bugs/jb3-read-gives-up-after-5-s-in.md) (not reached)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md) (not reached)
 - [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md) (not reached)
-- [K3: A revoked clerk's key can still reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md) (not reached)
-- [K5: Somebody whose leave an operator's revocation overrode is seated again, unasked](bugs/k5-somebody-whose-leave-an-operators-revocation-overrode.md) (not reached)
 - [K13: The block list is unsigned](bugs/k13-the-block-list-is-unsigned-so-a.md) (tried)
-- [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (not reached)
-- [K15: Members who connect only briefly never seat a new phone](bugs/k15-members-who-connect-only-briefly-never-seat.md) (not reached)
+- [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
-- [K20: `call-off` through a cut-off node undoes a confirmed order](bugs/k20-call-off-through-a-cut-off-node.md) (not reached)
-- [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K24: A failover delays a push by 12 s](bugs/k24-a-failover-delays-a-push-by-12.md) (tried)
 - [K25: Behind a backlog, refusals come late, previews are printed twice](bugs/k25-behind-a-backlog-refusals-come-late-previews.md) (not reached)
@@ -328,7 +311,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md) (not reached)
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md) (not reached)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (not reached)
-- [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md) (not reached)
 - [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (tried)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
@@ -342,31 +324,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
 - [N672: `hawser-load follower` sometimes fails its set-up](bugs/n672-hawser-load-follower-sometimes-fails-its-set.md) (not reached)
 - [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md) (not reached)
-- [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md) (not reached)
 - [O11: Any gateway reveals the reset token of another's QUIC connection](bugs/o11-any-gateway-reveals-the-reset-token-of.md) (not reached)
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md) (not reached)
 - [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (not reached)
-- [S1: `admin remove` counts nodes with full disks as up](bugs/s1-admin-remove-counts-nodes-with-full-disks.md) (not reached)
-- [S2: In an outage, a folder that has certified a spare node can neither `declare-dead` nor `forget`](bugs/s2-in-an-outage-a-folder-that-has.md) (not reached)
-- [S3: `declare-dead --skip-wait` never releases a cold start](bugs/s3-declare-dead-skip-wait-never-releases-a.md) (not reached)
-- [S4: `relay --check` counts a node with a full disk as spare](bugs/s4-relay-check-counts-a-node-with-a.md) (not reached)
-- [S5: Full disks keep a dead node from being replaced](bugs/s5-full-disks-keep-a-dead-node-from.md) (not reached)
-- [S6: An emptied node never rejoins if its peers have moved](bugs/s6-an-emptied-node-never-rejoins-if-its.md) (not reached)
-- [S8: After an interrupted `replace`, `admin` never asks the new nodes](bugs/s8-after-an-interrupted-replace-admin-never-asks.md) (not reached)
-- [S10: After a `move`, the browsers' certificate is checked against the old host](bugs/s10-after-a-move-the-browsers-certificate-is.md) (not reached)
-- [S11: After any history is lost, no node can be added until it expires](bugs/s11-after-any-history-is-lost-no-node.md) (not reached)
-- [S12: No change of nodes completes while the first shard's leader has a full disk](bugs/s12-no-change-of-nodes-completes-while-the.md) (not reached)
-- [S13: On full disks, `admin halted` blames honest members](bugs/s13-on-full-disks-admin-halted-blames-honest.md) (not reached)
-- [S14: Status, `wait` and `--check` count nodes whose certificates have expired](bugs/s14-status-wait-and-check-count-nodes-whose.md) (not reached)
-- [S15: With one link down, a node that the cluster needs is called spare](bugs/s15-with-one-link-down-a-node-that.md) (not reached)
-- [S16: A second operator's folder misses a `move`](bugs/s16-a-second-operators-folder-misses-a-move.md) (not reached)
-- [S18: With one link down, status says that writes have stopped](bugs/s18-with-one-link-down-status-says-that.md) (not reached)
-- [S19: `call-off` leaves a waiting `declare-dead`](bugs/s19-call-off-leaves-a-waiting-declare-dead.md) (not reached)
-- [S20: Five small answers of the operator's commands are wrong](bugs/s20-five-small-answers-of-the-operators-commands.md) (not reached)
-- [S22: An abandoned `replace` can later remove a sound node](bugs/s22-an-abandoned-replace-can-later-remove-a.md) (not reached)
-- [SA3: A named successor who recovers her phone before any member connects is passed over](bugs/sa3-a-named-successor-who-recovers-her-phone.md) (not reached)
-- [SA5: A suspended person who tries to link or add can then neither send nor leave](bugs/sa5-a-suspended-person-who-tries-to-link.md) (not reached)
-- [SB1: At relays of `414cbc76`, this release's `admin remove` returns before history is safe](bugs/sb1-at-relays-of-414cbc76-this-releases-admin.md) (not reached)
 - [SB3: During a handover, an order says that a cold start waits for nodes that are running](bugs/sb3-during-a-handover-an-order-says-that.md) (not reached)
 - [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (tried)
@@ -374,13 +334,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VA12: A cancelled `open` in Kotlin can leave a client that nothing can stop](bugs/va12-a-cancelled-open-in-kotlin-can-leave.md) (not reached)
 - [VB1: Linking a new phone and revoking the old one turns a stranger's requests into ordinary groups](bugs/vb1-linking-a-new-phone-and-revoking-the.md) (not reached)
 - [VB3: A program that revokes its own device is told that it failed](bugs/vb3-a-program-that-revokes-its-own-device.md) (not reached)
-- [VB6: A change that is asked for with no signal undoes a later one, if the signal returns within 15 s](bugs/vb6-a-change-that-is-asked-for-with.md) (not reached)
-- [VB7: A message that waits for an offline removal reaches its target, if others have removed and added them meanwhile](bugs/vb7-a-message-that-waits-for-an-offline.md) (not reached)
-- [WP2: The web app says that linking succeeded](bugs/wp2-the-web-app-says-that-linking-succeeded.md) (not reached)
-- [WP4: Linking in the web app leaves false failures in groups](bugs/wp4-linking-in-the-web-app-leaves-false.md) (not reached)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
-- [Y4: After a year, one unused device makes every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (not reached)
-- [Z13: A member can mark another person's open invitation or recovery code as spent](bugs/z13-a-member-can-mark-another-persons-open.md) (not reached)
+- [Y4: After a year, one unused device made every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (tried)
 
 ### Fixed
 
@@ -415,8 +370,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B9: Two kinds of command that worked in 0.1.0 exited with 2](bugs/b9-two-kinds-of-command-that-worked-in.md)
 - [B10: A leave that was queued beyond retention undid a later addition](bugs/b10-a-leave-that-was-queued-long-ago.md)
 - [B11: After a cold start an interrupted roster failed, and a clerk's clock mattered](bugs/b11-after-a-cold-start-an-interrupted-roster.md)
-- [B12: After a rollback a stopped group looked healthy, and a removed device was not warned](bugs/b12-after-a-rollback-a-stopped-group-looks.md)
+- [B12: After a rollback, a device whose removal was lost is not warned](bugs/b12-after-a-rollback-a-stopped-group-looks.md)
 - [B13: `enrol` deleted an enrolled device](bugs/b13-enrol-deleted-an-enrolled-device.md)
+- [B15, S17: In an older copy of the folder, `certify` omits the push key](bugs/b15-in-an-older-copy-of-the-folder.md)
 - [B16: After a rollback the relays handed out spent key packages](bugs/b16-after-a-rollback-relays-hand-out-spent.md)
 - [B17: The lead encrypted under a commit that the relays had lost](bugs/b17-the-lead-sent-under-a-lost-commit.md)
 - [C1, F2: A relay that needed many snapshots fetched their first parts for ever](bugs/c1-snapshots-never-arrive.md)
@@ -424,18 +380,23 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C3: A relay with no neighbour was never ready again while people kept writing](bugs/c3-a-lone-relay-never-draws-level.md)
 - [C5: A clean restart on a full disk cost a relay its votes](bugs/c5-a-clean-restart-on-a-full-disk.md)
 - [C6: A starting relay did not treat truncated fragments or a damaged log as damage](bugs/c6-a-starting-relay-does-not-treat-truncated.md)
+- [C7: A relay with a slow disk queues files in memory without bound](bugs/c7-a-relay-with-a-slow-disk-queues.md)
+- [C8: A relay whose snapshot hangs stays ready](bugs/c8-a-relay-whose-snapshot-hangs-stays-ready.md)
 - [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-clock-that-missed-an-outage-makes.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
 - [F6: A roster added the wrong person](bugs/f6-a-roster-can-add-somebody-whose-handle.md)
 - [F7: One flipped bit stopped every group](bugs/f7-one-flipped-bit-stopped-every-group.md)
+- [F8: A relay whose history thread has stopped stays ready](bugs/f8-a-relay-whose-history-thread-has-stopped.md)
 - [F9: One damaged snapshot and one emptied disk stopped a cluster of three](bugs/f9-one-damaged-snapshot-and-one-emptied-disk.md)
 - [F19: Catching up ended after sixteen groups](bugs/f19-catching-up-ended-after-sixteen-groups.md)
 - [F22: A restored device whose first command was refused did not rejoin](bugs/f22-a-restored-device-whose-first-command-is.md)
 - [F23: A new colleague is taken for a stranger](bugs/f23-a-new-colleague-is-taken-for-a.md)
+- [G2: `admin offboard --successor` could drop the successor in silence](bugs/g2-admin-offboard-successor-can-drop-the-successor.md)
 - [G3: A roster on another of the clerk's devices made every group again](bugs/g3-a-roster-that-is-applied-from-a.md)
 - [G4: Anybody's group of the same name stopped a roster](bugs/g4-anybodys-group-of-the-same-name-stops.md)
+- [G5: A new group left out its founder's other devices](bugs/g5-a-new-group-leaves-out-its-founders.md)
 - [G6, Z10: A clerk's Reservations were refused as padding, and their addition never ended](bugs/g6-long-handles-jammed-a-clerks-device.md)
 - [G7: An unconfirmed group held a removal, and every roster](bugs/g7-an-unconfirmed-group-held-a-removal.md)
 - [G8: A roster denied work that it had queued](bugs/g8-a-clerks-roster-can-exit-with-5.md)
@@ -444,11 +405,17 @@ Each says whether a fix has been tried since `414cbc76`.
 - [G11: A roster filled a worker's group](bugs/g11-a-roster-fills-a-workers-own-group.md)
 - [G12: An old addition undid a removal, if the person's phone had just been revoked](bugs/g12-an-old-addition-undid-a-removal.md)
 - [G15: A returner never believed that its old seat had gone](bugs/g15-a-returner-never-believed-its-removal.md)
+- [G16: A suspended admin could remove people who had no device](bugs/g16-a-suspended-admin-can-still-remove-people.md)
+- [G18: Linking skipped an unconfirmed group](bugs/g18-linking-skips-an-unconfirmed-group-and-exits.md)
 - [G19, F13: A roster said "nothing to do" of people who could never get in](bugs/g19-a-roster-says-nothing-to-do-of.md)
 - [G20: A new phone that a blocked person seats late leaves its owner's own group](bugs/g20-a-new-phone-that-a-blocked-person.md)
 - [G21: A blocked person can keep adding you to a group that you have left](bugs/g21-a-blocked-person-can-keep-adding-you.md)
 - [G22: An interrupted roster left invitations that nobody could cancel](bugs/g22-an-interrupted-roster-leaves-working-invitations-that.md)
+- [G23: Where only admins post, a named successor's first message was refused](bugs/g23-where-only-admins-post-a-named-successors.md)
 - [G24: `decline` exited with 0 before the leave was in the log](bugs/g24-decline-exits-with-0-before-the-leave.md)
+- [GA1: `devices revoke-this` ended a place in a group that the phone had not yet entered](bugs/ga1-devices-revoke-this-ends-your-place-in.md)
+- [GA2: A queued `devices revoke-this` was held in silence](bugs/ga2-a-queued-devices-revoke-this-that-would.md)
+- [GA3: One message over the daily quota held `devices revoke-this`](bugs/ga3-one-message-over-the-daily-quota-holds.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](bugs/h2-empty-creates-hung-leaders.md)
 - [H3: Revoking one's own devices hung every relay](bugs/h3-revoking-ones-own-devices-hung-every-relay.md)
@@ -479,22 +446,30 @@ Each says whether a fix has been tried since `414cbc76`.
 - [J6: Accepting a request does not lift its pause on your other devices](bugs/j6-accepting-a-request-does-not-lift-its.md)
 - [J7, F17, F12: Clerks' commands and `enrol` exited with 5 after they were done](bugs/j7-clerks-commands-and-enrol-can-exit-with.md)
 - [J8, F3, K6: A recovery code could be used up while the lost phone stayed a member](bugs/j8-a-recovery-code-can-be-used-up.md)
-- [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md)
 - [J10, V19, F20: A stale name picked the wrong group](bugs/j10-a-groups-name-is-resolved-by-stale.md)
 - [J11: Offline, `decline` exited with 0 although the device was still a member](bugs/j11-offline-decline-exits-with-0-although-the.md)
 - [J12, G17: Beside another command, `remove` sat out its timeout before it queued anything](bugs/j12-a-removal-waited-beside-another-command.md)
 - [J13, V3: Two commands that shared a device starved each other](bugs/j13-two-commands-on-one-device-can-starve.md)
+- [JA1: An admin who was over her quota could not finish a removal](bugs/ja1-an-admin-who-is-over-her-quota.md)
+- [JA2: A device that had to rejoin lost messages while its owner was suspended or over quota](bugs/ja2-a-device-that-must-rejoin-while-its.md)
+- [JA3: The last seated device's leave ended a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md)
 - [JA4: On full disks or over the quota, a recovery said "not enrolled yet"](bugs/ja4-on-full-disks-or-over-quota-a.md)
 - [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md)
+- [JB1: One removal a second shuts out a slow sender for as long as it lasts](bugs/jb1-one-removal-a-second-shuts-out-a.md)
+- [K3: A revoked clerk's key could reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md)
 - [K4: `admin resume` from an old copy of the folder could fork a group](bugs/k4-admin-resume-from-an-old-copy-of.md)
+- [K5: Somebody whose leave an operator's revocation overrode was seated again](bugs/k5-somebody-whose-leave-an-operators-revocation-overrode.md)
 - [K7: Repeating a roster undid a removal](bugs/k7-repeating-a-roster-brings-back-people-whom.md)
 - [K8: A stranger's groups can exceed the quota on downloads](bugs/k8-a-strangers-groups-can-exceed-the-quota.md)
 - [K9: A device whose disk was put back from an image lost messages](bugs/k9-a-device-whose-disk-is-put-back.md)
 - [K10: Connections of 64 KiB never reached the commits](bugs/k10-short-connections-never-reached-the-commits.md)
 - [K11: The library's removal of `ipek` succeeded, and `İpek` read on](bugs/k11-a-removal-by-a-near-name-succeeded.md)
 - [K12: A device that sent ahead of its backlog could encrypt for a revoked phone](bugs/k12-a-device-that-sends-ahead-of-its.md)
+- [K15: Members who connected only briefly never seated a new phone](bugs/k15-members-who-connect-only-briefly-never-seat.md)
 - [K17: A clerk's groups beyond 128](bugs/k17-a-clerks-groups-beyond-128-and-a.md)
 - [K18: Disappearing messages went unseen, or stayed](bugs/k18-disappearing-messages-went-unseen-or-stayed.md)
+- [K20: `call-off` through a cut-off node undoes a confirmed order](bugs/k20-call-off-through-a-cut-off-node.md)
+- [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md)
 - [K23: Names and mentions that dated from 0.1.0 were wrong](bugs/k23-names-and-mentions-that-date-from-0.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
@@ -716,6 +691,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N251: A new member was woken for a message that it could not read](bugs/n251-a-new-member-was-woken-in-vain.md)
 - [N252: Each new leader restarts the wait for a push](bugs/n252-each-new-leader-restarts-the-wait-for-a-push.md)
 - [N300: A device at the end of a forgotten group's log waits for ever](bugs/n300-a-cursor-at-the-end-of-a-forgotten-group.md)
+- [N310: A member whose removal was logged became an admin, and the group stayed halted](bugs/n310-a-successor-could-not-be-removed.md)
 - [N381: A sender stayed paused for a queued message that had been refused](bugs/n381-a-refusal-did-not-end-a-pause.md)
 - [N382: A second lead reused message keys](bugs/n382-a-second-lead-reused-message-keys.md)
 - [N410: A backlog that commands only previewed expired unread](bugs/n410-a-previewed-backlog-expires.md)
@@ -749,6 +725,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [O6: One push service's way of throttling silences a group](bugs/o6-one-push-services-way-of-throttling-silences.md)
 - [O7: A push that its service keeps only briefly silences a group](bugs/o7-a-push-that-its-service-keeps-only.md)
 - [O8: Python's `multiprocessing` locks the device](bugs/o8-pythons-multiprocessing-locks-the-device-or-hangs.md)
+- [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md)
 - [R1: Nodes that were only cut off were counted as lost, and a minority then lost history](bugs/r1-cut-off-nodes-were-written-off.md)
 - [R2: During a replacement, a shard could shrink to one voter](bugs/r2-voters-were-a-mixture-of-two-lists.md)
 - [R4: A second `declare-dead` destroyed history without `--accept-loss`, and status called it readable](bugs/r4-declare-dead-destroyed-history-unasked.md)
@@ -768,12 +745,33 @@ Each says whether a fix has been tried since `414cbc76`.
 - [R18: One shard's stamp proved a rollback of another](bugs/r18-one-shards-stamp-proved-anothers-rollback.md)
 - [R19: `relay --check` did not read the directory key](bugs/r19-the-check-skipped-the-directory-key.md)
 - [R20: A replacement that was ordered in an outage could not be called off](bugs/r20-an-order-in-an-outage-could-not-be-called-off.md)
+- [S1: `admin remove` counts nodes with full disks as up](bugs/s1-admin-remove-counts-nodes-with-full-disks.md)
+- [S2: In an outage, a folder that has certified a spare node can neither `declare-dead` nor `forget`](bugs/s2-in-an-outage-a-folder-that-has.md)
+- [S3: `declare-dead --skip-wait` never releases a cold start](bugs/s3-declare-dead-skip-wait-never-releases-a.md)
+- [S4: `relay --check` counts a node with a full disk as spare](bugs/s4-relay-check-counts-a-node-with-a.md)
+- [S5: Full disks keep a dead node from being replaced](bugs/s5-full-disks-keep-a-dead-node-from.md)
+- [S6: An emptied node never rejoins if its peers have moved](bugs/s6-an-emptied-node-never-rejoins-if-its.md)
 - [S7: Relays do not log invitations](bugs/s7-relays-do-not-log-invitations-even-those.md)
+- [S8: After an interrupted `replace`, `admin` never asks the new nodes](bugs/s8-after-an-interrupted-replace-admin-never-asks.md)
 - [S9: A new node was ready before it held any history](bugs/s9-a-new-node-is-ready-without-its-share.md)
+- [S10: After a `move`, the browsers' certificate is checked against the old host](bugs/s10-after-a-move-the-browsers-certificate-is.md)
+- [S11: After any history is lost, no node can be added until it expires](bugs/s11-after-any-history-is-lost-no-node.md)
+- [S12: No change of nodes completes while the first shard's leader has a full disk](bugs/s12-no-change-of-nodes-completes-while-the.md)
+- [S13: On full disks, `admin halted` blames honest members](bugs/s13-on-full-disks-admin-halted-blames-honest.md)
+- [S14: Status, `wait` and `--check` count nodes whose certificates have expired](bugs/s14-status-wait-and-check-count-nodes-whose.md)
+- [S15: With one link down, a node that the cluster needs is called spare](bugs/s15-with-one-link-down-a-node-that.md)
+- [S16: A second operator's folder misses a `move`](bugs/s16-a-second-operators-folder-misses-a-move.md)
+- [S18: With one link down, status says that writes have stopped](bugs/s18-with-one-link-down-status-says-that.md)
+- [S19: `call-off` leaves a waiting `declare-dead`](bugs/s19-call-off-leaves-a-waiting-declare-dead.md)
+- [S20: Five small answers of the operator's commands are wrong](bugs/s20-five-small-answers-of-the-operators-commands.md)
 - [S21: One slow clock brought a shortening of retention forward](bugs/s21-a-slow-clock-makes-a-shorter-retention.md)
+- [S22: An abandoned `replace` can later remove a sound node](bugs/s22-an-abandoned-replace-can-later-remove-a.md)
 - [SA1: After a rollback, one disk from the lost period forked the log](bugs/sa1-after-a-rollback-one-relay-that-is.md)
 - [SA2: Putting newer disks back on only some relays left the rest forked](bugs/sa2-putting-newer-disks-back-on-only-some.md)
+- [SA3: A named successor who recovered her phone before any member connected was passed over](bugs/sa3-a-named-successor-who-recovers-her-phone.md)
 - [SA4: Repeating a change of nodes that a rollback had lost stopped sends](bugs/sa4-repeating-a-change-of-nodes-that-a.md)
+- [SA5: A suspended person who had tried a change could neither send nor leave](bugs/sa5-a-suspended-person-who-tries-to-link.md)
+- [SB1: At relays of `414cbc76`, this release's `admin remove` returns before history is safe](bugs/sb1-at-relays-of-414cbc76-this-releases-admin.md)
 - [SB2: Relays of `414cbc76` open disks that this release has upgraded](bugs/sb2-relays-of-414cbc76-open-disks-that-this.md)
 - [T2: A test's browser sent a message while it was meant to be offline](bugs/t2-a-browser-that-was-offline-sent-a-message.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
@@ -824,6 +822,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VB2: `chat` exits with 0 in silence while a `/remove` is still queued](bugs/vb2-chat-exits-with-0-in-silence-while.md)
 - [VB4: A `stop` whose wait is cancelled leaves the client running](bugs/vb4-a-stop-whose-wait-is-cancelled-leaves.md)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md)
+- [VB6: A change that is asked for with no signal undoes a later one, if the signal returns within 15 s](bugs/vb6-a-change-that-is-asked-for-with.md)
+- [VB7: A message that waits for an offline removal reaches its target, if others have removed and added them meanwhile](bugs/vb7-a-message-that-waits-for-an-offline.md)
 - [WA1: Rebuilding a damaged index changed the lifetimes of disappearing messages](bugs/wa1-rebuilding-a-damaged-index-can-erase-a.md)
 - [WA2: One damaged entry undid an edit in silence](bugs/wa2-one-damaged-entry-can-undo-an-edit.md)
 - [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md)
@@ -840,7 +840,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WK11: A reply says that its message is not on this device](bugs/wk11-a-reply-says-that-its-message-is.md)
 - [WK12: A message that is sent just as another tab takes over can be lost or left in the box](bugs/wk12-a-message-that-is-sent-just-as.md)
 - [WK13: Several small displays about what is kept are wrong](bugs/wk13-several-small-displays-about-what-is-kept.md)
+- [WP2: The web app said that linking had succeeded, and then gave up](bugs/wp2-the-web-app-says-that-linking-succeeded.md)
 - [WP3: Recovery turns a stranger's requests into ordinary groups](bugs/wp3-recovery-turns-a-strangers-requests-into-ordinary.md)
+- [WP4: Linking in the web app left false failures in groups](bugs/wp4-linking-in-the-web-app-leaves-false.md)
 - [WP5: A stranger's group cannot be got rid of once it has been answered](bugs/wp5-a-strangers-group-cannot-be-got-rid.md)
 - [WP6: A double tap unblocked two people](bugs/wp6-a-double-tap-unblocked-two-people.md)
 - [WP7: The web app says of people in your groups that they are in none](bugs/wp7-the-web-app-says-of-people-in.md)
@@ -891,4 +893,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Z9: Out-of-order QUIC data counts against no limit](bugs/z9-out-of-order-quic-data-counts-against.md)
 - [Z11: A clerk can break `revoke-clerk` and `admin people` for good](bugs/z11-a-clerk-can-break-revoke-clerk-and.md)
 - [Z12: One lookup visits every handle that differs only in accents](bugs/z12-one-lookup-visits-every-handle-that-differs.md)
+- [Z13: A member could call another person's open invitation spent](bugs/z13-a-member-can-mark-another-persons-open.md)
 - [Z14: Some lists in requests are decoded before their size is checked](bugs/z14-some-lists-in-requests-are-decoded-before.md)
