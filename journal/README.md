@@ -280,6 +280,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
 - [I4: `hawser-load` counts a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md) (not reached)
 - [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
+- [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (tried)
 - [JB2: Somebody who was removed and added again between two commands is told that they are out](bugs/jb2-somebody-who-was-removed-and-added-again.md) (not reached)
 - [JB3: `read` gives up after 5 s in a moving backlog that spans many seats](bugs/jb3-read-gives-up-after-5-s-in.md) (not reached)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md) (not reached)
@@ -324,6 +325,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
 - [N672: `hawser-load follower` sometimes fails its set-up](bugs/n672-hawser-load-follower-sometimes-fails-its-set.md) (not reached)
 - [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md) (not reached)
+- [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md) (tried)
 - [O11: Any gateway reveals the reset token of another's QUIC connection](bugs/o11-any-gateway-reveals-the-reset-token-of.md) (not reached)
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md) (not reached)
 - [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (not reached)
@@ -334,6 +336,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VA12: A cancelled `open` in Kotlin can leave a client that nothing can stop](bugs/va12-a-cancelled-open-in-kotlin-can-leave.md) (not reached)
 - [VB1: Linking a new phone and revoking the old one turns a stranger's requests into ordinary groups](bugs/vb1-linking-a-new-phone-and-revoking-the.md) (not reached)
 - [VB3: A program that revokes its own device is told that it failed](bugs/vb3-a-program-that-revokes-its-own-device.md) (not reached)
+- [WK4: The web app promises pushes although the relays refuse its push service](bugs/wk4-the-web-app-promises-pushes-although-the.md) (tried)
+- [WK7: A reply that is written in a backlog can fail out of its writer's sight](bugs/wk7-a-reply-that-is-written-in-a.md) (tried)
+- [WP12: Several small displays about people are wrong](bugs/wp12-several-small-displays-about-people-are-wrong.md) (tried)
+- [WT14: Several small displays in a chat are wrong](bugs/wt14-several-small-displays-in-a-chat-are.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
 - [Y4: After a year, one unused device made every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (tried)
 
@@ -454,7 +460,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JA2: A device that had to rejoin lost messages while its owner was suspended or over quota](bugs/ja2-a-device-that-must-rejoin-while-its.md)
 - [JA3: The last seated device's leave ended a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md)
 - [JA4: On full disks or over the quota, a recovery said "not enrolled yet"](bugs/ja4-on-full-disks-or-over-quota-a.md)
-- [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md)
 - [JB1: One removal a second shuts out a slow sender for as long as it lasts](bugs/jb1-one-removal-a-second-shuts-out-a.md)
 - [K3: A revoked clerk's key could reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md)
 - [K4: `admin resume` from an old copy of the folder could fork a group](bugs/k4-admin-resume-from-an-old-copy-of.md)
@@ -725,7 +730,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [O6: One push service's way of throttling silences a group](bugs/o6-one-push-services-way-of-throttling-silences.md)
 - [O7: A push that its service keeps only briefly silences a group](bugs/o7-a-push-that-its-service-keeps-only.md)
 - [O8: Python's `multiprocessing` locks the device](bugs/o8-pythons-multiprocessing-locks-the-device-or-hangs.md)
-- [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md)
 - [R1: Nodes that were only cut off were counted as lost, and a minority then lost history](bugs/r1-cut-off-nodes-were-written-off.md)
 - [R2: During a replacement, a shard could shrink to one voter](bugs/r2-voters-were-a-mixture-of-two-lists.md)
 - [R4: A second `declare-dead` destroyed history without `--accept-loss`, and status called it readable](bugs/r4-declare-dead-destroyed-history-unasked.md)
@@ -831,9 +835,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WK1: The limit wiped a whole chat](bugs/wk1-the-limit-wiped-a-whole-chat.md)
 - [WK2: Failed files used up the limit](bugs/wk2-failed-files-used-up-the-limit.md)
 - [WK3: A browser deleted newer messages first](bugs/wk3-a-browser-deleted-newer-messages-first.md)
-- [WK4: The web app promises pushes although the relays refuse its push service](bugs/wk4-the-web-app-promises-pushes-although-the.md)
 - [WK5: The web app promises pushes although the relays have no push key](bugs/wk5-the-web-app-promises-pushes-although-the.md)
-- [WK7: A reply that is written in a backlog can fail out of its writer's sight](bugs/wk7-a-reply-that-is-written-in-a.md)
 - [WK8: A file that is sent in a backlog holds up all later words](bugs/wk8-a-file-that-is-sent-in-a.md)
 - [WK9: Search showed trimmed words](bugs/wk9-search-showed-trimmed-words.md)
 - [WK10: After a leave, the app says that the relays have yet to hear of it](bugs/wk10-after-a-leave-the-app-says-that.md)
@@ -850,7 +852,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WP9: A revoked phone ignores a new invitation or recovery code](bugs/wp9-a-revoked-phone-ignores-a-new-invitation.md)
 - [WP10: Somebody who has been removed is shown wrong details](bugs/wp10-somebody-who-has-been-removed-is-shown.md)
 - [WP11: Two members are shown different lists of epochs](bugs/wp11-two-members-are-shown-different-lists-of.md)
-- [WP12: Several small displays about people are wrong](bugs/wp12-several-small-displays-about-people-are-wrong.md)
 - [WT1: Messages disappeared unread in a browser](bugs/wt1-messages-disappeared-unread.md)
 - [WT2: A queued message that is corrected loses its place in the order](bugs/wt2-a-queued-message-that-is-corrected-loses.md)
 - [WT3: A double tap cancelled two messages](bugs/wt3-a-double-tap-cancelled-two-messages.md)
@@ -864,7 +865,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WT11: A queued message's buttons were hidden](bugs/wt11-a-queued-messages-buttons-were-hidden.md)
 - [WT12: The actions sheet and the reply bar show words from before an edit](bugs/wt12-the-actions-sheet-and-the-reply-bar.md)
 - [WT13: "Go to the latest" left the count](bugs/wt13-going-to-the-latest-left-the-count.md)
-- [WT14: Several small displays in a chat are wrong](bugs/wt14-several-small-displays-in-a-chat-are.md)
 - [X1: After a poisoned commit, members dropped messages whose keys they held](bugs/x1-poison-cost-the-keys-of-earlier-epochs.md)
 - [X2: A poisoner switched recovery off by reseating one device](bugs/x2-a-partial-reseat-switched-recovery-off.md)
 - [X4: One member's key packages made every reseat outlast its lease](bugs/x4-unfit-packages-multiplied-a-reseat.md)

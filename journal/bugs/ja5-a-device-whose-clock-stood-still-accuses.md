@@ -4,6 +4,8 @@ Bug: JA5
 
 Found by: the independent test of the record against every promise at `414cbc76`.
 
+Open: A device whose clock stood still raises an alarm about an honest relay, though it names the clock too.
+
 After 33 days with its clock on day 0, it raised the alarm "the relay says that recent messages have expired".
 
 **Cause.** A slow clock, and a relay that lies about both the time and an expiry, send a device the very same notices. The alarm named only the relay.

@@ -4,6 +4,8 @@ Bug: O9
 
 Found by: the independent test of what lies outside the product at `414cbc76`.
 
+Open: The write limit does not see the packets that a queueing discipline drops.
+
 **How it showed.** The write limit, while an interface that no relay uses drops packets.
 
 **Cause.** The drops of every interface were summed, whatever it carried.

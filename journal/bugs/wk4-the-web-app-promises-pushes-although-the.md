@@ -4,6 +4,8 @@ Bug: WK4
 
 Found by: the independent test of the web app at `414cbc76`.
 
+Open: The web app promises pushes although the relays forbid its push service's internal address.
+
 **How it showed.** The app said "Even when Hawser is closed" although `allow_hosts` left out its push service.
 
 **Cause.** A relay applied its policy only as it pushed, and told nobody.

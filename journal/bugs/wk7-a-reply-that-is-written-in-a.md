@@ -4,6 +4,8 @@ Bug: WK7
 
 Found by: the independent test of the web app at `414cbc76`.
 
+Open: A reply that is written in a backlog can fail, though the web app now shows that.
+
 **How it showed.** A member was removed and added again while away. Her reply failed at the old removal, 1,500 messages above the end, and nothing showed that.
 
 **Cause.** The outbox ends with its seat, and a failure was shown only at its place in the timeline.

@@ -4,6 +4,8 @@ Bug: WP12
 
 Found by: the independent test of the web app at `414cbc76`.
 
+Open: A first enrolment is shown as "joined on a new device".
+
 **How it showed.** An instant double click on Join showed a long error. A topic that fitted its field was refused in bytes. A first enrolment is announced as "joined on a new device".
 
 **Cause.** Join could be asked twice, and the limit is in bytes.

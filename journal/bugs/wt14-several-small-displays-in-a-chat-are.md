@@ -4,6 +4,8 @@ Bug: WT14
 
 Found by: the independent test of the web app at `414cbc76`.
 
+Open: A chat's count of unread messages came back once after it had been read.
+
 **How it showed.** A link that crossed a long message's cut led to part of its address. A reply to a deleted message called that not on this device. A caption could not be edited to nothing.
 
 **Cause.** The cut took no account of links, a quotation had one wording for every absence, and Send needed words.
