@@ -4,8 +4,10 @@ Bug: K28
 
 Found by: the review of the project's own records at `414cbc76`.
 
-Open: Some figures and verdicts in the guides are out of date.
+**How it showed.** Some figures and verdicts in the guides are out of date.
 
-**Not reached.** No fix has been tried.
+**Cause.** Changes did not rewrite what they had outdated.
 
-**Test.** None yet.
+**Fix.** The guides now have the latest run of `flood-tide`, the goals for overload as N330 measures them, and the exceptions to losing a minority. The list of promises names the open bugs that it lacked.
+
+**Test.** None, as only documents changed.

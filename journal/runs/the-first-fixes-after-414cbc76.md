@@ -13,20 +13,7 @@
 
 GA2, GA3, WA1, WA2 and WA4 came with the fixes. Those stay, as the bugs that they ended were worse.
 
-## Fixes that are written but not merged
-
-Each is in this history by a merge with the strategy `ours`, so take it with `git cherry-pick`.
-
-| Commit | Bugs | What it lacks |
-|---|---|---|
-| "Keep a failed removal for the program that asked…", and the next | Y3, the rest of V13 | Repeats of its tests. They passed once, and Y3's first case held. |
-| "Have rosters and lists pick exactly…" | K7, G8, G11, F6, O1, the rest of G7 | `as_added` makes a cycle of modules. One test calls `Fleet::invite` with `--recovery`, which that does not allow. Only O1's first case has held. |
-| "Resolve a group's name as it stands now", which has the guides and entries of all three | J10 | Its first case held, but `read` lost its preview of a long backlog in one test. A request is still picked by name. |
-| `acff200d` | J1, B5, J5, G10, G20 | The first cases held, but a seat that was held back loses a message: try `u64::MAX` for `span.record` in `continue_offers`. `Device::groups` must leave out offers that await proof. Trees that are fetched for proof have no bound. |
-
-`32d85486`, which fixed C20 and S21, is reverted. Its first cases held, but under load `a_file_lasts_thirty_days_from_its_message_and_then_frees_its_space` once never freed its space. We infer that a leap of every clock fell in a moment of doubt, and so put off expiry. That was not traced, and a leader also changed then.
-
-For J8, the plan is that the leader names the lost devices, the phone repeats its Hello with their revocations, and one log entry takes both or neither.
+[The next fixes](the-second-fixes-after-414cbc76.md) took in those that were then written but not merged.
 
 ## Checks that are owed
 
