@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
-use std::process::Child;
+use std::process::{Child, Command};
 use std::sync::{Arc, Mutex};
 
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
@@ -19,11 +19,14 @@ struct Chat {
 
 impl Chat {
     fn open(member: &Member, group: &str) -> Self {
+        Self::run(member.plain(&["chat", group]))
+    }
+
+    fn run(mut command: Command) -> Self {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
         let keys = File::from(openpt(flags).unwrap());
         unlockpt(&keys).unwrap();
         let end = || ioctl_tiocgptpeer(&keys, flags).unwrap();
-        let mut command = member.plain(&["chat", group]);
         let child = command.stdin(end()).stdout(end()).stderr(end()).spawn().unwrap();
         let (mut output, screen) = (keys.try_clone().unwrap(), Arc::<Mutex<Vec<u8>>>::default());
         let (shown, mut buffer) = (screen.clone(), [0; 4096]);
@@ -51,6 +54,9 @@ impl Chat {
 impl Drop for Chat {
     fn drop(&mut self) {
         drop((self.child.kill(), self.child.wait()));
+        if std::thread::panicking() {
+            eprintln!("The screen: {:?}", String::from_utf8_lossy(&self.screen.lock().unwrap()));
+        }
     }
 }
 
@@ -115,7 +121,10 @@ fn leaving_a_chat_tells_of_a_change_that_is_still_queued() {
     let mut fleet = Fleet::start(1, "");
     let [ana, _] = pair(&fleet);
     fleet.end(0, "KILL");
-    let chat = Chat::open(&ana, "Quay");
+    let mut command = ana.plain(&["chat", "Quay"]);
+    // It would wait for a relay for as long as it is allowed.
+    command.env_remove("HAWSER_TIMEOUT");
+    let chat = Chat::run(command);
     chat.paste("/rotate\r");
     chat.paste("\x04");
     chat.shows("not made yet: 1");
