@@ -293,7 +293,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K25: Behind a backlog, refusals come late, previews are printed twice](bugs/k25-behind-a-backlog-refusals-come-late-previews.md) (not reached)
 - [K26: An operator's key cannot be revoked, a captured relay can replay an old removal](bugs/k26-an-operators-key-cannot-be-revoked-a.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
-- [K28: Some figures and verdicts in the guides are out of date](bugs/k28-some-figures-and-verdicts-in-the-guides.md) (not reached)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md) (not reached)
 - [M9: A device could be stranded for good](bugs/m9-a-device-could-be-stranded-for-good.md) (not reached)
 - [M17: A paused request loses messages](bugs/m17-a-paused-request-loses-messages.md) (tried)
@@ -334,7 +333,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (tried)
 - [V5: On a thin link, `read` never gets past one long message](bugs/v5-on-a-thin-link-read-never-gets.md) (not reached)
 - [VA12: A cancelled `open` in Kotlin can leave a client that nothing can stop](bugs/va12-a-cancelled-open-in-kotlin-can-leave.md) (not reached)
-- [VB1: Linking a new phone and revoking the old one turns a stranger's requests into ordinary groups](bugs/vb1-linking-a-new-phone-and-revoking-the.md) (not reached)
 - [VB3: A program that revokes its own device is told that it failed](bugs/vb3-a-program-that-revokes-its-own-device.md) (not reached)
 - [WK4: The web app promises pushes although the relays refuse its push service](bugs/wk4-the-web-app-promises-pushes-although-the.md) (tried)
 - [WK7: A reply that is written in a backlog can fail out of its writer's sight](bugs/wk7-a-reply-that-is-written-in-a.md) (tried)
@@ -476,6 +474,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K20: `call-off` through a cut-off node undoes a confirmed order](bugs/k20-call-off-through-a-cut-off-node.md)
 - [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md)
 - [K23: Names and mentions that dated from 0.1.0 were wrong](bugs/k23-names-and-mentions-that-date-from-0.md)
+- [K28: Some figures and verdicts in the guides are out of date](bugs/k28-some-figures-and-verdicts-in-the-guides.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
 - [M4: Any member could spend a newcomer's key package](bugs/m4-any-member-could-spend-a-key-package.md)
@@ -823,6 +822,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VA15: A list of people to remove took the user's own other devices](bugs/va15-a-list-of-people-to-remove-that.md)
 - [VA16: A reply becomes a plain message, without a word, if its target disappears](bugs/va16-a-reply-becomes-a-plain-message-without.md)
 - [VA17: Search ignores queued edits](bugs/va17-search-ignores-queued-edits.md)
+- [VB1: Linking a new phone and revoking the old one turns a stranger's requests into ordinary groups](bugs/vb1-linking-a-new-phone-and-revoking-the.md)
 - [VB2: `chat` exits with 0 in silence while a `/remove` is still queued](bugs/vb2-chat-exits-with-0-in-silence-while.md)
 - [VB4: A `stop` whose wait is cancelled leaves the client running](bugs/vb4-a-stop-whose-wait-is-cancelled-leaves.md)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md)
