@@ -1,15 +1,13 @@
-# `read` gives up after 5 s in a moving backlog that spans many seats
+# `read` gave up after 5 s in a moving backlog that spanned many seats
 
 Bug: JB3
 
 Found by: the independent test of the record against every promise at `9c3e7339`.
 
-Open: `read` gives up after 5 s in a moving backlog that spans many seats.
+It warned, exited with 0, and might end with "removed".
 
-**How it showed.** `read` stops after 5 s in a backlog that is moving, if that backlog spans many seats.
+**Cause.** A command saw progress only in the counts of a long backlog, which a short seat never has.
 
-**Cause.** By the code, the command's measure of progress sees only backlogs, which entering and ending a seat does not move.
+**Fix.** `State::headway` changes whenever a group that is behind moves, by whatever means, and a command stays while it does.
 
-**Not reached.** No fix has been tried.
-
-**Test.** [`jb3_read_gives_up_between_seats.py`](../../audit/bugs/seats/jb3_read_gives_up_between_seats.py), expected to fail.
+**Test.** `read_stays_for_a_backlog_that_spans_many_seats`.

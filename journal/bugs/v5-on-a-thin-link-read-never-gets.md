@@ -1,13 +1,15 @@
-# On a thin link, `read` never gets past one long message
+# On a thin link, `read` never got past one long message
 
 Bug: V5
 
 Found by: the independent test of devices at `414cbc76`.
 
-Open: On a thin link, `read` never gets past one long message.
+At 128 kbit/s `read` and `status` gave up in the middle of a frame, every time, so the device never caught up.
 
-**How it showed.** On a thin link `read` and `status` give up in the middle of a frame, every time, so the device never catches up.
+**Cause.** Only whole records counted as progress.
 
-**Not reached.** No fix has been tried.
+**Fix.** `State::headway` also counts saved pages of commits, and the parts of a long frame while a group is behind.
 
-**Test.** [`v5_read_never_gets_past_one_frame.py`](../../audit/bugs/device/v5_read_never_gets_past_one_frame.py), expected to fail.
+**Not chosen.** Counting all bytes: pongs would keep a command waiting for ever.
+
+**Test.** `read_stays_while_a_long_message_is_arriving`.

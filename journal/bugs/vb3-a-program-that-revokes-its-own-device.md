@@ -1,13 +1,13 @@
-# A program that revokes its own device is told that it failed
+# A program that revoked its own device was told that it had failed
 
 Bug: VB3
 
 Found by: the independent test of the clients at `9c3e7339`.
 
-Open: A program that revokes its own device is told that it failed.
+Python's `revoke` raised `Rejected`, although the device was revoked.
 
-**How it showed.** Revoking the program's own device succeeds. VB4: a `stop` whose wait is cancelled still stops.
+**Cause.** The relay closes that device's connection before it answers. Only the command line took this for success.
 
-**Not reached.** No fix has been tried.
+**Fix.** `Client::revoke` does, for all its callers.
 
-**Test.** [`vb3_vb4_python_revoke_and_stop.py`](../../audit/bugs/signal/vb3_vb4_python_revoke_and_stop.py), expected to fail.
+**Test.** `a_program_that_revokes_its_own_device_is_told_that_it_has`.

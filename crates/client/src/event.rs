@@ -367,6 +367,13 @@ pub enum Failure {
     Unknown,
 }
 
+impl Failure {
+    /// Whether this reason, from a timeline or an error, is that of [`Self::Moot`].
+    pub fn is_moot(reason: &str) -> bool {
+        reason.starts_with(&Self::Moot.to_string())
+    }
+}
+
 /// Why a device has to rejoin.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum GapCause {

@@ -57,6 +57,9 @@ pub enum BadList {
     /// The next table's columns may differ, and its title would pass for a person.
     #[error("row {0} has headings again; keep one table in a file")]
     SecondHeadings(usize),
+    /// The people in one of them would be passed over.
+    #[error("row {0} has the heading \"handle\" twice; put all the handles in one column")]
+    TwoColumns(usize),
     /// The marks would be taken for a part of a name.
     #[error("row {0} has a space before an opening quotation mark; take the space out")]
     SpaceBeforeQuote(usize),
@@ -171,6 +174,9 @@ fn heading(records: &[Record]) -> Result<Option<(usize, usize)>, BadList> {
     if !above.is_empty() && headings.filled().count() == 1 {
         return Ok(None);
     }
+    if headings.cells.iter().filter(|it| is_heading(it)).count() > 1 {
+        return Err(BadList::TwoColumns(headings.number));
+    }
     let is_handle = |it: &String| handle::check(&fold_handle(it)) != Err(BadCredential::BadHandle);
     let is_persons = |it: &&Record| {
         it.cells.get(column).is_some_and(is_handle)
@@ -215,9 +221,13 @@ fn records(text: &str) -> Result<Vec<Record>, BadList> {
 
 /// Whether a cell has several lines, and either is not quoted in `source` as RFC 4180 requires, or
 /// begins as a ditto mark would, or has a later line with enough delimiters to reach its own column.
+/// A comma or semicolon before a space is prose: the cell's own opening mark has no space before it.
 fn may_hide_rows(cell: &str, column: usize, source: &str, delimiter: u8) -> bool {
     let Some((_, later)) = cell.split_once('\n') else { return false };
-    let is_like_row = |line: &str| line.matches(char::from(delimiter)).count() >= column.max(1);
+    let is_boundary = |next: &&str| !(b",;".contains(&delimiter) && next.starts_with(' '));
+    let is_like_row = |line: &str| {
+        line.split(char::from(delimiter)).skip(1).filter(is_boundary).count() >= column.max(1)
+    };
     !source.contains(&format!("\"{}\"", cell.replace('"', "\"\"")))
         || cell.starts_with(char::from(delimiter))
         || later.lines().any(is_like_row)
@@ -238,6 +248,7 @@ mod tests {
             ("Crew, May\n\nHandle\nana\nBram de Vries\n", [4, 5]),
             ("Crew;\nName;Handle\nSilva, A, B, C;ana\n\"de\nVries\";Bram de Vries\n", [3, 4]),
             ("handle,name,home\nana,,\"1 Quay\nHull, \"\"UK\"\"\"\nBram de Vries\n", [2, 3]),
+            ("handle,home\nana,\"1 Quay\nHull, UK\"\nBram de Vries\n", [2, 3]),
             ("handle\tnote\nana\tcaf\u{fffd}\nBram de Vries\n", [2, 3]),
         ] {
             let people = numbers.into_iter().zip(["ana", "Bram de Vries"]);
@@ -253,6 +264,7 @@ mod tests {
             ("\u{feff}handle\r\n,\r\n", BadList::Empty),
             ("ana\n\nM\u{fffd}ller\n", BadList::Encoding(3)),
             ("PK\u{3}\u{4},x", BadList::Encoding(1)),
+            ("Handle,Shift,Handle,Shift\nbram,day,cho,night\n", BadList::TwoColumns(1)),
             ("ana\nbram,cho\n", BadList::Columns(2)),
             ("name,handle\nSilva, Ana,ana2\n", BadList::Ragged(2)),
             ("handle,note\nana,\"tall\nbram,short\n", BadList::Quote(2)),

@@ -43,18 +43,17 @@ impl Attachment {
     pub fn seal(&mut self, file: &[u8], rng: &mut impl CryptoRng) -> Vec<Bytes> {
         let mut key = [0; KEY_BYTES];
         rng.fill_bytes(&mut key);
-        let cipher = Aes128Gcm::new((&key).into());
-        let seal = |(index, plain): (usize, &[u8])| {
-            let mut part = Vec::with_capacity(plain.len() + TAG_BYTES);
-            part.extend_from_slice(plain);
-            let sealed = cipher.encrypt_in_place((&nonce(index)).into(), LABEL, &mut part);
-            sealed.expect("a part is far shorter than GCM's limit");
-            Bytes::from(part)
-        };
-        let parts: Vec<_> = file.chunks(PLAIN_BYTES).enumerate().map(seal).collect();
+        let parts: Vec<_> = sealed_parts(key, file).collect();
         self.digests = parts.iter().flat_map(|part| hash(&[part])).collect();
         (self.key, self.size) = (Bytes::copy_from_slice(&key), file.len() as u32);
         parts
+    }
+
+    /// Whether this is the file that it was sealed from. What is sealed to find out goes nowhere.
+    pub fn describes(&self, file: &[u8]) -> bool {
+        self.key[..].try_into().is_ok_and(|key| {
+            sealed_parts(key, file).flat_map(|it| hash(&[&it])).eq(self.digests.iter().copied())
+        })
     }
 
     /// Whether its sizes agree with each other, and are within the limits.
@@ -117,6 +116,17 @@ impl fmt::Debug for Attachment {
 /// The number by which a refusal names the part with this hash.
 pub fn digest_number(digest: &[u8]) -> u64 {
     digest.first_chunk().map_or(0, |first| u64::from_be_bytes(*first))
+}
+
+fn sealed_parts(key: [u8; KEY_BYTES], file: &[u8]) -> impl Iterator<Item = Bytes> {
+    let cipher = Aes128Gcm::new((&key).into());
+    file.chunks(PLAIN_BYTES).enumerate().map(move |(index, plain)| {
+        let mut part = Vec::with_capacity(plain.len() + TAG_BYTES);
+        part.extend_from_slice(plain);
+        let sealed = cipher.encrypt_in_place((&nonce(index)).into(), LABEL, &mut part);
+        sealed.expect("a part is far shorter than GCM's limit");
+        Bytes::from(part)
+    })
 }
 
 fn nonce(index: usize) -> [u8; 12] {

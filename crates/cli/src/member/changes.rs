@@ -21,12 +21,20 @@ const SHORT_BACKLOG: Duration = Duration::from_millis(1500);
 pub(super) async fn add(which: Which, people: Vec<String>, session: &Session) -> Result<()> {
     let group = which.find_seat(session).await?;
     session.connect().await;
-    let ticket = session.client.request_change(group, Intent::AddPeople(people.clone())).await?;
-    session.finish(session.outcome(ticket)).await?;
+    let ticket = change(group, Intent::AddPeople(people.clone()), session).await?;
     let people = as_added(group, people, session).await?;
     let done = format!("Added {}", names(&people));
     session.announce(ticket, &done, "They are in the group already.").await?;
     session.tell_of_awaited(group, people).await
+}
+
+/// Makes a change, and waits until it has ended well.
+async fn change(group: GroupId, intent: Intent, session: &Session) -> Result<Ticket> {
+    let making = async || {
+        let ticket = session.client.request_change(group, intent.clone()).await?;
+        session.finish(session.outcome(ticket)).await.map(|_| ticket)
+    };
+    session.in_seat(group, making).await
 }
 
 pub(super) async fn remove(which: Which, people: Vec<String>, session: &Session) -> Result<()> {
@@ -223,7 +231,7 @@ pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
 }
 
 pub(super) async fn rotate(group: GroupId, session: &Session) -> Result<()> {
-    let ticket = session.client.request_change(group, Intent::Rotate).await?;
+    let ticket = change(group, Intent::Rotate, session).await?;
     session.announce(ticket, "This device has a new key", "").await
 }
 

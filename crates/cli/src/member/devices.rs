@@ -6,7 +6,6 @@ use anyhow::{Context, Result, bail};
 use hawser_client::native::{Client, Error, Ticket};
 use hawser_client::{Announcement, Device, GroupView, Peer, Person, Status};
 use hawser_protocol::DeviceId;
-use hawser_protocol::wire::Reason;
 use serde_json::json;
 
 use super::json as shape;
@@ -104,14 +103,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             session.say(json!({ "revoked": device.to_string() }), text)
         }
         Command::RevokeThis => {
-            let revocation = async {
-                match session.client.revoke(me.device).await {
-                    // A relay may close the connection before it has answered.
-                    Err(Error::Rejected(denial)) if denial.reason == Reason::Revoked => Ok(()),
-                    ended => ended,
-                }
-            };
-            session.queue_and_finish(revocation).await?;
+            session.queue_and_finish(session.client.revoke(me.device)).await?;
             let text = "This device is revoked, and is being removed from its groups.";
             session.say(json!({ "revoked": me.device.to_string() }), text)
         }

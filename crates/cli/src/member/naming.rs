@@ -28,7 +28,8 @@ impl Which {
     /// queued, may have been added again, so it asks the relays before the command is refused.
     /// So does one that has been away for longer than the relays remember a seat that has ended.
     pub(super) async fn find_seat(&self, session: &Session) -> Result<GroupId> {
-        let group = self.find(session).await?;
+        self.check_patiently(session).await?;
+        let group = self.pick(session).await?;
         freshen_if_out(group, may_be_going, session).await
     }
 
@@ -39,8 +40,10 @@ impl Which {
         waits: bool,
         session: &Session,
     ) -> Result<GroupId> {
-        let is_checked =
-            (waits || self.stored(session).await?.is_empty()) && self.check(session).await?;
+        let is_checked = match waits {
+            true => self.check_patiently(session).await?,
+            false => self.stored(session).await?.is_empty() && self.check(session).await?,
+        };
         let group = self.pick(session).await?;
         if !is_checked
             && session.client.inspect(|it| it.rejection().is_none()).await?
@@ -98,6 +101,26 @@ impl Which {
 
     fn is_id_of(&self, group: GroupId) -> bool {
         begins_id(&fold(&self.group), group)
+    }
+
+    /// For a command that discloses something, and would go on to wait for a relay. It waits before it
+    /// queues anything, as what is queued goes out the moment that one answers.
+    async fn check_patiently(&self, session: &Session) -> Result<bool> {
+        while !self.check(session).await? {
+            if !session.is_offline() || self.stored(session).await?.is_empty() {
+                return Ok(false);
+            }
+            eprintln!(
+                "hawser: waiting for a relay to check the group's name; with an id, this is queued at once"
+            );
+            if !session.await_relay().await {
+                eprintln!(
+                    "hawser: this goes by the name that the device has, which may be out of date"
+                );
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Learns of new groups and new names, and returns whether it has. With no relay in reach the

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use hawser_client::native::CatchUp;
+use hawser_client::native::Mark;
 use hawser_client::{Device, GroupView, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::handle::selects;
@@ -63,8 +64,10 @@ pub(super) async fn warn_of_paused(session: &Session) -> Result<()> {
 pub(super) async fn accept(group: GroupId, session: &Session) -> Result<()> {
     session.client.accept(group).await?;
     session.freshen().await?;
+    let newest = session.client.newest().await?;
     let (object, title) =
         session.view(group, |it| (super::json::group(it), text::title(it))).await?;
+    session.client.set_mark(Mark::Accepted(group), newest).await?;
     session.say(object, format!("Accepted \"{title}\" ({}).", short(group)))
 }
 

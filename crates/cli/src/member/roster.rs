@@ -86,7 +86,7 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
     let administered = session.ask(client.administered_groups()).await?;
     let look = move |it: &Device| (KnownGroups::new(it, &administered), it.person().to_owned());
     let (mut known, me) = client.inspect(look).await?;
-    read_histories(&rows, &accounts, &mut known, session).await?;
+    read_histories(&rows, &mut known, session).await?;
     let mut plan =
         Plan::new(rows.into_iter().zip(accounts), &known, &me, clerk.as_ref(), now_ms(session));
     let (object, text) = plan.summary();
@@ -157,21 +157,26 @@ async fn finish_queued(session: &Session) -> Result<()> {
     Ok(())
 }
 
-/// Reads the history of each group to which a row would add somebody who has an account.
+/// Reads the history of each group to which a row would add somebody.
 async fn read_histories(
     rows: &[RosterRow],
-    accounts: &[Option<Account>],
     known: &mut KnownGroups,
     session: &Session,
 ) -> Result<()> {
     let mut read = BTreeSet::new();
-    for (row, _) in rows.iter().zip(accounts).filter(|(_, account)| account.is_some()) {
+    for row in rows {
         for name in &row.groups {
-            if let Some(Ok(group)) = known.named.get_mut(&fold(name))
+            if let Some(entry) = known.named.get_mut(&fold(name))
+                && let Ok(group) = entry
                 && !group.roll.contains(&row.person)
                 && read.insert(group.id)
             {
                 group.read_history(&session.client).await?;
+                if group.has_unaccepted_name(&session.client).await? {
+                    *entry = Err(
+                        "somebody else has given a group that name; if it is the right one, `hawser accept` it",
+                    );
+                }
             }
         }
     }

@@ -1,6 +1,7 @@
 //! An open device, and waiting for the relays on a person's behalf.
 
 mod leftovers;
+mod reseating;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashSet};
@@ -15,6 +16,7 @@ use indicatif::{HumanBytes, ProgressBar};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
+pub(super) use self::reseating::lacks_seat;
 use super::options::{Options, passphrase};
 use crate::exit::{Stop, is_queued};
 
@@ -34,6 +36,8 @@ pub(super) struct Session {
     pub(super) options: Options,
     /// The requests of this command's own that it has seen fail.
     failed: RefCell<HashSet<Ticket>>,
+    /// Those of them that it has made again, in a later seat.
+    repeated: RefCell<HashSet<Ticket>>,
     /// The group that the command names, which is the only one that it waits for.
     pub(super) named: Cell<Option<GroupId>>,
     /// The groups in which the command may have done its work ahead of a backlog.
@@ -42,6 +46,8 @@ pub(super) struct Session {
     has_flushed_all: Cell<bool>,
     /// How much of `--timeout` has gone since the relays last answered a request of the user's.
     waited: Cell<Duration>,
+    /// Whether it has [waited for a relay](Self::await_relay) in vain.
+    has_given_up: Cell<bool>,
 }
 
 impl Session {
@@ -52,9 +58,19 @@ impl Session {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
-        let (failed, named, ahead, has_flushed_all, waited) = Default::default();
-        let session =
-            Self { client: client?, options, failed, named, ahead, has_flushed_all, waited };
+        let (failed, repeated, named, ahead, has_flushed_all, waited, has_given_up) =
+            Default::default();
+        let session = Self {
+            client: client?,
+            options,
+            failed,
+            repeated,
+            named,
+            ahead,
+            has_flushed_all,
+            waited,
+            has_given_up,
+        };
         // Another process may have the device, and a person should see why nothing happens.
         if session.wait(TIMEOUT, session.client.inspect(|_| ())).await.transpose()?.is_none() {
             session.client.inspect(|_| ()).await?;
@@ -190,6 +206,25 @@ impl Session {
         self.waited.update(|waited| waited + began.elapsed());
     }
 
+    /// Whether no relay serves the device, though one yet may.
+    pub(super) fn is_offline(&self) -> bool {
+        is_offline(&self.client.state().borrow())
+    }
+
+    /// Spends the command's time on finding a relay, and returns whether that ended in time.
+    pub(super) async fn await_relay(&self) -> bool {
+        let mut state = self.client.state();
+        let found = async {
+            tokio::select! {
+                _ = state.wait_for(|it| !is_offline(it)) => {}
+                // A question keeps the device in this process.
+                _ = self.client.catch_up_on(CatchUp::Welcomes) => {}
+            }
+        };
+        self.has_given_up.set(self.wait(TIMEOUT, found).await.is_none());
+        !self.has_given_up.get()
+    }
+
     /// Catches up on the group that the command names, or else on all.
     pub(super) async fn catch_up(&self) -> Result<()> {
         self.catch_up_on(self.scope(), TIMEOUT).await
@@ -262,7 +297,8 @@ impl Session {
     }
 
     fn time_left(&self) -> Option<Duration> {
-        self.options.timeout.map(|timeout| timeout.saturating_sub(self.waited.get()))
+        let timeout = self.options.timeout.or(self.has_given_up.get().then_some(TIMEOUT));
+        timeout.map(|timeout| timeout.saturating_sub(self.waited.get()))
     }
 
     /// Tells the user of each request that has failed since this was last done, as the command that
@@ -284,11 +320,13 @@ impl Session {
             let what = if let Some(Operation::Message(_)) = ends { "message" } else { "change" };
             let name = self.view(group, |it| it.name().to_owned()).await.unwrap_or_default();
             let notice = format!("a {what} that was queued for \"{name}\" {fate}: {reason}");
-            let is_own = ends.is_some_and(|operation| {
-                self.failed.borrow().contains(&Ticket { group, operation })
-            });
+            let is_among = |tickets: &RefCell<HashSet<Ticket>>| {
+                ends.is_some_and(|operation| {
+                    tickets.borrow().contains(&Ticket { group, operation })
+                })
+            };
             let is_given = matches!(gives, Some(Error::Refused(it) | Error::Partial(it) | Error::Unknown(it)) if *it == reason);
-            if !(is_own && is_given) {
+            if !(is_among(&self.repeated) || is_among(&self.failed) && is_given) {
                 eprintln!("hawser: {}", super::text::line(&notice));
             }
             if let Some(Operation::Intent(_)) = ends {
@@ -329,7 +367,8 @@ impl Session {
                 () = sleep(SPIN) => {}
             }
             let state = state.borrow();
-            let now = (progress(&state, self.named.get()), transferred(&state));
+            let named = self.named.get();
+            let now = (progress(&state, named), headway(&state, named), transferred(&state));
             if std::mem::replace(&mut backlog, now) != now {
                 since = Instant::now();
             }
@@ -381,6 +420,16 @@ fn behind(device: &Device, on: CatchUp) -> Option<Stop> {
 pub(super) fn progress(state: &State, group: Option<GroupId>) -> (u64, u64) {
     let backlogs = state.backlogs.iter().filter(|(id, _)| group.is_none_or(|it| it == **id));
     backlogs.fold((0, 0), |sum, (_, it)| (sum.0 + it.0, sum.1 + it.1))
+}
+
+/// A number that changes as one group catches up, or any does, by whatever means.
+fn headway(state: &State, group: Option<GroupId>) -> u64 {
+    let groups = state.headway.iter().filter(|(id, _)| group.is_none_or(|it| it == **id));
+    groups.fold(0, |sum, (_, it)| sum.wrapping_add(*it))
+}
+
+fn is_offline(state: &State) -> bool {
+    state.relay.is_none() && state.failure.is_none()
 }
 
 /// Bytes done and in all, over the files that are on their way.

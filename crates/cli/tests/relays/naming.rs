@@ -1,5 +1,8 @@
 //! A group's name is resolved as it stands now, and to exactly one group.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use crate::fleet::Fleet;
 use crate::member::{Member, said, text};
 
@@ -32,4 +35,24 @@ fn a_name_that_is_not_checked_picks_no_request() {
     ben.fails(&["send", "--no-wait", "Payroll", "wages"], 2, "is a request from mallory");
     ben.fails(&["send", "Payroll", "wages"], 2, "fits several groups");
     assert!(said(&mallory.timeline(&group)).is_empty());
+}
+
+/// Bug FB3.
+#[test]
+fn a_name_is_checked_with_a_relay_that_answers_late() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, eve] = ["ana", "ben", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+    let old = create(&ana, &["Stewards", "ben", "eve"]);
+    ben.ok(&["accept", "Stewards"]);
+    ana.ok(&["rename", &old, "Committee"]);
+    let new = create(&ana, &["Stewards", "ben"]);
+    fleet.end(0, "TERM");
+    let mut send = ben.command(&["send", "Stewards", "we strike"]);
+    let mut send = send.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut told = BufReader::new(send.stderr.take().unwrap()).lines();
+    assert!(told.any(|it| it.unwrap().contains("waiting for a relay")));
+    fleet.launch(0);
+    assert!(send.wait().unwrap().success());
+    assert_eq!(said(&ana.timeline(&new)), ["ben: we strike"]);
+    assert!(said(&eve.timeline(&old)).is_empty());
 }

@@ -6,9 +6,10 @@ use std::net::{Ipv4Addr, Shutdown, SocketAddr, SocketAddrV4, TcpListener, TcpStr
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
+use std::time::Duration;
 
 use crate::fleet::{Fleet, eventually};
-use crate::member::Member;
+use crate::member::{Member, said};
 
 const HOST: &str = "relay.hawser.test";
 /// `ada:p@ss`, as a URL and as HTTP's basic authentication have it.
@@ -16,6 +17,7 @@ const CREDENTIALS: [&str; 2] = ["ada:p%40ss", "Proxy-Authorization: Basic YWRhOn
 
 /// Reads a caller's request, and returns the relay's port that it is to be joined to.
 type Handshake = fn(&mut TcpStream) -> io::Result<u16>;
+type Carry = fn(&mut TcpStream, &mut TcpStream) -> io::Result<u64>;
 
 /// Relays, not yet launched, that everybody knows by [`HOST`].
 fn named(count: usize) -> Fleet {
@@ -70,6 +72,16 @@ fn gives_up(
 
 /// Starts a proxy or balancer in front of a fleet. Returns its address, and the ports asked of it.
 fn front(fleet: &Fleet, port: u16, handshake: Handshake) -> (SocketAddr, Receiver<u16>) {
+    front_with(fleet, port, handshake, io::copy)
+}
+
+/// The same, with a link that will `carry` each direction's bytes.
+fn front_with(
+    fleet: &Fleet,
+    port: u16,
+    handshake: Handshake,
+    carry: Carry,
+) -> (SocketAddr, Receiver<u16>) {
     let (ip, (asked, ports)) = (ip(fleet), mpsc::channel());
     let listener = TcpListener::bind((ip, port)).unwrap();
     let address = listener.local_addr().unwrap();
@@ -78,7 +90,7 @@ fn front(fleet: &Fleet, port: u16, handshake: Handshake) -> (SocketAddr, Receive
         _ = asked.send(port);
         let far = TcpStream::connect((ip, port))?;
         for (mut from, mut to) in [(near.try_clone()?, far.try_clone()?), (far, near)] {
-            thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Write)));
+            thread::spawn(move || (carry(&mut from, &mut to), to.shutdown(Shutdown::Write)));
         }
         Ok(())
     };
@@ -261,4 +273,51 @@ fn a_node_logs_why_it_cannot_reach_a_peer() {
         eventually(why, || fleet.log(0).contains(why).then_some(()));
         fleet.end(0, "KILL");
     }
+}
+
+/// Carries at most 2 KiB every 125 ms, which is 128 kbit/s, and delays each piece by as long.
+fn thin_link(from: &mut TcpStream, to: &mut TcpStream) -> io::Result<u64> {
+    let mut piece = [0; 2048];
+    while let length @ 1.. = from.read(&mut piece)? {
+        thread::sleep(Duration::from_millis(125));
+        to.write_all(&piece[..length])?;
+    }
+    Ok(0)
+}
+
+/// What ada reads over a thin link, with no `--timeout`, once ben has done this in their group.
+fn read_on_thin_link(act: fn(&Member)) -> Vec<String> {
+    let fleet = named(1).launched();
+    let (ada, ben) = (enrol(&fleet), Member::at(&fleet, "ben"));
+    let invited = ben.plain(&["invite", "ben"]).output().unwrap();
+    ben.ok(&["enrol", str::from_utf8(&invited.stdout).unwrap().trim()]);
+    ben.ok(&["create", "Quay", "ada"]);
+    let group = ada.ok(&["accept", "Quay"]).remove(0);
+    act(&ben);
+    let (proxy, _asked) = front_with(&fleet, 0, http_proxy, thin_link);
+    let mut read = ada.command(&["read", group["group"].as_str().unwrap(), "--all"]);
+    read.env_remove("HAWSER_TIMEOUT")
+        .env("HTTPS_PROXY", format!("http://{}@{proxy}", CREDENTIALS[0]));
+    let output = read.output().unwrap().stdout;
+    said(&Vec::from_iter(output.lines().map(|it| serde_json::from_str(&it.unwrap()).unwrap())))
+}
+
+/// Bug V5.
+#[test]
+fn read_stays_while_a_long_message_is_arriving() {
+    let read = read_on_thin_link(|ben| drop(ben.ok(&["send", "Quay", &"x".repeat(110_000)])));
+    assert_eq!(read.len(), 1);
+}
+
+/// Bug JB3.
+#[test]
+fn read_stays_for_a_backlog_that_spans_many_seats() {
+    let read = read_on_thin_link(|ben| {
+        for _ in 0..12 {
+            ben.ok(&["remove", "Quay", "ada"]);
+            ben.ok(&["add", "Quay", "ada"]);
+            ben.ok(&["send", "Quay", "welcome back"]);
+        }
+    });
+    assert_eq!(read.len(), 12);
 }

@@ -256,3 +256,45 @@ fn after_a_cold_start_an_interrupted_roster_finishes_even_by_a_slow_clock() {
     }
     Member::at(&fleet, "dan").ok(&["enrol", &invitations(&file)[0].to_code()]);
 }
+
+/// Bug FB2.
+#[test]
+fn a_deputys_roster_undoes_no_removal_that_she_could_not_see() {
+    let fleet = Fleet::init(1, "").with_movable_clock().launched();
+    let [hr, away, late, _] = ["hr", "away", "late", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+    let promote = |deputy: &Member, handle| {
+        hr.ok(&["policy", "Quay", "--promote", handle]);
+        deputy.ok(&["accept", "Quay"]);
+    };
+    hr.ok(&["create", "Quay", "away", "eve"]);
+    promote(&away, "away");
+    hr.ok(&["remove", "Quay", "eve"]);
+    hr.ok(&["add", "Quay", "late"]);
+    promote(&late, "late");
+    let file = write(&fleet, "crew.csv", "handle,group\neve,Quay\n");
+    late.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+    for day in [20.0, 40.0] {
+        fleet.skip_to(day);
+        hr.ok(&["rotate", "Quay"]);
+    }
+    let _online = hr.spawn(&["notify"]);
+    eventually("her seat", || away.ok(&["groups"]).pop().filter(|it| it["status"] == "member"));
+    away.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+}
+
+/// Bug FB4.
+#[test]
+fn a_roster_fills_no_group_that_a_worker_has_renamed_until_the_clerk_accepts_it() {
+    let fleet = Fleet::start(1, "");
+    let [hr, eve, pia] = ["hr", "eve", "pia"].map(|it| Member::enrol(&fleet, it, 0));
+    eve.ok(&["create", "Football", "hr"]);
+    hr.ok(&["send", "Football", "not this week"]);
+    eve.ok(&["rename", "Football", "Payroll"]);
+    eve.ok(&["policy", "Payroll", "--promote", "hr"]);
+    let file = write(&fleet, "crew.csv", "handle,group\npia,Payroll\n");
+    hr.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+    assert!(pia.ok(&["groups"]).is_empty());
+    hr.ok(&["accept", "Payroll"]);
+    eve.ok(&["topic", "Payroll", "Wages"]);
+    hr.ok(&["roster", "apply", &file]);
+}

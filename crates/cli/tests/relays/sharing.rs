@@ -67,3 +67,14 @@ async fn a_process_keeps_the_device_while_its_queued_message_waits_for_a_connect
     open().await.unwrap().inspect(|_| ()).await.unwrap();
     assert!(began.elapsed().as_secs() >= 2);
 }
+
+/// Bug VB3.
+#[test]
+fn a_program_that_revokes_its_own_device_is_told_that_it_has() {
+    let fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    crate::leftovers::as_app(&fleet, &ada, async |client| {
+        client.revoke(client.inspect(|it| it.id()).await.unwrap()).await.unwrap();
+    });
+    ada.fails(&["people", "ada"], 3, "revoked");
+}

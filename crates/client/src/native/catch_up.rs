@@ -114,6 +114,34 @@ fn progress(device: &Device) -> u64 {
     })
 }
 
+/// Counts the signs that a long frame is arriving. Those that a short one gives, such as a pong, do not count.
+#[derive(Default)]
+pub(super) struct Trickle {
+    since_frame: u64,
+    count: u64,
+}
+
+impl Trickle {
+    /// The last frame's bytes may be noted after it, and the next one's before it.
+    const AROUND_FRAMES: u64 = 2;
+
+    /// A whole frame has come.
+    pub(super) fn end(&mut self) {
+        self.since_frame = 0;
+    }
+
+    pub(super) fn note_bytes(&mut self) {
+        self.since_frame += 1;
+        self.count += u64::from(self.since_frame > Self::AROUND_FRAMES);
+    }
+
+    /// See [`State::headway`](super::State::headway).
+    pub(super) fn headway(&self, device: &Device) -> BTreeMap<GroupId, u64> {
+        let behind = device.groups().filter(|it| !is_read(*it));
+        behind.map(|it| (it.id(), it.progress().wrapping_add(self.count))).collect()
+    }
+}
+
 /// Whether no more of a group's backlog is coming.
 fn is_read(group: GroupView) -> bool {
     group.is_caught_up()

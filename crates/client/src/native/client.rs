@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use hawser_protocol::wire::{Invitation, Payload, PlaceCursor, Policy};
+use hawser_protocol::wire::{Invitation, Payload, PlaceCursor, Policy, Reason};
 use hawser_protocol::{Account, DeviceId, GroupId};
 use tokio::sync::watch;
 
@@ -149,7 +149,8 @@ impl Client {
 
     /// Like [`Self::send`], but a repeat with the same `key` sends nothing, and returns the first
     /// ticket. So a caller that may be killed before it notes the answer can simply repeat.
-    /// A repeat with other words is refused. Keys are kept for good, and are not sealed.
+    /// A repeat with other words or another file is refused. A message that failed as the device
+    /// was no longer in the group is queued anew. Keys are kept for good, and are not sealed.
     pub async fn send_once(
         &self,
         group: GroupId,
@@ -317,10 +318,20 @@ impl Client {
                 }
             }
         };
-        tokio::select! {
+        let ended = tokio::select! {
             biased;
             ended = asking => ended,
             ended = obstacle => ended,
+        };
+        match ended {
+            // A relay may close this device's connection before it has answered.
+            Err(Error::Rejected(denial))
+                if denial.reason == Reason::Revoked
+                    && self.inspect(Device::id).await? == device =>
+            {
+                Ok(())
+            }
+            ended => ended,
         }
     }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Attachment, Text};
+use hawser_protocol::wire::{Attachment, Payload, Text};
 
 use super::client::queue;
 use super::session::Question;
@@ -53,7 +53,10 @@ impl Client {
             text.lifetime_s = lifetime_s.unwrap_or(preferences::load(store, group)?.lifetime_s);
             let Some(file) = file else { return queue(session, store, group, key, &text.into()) };
             let (note, caption) = (key.map(|key| format!("sent/{group}/{key}")), text.body.clone());
-            let id = session.send(store, group, note, Some(&caption), |device, now| {
+            let is_same = |it: &Payload| {
+                it.words() == Some(&caption) && it.as_file().is_some_and(|it| it.describes(&file))
+            };
+            let id = session.send(store, group, note, is_same, |device, now| {
                 device.send_file(group, text, &file, now)
             })?;
             Ok(Ticket { group, operation: Operation::Message(id) })

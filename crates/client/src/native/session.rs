@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::arrivals::Arrivals;
-use super::catch_up::{Backlogs, CatchUp, OverdueWait};
+use super::catch_up::{Backlogs, CatchUp, OverdueWait, Trickle};
 use super::clock::BootClock;
 use super::lease::Lease;
 use super::links::{Bell, Links};
@@ -62,6 +62,7 @@ pub(super) struct DeviceSession {
     program: Program,
     timeline_writer: TimelineWriter,
     backlogs: Backlogs,
+    trickle: Trickle,
     links: Links,
     arrivals: Arrivals,
     /// Whether the device went on during the last save, so that it may know more than the store does.
@@ -127,6 +128,7 @@ impl DeviceSession {
             program,
             timeline_writer: TimelineWriter::new(&device),
             backlogs: Backlogs::load(store)?,
+            trickle: Trickle::default(),
             arrivals: Arrivals::new(runtime.clone(), bell.clone()),
             links: Links::new(device.federation(), runtime, bell),
             device,
@@ -182,19 +184,20 @@ impl DeviceSession {
         self.replies.push(Box::new(|| drop(reply.send(result))));
     }
 
-    /// Queues a message with these words, unless it was queued under this note before.
+    /// Queues a message, unless one was queued under this note before, which must be the same.
     pub(super) fn send(
         &mut self,
         store: &Store,
         group: GroupId,
         note: Option<String>,
-        words: Option<&str>,
+        is_same: impl FnOnce(&Payload) -> bool,
         send: impl FnOnce(&mut Device, u64) -> Result<(MessageId, Bytes), CommandError>,
     ) -> Result<MessageId, Error> {
         if let Some(note) = &note
             && let Some(id) = self.note(store, note)?
+            && repeats::holds_key(&self.device, store, group, id, is_same)?
         {
-            return repeats::check(&self.device, store, group, id, words).map(|()| id);
+            return Ok(id);
         }
         self.check_told(store, group)?;
         let now_ms = self.now_ms();
@@ -212,7 +215,9 @@ impl DeviceSession {
         note: Option<String>,
         payload: &Payload,
     ) -> Result<MessageId, Error> {
-        self.send(store, group, note, payload.words(), |device, now_ms| {
+        let is_same =
+            |it: &Payload| (it.words(), it.as_file()) == (payload.words(), payload.as_file());
+        self.send(store, group, note, is_same, |device, now_ms| {
             let bytes = payload.to_bytes();
             Ok((device.send(group, bytes.clone(), now_ms)?, bytes))
         })
@@ -290,6 +295,7 @@ impl DeviceSession {
         while let Some(event) = self.device.poll_event() {
             self.notice(event, state);
         }
+        state.headway = self.trickle.headway(&self.device);
         state.announcements = self.device.announcements().len();
         let groups = self.device.groups();
         state.acknowledged = groups.filter_map(|it| Some((it.id(), it.last_logged()?))).collect();
@@ -307,12 +313,16 @@ impl DeviceSession {
     /// Gives the device what has arrived, and the time.
     pub(super) fn listen(&mut self) {
         self.device.reseed(random());
-        self.links.take_news().into_iter().for_each(|(link, news)| self.arrivals.push(link, news));
+        for (link, news) in self.links.take_news() {
+            self.trickle.end();
+            self.arrivals.push(link, news);
+        }
         let began = Instant::now();
         while self.arrivals.step(&mut self.device, self.clock.now_ms()) && began.elapsed() < ROUND {
         }
         let now_ms = self.now_ms();
         for link in self.links.take_active() {
+            self.trickle.note_bytes();
             self.lease.note_bytes(self.clock.elapsed());
             self.device.handle_activity(link, now_ms);
         }

@@ -3,32 +3,40 @@
 //! The first message itself is compared. A digest beside the key would outlast erased words.
 
 use hawser_protocol::GroupId;
+use hawser_protocol::wire::payload::Kind::Deletion;
 use hawser_protocol::wire::{Payload, Reason};
 
 use crate::native::Error;
 use crate::native::store::Store;
-use crate::timeline::{Kind, Operation};
-use crate::{CommandError, Device, MessageId};
+use crate::timeline::{Kind, Message, Operation};
+use crate::{CommandError, Device, Failure, MessageId};
 
-/// Fails if the device still has this message, and it has other words than these.
-pub(super) fn check(
+/// Whether this message still holds its key. One that was lost with its seat was never sent, nor was
+/// any behind it, so it does not. Fails if the device has it, and it is not the same as the repeat.
+pub(super) fn holds_key(
     device: &Device,
     store: &Store,
     group: GroupId,
     id: MessageId,
-    words: Option<&str>,
-) -> Result<(), Error> {
+    is_same: impl FnOnce(&Payload) -> bool,
+) -> Result<bool, Error> {
     let first = match store.ending(group, Operation::Message(id))?.map(|entry| entry.kind) {
-        Some(Kind::Message(message)) => Payload::parse(&message.payload),
+        Some(Kind::Message(message)) => unless_deleted(&message),
+        Some(Kind::Failed { reason, .. }) if Failure::is_moot(&reason) => return Ok(false),
         Some(_) => None,
         None => {
             device.group(group).and_then(|it| Payload::parse(it.pending().find(|it| it.0 == id)?.1))
         }
     };
-    if first.is_some_and(|first| first.words() != words) {
-        let denial =
-            Reason::Invalid.because("this was not sent, as its key has been used for other words");
-        return Err(CommandError::from(denial).into());
+    if first.is_some_and(|first| !is_same(&first)) {
+        let why = "this was not sent, as its key has been used for other words or another file";
+        return Err(CommandError::from(Reason::Invalid.because(why)).into());
     }
-    Ok(())
+    Ok(true)
+}
+
+/// A deleted message is stored as a deletion of itself.
+fn unless_deleted(message: &Message) -> Option<Payload> {
+    Payload::parse(&message.payload)
+        .filter(|it| !matches!(&it.kind, Some(Deletion(it)) if Some(it.record) == message.record))
 }
