@@ -161,10 +161,11 @@ fn a_roster_that_leaves_additions_queued_says_so_and_so_does_the_next() {
 fn a_roster_makes_no_group_that_another_of_the_clerks_devices_has() {
     let fleet = Fleet::start(1, "");
     let [hr, dan] = ["hr", "dan"].map(|it| Member::enrol(&fleet, it, 0));
-    let laptop = Member::at(&fleet, "laptop");
-    laptop.ok(&["enrol", text(&hr.ok(&["devices", "link", "--no-wait"])[0]["code"])]);
     let file = write(&fleet, "crew.csv", "handle,group\ndan,Quay\n");
     hr.ok(&["roster", "apply", &file]);
+    // A device that was linked earlier would have been put in the new group.
+    let laptop = Member::at(&fleet, "laptop");
+    laptop.ok(&["enrol", text(&hr.ok(&["devices", "link", "--no-wait"])[0]["code"])]);
     laptop.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
 
     let (new, code) = (Member::at(&fleet, "new"), fleet.hawser(&["invite", "hr", "--recovery"]));

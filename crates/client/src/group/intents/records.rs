@@ -389,7 +389,7 @@ impl Intents {
 
     /// The device lost its seat in `epoch`. If it is `blind`, it has not read the log up to there.
     pub(in crate::group) fn end_all(&mut self, epoch: u64, blind: bool, cx: &mut Scope) {
-        let denial = Reason::NotAMember.because("this device was out of the group by then");
+        let denial = Reason::NotAMember.because(crate::Failure::MOOT_INTENT);
         let judge = |intent: &mut Pending, _: &[Pending]| match intent.aim {
             _ if std::mem::take(&mut intent.outlasts_seat) => None,
             Aim::Leave => Some(Outcome::Done { epoch }),
