@@ -255,10 +255,10 @@ fn a_group_that_is_made_without_everyone_is_not_called_refused() {
 fn a_message_that_was_queued_before_a_revocation_is_not_called_refused() {
     let mut fleet = Fleet::start(1, "");
     let ada = Member::enrol(&fleet, "ada", 0);
-    ada.ok(&["create", "Quay"]);
+    let quay = ada.ok(&["create", "Quay"]).remove(0);
     let device = ada.ok(&["status"]).remove(0);
     fleet.end(0, "TERM");
-    let mut send = ada.command(&["send", "Quay", "in flight", "--timeout=10m"]);
+    let mut send = ada.command(&["send", text(&quay["group"]), "in flight", "--timeout=10m"]);
     let send = send.stderr(std::process::Stdio::piped()).spawn().unwrap();
     eventually("the message to be queued", || {
         let read = ada.plain(&["read", "Quay", "--timeout=200ms"]).output().unwrap();
