@@ -260,6 +260,7 @@ Measurements, soaks and independent checks.
 - [The relay's redesigns were checked independently](runs/the-relays-redesigns-were-checked.md)
 - [Catching up was checked independently](runs/catching-up-was-checked.md)
 - [The first fixes after 414cbc76, and what is left of them](runs/the-first-fixes-after-414cbc76.md)
+- [The second fixes after 414cbc76, and what is left of them](runs/the-second-fixes-after-414cbc76.md)
 - [Do the arguments that no whole fix exists hold?](runs/four-arguments-checked.md)
 
 ## Bugs
@@ -277,12 +278,12 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
 - [C9: What a region missed in a long outage crosses to it several times](bugs/c9-what-a-region-missed-in-a-long.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (not reached)
+- [FB8: A killed program's forked worker keeps the device locked](bugs/fb8-a-forked-worker-keeps-a-killed-programs-lock.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
 - [I4: `hawser-load` counts a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md) (not reached)
 - [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
 - [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (tried)
-- [JB2: Somebody who was removed and added again between two commands is told that they are out](bugs/jb2-somebody-who-was-removed-and-added-again.md) (not reached)
-- [JB3: `read` gives up after 5 s in a moving backlog that spans many seats](bugs/jb3-read-gives-up-after-5-s-in.md) (not reached)
+- [JB2: Somebody who was removed and added again between two commands was told that they were out](bugs/jb2-somebody-who-was-removed-and-added-again.md) (tried)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md) (not reached)
 - [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md) (not reached)
 - [K13: The block list is unsigned](bugs/k13-the-block-list-is-unsigned-so-a.md) (tried)
@@ -331,9 +332,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SB3: During a handover, an order says that a cold start waits for nodes that are running](bugs/sb3-during-a-handover-an-order-says-that.md) (not reached)
 - [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (tried)
-- [V5: On a thin link, `read` never gets past one long message](bugs/v5-on-a-thin-link-read-never-gets.md) (not reached)
 - [VA12: A cancelled `open` in Kotlin can leave a client that nothing can stop](bugs/va12-a-cancelled-open-in-kotlin-can-leave.md) (not reached)
-- [VB3: A program that revokes its own device is told that it failed](bugs/vb3-a-program-that-revokes-its-own-device.md) (not reached)
 - [WK4: The web app promises pushes although the relays refuse its push service](bugs/wk4-the-web-app-promises-pushes-although-the.md) (tried)
 - [WK7: A reply that is written in a backlog can fail out of its writer's sight](bugs/wk7-a-reply-that-is-written-in-a.md) (tried)
 - [WP12: Several small displays about people are wrong](bugs/wp12-several-small-displays-about-people-are-wrong.md) (tried)
@@ -397,6 +396,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [F19: Catching up ended after sixteen groups](bugs/f19-catching-up-ended-after-sixteen-groups.md)
 - [F22: A restored device whose first command was refused did not rejoin](bugs/f22-a-restored-device-whose-first-command-is.md)
 - [F23: A new colleague is taken for a stranger](bugs/f23-a-new-colleague-is-taken-for-a.md)
+- [FB1: Once a message was deleted, repeating its `send --once` was refused](bugs/fb1-a-repeat-was-refused-after-a-deletion.md)
+- [FB2: A roster brought back somebody whose removal its clerk could not have seen](bugs/fb2-a-deputys-roster-undid-removals.md)
+- [FB3: After one refused dial, `send NAME` posted in the group that used to have that name](bugs/fb3-a-late-connection-sent-by-a-stale-name.md)
+- [FB4: A roster filled a worker's group that he had renamed](bugs/fb4-a-roster-filled-a-renamed-group.md)
+- [FB5: `remove --from` ignored a second column of handles](bugs/fb5-a-second-column-of-handles-was-ignored.md)
+- [FB6: A list was refused for a comma in a cell's second line](bugs/fb6-a-two-line-address-was-refused.md)
+- [FB10: `attach --once` called another file saved](bugs/fb10-a-key-passed-for-another-file.md)
 - [G2: `admin offboard --successor` could drop the successor in silence](bugs/g2-admin-offboard-successor-can-drop-the-successor.md)
 - [G3: A roster on another of the clerk's devices made every group again](bugs/g3-a-roster-that-is-applied-from-a.md)
 - [G4: Anybody's group of the same name stopped a roster](bugs/g4-anybodys-group-of-the-same-name-stops.md)
@@ -459,6 +465,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JA3: The last seated device's leave ended a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md)
 - [JA4: On full disks or over the quota, a recovery said "not enrolled yet"](bugs/ja4-on-full-disks-or-over-quota-a.md)
 - [JB1: One removal a second shuts out a slow sender for as long as it lasts](bugs/jb1-one-removal-a-second-shuts-out-a.md)
+- [JB3: `read` gave up after 5 s in a moving backlog that spanned many seats](bugs/jb3-read-gives-up-after-5-s-in.md)
 - [K3: A revoked clerk's key could reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md)
 - [K4: `admin resume` from an old copy of the folder could fork a group](bugs/k4-admin-resume-from-an-old-copy-of.md)
 - [K5: Somebody whose leave an operator's revocation overrode was seated again](bugs/k5-somebody-whose-leave-an-operators-revocation-overrode.md)
@@ -791,6 +798,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [U12: `relay --check` passes a `data_dir` that links to an unmounted volume](bugs/u12-relay-check-passes-a-data-dir-that.md)
 - [V1: `hawser read | less` took the device off the network](bugs/v1-read-into-a-pager-takes-the-whole.md)
 - [V2: Listeners waited in silence behind a suspended command](bugs/v2-listeners-wait-in-silence-behind-a-suspended.md)
+- [V5: On a thin link, `read` never got past one long message](bugs/v5-on-a-thin-link-read-never-gets.md)
 - [V6: A bookmark was the read mark](bugs/v6-a-bookmark-was-the-read-mark.md)
 - [V7: Failures used up the storage limit](bugs/v7-failures-used-up-the-storage-limit.md)
 - [V8: The limit erased an edit in silence](bugs/v8-the-limit-erased-an-edit-in-silence.md)
@@ -824,6 +832,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VA17: Search ignores queued edits](bugs/va17-search-ignores-queued-edits.md)
 - [VB1: Linking a new phone and revoking the old one turns a stranger's requests into ordinary groups](bugs/vb1-linking-a-new-phone-and-revoking-the.md)
 - [VB2: `chat` exits with 0 in silence while a `/remove` is still queued](bugs/vb2-chat-exits-with-0-in-silence-while.md)
+- [VB3: A program that revoked its own device was told that it had failed](bugs/vb3-a-program-that-revokes-its-own-device.md)
 - [VB4: A `stop` whose wait is cancelled leaves the client running](bugs/vb4-a-stop-whose-wait-is-cancelled-leaves.md)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md)
 - [VB6: A change that is asked for with no signal undoes a later one, if the signal returns within 15 s](bugs/vb6-a-change-that-is-asked-for-with.md)
