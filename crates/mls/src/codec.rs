@@ -228,6 +228,12 @@ impl<T: Encode + ?Sized> Encode for &T {
     }
 }
 
+impl<A: Decode, B: Decode> Decode for (A, B) {
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok((reader.read()?, reader.read()?))
+    }
+}
+
 impl<A: Encode, B: Encode> Encode for (A, B) {
     fn encode(&self, out: &mut Vec<u8>) {
         self.0.encode(out);

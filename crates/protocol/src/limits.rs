@@ -27,6 +27,8 @@ pub const PAYLOAD_BYTES: usize = MESSAGE_BYTES - 512;
 
 /// The largest ciphertext that counts as a request for missed epochs' secrets, or as an answer.
 pub const EPOCH_RECOVERY_BYTES: usize = 12 << 10;
+/// The content of a GapNote.
+pub const GAP_NOTE_BYTES: usize = 64 << 10;
 
 /// The largest Commit. Its record, which also lists whom it adds and removes, fits in a frame.
 pub const COMMIT_BYTES: usize = 12 << 20;

@@ -124,6 +124,8 @@ impl Request {
             Some(Kind::Follow(follow)) => (Subject::Follow, follow.group, 0),
             Some(Kind::Unfollow(unfollow)) => (Subject::Follow, unfollow.group, 0),
             Some(Kind::ReadRange(read)) => (Subject::ReadRange, read.group, read.first),
+            Some(Kind::PostGapNote(post)) => (Subject::PostGapNote, post.group, 0),
+            Some(Kind::ReadGapAnswer(read)) => (Subject::ReadGapAnswer, read.group, read.next),
             Some(Kind::Enter(enter)) => (Subject::Enter, enter.group, enter.epoch),
             Some(Kind::Create(create)) => (Subject::Create, create.group, 0),
             Some(Kind::Ask(ask)) => (Subject::Ask, ask.group, 0),

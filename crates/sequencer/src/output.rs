@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Addition, Notice};
+use hawser_protocol::wire::{Addition, GapAnswer, Notice};
 use hawser_protocol::{About, DeviceId, Ending, GroupId};
 
 use crate::history::Stream;
@@ -80,6 +80,7 @@ pub(crate) enum Purpose {
     Tree { group: GroupId, epoch: u64 },
     Welcome { to: Origin, about: About, tree: Arc<Tree>, debt: Debt },
     KeyPackage { to: Origin, about: About, device: DeviceId, number: u64 },
+    GapAnswer { to: Origin, answer: GapAnswer, number: u64, debt: Debt },
     Addition { group: GroupId, addition: Addition, number: u64 },
     Reseat { group: GroupId, epoch: u64, device: DeviceId },
 }

@@ -103,6 +103,7 @@ impl Device {
             Kind::Gap(gap) => {
                 self.tell_with_shelf(gap.group, |it, shelf, cx| it.handle_gap(&gap, shelf, cx));
             }
+            Kind::GapAnswer(it) => self.tell(it.group, |group, cx| group.handle_gap_answer(it, cx)),
             Kind::Range(range) => self.tell(range.group, |group, cx| group.handle_range(range, cx)),
             Kind::Head(head) => {
                 self.awaits_commits |= head.suspended
@@ -318,6 +319,11 @@ impl Device {
         let group = match refusal.subject() {
             Subject::Stock => return self.shelf.handle_refusal(refusal, &mut self.cx),
             Subject::Push => return self.push.handle_refusal(refusal, &mut self.cx),
+            // It is posted again if it does not appear in the log.
+            Subject::PostGapNote => return,
+            Subject::ReadGapAnswer => {
+                return self.tell(refusal.group, |group, cx| group.handle_refused_gap_read(cx));
+            }
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
             Subject::BlockList => return self.blocks.handle_refusal(refusal, &mut self.cx),

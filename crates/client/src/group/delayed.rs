@@ -6,6 +6,7 @@
 //! A ciphertext for which there is no room is *left* with the relays. It is fetched again once its
 //! epoch's secret has come, and either there is room or it is its sender's next.
 
+mod anchors;
 mod opening;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,6 +24,7 @@ use crate::context::Scope;
 use crate::peer::Peer;
 use crate::roster::Roster;
 use crate::store::{LoadError, Part, decode, encode};
+use anchors::{Anchor, OwnNotes};
 pub(super) use opening::Opened;
 
 /// Once the messages that wait in one group have so many bytes, further ciphertexts are left with
@@ -73,6 +75,9 @@ pub(super) struct Delayed {
     missed: BTreeMap<u64, Missed>,
     /// The epochs that were missed, and now lack only the messages that were left.
     unlocked: BTreeMap<u64, Missed>,
+    /// By the first epochs of their gaps.
+    anchors: BTreeMap<u64, Anchor>,
+    notes: OwnNotes,
     /// By record. What follows is worked out from these.
     held: BTreeMap<u64, Held>,
     /// Each sender's records, and apart from those its last unread [`Want`], which holds up nothing.
@@ -145,6 +150,7 @@ impl Delayed {
             self.missed_bytes += missed.size();
             self.missed.insert(epoch, missed);
             cx.touch(Part::Missed(epoch));
+            self.extend_anchor(epoch, cx);
         }
     }
 
@@ -250,8 +256,8 @@ impl Delayed {
         self.missed.keys().next_back().copied()
     }
 
-    /// The next request. `suppliers` are all who could answer it, if they are few.
-    pub(super) fn want(&mut self, suppliers: Option<&[DeviceId]>, cx: &mut Scope) -> Want {
+    /// The epochs to ask for.
+    fn wanted(&self) -> Vec<Range<u64>> {
         let mut epochs: Vec<Range<u64>> = Vec::new();
         for &epoch in self.missed.keys() {
             match epochs.last_mut().filter(|last| last.end == epoch) {
@@ -260,6 +266,12 @@ impl Delayed {
             }
         }
         epochs.drain(..epochs.len().saturating_sub(RANGES));
+        epochs
+    }
+
+    /// The next request. `suppliers` are all who could answer it, if they are few.
+    pub(super) fn want(&mut self, suppliers: Option<&[DeviceId]>, cx: &mut Scope) -> Want {
+        let epochs = self.wanted();
         // Those whose later messages are held up come first.
         let mut awaited = self.senders();
         awaited.sort_by_cached_key(|sender| !self.holds_up(*sender));
@@ -327,6 +339,7 @@ impl Delayed {
         }
         if all {
             self.window = None;
+            self.drop_deposits(cx);
         }
         let has_fetched_all = (self.first_due().is_none() && !self.readings.is_empty())
             || (self.held.is_empty() && !self.unlocked.is_empty());
@@ -387,6 +400,7 @@ impl Delayed {
             }
         }
         self.request.take_if(|_| self.missed.is_empty());
+        self.forget_needless_anchors(cx);
         cx.touch(Part::Delayed);
     }
 
@@ -445,6 +459,8 @@ impl Delayed {
             }
             Part::Missed(epoch) => self.missed.get(epoch).or(self.unlocked.get(epoch)).map(encode),
             Part::Held(record) => self.held.get(record).map(encode),
+            Part::Anchor(first) => self.anchors.get(first).map(encode),
+            Part::GapNotes => Some(&self.notes).filter(|it| !it.is_empty()).map(encode),
             _ => None,
         }
     }
@@ -465,6 +481,8 @@ impl Delayed {
                 let held = decode(value).ok().filter(|it: &Held| it.at.record == *record);
                 self.insert(held.ok_or(LoadError::Damaged)?);
             }
+            Part::Anchor(first) => drop(self.anchors.insert(*first, decode(value)?)),
+            Part::GapNotes => self.notes = decode(value)?,
             _ => return Err(LoadError::Damaged),
         }
         Ok(())

@@ -18,13 +18,12 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
+use super::Member;
 use super::agenda::Agenda;
-use super::escrow::Escrow;
 use super::name::Name;
 use super::newcomers::seatings;
 use super::pending_commits::{PendingCommits, SentCommit};
 use super::targets::sign_removal;
-use super::{Member, parting};
 use crate::context::Scope;
 use crate::event::Upload;
 use crate::intent::IntentId;
@@ -82,7 +81,7 @@ impl Member {
     /// Answers a Turn. The `gifts` are for the devices that it adds, and for those that it removes.
     pub(super) fn commit(
         &self,
-        gifts: (&Extensions, &Name, &Escrow),
+        gifts: (&Extensions, &Name),
         agenda: &Agenda,
         turn: &Turn,
         pending_commits: &mut PendingCommits,
@@ -146,7 +145,7 @@ impl Member {
 
     fn build(
         &self,
-        (welcome, name, escrow): (&Extensions, &Name, &Escrow),
+        (welcome, name): (&Extensions, &Name),
         agenda: &Agenda,
         turn: &Turn,
         cited: &[Bytes],
@@ -170,10 +169,6 @@ impl Member {
             None => policy.map(|new| digests.to_extensions(&new)),
         };
         let policy = extensions.map(Proposal::GroupContextExtensions);
-        let mut revoked = BTreeSet::from_iter(warrants.revocations.iter().map(|it| it.device));
-        revoked.extend(self.revoked.devices().chain(cx.device.revoking.iter().copied()));
-        revoked.extend(self.unlisted.impostors().map(|it| it.device));
-        let parting = parting::give(going.difference(&revoked).copied(), escrow, &self.roster, cx);
         let label = name.commit_data(rename.map(|texts| (texts, &self.keys)));
         let roll = self.roster.roll();
         let new = agenda.reserve.iter().filter(|(account, _)| !roll.contains(**account));
@@ -184,7 +179,7 @@ impl Member {
         } else {
             note.encode_to_vec()
         };
-        let data = [warrants.encode_to_vec(), note, label, parting].concat();
+        let data = [warrants.encode_to_vec(), note, label].concat();
         let mut proposals: Vec<Proposal> =
             additions.chain(removals.map(|m| Proposal::Remove(m.leaf()))).chain(policy).collect();
         let needed = proposals.len();

@@ -2,12 +2,14 @@
 //!
 //! Every member puts each epoch's secret in [escrow](super::escrow). One that a commit or Welcome cuts
 //! off [holds](super::delayed) what it cannot read, gets new keys as usual, and then posts a
-//! [`Want`](super::want::Want). Any member that was there answers it.
+//! [`Want`](super::want::Want). Any member that was there answers it. One that has been removed
+//! by then does the same through [GapNotes](super::gap_notes).
 
 use bytes::Bytes;
+use hawser_mls::epoch_recovery::{KeyPair, link_key_pair};
 use hawser_mls::wire::LeafSource;
 use hawser_mls::{SecretBytes, SignatureCache, UpdateSecret};
-use hawser_protocol::wire::{MessageBody, Post, Reason, Record, record::Body};
+use hawser_protocol::wire::{GapAnswer, GapNote, MessageBody, Post, Reason, Record, record::Body};
 use hawser_protocol::{DeviceId, Purpose, planted};
 
 use super::content::Content;
@@ -16,7 +18,7 @@ use super::held::{Heading, Held, State, Unread};
 use super::intents::overtaken;
 use super::outbox::AHEAD;
 use super::want::{AWAITED, Answer};
-use super::{Group, Membership, parting};
+use super::{Group, Membership, gap_notes, parting};
 use crate::context::Scope;
 use crate::event::{GroupEvent, Received, RelayMisbehaviour};
 use crate::roster::{Verdict, peer};
@@ -27,6 +29,7 @@ pub(super) struct Exit {
     link: SecretBytes,
     leaf: hawser_mls::Member,
     leaf_secret: SecretBytes,
+    tree_hash: Vec<u8>,
 }
 
 impl Group {
@@ -38,6 +41,7 @@ impl Group {
             link: keys.link(),
             leaf: keys.own_member().clone(),
             leaf_secret: keys.leaf_secret(),
+            tree_hash: keys.public().group_context().tree_hash.clone(),
         })
     }
 
@@ -53,6 +57,10 @@ impl Group {
         let Some(roster) = self.roster().cloned() else { return };
         let (verdict, exit) = commit.unzip();
         let mut exit = exit.flatten();
+        if let Some(verdict) = verdict {
+            let before = exit.as_ref().map(|it| (&it.link[..], &it.tree_hash[..]));
+            self.escrow.note_start(verdict, before, cx);
+        }
         if !self.has_current_keys() {
             let hawser_mls::Held { commits, updates, .. } = self.pending_commits.held();
             let find = |key: &[u8]| {
@@ -67,7 +75,14 @@ impl Group {
                 exit.as_ref().map(|it| it.link.clone()),
                 verdict.is_some_and(|it| it.closes_window),
             );
-            return self.delayed.miss(&roster, (time_ms, closes), link, find, cx);
+            self.delayed.miss(&roster, (time_ms, closes), link, find, cx);
+            let anchor = match verdict {
+                Some(it) if !it.change.reseated.contains(&cx.device.id) => {
+                    exit.and_then(|exit| self.anchor_of_commit(&exit))
+                }
+                _ => roster.member(cx.device.id).and_then(|leaf| anchor_of_welcome(leaf, shelf)),
+            };
+            return anchor.into_iter().for_each(|it| self.delayed.anchor(roster.epoch(), it, cx));
         }
         let has_rejoined =
             verdict.is_some_and(|it| it.is_rejoin && it.change.committer == cx.device.id);
@@ -95,6 +110,14 @@ impl Group {
         let from = exit.as_ref().filter(is_chained).zip(verdict);
         let from = from.map(|(exit, verdict)| (&exit.link[..], &verdict.change.added[..]));
         self.escrow.keep(&secret, &roster, from, time_ms, cx);
+    }
+
+    /// The keys with which the device should have been able to follow the commit that has just cut it
+    /// off, and the proof of which those are.
+    fn anchor_of_commit(&self, exit: &Exit) -> Option<(Vec<KeyPair>, Vec<u8>)> {
+        let (mut keys, proof) = self.reader.as_ref()?.keys.path_keys()?;
+        keys.insert(0, link_key_pair(&exit.link)?);
+        Some((keys, proof))
     }
 
     /// Takes another's message for an epoch that the device has no keys for. The gate takes none for
@@ -165,8 +188,9 @@ impl Group {
     /// both.
     fn disown_from(&mut self, at: &Heading, cx: &mut Scope) {
         let (sender, sequence) = (at.author.device, at.sequence);
-        let clashes =
-            |it: &Heading| it.sequence >= sequence && !self.senders.has_outlived(sender, it.epoch);
+        // Between two seats of this device's, a sender may have begun to count again unseen.
+        let since = self.senders.seated(sender).max(self.senders.seated(cx.device.id));
+        let clashes = |it: &Heading| it.sequence >= sequence && it.epoch >= since;
         if self.delayed.disown(sender, clashes, cx) {
             cx.alarm(at.record, RelayMisbehaviour::Replayed { sender, sequence });
         }
@@ -221,7 +245,36 @@ impl Group {
         self.release(self.delayed.senders(), false, cx);
     }
 
-    /// A commit that removes the device may bring the keys that it can no longer ask for. Returns
+    pub(super) fn take_gap_note(&mut self, note: &GapNote, time_ms: u64, cx: &mut Scope) {
+        if note.asker != cx.device.id {
+            let Some(roster) = self.roster().cloned() else { return };
+            self.escrow.hear_gap_note(note, time_ms, &roster, cx);
+        } else if self.delayed.note_deposited(note.round, cx) {
+            self.gap_notes.note_deposited();
+        }
+    }
+
+    pub(crate) fn handle_gap_answer(&mut self, answer: GapAnswer, cx: &mut Scope) {
+        let Some(note) = self.gap_notes.take(answer, &self.delayed, cx) else { return };
+        for opened in self.delayed.take_anchored(&note, cx) {
+            self.take_opened(opened, cx);
+        }
+        self.release(self.delayed.senders(), false, cx);
+    }
+
+    pub(crate) fn handle_refused_gap_read(&mut self, cx: &Scope) {
+        self.gap_notes.note_refused_read(cx);
+    }
+
+    /// A member first reads the log, which may have the notes that it would post.
+    pub(super) fn exchange_gap_notes(&mut self, cx: &mut Scope) {
+        if self.is_caught_up() || matches!(self.membership, Membership::Removed) {
+            self.escrow.answer_removed(cx).into_iter().for_each(|it| gap_notes::post(it, cx));
+            self.gap_notes.advance(&self.delayed, cx);
+        }
+    }
+
+    /// An earlier release's commit that removes the device may [bring keys](parting). Returns
     /// whether the commit must be read again, after what was left with the relays has been fetched.
     pub(super) fn take_parting(&mut self, verdict: &Verdict, cx: &mut Scope) -> bool {
         if verdict.change.removed.binary_search(&cx.device.id).is_err() {
@@ -238,6 +291,10 @@ impl Group {
 
     fn take_opened(&mut self, opened: Opened, cx: &mut Scope) {
         let Opened { at, content, could_rename, was_waiting } = opened;
+        // What was sent during an earlier seat is only shown.
+        if self.senders.has_outlived(cx.device.id, at.epoch) {
+            return;
+        }
         if self.is_seated(&at) {
             let members = self.roster().map_or(0, |roster| roster.public().member_count());
             self.senders.hear_late(at.author.device, at.sequence, cx);
@@ -254,7 +311,15 @@ impl Group {
             return;
         }
         self.feed.again = record.number.checked_add(1);
+        self.feed.repeat.reset();
         let ciphertext = match &record.body {
+            // A Follow ends with its seat, and what is still due lies in a later one.
+            Some(Body::Commit(it))
+                if it.removed.contains(&cx.device.id)
+                    && self.delayed.first_due() > Some(record.number) =>
+            {
+                return self.feed.restart();
+            }
             _ if self.delayed.first_due() != Some(record.number) => return,
             Some(Body::Message(message)) => &message.ciphertext,
             _ => &Bytes::new(),
@@ -325,9 +390,17 @@ impl Group {
         cx.event(GroupEvent::Received(received));
     }
 
+    /// The seat has ended. The device goes on asking for what was sent while it had it.
+    pub(super) fn keep_gaps(&mut self, cx: &mut Scope) {
+        self.delayed.end_seat(cx);
+        self.release(self.delayed.senders(), false, cx);
+        self.escrow.clear(cx);
+        self.gap_notes = <_>::default();
+    }
+
     /// The log breaks off here, so the device can neither ask nor tell any longer who may.
     pub(super) fn end_epoch_recovery(&mut self, cx: &mut Scope) {
-        if self.delayed.is_active() {
+        if self.delayed.is_active() || self.delayed.has_deposit() {
             self.release([], true, cx);
         }
         self.escrow.clear(cx);
@@ -335,7 +408,8 @@ impl Group {
 
     /// Gives up what is too old, and works out when to look again.
     pub(super) fn expire_epoch_recovery(&mut self, cx: &mut Scope) {
-        if self.is_caught_up() {
+        let has_looked = cx.device.connected && !self.gap_notes.is_reading();
+        if self.is_caught_up() || (matches!(self.membership, Membership::Removed) && has_looked) {
             self.release([], false, cx);
         }
         self.epoch_recovery_ms =
@@ -374,6 +448,14 @@ impl Group {
             None => self.speak_for_epoch_recovery(cx),
         }
     }
+}
+
+/// The same for a Welcome, which gave the device this leaf. It needs no proof.
+fn anchor_of_welcome(leaf: &hawser_mls::Member, shelf: &Shelf) -> Option<(Vec<KeyPair>, Vec<u8>)> {
+    let mut packages = shelf.secrets().map(|(_, it)| it);
+    let key = leaf.encryption_key();
+    let package = packages.find(|it| it.key_package().leaf_node.encryption_key() == key)?;
+    Some((vec![package.init_key_pair()?], Vec::new()))
 }
 
 fn received(at: Heading, payload: Bytes) -> Received {

@@ -9,17 +9,20 @@
 //! A chain of masks runs through removals. What keeps an asker within its own membership is that
 //! this device has judged every commit since [`Escrow::since`], so all is wiped when the log breaks off.
 
+mod removed;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hawser_mls::epoch_recovery::{self, Head};
-use hawser_protocol::DeviceId;
+use hawser_protocol::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use super::want::{ANSWER_BYTES, Answer, Share, Want};
 use crate::context::Scope;
 use crate::roster::{Roster, Verdict};
 use crate::store::{LoadError, Part, decode, encode};
+use removed::{Removed, Start};
 
 /// The most epochs that are kept, and the most seals, of which each member has an equal share.
 /// Beyond that the oldest go.
@@ -56,15 +59,15 @@ struct Debt {
     owed: Vec<Range<u64>>,
     /// Epochs' secrets, each sealed to the leaf that it had then.
     seals: Vec<(u64, Vec<u8>)>,
-    /// The leaf that it had in the last of those ranges, for [its removal](super::parting).
-    former: Option<Leaf>,
+    /// The leaves that it had in those ranges.
+    former: Vec<Leaf>,
 }
 
 /// A leaf's public key, and epochs in which its member had it.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Leaf {
-    pub(super) key: [u8; 32],
-    pub(super) epochs: Range<u64>,
+#[derive(Serialize, Deserialize)]
+struct Leaf {
+    key: [u8; 32],
+    epochs: Range<u64>,
 }
 
 /// A request that nobody has answered.
@@ -86,6 +89,10 @@ pub(super) struct Escrow {
     epochs: BTreeMap<u64, Kept>,
     debts: BTreeMap<DeviceId, Debt>,
     pending: BTreeMap<DeviceId, Pending>,
+    starts: BTreeMap<u64, Start>,
+    removed: BTreeMap<DeviceId, Removed>,
+    /// Those of them that have a request open.
+    asking: BTreeSet<DeviceId>,
 }
 
 impl Escrow {
@@ -137,26 +144,25 @@ impl Escrow {
     pub(super) fn note_commit(&mut self, verdict: &Verdict, cx: &mut Scope) {
         let (change, epoch, me) = (&verdict.change, verdict.next.epoch(), cx.device.id);
         let Some(since) = self.since else { return };
-        for device in &change.removed {
-            self.debts.remove(device).inspect(|_| cx.touch(page_of(*device)));
-            self.end_request(*device, cx);
-        }
         let rejoiner = verdict.is_rejoin.then_some(&change.committer);
         let gone = verdict.commit.removed().iter().map(|it| &it.member);
         let keys =
             BTreeMap::from_iter(gone.map(|it| (DeviceId::from(it.id()), it.encryption_key())));
-        for device in change.reseated.iter().chain(rejoiner).filter(|it| **it != me) {
+        for device in
+            change.reseated.iter().chain(rejoiner).chain(&change.removed).filter(|it| **it != me)
+        {
             let floor = self.floor(*device).max(since).min(epoch);
             let is_kept = self.epochs.range(floor..epoch).next().is_some();
             let Debt { owed, former, .. } = self.debt(*device, cx);
             if is_kept && let Some(key) = keys.get(device).and_then(|it| (*it).try_into().ok()) {
-                *former = Some(Leaf { key, epochs: floor..epoch });
+                former.push(Leaf { key, epochs: floor..epoch });
             }
             match owed.last_mut() {
                 Some(last) if last.end == floor => last.end = epoch,
                 _ => owed.extend(is_kept.then_some(floor..epoch)),
             }
         }
+        self.note_removals(verdict, cx);
         for device in [&change.added, &change.updated, &change.reseated].into_iter().flatten() {
             self.raise_floor(*device, epoch, cx);
         }
@@ -191,32 +197,6 @@ impl Escrow {
         self.debts.get(&device).is_some_and(|debt| !debt.owed.is_empty())
     }
 
-    /// The leaf that a member last lost to a rejoin or reseat, and its present one, each with the
-    /// epochs in which it had that leaf and may have been cut off. Every change of leaf raises its floor.
-    /// They begin after any that is sealed to it: a member never has the mask of the epoch that added it.
-    pub(super) fn leaves(&self, device: DeviceId, roster: &Roster) -> impl Iterator<Item = Leaf> {
-        let key = roster.member(device).and_then(|it| it.encryption_key().try_into().ok());
-        let present = key.map(|key| Leaf { key, epochs: self.floor(device)..roster.epoch() + 1 });
-        let debt = self.debts.get(&device);
-        let leaves = debt.and_then(|debt| debt.former.clone()).into_iter().chain(present);
-        leaves.map(move |Leaf { key, epochs }| {
-            let sealed = debt.into_iter().flat_map(|debt| &debt.seals).map(|(epoch, _)| *epoch);
-            let last = sealed.filter(|it| epochs.contains(it)).max();
-            Leaf { key, epochs: last.map_or(epochs.start, |it| it + 1)..epochs.end }
-        })
-    }
-
-    /// The masks of these epochs, the latest first, for as long as they have no break.
-    pub(super) fn masks(&self, epochs: Range<u64>) -> impl Iterator<Item = (u64, [u8; 32])> {
-        epochs.rev().map_while(|epoch| Some((epoch, self.epochs.get(&epoch)?.masked?)))
-    }
-
-    /// Whether a member may come to ask for this epoch, so that all the others keep its mask.
-    pub(super) fn is_kept_for(&self, device: DeviceId, epoch: u64) -> bool {
-        let is_owed = |debt: &Debt| debt.owed.iter().any(|it| it.contains(&epoch));
-        self.debts.get(&device).is_none_or(|debt| debt.floor <= epoch || is_owed(debt))
-    }
-
     fn floor(&self, device: DeviceId) -> u64 {
         self.debts.get(&device).map_or(0, |debt| debt.floor)
     }
@@ -242,23 +222,32 @@ impl Escrow {
             return;
         }
         cx.touch(Part::Want(asker));
-        if let Some(due_ms) = turn_ms {
-            self.pending.insert(asker, Pending { want, record, due_ms, is_served: false });
-            return;
-        }
+        let due_ms = turn_ms
+            .unwrap_or_else(|| self.turn_ms(peer.account, time_ms, has_nothing, members, cx));
+        self.pending.insert(asker, Pending { want, record, due_ms, is_served: false });
+    }
+
+    /// When to answer a person's request, which was logged at this time.
+    fn turn_ms(
+        &self,
+        person: AccountId,
+        time_ms: u64,
+        has_nothing: bool,
+        members: usize,
+        cx: &mut Scope,
+    ) -> u64 {
         // A request that has waited in the log has had its share of jitter.
         let now_ms = cx.device.now_ms;
         let time_ms = now_ms.saturating_sub(cx.device.log_ms().saturating_sub(time_ms));
         cx.device.rations.retain(|_, full_ms| *full_ms > time_ms);
-        let full_ms = cx.device.rations.entry(peer.account).or_insert(time_ms);
+        let full_ms = cx.device.rations.entry(person).or_insert(time_ms);
         *full_ms = (*full_ms + INTERVAL_MS).min(now_ms + LONGEST_DELAY_MS);
         let earliest_ms = full_ms.saturating_sub(BURST * INTERVAL_MS).max(time_ms);
         let suppliers = members.min(cx.device.config.suppliers.unwrap_or(members));
-        let requests = JITTER_REQUESTS.min(self.pending.len() + 1);
+        let requests = JITTER_REQUESTS.min(self.pending.len() + self.asking.len() + 1);
         let most_ms = JITTER_PER_MEMBER_MS * (suppliers * requests) as u64;
         let jitter_ms = cx.device.rng.number() % most_ms;
-        let due_ms = earliest_ms + if has_nothing { most_ms + TIMEOUT_MS } else { 1 + jitter_ms };
-        self.pending.insert(asker, Pending { want, record, due_ms, is_served: false });
+        earliest_ms + if has_nothing { most_ms + TIMEOUT_MS } else { 1 + jitter_ms }
     }
 
     /// Once the asker has had an answer, no other silences a sender that it waits for.
@@ -274,7 +263,7 @@ impl Escrow {
             answer.round == want.round
         } else {
             (want.tried.is_empty() || !want.awaited.contains(&cx.device.id))
-                && want.is_ended_by(answer, supplier, roster)
+                && want.is_ended_by(answer.round, supplier, roster)
         };
         if is_ended {
             self.end_request(answer.asker, cx);
@@ -309,13 +298,20 @@ impl Escrow {
     /// What the asker is owed, has asked for, and can open if it is honest. The latest gap comes first, as
     /// a restored device may have no key for an earlier one, which would then fill every answer.
     fn shares<'a>(&'a self, asker: DeviceId, want: &'a Want) -> impl Iterator<Item = Share> + 'a {
-        let debt = self.debts.get(&asker);
-        let owed = debt.into_iter().flat_map(|debt| debt.owed.iter().rev());
-        let owed = owed.filter(|it| it.start < it.end);
-        let kept = owed.flat_map(|range| self.epochs.range(range.clone()));
+        let debt = self.debts.get(&asker).into_iter();
+        debt.flat_map(|debt| self.shares_in(debt.owed.iter().rev().cloned(), debt, want))
+    }
+
+    fn shares_in<'a>(
+        &'a self,
+        ranges: impl Iterator<Item = Range<u64>> + 'a,
+        debt: &'a Debt,
+        want: &'a Want,
+    ) -> impl Iterator<Item = Share> + 'a {
+        let kept = ranges.filter(|it| it.start < it.end).flat_map(|it| self.epochs.range(it));
         let mut last = None;
         kept.filter(|(epoch, _)| want.asks_for(**epoch)).filter_map(move |(&epoch, kept)| {
-            let sealed = debt?.seals.iter().find(|(sealed, _)| *sealed == epoch);
+            let sealed = debt.seals.iter().find(|(sealed, _)| *sealed == epoch);
             let has_link = |before| !want.asks_for(before) || last == Some(before);
             let masked = kept.masked.filter(|_| epoch.checked_sub(1).is_some_and(has_link));
             let sealed = sealed.map(|(_, sealed)| Share::Sealed(epoch, sealed.clone()));
@@ -343,11 +339,15 @@ impl Escrow {
             .values()
             .next()
             .map(|it| now_ms.saturating_add(left_ms(it)).max(trusted_ms));
-        self.pending.values().map(|it| it.due_ms).chain(expiry_ms).filter(|it| *it > now_ms).min()
+        let due =
+            self.pending.values().map(|it| it.due_ms).chain(self.removed_due().map(|it| it.0));
+        due.chain(expiry_ms).filter(|it| *it > now_ms).min()
     }
 
     pub(super) fn clear(&mut self, cx: &mut Scope) {
-        let Self { epochs, debts, pending, .. } = std::mem::take(self);
+        let Self { epochs, debts, pending, starts, removed, .. } = std::mem::take(self);
+        starts.into_keys().for_each(|epoch| cx.touch(Part::Start(epoch)));
+        removed.into_keys().for_each(|device| cx.touch(Part::Removed(device)));
         epochs.into_keys().for_each(|epoch| cx.touch(Part::Epochs(epoch / PAGE_EPOCHS)));
         debts.into_keys().for_each(|device| cx.touch(page_of(device)));
         pending.into_keys().for_each(|device| cx.touch(Part::Want(device)));
@@ -381,7 +381,8 @@ impl Escrow {
             return;
         }
         let floor = self.debts.values().map(|debt| debt.floor).min().unwrap_or(u64::MAX);
-        let owed = self.debts.values().flat_map(|debt| &debt.owed).map(|it| (it.start, it.end));
+        let debts = self.debts.values().chain(self.removed.values().map(|it| &it.debt));
+        let owed = debts.flat_map(|debt| &debt.owed).map(|it| (it.start, it.end));
         let mut next = 0;
         for (start, end) in BTreeSet::from_iter(owed.chain([(floor, u64::MAX)])) {
             self.drop_epochs(next..start.max(next), cx);
@@ -390,6 +391,9 @@ impl Escrow {
     }
 
     fn drop_epochs(&mut self, range: Range<u64>, cx: &mut Scope) {
+        for (epoch, _) in self.starts.extract_if(range.clone(), |_, _| true) {
+            cx.touch(Part::Start(epoch));
+        }
         for (epoch, _) in self.epochs.extract_if(range, |_, _| true) {
             cx.touch(Part::Epochs(epoch / PAGE_EPOCHS));
         }
@@ -397,14 +401,18 @@ impl Escrow {
 
     fn forget_before(&mut self, first: u64, cx: &mut Scope) {
         self.drop_epochs(0..first, cx);
-        for (device, Debt { owed, seals, .. }) in &mut self.debts {
-            let before = owed.len() + seals.len();
-            owed.retain(|range| range.end > first);
-            seals.retain(|(epoch, _)| *epoch >= first);
-            if owed.len() + seals.len() < before {
+        for (device, debt) in &mut self.debts {
+            if debt.forget_before(first) {
                 cx.touch(page_of(*device));
             }
         }
+        self.removed.retain(|device, it| {
+            if it.debt.forget_before(first) {
+                cx.touch(Part::Removed(*device));
+            }
+            !it.debt.owed.is_empty()
+        });
+        self.asking.retain(|it| self.removed.contains_key(it));
     }
 
     pub(super) fn save(&self, part: &Part) -> Option<Vec<u8>> {
@@ -423,6 +431,8 @@ impl Escrow {
                 page(from.take_while(|(device, _)| page_of(**device) == *part))
             }
             Part::Want(asker) => self.pending.get(&asker).map(encode),
+            Part::Start(epoch) => self.starts.get(&epoch).map(encode),
+            Part::Removed(device) => self.removed.get(&device).map(encode),
             _ => None,
         }
     }
@@ -432,6 +442,12 @@ impl Escrow {
             Part::Epochs(_) => self.epochs.extend(decode::<Vec<(u64, Kept)>>(value)?),
             Part::Debts(_) => self.debts.extend(decode::<Vec<(DeviceId, Debt)>>(value)?),
             Part::Want(asker) => drop(self.pending.insert(asker, decode(value)?)),
+            Part::Start(epoch) => drop(self.starts.insert(epoch, decode(value)?)),
+            Part::Removed(device) => {
+                let removed: Removed = decode(value)?;
+                self.asking.extend(removed.is_asking().then_some(device));
+                self.removed.insert(device, removed);
+            }
             _ => return Err(LoadError::Damaged),
         }
         Ok(())
@@ -439,9 +455,19 @@ impl Escrow {
 }
 
 impl Debt {
+    /// Returns whether that has changed anything.
+    fn forget_before(&mut self, first: u64) -> bool {
+        let Self { owed, seals, former, .. } = self;
+        let before = owed.len() + seals.len() + former.len();
+        owed.retain(|range| range.end > first);
+        former.retain(|leaf| leaf.epochs.end > first);
+        seals.retain(|(epoch, _)| *epoch >= first);
+        owed.len() + seals.len() + former.len() < before
+    }
+
     fn drop_needless_seals(&mut self) {
         let Self { floor, owed, seals, former } = self;
-        former.take_if(|leaf| owed.iter().all(|it| it.end < leaf.epochs.end));
+        former.retain(|leaf| owed.iter().any(|it| it.contains(&leaf.epochs.start)));
         seals.retain(|(epoch, _)| epoch >= floor || owed.iter().any(|it| it.contains(epoch)));
     }
 }

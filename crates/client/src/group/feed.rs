@@ -125,13 +125,28 @@ impl Feed {
         match first {
             None if self.has_turned_back => self.restart(),
             Some(next) if self.has_head() && self.again.is_none_or(|again| again > next) => {
-                (self.has_turned_back, self.again, self.head) = (true, Some(next), None);
-                (self.is_suspended, self.backlog) = (false, None);
-                let follow = Follow { group: cx.group, next, ..Follow::default() };
-                cx.device.output.request(follow.into());
+                self.turn_back(next, cx);
             }
             _ => {}
         }
+    }
+
+    /// The same, for a device that has no seat, and so follows nothing else.
+    pub(super) fn fetch_from_ended_seat(&mut self, first: Option<u64>, cx: &mut Scope) {
+        let Some(next) = first else {
+            self.fetch_again(None, cx);
+            return self.repeat.reset();
+        };
+        if self.again.is_none_or(|again| again > next) {
+            self.turn_back(next, cx);
+        }
+        cx.device.arm(&mut self.repeat);
+    }
+
+    fn turn_back(&mut self, next: u64, cx: &mut Scope) {
+        (self.has_turned_back, self.again, self.head) = (true, Some(next), None);
+        (self.is_suspended, self.backlog) = (false, None);
+        cx.device.output.request(Follow { group: cx.group, next, ..Follow::default() }.into());
     }
 
     /// The cursor, for a request that is about to be sent.

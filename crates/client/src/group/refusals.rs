@@ -249,6 +249,10 @@ impl Group {
             {
                 self.unseat(roster.epoch() + 1, None, cx)
             }
+            // The relays have forgotten the seat in which messages were left with them.
+            (Subject::Follow, _) if denied && self.feed.has_turned_back => {
+                self.give_up_left(u64::MAX, cx)
+            }
             // No node is so far behind as to lack a seat that is older than records that have expired.
             (Subject::Follow, _)
                 if denial.reason == Reason::NotAMember && self.skipped.is_some() =>

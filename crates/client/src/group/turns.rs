@@ -207,7 +207,7 @@ impl Group {
                 }
                 true => {
                     let welcome = self.mark_request(<_>::default());
-                    let gifts = (&welcome, &self.name, &self.escrow);
+                    let gifts = (&welcome, &self.name);
                     member.commit(gifts, own, &turn, &mut self.pending_commits, cx)
                 }
                 false if self.evidence.and_then(|it| it.epoch(cx)).is_none() => Err(Pass::Idle),

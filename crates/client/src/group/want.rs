@@ -1,17 +1,21 @@
-//! The two messages by which a member gets the secrets of epochs that it could not enter.
+//! The messages by which a device gets the secrets of epochs that it could not enter.
 
 use std::ops::Range;
 
+use hawser_mls::epoch_recovery::seal_answer;
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
+use crate::context::Scope;
 use crate::roster::Roster;
-use crate::store::decode;
+use crate::store::{decode, encode};
 
 /// The most ranges of epochs, awaited senders and tried suppliers in a [`Want`].
 pub(super) const RANGES: usize = 512;
 pub(super) const AWAITED: usize = 8;
 pub(super) const TRIED: usize = 32;
+/// The most gaps in an [`AnchoredWant`].
+pub(super) const GAPS: usize = 8;
 /// An [`Answer`] takes no more shares once they have this many bytes.
 pub(super) const ANSWER_BYTES: usize = 8 << 10;
 
@@ -40,6 +44,27 @@ pub(crate) struct Answer {
     pub(super) sealed: Vec<u8>,
 }
 
+/// A removed device's request. Its [`Want`] has no use for a key, and awaits nobody.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AnchoredWant {
+    pub(super) want: Want,
+    /// For up to [`GAPS`] gaps: the first epoch, and the proof of the [anchor](super::delayed).
+    pub(super) gaps: Vec<(u64, Vec<u8>)>,
+}
+
+/// For up to [`GAPS`] gaps: the first epoch, and a list of [`Share`]s that is [sealed](seal_to_all) to the anchor.
+pub(super) type AnchoredAnswer = Vec<(u64, Vec<u8>)>;
+
+/// Seals shares to each key in turn, so that it takes all the private keys to open them.
+pub(super) fn seal_to_all(
+    keys: impl IntoIterator<Item = [u8; 32]>,
+    shares: &[&Share],
+    cx: &mut Scope,
+) -> Option<Vec<u8>> {
+    let seal = |inner: Vec<u8>, key| seal_answer(&key, &inner, cx.device.rng.rng());
+    keys.into_iter().try_fold(encode(&shares), seal)
+}
+
 /// An epoch's secret, in a form that only a member of that epoch or the one before can open.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Share {
@@ -50,13 +75,20 @@ pub(super) enum Share {
 impl Want {
     /// `None` unless it is well formed and within the limits.
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
-        decode(bytes).ok().filter(|it: &Self| {
-            it.epochs.len() <= RANGES
-                && it.awaited.len() <= AWAITED
-                && it.tried.len() <= TRIED
-                && it.epochs.iter().all(|range| range.start < range.end)
-                && it.epochs.is_sorted_by(|one, next| one.end < next.start)
-        })
+        decode(bytes).ok().filter(Self::is_valid)
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        self.epochs.len() <= RANGES
+            && self.awaited.len() <= AWAITED
+            && self.tried.len() <= TRIED
+            && self.epochs.iter().all(|range| range.start < range.end)
+            && self.epochs.is_sorted_by(|one, next| one.end < next.start)
+    }
+
+    pub(super) fn note_tried(&mut self, supplier: DeviceId) {
+        self.tried.push(supplier);
+        self.tried.drain(..self.tried.len().saturating_sub(TRIED));
     }
 
     pub(super) fn asks_for(&self, epoch: u64) -> bool {
@@ -64,12 +96,12 @@ impl Want {
         self.epochs.get(at).is_some_and(|range| range.contains(&epoch))
     }
 
-    /// Whether this answer lets the other suppliers keep silent. The asker then asks again if it
+    /// Whether an answer for this round lets the other suppliers keep silent. The asker then asks again if it
     /// must. A person can do that only once, however many devices they have.
-    pub(super) fn is_ended_by(&self, answer: &Answer, supplier: DeviceId, roster: &Roster) -> bool {
+    pub(super) fn is_ended_by(&self, round: u64, supplier: DeviceId, roster: &Roster) -> bool {
         let account = |device| roster.peer(device).map(|peer| peer.account);
         let owner = account(supplier);
-        answer.round == self.round && self.tried.iter().all(|it| account(*it) != owner)
+        round == self.round && self.tried.iter().all(|it| account(*it) != owner)
     }
 }
 

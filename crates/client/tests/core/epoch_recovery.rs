@@ -20,6 +20,7 @@ mod packages;
 mod parting;
 mod restored;
 mod room;
+mod thieves;
 
 pub(crate) fn spoil(bytes: &mut Bytes) {
     let mut spoilt = bytes.to_vec();

@@ -38,7 +38,7 @@ struct Answer {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Share {
+pub(crate) enum Share {
     Masked(u64, [u8; 32]),
     Sealed(u64, Vec<u8>),
 }

@@ -21,8 +21,9 @@ use crate::secrets::{
 use crate::suite::{
     Digest, HpkePrivateKey, HpkePublicKey, Secret, SecretBytes, SignaturePublicKey, hash,
 };
+use crate::tree::PathProof;
 use crate::wire::{
-    CONTENT_LABEL, ContentType, GroupContext, LeafIndex, PrivateMessage, WireFormat,
+    CONTENT_LABEL, ContentType, GroupContext, LeafIndex, LeafNode, PrivateMessage, WireFormat,
     content_to_sign,
 };
 
@@ -30,6 +31,9 @@ const LINK_LABEL: &[u8] = b"hawser link";
 const EPOCH_LABEL: &str = "hawser epoch";
 const ANSWER_LABEL: &str = "hawser answer";
 const KEM_OUTPUT_LEN: usize = 32;
+
+/// A private key and its public key.
+pub type KeyPair = (SecretBytes, Digest);
 
 impl Group {
     /// The secret of the epoch that has just been entered, once. It is never saved, and a caller
@@ -46,6 +50,15 @@ impl Group {
     /// The private key of this member's leaf.
     pub fn leaf_secret(&self) -> SecretBytes {
         copy(self.keys.leaf_key().expose())
+    }
+
+    /// Every key of the tree that this member holds, from its leaf's up, and a proof for [`verify_path`].
+    pub fn path_keys(&self) -> Option<(Vec<KeyPair>, Vec<u8>)> {
+        let proof = self.public.tree().prove_path(self.keys.leaf())?;
+        let pair = |(level, public): (u32, &[u8])| {
+            Some((copy(self.keys.get(level)?.expose()), public.try_into().ok()?))
+        };
+        Some((proof.keys().map(pair).collect::<Option<_>>()?, proof.encoded()))
     }
 }
 
@@ -68,6 +81,11 @@ impl KeyPackageSecrets {
     /// The private key of its leaf.
     pub fn leaf_secret(&self) -> SecretBytes {
         copy(self.leaf_key().expose())
+    }
+
+    /// The key that opens its Welcome.
+    pub fn init_key_pair(&self) -> Option<KeyPair> {
+        Some((copy(self.init_key().expose()), self.key_package().init_key[..].try_into().ok()?))
     }
 }
 
@@ -180,9 +198,26 @@ impl Past {
     }
 }
 
-/// A private key and its public key, to which answers are sealed.
-pub fn key_pair(rng: &mut dyn CryptoRng) -> (SecretBytes, Digest) {
+/// A new key, to which answers are sealed.
+pub fn key_pair(rng: &mut dyn CryptoRng) -> KeyPair {
     let (private, public) = HpkePrivateKey::generate(rng);
+    exposed(&private, &public)
+}
+
+/// A key that only those who have had this [link](Group::link) can derive.
+pub fn link_key_pair(link: &[u8]) -> Option<KeyPair> {
+    let (private, public) = HpkePrivateKey::derive(&secret(link)?.derive(b"anchor"));
+    Some(exposed(&private, &public))
+}
+
+/// The leaf and the public keys in a proof by [`Group::path_keys`], if it is of the tree with this hash.
+pub fn verify_path(proof: &[u8], tree_hash: &[u8]) -> Option<(LeafNode, Vec<Digest>)> {
+    let proof = PathProof::decode_all(proof).ok().filter(|it| it.leads_to(tree_hash))?;
+    let keys = proof.keys().map(|(_, key)| key.try_into().ok()).collect::<Option<_>>()?;
+    Some((proof.node, keys))
+}
+
+fn exposed(private: &HpkePrivateKey, public: &HpkePublicKey) -> KeyPair {
     (copy(private.expose()), std::array::from_fn(|at| public.as_bytes()[at]))
 }
 

@@ -33,6 +33,8 @@ pub struct Added {
     pub member: Member,
     /// The key package that it came in by.
     pub key_package: KeyPackageRef,
+    /// That package's key for the Welcome.
+    pub init_key: Vec<u8>,
     /// Who asked.
     pub proposer: Proposer,
 }

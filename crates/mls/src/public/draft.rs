@@ -120,7 +120,8 @@ impl<'a> Draft<'a> {
                 self.check_fits(&member)?;
                 self.tree.add(member.clone());
                 self.note_change(member.leaf());
-                self.added.push(Added { member, key_package: package.reference(), proposer });
+                let (key_package, init_key) = (package.reference(), package.init_key.clone());
+                self.added.push(Added { member, key_package, init_key, proposer });
             }
             Change::Psk(id) => {
                 // The key schedule counts them in 16 bits.

@@ -117,7 +117,7 @@ impl KeyPackageSecrets {
         Self::decode_all(bytes).map_err(|_| Error::DamagedState)
     }
 
-    pub(super) fn init_key(&self) -> &HpkePrivateKey {
+    pub(crate) fn init_key(&self) -> &HpkePrivateKey {
         &self.init_key
     }
 

@@ -8,6 +8,7 @@ mod index;
 mod math;
 mod parent;
 mod path;
+mod proof;
 mod ratchet_tree;
 mod shape;
 mod subtree;
@@ -17,6 +18,7 @@ pub use ratchet_tree::MAX_LEAVES;
 
 pub(crate) use math::NodeIndex;
 pub(crate) use path::SealedPath;
+pub(crate) use proof::PathProof;
 pub(crate) use ratchet_tree::Tree;
 
 #[cfg(feature = "dealer")]

@@ -8,7 +8,7 @@ use super::parent::ParentNode;
 use crate::codec::Encode;
 use crate::member::Member;
 use crate::suite::{Digest, hash};
-use crate::wire::LeafIndex;
+use crate::wire::{LeafIndex, LeafNode};
 
 #[derive(Clone)]
 pub(crate) struct Subtree {
@@ -209,8 +209,12 @@ impl fmt::Debug for Subtree {
 }
 
 pub(super) fn leaf_hash(leaf: LeafIndex, member: Option<&Member>) -> Digest {
-    let node = member.map_or(&[][..], |member| member.node().as_bytes());
-    hash(&[&[1], &leaf.0.to_be_bytes(), &[member.is_some().into()], node])
+    leaf_node_hash(leaf, member.map(Member::node))
+}
+
+pub(super) fn leaf_node_hash(leaf: LeafIndex, node: Option<&LeafNode>) -> Digest {
+    let bytes = node.map_or(&[][..], LeafNode::as_bytes);
+    hash(&[&[1], &leaf.0.to_be_bytes(), &[node.is_some().into()], bytes])
 }
 
 pub(super) fn parent_hash(node: Option<&ParentNode>, [left, right]: [Digest; 2]) -> Digest {

@@ -87,6 +87,8 @@ pub(crate) struct CommitScheduler {
     /// Set while the current tree cannot be loaded.
     pub(crate) tree_search: Option<TreeSearch>,
     pub(crate) fan_out: FanOut,
+    /// The records of GapNotes that may be uncommitted, by author and asker.
+    pub(crate) gap_notes: std::collections::BTreeMap<(DeviceId, DeviceId), u64>,
     pub(crate) starved_senders: StarvedSenders,
     /// Since the group halted.
     pub(crate) turned_away: TurnedAway,
@@ -130,6 +132,7 @@ impl CommitScheduler {
             repair,
             tree_search: None,
             fan_out: FanOut::default(),
+            gap_notes: <_>::default(),
             starved_senders: StarvedSenders::default(),
             turned_away: TurnedAway::default(),
             pacing: Pacing::new(now),

@@ -7,6 +7,7 @@ mod commits;
 mod devices;
 mod entries;
 mod expulsions;
+mod gap_notes;
 mod halts;
 mod inspection;
 mod job_quota;
@@ -208,6 +209,7 @@ impl Sequencer {
         use Kind::{Amend, Ask, Commit, Create, DatedPost, Enter, Post, Propose, Register, Stock};
         let is_limited = match request.kind {
             Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Register(_) | Stock(_)) => true,
+            Some(Kind::ReadGapAnswer(_)) => true,
             Some(Amend(_)) => self.job_quota.has_job(device),
             Some(Ask(_)) => self.job_quota.has_job(device) && self.lacks_tree(group),
             Some(Post(_) | DatedPost(_)) => {
@@ -224,8 +226,8 @@ impl Sequencer {
     /// Someone who is over the quota can still read, leave, remove others and revoke. Reading may take
     /// a rejoin, or a new device's first key packages.
     fn quota_wait_ms(&mut self, device: DeviceId, about: About, request: &Request) -> Option<u64> {
-        use Subject::{Commit, Create, Post, Stock};
-        let stores = matches!(about.subject, Post | Commit | Create | Stock);
+        use Subject::{Commit, Create, Post, PostGapNote, Stock};
+        let stores = matches!(about.subject, Post | PostGapNote | Commit | Create | Stock);
         let wait_ms = stores
             .then(|| self.quota.wait_ms(|| self.state.person(device), self.now.wall_ms))??;
         let is_exempt = match &request.kind {
@@ -248,6 +250,8 @@ impl Sequencer {
         match request.kind {
             Some(Kind::Post(post)) => self.post(origin, post),
             Some(Kind::DatedPost(dated)) => self.post_by(origin, dated),
+            Some(Kind::PostGapNote(post)) => self.post_gap_note(origin, post),
+            Some(Kind::ReadGapAnswer(read)) => self.read_gap_answer(origin, read),
             Some(Kind::Ask(ask)) => self.ask(origin, ask),
             Some(Kind::Propose(propose)) => self.take_proposals(origin, about, propose),
             Some(Kind::Commit(commit)) => self.offer(origin, about, commit),
@@ -307,6 +311,7 @@ impl Sequencer {
                 // A message halts no group, so no revoker can be answered.
                 return Ok(());
             }
+            Applied::GapNote(author) => self.charge(time_ms, author, entry.len()),
             Applied::Stocked(device, has_last_resort) => {
                 self.charge(time_ms, device, entry.len());
                 let owner = self.state.person(device).filter(|_| has_last_resort);
@@ -410,6 +415,10 @@ impl Sequencer {
             }
             Purpose::KeyPackage { to, about, device, number } => {
                 self.give_key_package(to, about, device, item(number));
+            }
+            Purpose::GapAnswer { to, answer, number, debt } => {
+                self.job_quota.repay(debt);
+                self.give_gap_answer(to, answer, item(number));
             }
             Purpose::Addition { group, addition, number } => {
                 self.supply_addition(group, &addition, item(number));

@@ -74,8 +74,8 @@ impl Sequencer {
     /// How long a device must wait before it posts, because of what its owner has lately made the
     /// group's members download.
     pub(super) fn fan_out_wait(&mut self, device: DeviceId, about: About) -> Option<Duration> {
-        let (now, group) =
-            (self.now.instant, (about.subject == Subject::Post).then_some(about.group)?);
+        let is_post = matches!(about.subject, Subject::Post | Subject::PostGapNote);
+        let (now, group) = (self.now.instant, is_post.then_some(about.group)?);
         let (scheduler, state) = self.scheduler_and_state(group).ok()?;
         scheduler.fan_out.wait(Owner::of(state, device), now)
     }
@@ -175,6 +175,7 @@ impl Sequencer {
         let time_tag = self.time_tag(shard, time_ms);
         let fence = match &body {
             Body::Message(_) => Fence::Lease,
+            Body::GapNote(_) => Fence::None,
             Body::Commit(commit) if commit.removed.is_empty() => Fence::None,
             _ => Fence::Predecessors,
         };

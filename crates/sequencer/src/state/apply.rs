@@ -21,6 +21,8 @@ pub(crate) enum Applied {
     Routine,
     /// A device sent the message with this number. If it alerts: in which group, and whom it mentions.
     Message(DeviceId, u64, Option<(GroupId, Vec<DeviceId>)>),
+    /// By this device.
+    GapNote(DeviceId),
     /// With whether it included a last resort.
     Stocked(DeviceId, bool),
     /// A device began a group's epoch, with these new members, and changed these accounts' places.
@@ -242,6 +244,13 @@ impl Shard {
             Some(Body::Message(it)) => (Applied::Message(it.sender, it.sequence, alert), it.sender),
             Some(Body::Commit(commit)) => (Applied::Routine, commit.committer),
             Some(Body::Creation(creation)) => (Applied::Routine, creation.creator),
+            Some(Body::GapNote(note)) => {
+                let kept_ms = self.retention.setting.kept_ms(effects.time_ms);
+                self.gap_notes.apply((id, number), note, effects.time_ms, kept_ms);
+                let nobody = DeviceId::default();
+                let author = if note.supplier == nobody { note.asker } else { note.supplier };
+                (Applied::GapNote(author), nobody)
+            }
             _ => (Applied::Routine, DeviceId::default()),
         };
         let (added, removed) = match record.body {

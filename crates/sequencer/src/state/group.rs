@@ -115,6 +115,7 @@ impl Group {
             (Some(Body::Departure(warrants)), None) => {
                 self.take_departure(warrants, record.time_ms)
             }
+            (Some(Body::GapNote(_)), None) => {}
             _ => return Err(Reason::Invalid.because("not a record that can continue a log")),
         }
         self.next_record += 1;

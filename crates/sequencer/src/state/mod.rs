@@ -9,6 +9,7 @@ mod clock_doubts;
 mod device;
 mod directory;
 mod endings;
+mod gap_notes;
 mod group;
 pub(crate) mod handle_key;
 mod memberships;
@@ -18,6 +19,7 @@ mod retention;
 mod roll_index;
 mod sweep;
 mod v10;
+mod v11;
 mod v9;
 
 use std::sync::Arc;
@@ -36,6 +38,7 @@ use self::clock_doubts::ClockDoubts;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
 use self::endings::KnownEndings;
+use self::gap_notes::GapNotes;
 pub(crate) use self::group::{Group, Seat, stranger};
 use self::memberships::Memberships;
 pub use self::memberships::Span;
@@ -79,6 +82,7 @@ impl Snapshot {
         match bytes {
             [format::V9, ..] => format::decode::<v9::Snapshot>(bytes).map(Self::from),
             [format::V10, ..] => format::decode::<v10::Snapshot>(bytes).map(Self::from),
+            [format::V11, ..] => format::decode::<v11::Snapshot>(bytes).map(Self::from),
             _ => format::decode(bytes),
         }
     }
@@ -112,6 +116,7 @@ pub(crate) struct Shard {
     pub(crate) roll_index: RollIndex,
     pub(crate) revoked_clerks: RevokedClerks,
     pub(crate) clock_doubts: ClockDoubts,
+    pub(crate) gap_notes: GapNotes,
 }
 
 impl Shard {

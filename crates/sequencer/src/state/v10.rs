@@ -48,6 +48,7 @@ impl From<Snapshot> for super::Snapshot {
             roll_index: old.roll_index,
             revoked_clerks: old.revoked_clerks,
             clock_doubts: <_>::default(),
+            gap_notes: <_>::default(),
         };
         Self { shard, debts: old.debts, push: old.push, blocks: old.blocks }
     }

@@ -83,6 +83,7 @@ impl From<Snapshot> for super::Snapshot {
             revoked_clerks: <_>::default(),
             roll_index: <_>::default(),
             clock_doubts: <_>::default(),
+            gap_notes: <_>::default(),
         };
         Self { shard, debts: old.debts, blocks: <_>::default(), push: <_>::default() }
     }

@@ -10,7 +10,7 @@ use super::{BYTES, Delayed, Key, Missed};
 use crate::context::Scope;
 use crate::group::content::Content;
 use crate::group::held::{Heading, Held, Reading, Role, State};
-use crate::group::want::{ANSWER_BYTES, Answer, Share, TRIED};
+use crate::group::want::{ANSWER_BYTES, Answer, Share};
 use crate::roster::Roster;
 use crate::store::{Part, decode};
 
@@ -40,25 +40,13 @@ impl Delayed {
         let shares = Some(&answer.sealed).filter(|sealed| sealed.len() <= ANSWER_BYTES + 64);
         let shares = shares.and_then(|it| epoch_recovery::open_answer(&request.private_key.0, it));
         let shares: Vec<Share> = shares.and_then(|it| decode(&it).ok()).unwrap_or_default();
-        // An honest supplier's shares all open if the key is here, so a false one costs a single attempt.
-        let mut epochs = BTreeMap::new();
-        for share in shares {
-            let has_key = |missed: &Missed| match share {
-                Share::Masked(..) => missed.link.is_some(),
-                Share::Sealed(..) => missed.leaf.is_some(),
-            };
-            if self.missed.get(&share.epoch()).is_some_and(has_key) {
-                let Some(past) = self.open_epoch(&share, cx) else { break };
-                epochs.insert(share.epoch(), past);
-            }
-        }
+        let epochs = self.open_shares(&shares, cx);
+        self.deposit(shares.iter().filter(|it| epochs.contains_key(&it.epoch())).collect(), cx);
         let is_current = request.due_ms != 0 && answer.round == request.want.round;
-        let mut asks_again = is_current && request.want.is_ended_by(answer, supplier, roster);
+        let mut asks_again = is_current && request.want.is_ended_by(answer.round, supplier, roster);
         // However useful the answer is, or its sender could give an epoch a round and keep all others silent.
         if asks_again {
-            let tried = &mut request.want.tried;
-            tried.push(supplier);
-            tried.drain(..tried.len().saturating_sub(TRIED));
+            request.want.note_tried(supplier);
         }
         if !epochs.is_empty() {
             (asks_again, request.repeats) = (true, 0);
@@ -97,6 +85,26 @@ impl Delayed {
         self.open_messages(epochs, cx)
     }
 
+    /// An honest supplier's shares all open if the key is here, so a false one costs a single attempt.
+    pub(super) fn open_shares(
+        &mut self,
+        shares: &[Share],
+        cx: &mut Scope,
+    ) -> BTreeMap<u64, Reading> {
+        let mut epochs = BTreeMap::new();
+        for share in shares {
+            let has_key = |missed: &Missed| match share {
+                Share::Masked(..) => missed.link.is_some(),
+                Share::Sealed(..) => missed.leaf.is_some(),
+            };
+            if self.missed.get(&share.epoch()).is_some_and(has_key) {
+                let Some(past) = self.open_epoch(share, cx) else { break };
+                epochs.insert(share.epoch(), past);
+            }
+        }
+        epochs
+    }
+
     fn open_epoch(&mut self, share: &Share, cx: &mut Scope) -> Option<Reading> {
         let epoch = share.epoch();
         let missed = self.missed.get(&epoch)?;
@@ -117,7 +125,11 @@ impl Delayed {
         Some(Reading::new(past, passed))
     }
 
-    fn open_messages(&mut self, mut epochs: BTreeMap<u64, Reading>, cx: &mut Scope) -> Vec<Opened> {
+    pub(super) fn open_messages(
+        &mut self,
+        mut epochs: BTreeMap<u64, Reading>,
+        cx: &mut Scope,
+    ) -> Vec<Opened> {
         let mut contents = Vec::new();
         for held in self.held.values().filter(|it| !it.is_left()) {
             if let State::Unread(unread) = &held.state
@@ -137,7 +149,7 @@ impl Delayed {
     }
 
     /// An unread message has been opened, or has failed to open.
-    fn settle(
+    pub(super) fn settle(
         &mut self,
         record: u64,
         content: Option<(Content, bool)>,

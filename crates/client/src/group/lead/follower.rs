@@ -92,6 +92,7 @@ impl Follower {
                 reader.outbox.rewind_before(self.member.metadata.window.oldest(record.time_ms));
             }
             Some(Body::Departure(warrants)) => self.take_departure(warrants, cx),
+            Some(Body::GapNote(_)) => {}
             Some(Body::Creation(_)) | None => return Err(Stop(record.number)),
         }
         self.stamp = Stamp { time_ms: record.time_ms, tag: record.time_tag };

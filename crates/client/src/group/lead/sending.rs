@@ -11,7 +11,6 @@ use super::ledger::Ledger;
 use super::{LogEnd, Reader, Stop};
 use crate::context::Scope;
 use crate::group::agenda::Agenda;
-use crate::group::escrow::Escrow;
 use crate::group::outbox::{AHEAD, Outbox};
 use crate::group::pending_commits::PendingCommits;
 use crate::group::turns::{Turns, pass};
@@ -118,7 +117,7 @@ impl Sending {
         };
         let has_committed = turn.as_deref().filter(is_plain).is_some_and(|turn| {
             let turn = Turn { epoch: turn.epoch, repair: turn.repair, ..Turn::default() };
-            let gifts = (&Extensions::default(), reader.name, &Escrow::default());
+            let gifts = (&Extensions::default(), reader.name);
             follower.member.commit(gifts, &agenda, &turn, &mut self.offered, cx).is_ok()
         });
         if let Some(secret) = self.offered.held().commits.last().filter(|_| has_committed) {

@@ -29,7 +29,7 @@ impl Answers {
     ) -> bool {
         let is_list = matches!(
             notice.kind,
-            Some(Kind::BlockList(_) | Kind::DeviceList(_) | Kind::SeatList(_))
+            Some(Kind::BlockList(_) | Kind::DeviceList(_) | Kind::SeatList(_) | Kind::GapAnswer(_))
         );
         let Some(bytes) = is_list.then(|| notice.encoded_len().checked_sub(FREE_BYTES)).flatten()
         else {
