@@ -17,7 +17,7 @@ and each could send it as much data as the stranger's quota allowed.
 | Join nothing until the user accepts | The user would have to decide with no name or message to go by, and a new hire would miss notifications. |
 | **Join and read within a quota, then pause** | |
 
-Pausing loses nothing, because a paused device is just an offline member: it keeps its cursor and its key package's secret, and the relay keeps the log.
+A paused device is just an offline member: it keeps its cursor and its key package's secret. The relay keeps the log only for a time, so [a pause only delays](a-quota-only-delays.md).
 
 ## Who is a stranger
 

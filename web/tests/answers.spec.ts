@@ -246,7 +246,7 @@ test("the list of groups warns of a request that has paused", async ({ harbor, p
   await eve(["create", GROUP, "ada"]);
   await ada.sees(GROUP);
   await eve(["send", GROUP], `${"word ".repeat(26_000)}\n`.repeat(80));
-  await ada.sees("Paused: accept, or lose messages after 30 days");
+  await ada.sees("Paused: messages come 15 days late");
   await ada.visit(GROUP);
-  await ada.sees("each message is lost when it is 30 days old");
+  await ada.sees("each message is fetched only when it is 15 days old");
 });

@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::peer::Peer;
 
-/// What the groups that the user has not accepted may take of a device.
+/// What the groups that the user has not accepted may take of a device. What exceeds it is delayed
+/// for half the retention period, and is then fetched unless the user has declined it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Quota {
     /// How many requests are joined. The rest wait, unopened. Once a person's have waited for a day, or
-    /// a thirtieth of the retention period, eight times as many are joined, lest their messages expire.
+    /// a thirtieth of the retention period, eight times as many are joined.
     pub requests: Limit,
     /// How many bytes are downloaded for those, and so stored, before they pause. The frame or
     /// tree that crosses the limit is finished.
@@ -57,8 +58,8 @@ pub struct GroupRequest {
     /// Who committed the addition, which may have been at another member's intent. Until the group
     /// is joined, this is only the relay's word.
     pub adder: Peer,
-    /// Whether the [`Quota`] is used up, so that nothing more is fetched. Accepting fetches all of
-    /// it from the addition on, for as long as the relays keep it.
+    /// Whether the [`Quota`] is used up, so that a message is fetched only when it is half as old
+    /// as the retention period. Accepting fetches all of them at once.
     pub paused: bool,
 }
 
@@ -87,6 +88,9 @@ pub(crate) struct Pending {
     /// Whether the device may fetch anything for it now.
     #[serde(skip)]
     pub(crate) running: bool,
+    /// Whether it has records that must be fetched although it is paused.
+    #[serde(skip)]
+    pub(crate) is_overdue: bool,
     /// What the user was last told of [`GroupRequest::paused`].
     #[serde(skip)]
     pub(crate) paused: Option<bool>,
@@ -132,6 +136,7 @@ impl Consent {
             adder,
             bytes,
             running: false,
+            is_overdue: false,
             paused: None,
             arriving: 0,
             since: None,
@@ -158,6 +163,10 @@ impl Consent {
     /// Whether it is a request that the user is not to see.
     pub(crate) fn is_hidden(&self) -> bool {
         matches!(self, Self::Pending(it) if it.visibility != Visibility::Shown)
+    }
+
+    pub(crate) fn is_overdue(&self) -> bool {
+        matches!(self, Self::Pending(it) if it.is_overdue)
     }
 
     pub(crate) fn is_given(&self) -> bool {

@@ -3,6 +3,7 @@
 //! Each group holds its own [`Consent`]. The inbox decides it, and shares the [`Quota`](crate::Quota) out among
 //! the requests, person by person.
 
+mod overdue;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,8 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
 use hawser_protocol::{AccountId, GroupId};
 
+use self::overdue::Unopened;
 use self::waiting::Waiting;
-use crate::consent::{Consent, Visibility};
+use crate::consent::{Consent, Limit, Visibility};
 use crate::context::Context;
 use crate::event::GroupEvent;
 use crate::group::Group;
@@ -42,7 +44,8 @@ pub(crate) struct Inbox {
     /// The groups that were classified by rosters that may be out of date.
     pub(crate) provisional: BTreeSet<GroupId>,
     pub(crate) waiting: Waiting,
-    /// When the next person will have waited long enough.
+    pub(crate) unopened: Unopened,
+    /// When the next person or request will have waited long enough.
     pub(crate) review_ms: Option<u64>,
     pub(crate) backlog: Backlog,
 }
@@ -71,6 +74,20 @@ pub(crate) struct Backlog {
 struct Usage {
     groups: usize,
     bytes: usize,
+}
+
+/// Counts the requests that do something at once, by person and in all.
+#[derive(Default)]
+struct Slots(BTreeMap<AccountId, usize>, usize);
+
+impl Slots {
+    /// Takes one, unless that would exceed [`AFTER_WAITING`] times the limit.
+    fn take(&mut self, person: AccountId, limit: Limit) -> bool {
+        let own = self.0.entry(person).or_default();
+        let is_free = !limit.is_reached(*own / AFTER_WAITING, self.1 / AFTER_WAITING);
+        (*own, self.1) = (*own + usize::from(is_free), self.1 + usize::from(is_free));
+        is_free
+    }
 }
 
 impl Inbox {
@@ -148,6 +165,7 @@ impl Inbox {
             |id: &GroupId| self.requests.contains(id) && groups[id].is_fetching_tree();
         self.entering = self.entering.filter(is_entering);
         let mut changed = Vec::new();
+        let (mut following, mut catching_up) = (Slots::default(), Slots::default());
         for id in &self.requests {
             let Some(group) = groups.get_mut(id) else { continue };
             let needs_tree = group.is_fetching_tree();
@@ -164,13 +182,25 @@ impl Inbox {
                         .requests
                         .is_reached(own.groups / AFTER_WAITING, total.groups / AFTER_WAITING);
             }
-            let running = !paused && (!needs_tree || *self.entering.get_or_insert(*id) == *id);
+            // Requests that were joined when overdue can be more than may be followed.
+            let (person, is_shown) =
+                (pending.adder.account, pending.visibility == Visibility::Shown);
+            paused = paused || (pending.bytes.is_some() && !following.take(person, quota.requests));
+            let is_delayed = paused && is_shown && cx.connected;
+            let left_ms = is_delayed.then(|| self.unopened.left_ms(group, cx)).flatten();
+            let due_ms = left_ms.filter(|it| *it > 0).map(|it| cx.now_ms + it);
+            self.review_ms = self.review_ms.into_iter().chain(due_ms).min();
+            let Consent::Pending(pending) = &mut group.consent else { continue };
+            pending.is_overdue = left_ms == Some(0);
+            let may_run =
+                !paused || (pending.is_overdue && catching_up.take(person, quota.requests));
+            let running = may_run && (!needs_tree || *self.entering.get_or_insert(*id) == *id);
             if running && pending.bytes.is_none() {
                 pending.bytes = Some(0);
                 prompt += usize::from(own.groups < quota.requests.each);
                 (own.groups, total.groups) = (own.groups + 1, total.groups + 1);
             }
-            if paused {
+            if !may_run {
                 self.entering.take_if(|entering| entering == id);
             }
             if std::mem::replace(&mut pending.running, running) != running {

@@ -17,7 +17,7 @@ export function Request({ group: { id: group, request, status } }: { group: Grou
       <span>
         You were added by <bdi>{request.from}</bdi>. Do you want to be in this group?
         {request.paused &&
-          ` Nothing more is fetched until you accept, and each message is lost when it is ${request.days} days old.`}
+          ` Until you answer, each message is fetched only when it is ${request.days / 2} days old.`}
       </span>
       <div>
         <button className="quiet" onClick={() => attempt(call("accept", { group }))}>

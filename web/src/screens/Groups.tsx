@@ -122,7 +122,7 @@ function useDraft(group: string) {
 
 function Line({ group, current }: { group: Summary; current?: boolean }) {
   const { id, name, last, unread, muted, request } = group;
-  const warning = request?.paused && `Paused: accept, or lose messages after ${request.days} days`;
+  const warning = request?.paused && `Paused: messages come ${request.days / 2} days late`;
   const draft = useDraft(id);
   const percent = group.keys ? ` ${Math.floor((100 * group.keys[0]) / group.keys[1])}%` : "";
   const isNew = ["creating", "joining"].includes(group.status);

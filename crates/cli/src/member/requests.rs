@@ -44,8 +44,7 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     })
 }
 
-/// Warns that paused requests will lose messages, which begins only when the first is as old as
-/// the retention period.
+/// Warns that paused requests are read late, and will then take room unless they are declined.
 pub(super) async fn warn_of_paused(session: &Session) -> Result<()> {
     let look = |device: &Device| {
         let paused = device.groups().filter(|it| it.request().is_some_and(|it| it.paused));
@@ -53,9 +52,10 @@ pub(super) async fn warn_of_paused(session: &Session) -> Result<()> {
     };
     if let (paused @ 1.., days) = session.client.inspect(look).await? {
         eprintln!(
-            "hawser: nothing is fetched for {}. Unless you accept, each message there is lost when \
-             it is {days} days old: see `hawser requests`",
-            count(paused, "paused request")
+            "hawser: each message of {} is fetched only when it is {} days old. Accept to read it \
+             now, or decline to save the room: see `hawser requests`",
+            count(paused, "paused request"),
+            f64::from(days) / 2.0
         );
     }
     Ok(())

@@ -280,12 +280,12 @@ fn someone_who_leaves_on_one_of_two_devices_is_not_shown_as_gone() {
 }
 
 #[test]
-fn every_command_warns_that_a_paused_request_will_lose_messages() {
+fn every_command_warns_that_a_paused_request_is_read_late() {
     let fleet = Fleet::start(1, "");
     let [office, hand] = ["office", "hand"].map(|name| Member::enrol(&fleet, name, 0));
     let is_warned = || {
         let said = hand.command(&["status"]).output().unwrap().stderr;
-        String::from_utf8(said).unwrap().contains("is lost when it is 30 days old")
+        String::from_utf8(said).unwrap().contains("is fetched only when it is 15 days old")
     };
     (0..8).for_each(|gang| drop(office.ok(&["create", &format!("gang {gang}"), "hand"])));
     eventually("eight requests", || (hand.ok(&["requests"]).len() == 8).then_some(()));

@@ -241,6 +241,7 @@ impl Device {
     /// only so many.
     pub(super) fn greet_groups(&mut self) -> Cursors {
         self.inbox.backlog.note_greeted(self.cx.now_ms);
+        self.inbox.unopened.away_ms = self.cx.retention.away_ms(self.cx.now_ms);
         self.cx.has_old_backlog = self.may_have_old_backlog();
         let mut groups = Vec::from_iter(&mut self.groups);
         groups.sort_by_key(|(_, group)| !group.consent.is_given());
@@ -279,13 +280,17 @@ impl Device {
         self.inbox.backlog.is_awaited()
     }
 
-    /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is.
+    /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is,
+    /// or the last unopened request seems to have gone.
     pub(super) fn check_for_welcomes(&mut self) {
-        let Some(spent_ms) = self.shelf.first_spent_ms(&self.cx) else { return };
         let (now_ms, log_ms) = (self.cx.now_ms, self.cx.log_ms());
-        let due_ms = now_ms.saturating_add(spent_ms.saturating_sub(log_ms));
+        let seems_clear = self.inbox.unopened.is_stale(&self.cx) && !self.has_unopened_request();
+        let wanted_ms =
+            if seems_clear { Some(log_ms) } else { self.shelf.first_spent_ms(&self.cx) };
+        let Some(wanted_ms) = wanted_ms else { return };
+        let due_ms = now_ms.saturating_add(wanted_ms.saturating_sub(log_ms));
         if now_ms >= due_ms.max(self.inbox.backlog.next_check_ms()) {
-            let id = (!self.has_seats()).then_some(log_ms);
+            let id = (seems_clear || !self.has_seats()).then_some(log_ms);
             id.into_iter().for_each(|id| self.request_offers(id));
             self.inbox.backlog.note_check(id, now_ms);
         }
@@ -294,10 +299,17 @@ impl Device {
 
     pub(super) fn handle_offered(&mut self, Offered { id }: Offered) {
         self.inbox.backlog.note_answered(id);
+        if self.inbox.backlog.is_complete(id) && !self.has_unopened_request() {
+            self.inbox.unopened.clear(&mut self.cx);
+        }
         let is_behind = self.groups.values().any(|group| group.is_behind());
         if self.inbox.backlog.is_complete(id) && !self.has_seats() && !is_behind {
             self.shelf.erase_spent(id, &mut self.cx);
         }
+    }
+
+    fn has_unopened_request(&self) -> bool {
+        self.groups.values().any(|it| it.is_blank() && it.has_seats() && !it.consent.is_hidden())
     }
 
     fn has_seats(&self) -> bool {

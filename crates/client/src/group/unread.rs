@@ -17,6 +17,20 @@ impl Group {
         Some(since_read_ms.min(since_current_ms.unwrap_or(u64::MAX)))
     }
 
+    /// The same for a request, which may also have later memberships to enter. One that is overdue
+    /// and lacks keys is as old as can be, as it can get them only at the end of its log.
+    pub(crate) fn request_age_ms(&self, cx: &Context) -> Option<u64> {
+        match self.membership {
+            Membership::Removed if self.has_seats() => {
+                Some(cx.log_ms().saturating_sub(self.read_ms))
+            }
+            Membership::Watching { .. } if self.consent.is_overdue() && !self.is_idle() => {
+                Some(u64::MAX)
+            }
+            _ => self.unread_age_ms(cx),
+        }
+    }
+
     /// A time before which the device has read or saved every commit. It is `u64::MAX` if it has
     /// all that the relay has told of.
     pub(crate) fn commits_kept_until_ms(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! How long each stranger's requests have waited for a place in the quota.
 //!
-//! The relays keep a paused request's messages only for the retention period. So once somebody has
-//! waited for a thirtieth of that, more of his requests are joined. Their bytes are limited as before.
+//! In plain use it is the number of groups that pauses a request. So once somebody has waited for a
+//! thirtieth of the retention period, more of his requests are joined. Their bytes are limited as before.
 
 use std::collections::BTreeMap;
 

@@ -13,6 +13,7 @@ use crate::world::{DAY_MS, World};
 mod answers;
 mod blocking;
 mod chunks;
+mod overdue;
 mod waiting;
 mod waking;
 
@@ -396,7 +397,6 @@ fn a_device_that_connects_daily_loses_nothing_of_a_paused_request() {
 
 /// Bug M17, for a request that is paused by its size.
 #[test]
-#[should_panic(expected = "accepted on day 33")]
 fn a_device_that_connects_daily_loses_nothing_of_a_request_that_has_used_its_share() {
     for days in [29, 33] {
         let (mut world, _) = scene(1);
