@@ -92,14 +92,16 @@ impl Blocks {
         }
         let is_same = |it: &&Block| (it.account, it.group) == (account, group);
         let lifted = self.list.entries.iter().filter(is_same).filter(|it| it.id > 0);
-        let (lifted, entries) =
-            (lifted.cloned().collect(), vec![Block { account, handle, group, id }]);
+        let lifted = lifted.map(Block::lift).collect();
+        let entry = Block { account, handle, group, id, ..Block::default() };
+        let entries = vec![cx.identity.sign_block(entry)];
         self.edit(&BlockList { entries, lifted, ..BlockList::default() }, cx);
     }
 
     /// Lifts the entries about a person that this device has seen.
     pub(crate) fn lift(&mut self, person: AccountId, cx: &mut Context) {
-        let lifted = self.list.entries.iter().filter(|it| it.account == person).cloned().collect();
+        let lifted =
+            self.list.entries.iter().filter(|it| it.account == person).map(Block::lift).collect();
         let unsent = std::mem::take(&mut self.saved.unsent);
         self.saved.examined.retain(|payer, _| payer.is_some_and(|it| it != person));
         self.saved.still_blocked.retain(|it| it.account != person);
@@ -116,9 +118,10 @@ impl Blocks {
             return;
         }
         self.noted.insert((answer.group, standing), epoch);
-        let news = self.list.news_in(&only(answer));
-        if !news.is_empty() {
-            self.edit(&news, cx);
+        if !self.list.news_in(&only(answer.clone())).is_empty() {
+            // A forged keep costs nobody a group, and there are thousands of those.
+            let is_kept = standing == Standing::Kept;
+            self.edit(&only(if is_kept { answer } else { cx.identity.sign_answer(answer) }), cx);
         }
     }
 
@@ -128,7 +131,7 @@ impl Blocks {
         if self.asker(group, 0).is_some() {
             return self.note(answer, cx);
         }
-        self.saved.unsent.merge(&only(answer));
+        self.saved.unsent.merge(&only(cx.identity.sign_answer(answer)));
         cx.output.touch(Key::Blocks);
     }
 

@@ -100,7 +100,10 @@ pub(crate) struct Pending {
     /// When the user's place began, by the offer.
     #[serde(skip)]
     pub(crate) since: Option<u64>,
-    /// Whether the adder is known to have begun that place.
+    /// Whether the offer says that the adder began that place.
+    #[serde(skip)]
+    pub(crate) is_origin: bool,
+    /// Whether an Entry has shown that.
     #[serde(skip)]
     pub(crate) is_proven: bool,
     /// Whether its Entry has been fetched and turned down.
@@ -140,6 +143,7 @@ impl Consent {
             paused: None,
             arriving: 0,
             since: None,
+            is_origin: false,
             is_proven: false,
             is_examined: false,
             visibility: Visibility::Shown,
@@ -147,10 +151,10 @@ impl Consent {
         Self::Pending(Box::new(pending))
     }
 
-    /// Adds what is known of a request's place.
-    pub(crate) fn with_place(mut self, since: u64, is_proven: bool) -> Self {
+    /// Adds what the offer says of a request's place.
+    pub(crate) fn with_place(mut self, since: u64, is_origin: bool) -> Self {
         if let Self::Pending(pending) = &mut self {
-            (pending.since, pending.is_proven) = (Some(since), is_proven);
+            (pending.since, pending.is_origin) = (Some(since), is_origin);
         }
         self
     }

@@ -4,9 +4,13 @@ mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::limits::{BLOCKS, HANDLE_BYTES, KEPT_PLACES, OTHER_PLACES};
-use crate::wire::{AccountId, Answer, Block, BlockList, GroupId, Standing};
+use bytes::Bytes;
 
+use crate::limits::{BLOCKS, HANDLE_BYTES, KEPT_PLACES, OTHER_PLACES};
+use crate::statement::Statement;
+use crate::wire::{AccountId, Answer, Block, BlockList, Certificate, GroupId, Standing};
+
+const SIGNATURE_BYTES: usize = 64;
 const STANDINGS: [Standing; 3] = [Standing::Kept, Standing::Declined, Standing::Unanswered];
 
 impl Standing {
@@ -20,6 +24,16 @@ impl Block {
     /// The least id of an entry whose maker also recorded the groups that the person keeps.
     pub const FIRST_ID: u64 = 1 << 32;
 
+    /// Whether this device made it, for its own account's list.
+    pub fn is_signed_by(&self, device: &Certificate) -> bool {
+        Statement::block(device.account(), self).is_signed_by(&device.device_key, &self.signature)
+    }
+
+    /// What lifts it.
+    pub fn lift(&self) -> Self {
+        Self { signature: <_>::default(), ..self.clone() }
+    }
+
     fn key(&self) -> (AccountId, u64, Option<GroupId>) {
         (self.account, self.id, self.group)
     }
@@ -29,6 +43,11 @@ impl Answer {
     /// Says no more than how a place stands.
     pub fn new(group: GroupId, epoch: u64, standing: Standing) -> Self {
         Self { group, epoch, standing: standing.into(), ..Self::default() }
+    }
+
+    /// Whether this device gave it, for its own account's list.
+    pub fn is_signed_by(&self, device: &Certificate) -> bool {
+        Statement::answer(device.account(), self).is_signed_by(&device.device_key, &self.signature)
     }
 
     fn key(&self) -> (GroupId, Standing) {
@@ -57,11 +76,13 @@ impl Epochs {
 impl BlockList {
     /// Whether it is within the limits.
     pub fn fits(&self) -> bool {
-        let handles = self.entries.iter().chain(&self.lifted).map(|it| &it.handle);
-        let mut handles = handles.chain(self.answers.iter().map(|it| &it.handle));
+        let blocks = self.entries.iter().chain(&self.lifted).map(|it| (&it.handle, &it.signature));
+        let mut facts = blocks.chain(self.answers.iter().map(|it| (&it.handle, &it.signature)));
         self.entries.len().max(self.lifted.len()) <= BLOCKS
             && STANDINGS.into_iter().all(|it| self.count(it) <= it.limit())
-            && handles.all(|it| it.len() <= HANDLE_BYTES)
+            && facts.all(|(handle, signature)| {
+                handle.len() <= HANDLE_BYTES && signature.len() <= SIGNATURE_BYTES
+            })
     }
 
     /// How many entries, lifts and answers it has.
@@ -102,10 +123,13 @@ impl BlockList {
     /// What another list would add to this one.
     pub fn news_in(&self, other: &Self) -> Self {
         let mut lifts = BTreeSet::from_iter(self.lifted.iter().map(Block::key));
-        let lifted = other.lifted.iter().filter(|it| lifts.insert(it.key())).cloned().collect();
+        let lifted =
+            other.lifted.iter().filter(|it| lifts.insert(it.key())).map(Block::lift).collect();
         let mut known = BTreeSet::from_iter(self.entries.iter().map(Block::key));
         let is_new = |it: &&Block| !is_lifted(it, &lifts) && known.insert(it.key());
-        let entries = other.entries.iter().filter(is_new).cloned().collect();
+        let entries = other.entries.iter().filter(is_new);
+        let entries =
+            entries.map(|it| Block { signature: detached(&it.signature), ..it.clone() }).collect();
 
         let groups = BTreeSet::from_iter(other.answers.iter().map(|it| it.group));
         let mut epochs = Epochs::default();
@@ -115,7 +139,7 @@ impl BlockList {
         for answer in &other.answers {
             if !epochs.cover(answer) {
                 epochs.insert(answer);
-                answers.push(answer.clone());
+                answers.push(Answer { signature: detached(&answer.signature), ..answer.clone() });
             }
         }
         Self { entries, lifted, answers, ..Self::default() }
@@ -164,6 +188,11 @@ impl BlockList {
         }
         lost
     }
+}
+
+/// A copy that does not keep the whole frame in which it came in memory.
+fn detached(signature: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(signature)
 }
 
 fn is_lifted(entry: &Block, lifts: &BTreeSet<(AccountId, u64, Option<GroupId>)>) -> bool {

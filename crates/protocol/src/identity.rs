@@ -12,8 +12,8 @@ use crate::trust::Trust;
 use crate::wire::amendment::Action;
 use crate::wire::list_entry::Event;
 use crate::wire::{
-    AccountId, Addition, Amendment, Certificate, Challenge, DeviceId, Enrolment, Federation,
-    GroupId, Hello, Invitation, Link, ListHead, Message, Removal,
+    AccountId, Addition, Amendment, Answer, Block, Certificate, Challenge, DeviceId, Enrolment,
+    Federation, GroupId, Hello, Invitation, Link, ListHead, Message, Removal,
 };
 
 /// One device, as it knows itself.
@@ -168,6 +168,16 @@ impl Identity {
         accounts: Vec<AccountId>,
     ) -> Removal {
         self.sign_removal(group, Removal { epoch, targets, accounts, ..Removal::default() })
+    }
+
+    /// Signs an entry for its account's block list.
+    pub fn sign_block(&self, block: Block) -> Block {
+        Block { signature: Statement::block(self.account(), &block).sign(&self.key), ..block }
+    }
+
+    /// Signs an answer for that list.
+    pub fn sign_answer(&self, answer: Answer) -> Answer {
+        Answer { signature: Statement::answer(self.account(), &answer).sign(&self.key), ..answer }
     }
 
     fn sign_removal(&self, group: GroupId, removal: Removal) -> Removal {

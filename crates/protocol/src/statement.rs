@@ -5,8 +5,8 @@ use hawser_mls::{Deferred, SignaturePublicKey, SigningKey, hash};
 
 use crate::wire::amendment::Action;
 use crate::wire::{
-    AccountId, Addition, Amendment, Certificate, Challenge, Delegation, DeviceId, Grant, GroupId,
-    GroupName, Link, ListHead, Removal, Retention,
+    AccountId, Addition, Amendment, Answer, Block, Certificate, Challenge, Delegation, DeviceId,
+    Grant, GroupId, GroupName, Link, ListHead, Removal, Retention,
 };
 
 /// The bytes under a signature.
@@ -87,6 +87,23 @@ impl Statement {
             false => head("hawser removal of people").sized(&accounts),
         };
         removal.targets.iter().fold(head, |statement, target| statement.fixed(&target.to_bytes()))
+    }
+
+    pub(crate) fn block(owner: AccountId, block: &Block) -> Self {
+        Self::new("hawser block")
+            .fixed(&owner.to_bytes())
+            .fixed(&block.account.to_bytes())
+            .sized(&Vec::from_iter(block.group.iter().flat_map(|it| it.to_bytes())))
+            .number(block.id)
+    }
+
+    pub(crate) fn answer(owner: AccountId, answer: &Answer) -> Self {
+        Self::new("hawser standing")
+            .fixed(&owner.to_bytes())
+            .fixed(&answer.group.to_bytes())
+            .number(answer.epoch)
+            .number(answer.standing() as u64)
+            .fixed(&answer.account.to_bytes())
     }
 
     pub(crate) fn addition(group: GroupId, addition: &Addition, leaf_key: &[u8]) -> Self {

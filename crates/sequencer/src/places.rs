@@ -15,7 +15,30 @@ pub(crate) struct Place {
     pub(crate) since: u64,
     pub(crate) next_serial: u64,
     pub(crate) devices: Box<[DeviceId]>,
-    pub(crate) adder: Option<DeviceId>,
+    pub(crate) adder: Adder,
+}
+
+/// Who began a place.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Adder {
+    Unknown,
+    /// The roll still names the device that reserved it.
+    Reserver(DeviceId),
+    /// Only the relays remember this one.
+    Earlier(DeviceId),
+}
+
+impl Adder {
+    pub(crate) fn device(self) -> Option<DeviceId> {
+        match self {
+            Self::Unknown => None,
+            Self::Reserver(device) | Self::Earlier(device) => Some(device),
+        }
+    }
+
+    pub(crate) fn is_reserver(self) -> bool {
+        matches!(self, Self::Reserver(_))
+    }
 }
 
 impl Place {
@@ -58,10 +81,17 @@ impl Places {
         self.0.iter().filter(|(_, place)| place.devices.is_empty()).map(|(account, _)| *account)
     }
 
-    /// What to log with a commit.
-    pub(crate) fn updates(&self, change: &RollChange) -> PlaceUpdates {
+    /// What to log with a commit. `committers` has, by epoch, who began those that are known.
+    pub(crate) fn updates(
+        &self,
+        change: &RollChange,
+        committers: &BTreeMap<u64, DeviceId>,
+    ) -> PlaceUpdates {
         let ended = change.struck.iter().filter(|it| self.0.contains_key(it)).map(|it| (*it, None));
         let changed = |&roll::Place { account, since, next_serial, ref devices, adder, .. }| {
+            let earlier = self.as_of(account, since).and_then(|it| it.adder.device());
+            let earlier = earlier.or_else(|| committers.get(&since).copied()).map(Adder::Earlier);
+            let adder = adder.map(Adder::Reserver).or(earlier).unwrap_or(Adder::Unknown);
             (account, Some(Place { since, next_serial, devices: devices[..].into(), adder }))
         };
         ended.chain(change.places.iter().map(changed)).collect()

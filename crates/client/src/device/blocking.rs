@@ -1,11 +1,12 @@
 //! Blocking people, and keeping each group in step with the user's [answers](crate::blocks).
 //!
-//! Only proof leaves a group or erases it. The relays' list must rule the place out, it must be known
-//! who began the place, and none of the user's devices may have kept it. Short of that, what a
-//! blocked person may have begun is hidden and not fetched.
+//! Only proof leaves a group or erases it. One of the user's valid devices must have signed what rules
+//! the place out, it must be known from more than the relay's word who began the place, and none of
+//! her devices may have kept it. Short of that, what a blocked person may have begun is hidden and not
+//! fetched.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
-use hawser_protocol::wire::{Answer, Block, BlockList, Entry, Reason, Standing};
+use hawser_protocol::wire::{Answer, Block, BlockList, Certificate, Entry, Reason, Standing};
 use hawser_protocol::{AccountId, GroupId};
 
 use super::Device;
@@ -109,8 +110,8 @@ impl Device {
         let group = self.groups.get(&id)?;
         let Consent::Pending(pending) = &group.consent else { return None };
         let (since, adder) = (group.place_since(self.account()), pending.adder.account);
-        let is_asker = self.blocks.asker(id, since).is_some_and(|it| it.account == adder);
-        let is_proven = pending.is_proven || pending.paused.is_some() || is_asker;
+        let is_proven =
+            pending.is_proven || pending.paused.is_some() || self.was_shown_as(adder, id, since);
         let (epoch, admins) = (group.open_epochs().0, group.admins());
         let bytes = self.cx.config.unaccepted.unwrap_or_default().bytes;
         let may_examine = !is_proven && self.blocks.may_examine(adder, bytes);
@@ -130,6 +131,24 @@ impl Device {
         Some(verdict)
     }
 
+    /// Whether any device that the user has had has shown a place as this person's request.
+    fn was_shown_as(&self, person: AccountId, group: GroupId, since: u64) -> bool {
+        let answer = self.blocks.list().answer(group, since, Standing::Unanswered);
+        let mut devices = self.account.list().devices().iter().map(|it| &it.certificate);
+        answer.is_some_and(|it| it.account == person && devices.any(|by| it.is_signed_by(by)))
+    }
+
+    fn is_by_valid_device(&self, is_signed_by: impl Fn(&Certificate) -> bool) -> bool {
+        self.account.list().valid_devices().any(|it| is_signed_by(&it.certificate))
+    }
+
+    /// The confirmed blocks of a person whose makers recorded the groups that they kept. Any other
+    /// proves nothing by the absence of such a record.
+    pub(super) fn firm_blocks(&self, person: AccountId) -> impl Iterator<Item = &Block> {
+        let blocks = self.blocks.confirmed().filter(move |it| it.account == person);
+        blocks.filter(|it| it.group.is_none() && it.id >= Block::FIRST_ID)
+    }
+
     /// Hides the requests that were hidden when the device was saved. Any may have been provisional.
     pub(super) fn restore_requests(&mut self) {
         for id in Vec::from_iter(self.groups.keys().copied()) {
@@ -144,14 +163,14 @@ impl Device {
         let is_theirs = |is_blocked: &dyn Fn(AccountId) -> bool| {
             is_blocked(adder) || (!admins.is_empty() && admins.iter().all(|it| is_blocked(*it)))
         };
-        // A block whose maker recorded no groups as kept proves nothing by their absence.
-        let is_firm = |it: &Block| it.group.is_none() && it.id >= Block::FIRST_ID;
-        let is_firmly_blocked =
-            |person| self.blocks.confirmed().any(|it| it.account == person && is_firm(it));
+        let is_hers = |it: &Block| self.is_by_valid_device(|device| it.is_signed_by(device));
+        let is_firmly_blocked = |person| self.firm_blocks(person).any(is_hers);
+        let mut declines = list.entries.iter().filter(|it| it.group == Some(group));
+        let declined = list.answer(group, request.epoch, Standing::Declined);
         if list.keeps(group, request.since) {
             Verdict::Keep
-        } else if (list.has_declined(group) && !request.may_be_contact)
-            || list.answer(group, request.epoch, Standing::Declined).is_some()
+        } else if (!request.may_be_contact && declines.any(is_hers))
+            || declined.is_some_and(|it| self.is_by_valid_device(|device| it.is_signed_by(device)))
             || (request.is_proven && is_theirs(&is_firmly_blocked))
         {
             Verdict::Leave
@@ -200,13 +219,20 @@ impl Device {
     fn as_request(&self, entry: &Entry, roster: &Roster) -> Option<(Peer, u64, bool)> {
         let (id, me, list) = (entry.group, self.account(), self.blocks.list());
         let (place, signer) = (roster.roll().place(me)?, roster.signer_of(&entry.group_info)?);
-        let origin = match place.since < roster.epoch() {
-            true => {
-                place.adder.and_then(|it| roster.peer(it)).or(self.blocks.asker(id, place.since))
-            }
+        let proven = match place.since < roster.epoch() {
+            true => place.adder.and_then(|it| roster.peer(it)),
             false => Some(signer.clone()),
         };
-        let is_proven = origin.is_some();
+        let asker = self.blocks.asker(id, place.since);
+        let is_proven = proven.is_some()
+            || asker.as_ref().is_some_and(|it| self.was_shown_as(it.account, id, place.since));
+        let offered = match &self.groups[&id].consent {
+            Consent::Pending(it) if it.is_origin && list.blocks(it.adder.account) => {
+                Some(it.adder.clone())
+            }
+            _ => None,
+        };
+        let origin = proven.or(asker).or(offered.filter(|_| signer.account != me));
         let adder = match origin {
             None if self.groups[&id].consent.is_inherited(self.id()) => {
                 // Her earlier devices kept all that they showed, if they kept anything.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Answer, Entry, Follow, Offered, Offers, Seat, Standing};
+use hawser_protocol::wire::{Answer, Block, Entry, Follow, Offered, Offers, Seat, Standing};
 
 use super::Device;
 use crate::consent::Consent;
@@ -110,12 +110,16 @@ impl Device {
     }
 
     /// A new phone knows nobody, and any member may seat it, even one who is blocked. So it takes over
-    /// all its predecessor's groups but those that were requests.
+    /// all its predecessor's groups but those that were requests, or that the predecessor would have declined.
     fn classify_offer(&self, seat: &Seat) -> Consent {
         let (id, since, list) = (seat.group, seat.since.unwrap_or(seat.epoch), self.blocks.list());
         let asker = self.blocks.asker(id, since).filter(|_| seat.is_replacement);
         let is_declined = list.answer(id, since, Standing::Declined).is_some();
+        // A block that was made here came before this device could record what it keeps.
+        let is_inherited = |it: &Block| !it.is_signed_by(self.cx.identity.certificate());
+        let is_unwanted = seat.is_origin && self.firm_blocks(seat.account).any(is_inherited);
         if seat.is_replacement
+            && !is_unwanted
             && asker.is_none()
             && !is_declined
             && Inbox::may_inherit(&self.groups, &self.cx)

@@ -26,7 +26,7 @@ pub(super) fn part_edits(pairs: &mut BTreeMap<Key, Zeroizing<Vec<u8>>>) -> Resul
                 let is_other = |it: &Block| (it.account, it.group) != (account, group);
                 logged.entries.retain(is_other);
                 pending.entries.retain(is_other);
-                pending.entries.push(Block { account, handle, group, id: 1 });
+                pending.entries.push(Block { account, handle, group, id: 1, ..Block::default() });
             }
             ReleasedEdit::Lift(account) => {
                 pending.entries.retain(|it| it.account != account);

@@ -13,6 +13,7 @@ use crate::world::{DAY_MS, World};
 mod answers;
 mod blocking;
 mod chunks;
+mod forgeries;
 mod overdue;
 mod waiting;
 mod waking;

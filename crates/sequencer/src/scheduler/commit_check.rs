@@ -142,7 +142,11 @@ impl CommitCheck<'_> {
     /// The places to log with a commit that has passed. One that stays only because its Removal was
     /// [overridden](Self::is_overridden) is barred.
     pub(crate) fn places_after(&self, change: &Change) -> PlaceUpdates {
-        let (mut places, vacating) = (self.tip.places.updates(&change.roll), &change.roll.vacating);
+        let devices = change.roll.places.iter().flat_map(|it| &it.devices).chain(&change.removed);
+        let seats = devices.filter_map(|it| self.tip.find_seat(*it));
+        let committers = seats.map(|it| (it.epoch, it.adder)).collect();
+        let (mut places, vacating) =
+            (self.tip.places.updates(&change.roll, &committers), &change.roll.vacating);
         let kept = self.logged_targets().filter(|it| vacating.binary_search(it).is_ok());
         let owners = BTreeSet::from_iter(kept.filter_map(|it| self.state.person(it)));
         let kept = places.iter_mut().filter(|(account, _)| owners.contains(account));

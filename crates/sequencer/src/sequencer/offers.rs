@@ -176,7 +176,7 @@ impl Sequencer {
         Seat {
             is_replacement: self.is_replacement(device, group),
             since: place.map(|it| it.since),
-            is_origin: is_present && place.is_none_or(|it| it.adder.is_some()),
+            is_origin: is_present && (place.is_none() || self.place_adder(device, group).is_some()),
             ..self.offer_by(self.adder(device, group), group, record, epoch)
         }
     }
@@ -190,7 +190,7 @@ impl Sequencer {
     }
 
     fn is_replacement(&self, id: DeviceId, group: GroupId) -> bool {
-        let place = self.place_of(id, group).filter(|place| place.adder.is_none());
+        let place = self.place_of(id, group).filter(|place| !place.adder.is_reserver());
         let Some((place, device)) = place.zip(self.state.device(id)) else { return false };
         let enrolled_ms = self.state.directory(device.account).enrolled_ms(device);
         let is_new = self.now.wall_ms < enrolled_ms.saturating_add(REPLACING_MS);
@@ -208,14 +208,21 @@ impl Sequencer {
         Some(self.state.last_span_in(device, group, |span| span.record < record)?.record)
     }
 
-    /// Who reserved a device's place, or else committed its addition. That is not kept once it has been
+    /// Who began the place that a device has taken as its first, or as a replacement.
+    fn place_adder(&self, device: DeviceId, group: GroupId) -> Option<DeviceId> {
+        let adder = self.place_of(device, group)?.adder;
+        adder.device().filter(|_| adder.is_reserver() || self.is_replacement(device, group))
+    }
+
+    /// That device, or else the one that committed its addition. That is not kept once it has been
     /// removed again, so the group's creator then stands in.
     fn adder(&self, device: DeviceId, group: GroupId) -> DeviceId {
         let adder = |group: &crate::state::Group| {
             group.seat(device).map_or(group.creator, |seat| seat.adder)
         };
-        let reserver = self.place_of(device, group).and_then(|place| place.adder);
-        reserver.or_else(|| self.state.group(group).map(|group| adder(group))).unwrap_or_default()
+        self.place_adder(device, group)
+            .or_else(|| self.state.group(group).map(|group| adder(group)))
+            .unwrap_or_default()
     }
 
     fn source(&self, device: DeviceId, adder: DeviceId, accepted: &[GroupId]) -> Source {

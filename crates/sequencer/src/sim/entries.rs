@@ -13,7 +13,7 @@ use hawser_protocol::{AccountId, DeviceId, GroupId, handle};
 use crate::entry::{Action, LogEntry, Transition};
 use crate::format;
 use crate::layout::{Layout, ShardId};
-use crate::places::Place;
+use crate::places::{Adder, Place};
 
 /// An entry, and the shard whose log it belongs in.
 pub type Entry = (ShardId, Bytes);
@@ -76,8 +76,12 @@ impl Entries {
         body: CommitBody,
         members: impl Iterator<Item = (AccountId, DeviceId)>,
     ) -> Entry {
-        let place =
-            |device| Place { since: 0, next_serial: 2, devices: [device].into(), adder: None };
+        let place = |device| Place {
+            since: 0,
+            next_serial: 2,
+            devices: [device].into(),
+            adder: Adder::Unknown,
+        };
         let places = members.map(|(account, device)| (account, Some(place(device)))).collect();
         let (time_ms, body) = (self.time_ms, Some(Body::Commit(body)));
         let record = Record { group, number, time_ms, body, ..<_>::default() }.encode_to_vec();

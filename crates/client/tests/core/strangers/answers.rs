@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use hawser_client::{Intent, Status};
-use hawser_protocol::wire::{Block, BlockList, Policy, notice, request};
+use hawser_protocol::wire::{Block, BlockList, Policy, Subject, notice, request};
 
 use super::blocking::{PEST, add_victim, block, create, has_ever_shown, lists};
 use super::{FRIEND, QUOTA, VICTIM, accept, add_to_new, decline, is_paused, requests, scene};
@@ -278,7 +278,6 @@ fn a_decline_does_not_discard_a_contacts_addition_that_has_ended() {
 
 /// Bug N490.
 #[test]
-#[should_panic(expected = "the new phone shows it")]
 fn a_replacement_does_not_show_a_place_that_a_blocked_person_gave_in_anothers_group() {
     let (mut world, _) = scene(2);
     block(&mut world, VICTIM, "stranger0");
@@ -295,9 +294,39 @@ fn a_replacement_does_not_show_a_place_that_a_blocked_person_gave_in_anothers_gr
     assert!(!lists(&world, new, group), "the new phone shows it");
 }
 
+/// Bug N490, with a place that is vacant for a while, and one that she had chosen to keep.
+#[test]
+fn a_place_is_judged_by_who_began_it_through_a_vacancy_and_two_replacements() {
+    let (mut world, _) = scene(2);
+    let [kept, unwanted] = [(); 2].map(|()| {
+        let group = create(&mut world, 3, Policy::open());
+        world.grant(3, group, Intent::Add(vec![world.id(PEST)]));
+        group
+    });
+    add_victim(&mut world, PEST, kept);
+    accept(&mut world, VICTIM, kept);
+    block(&mut world, VICTIM, "stranger0");
+    world.settle();
+    world.go_offline(VICTIM);
+    add_victim(&mut world, PEST, unwanted);
+    world.go_offline(PEST);
+    for serial in [1024, 2048] {
+        let code = numbered(&mut world, "p1", serial, true);
+        let new = world.unbox(code);
+        world.intercept = Box::new(|it| (it.about().subject == Subject::Stock).then(Vec::new));
+        world.go_online(new);
+        world.run(20_000);
+        assert_eq!(world.view(3, unwanted).member_count(), 2);
+        world.intercept = Box::new(|_| None);
+        world.relay.fail_over();
+        world.run(120_000);
+        assert_eq!(world.view(3, unwanted).member_count(), 3);
+        assert_eq!([kept, unwanted].map(|it| has_ever_shown(&world, new, it)), [true, false]);
+    }
+}
+
 /// Bug K13.
 #[test]
-#[should_panic(expected = "the relay has made it leave")]
 fn a_block_that_a_relay_forges_leaves_no_group() {
     let (mut world, _) = scene(1);
     let forged = Block { account: account("stranger0"), id: Block::FIRST_ID, ..Block::default() };
