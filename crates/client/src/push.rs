@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use hawser_protocol::push::{GROUPS, REFRESH_MS, REPORT_MS};
+use hawser_protocol::push::{GROUPS, REFRESH_MS, REPORT_MS, RETRY_MS};
 use hawser_protocol::wire::{PushCursor, PushLevel, PushReport, PushSubscription, Refusal};
 use hawser_protocol::{Denial, GroupId};
 use serde::{Deserialize, Serialize};
@@ -135,7 +135,7 @@ impl PushReporter {
     pub(crate) fn handle_retry(&mut self, cx: &mut Context) {
         self.rewind();
         if let Some(due_ms) = self.due_ms.filter(|_| self.is_in_use()) {
-            self.due_ms = Some(due_ms.min(cx.now_ms + cx.rng.below(REPORT_MS * 3 / 4)));
+            self.due_ms = Some(due_ms.min(cx.now_ms + cx.rng.below(RETRY_MS * 3 / 4)));
         }
     }
 

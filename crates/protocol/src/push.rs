@@ -12,6 +12,8 @@ pub const MENTIONS: usize = 64;
 /// A device that is awake reports a message at once, unless its last report was less than this long
 /// ago. It then does so when this has passed.
 pub const REPORT_MS: u64 = 10_000;
+/// It reports within this long of a Retry, as a new leader knows nothing of what it has read.
+pub const RETRY_MS: u64 = 2000;
 /// It reports this often even if no message has come.
 pub const REFRESH_MS: u64 = 30_000;
 

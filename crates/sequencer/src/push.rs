@@ -75,15 +75,18 @@ struct Leader {
     unreviewed: Option<DeviceId>,
     /// When each device made its latest report, and when that came.
     reported: HashMap<DeviceId, (u64, Instant)>,
+    /// When the term began, by the wall clock and the monotonic one.
+    began: Option<(u64, Instant)>,
 }
 
 impl Leader {
-    /// Refuses a report that another node has held up until after a later one.
+    /// Refuses a report that another node has held up until after a later one. An earlier leader may
+    /// have had one from any time before this term, and need not have logged it.
     fn check_order(&mut self, device: DeviceId, time_ms: u64, now: Instant) -> Result<(), Denial> {
         let is_later =
             |&(latest_ms, at): &(u64, Instant)| latest_ms > time_ms && now < at + ORDERING;
-        if time_ms > 0 && self.reported.get(&device).is_some_and(is_later) {
-            return Err(Reason::Unavailable.because("a later report has come"));
+        if time_ms > 0 && self.reported.get(&device).or(self.began.as_ref()).is_some_and(is_later) {
+            return Err(Reason::Unavailable.because("a later report may have come"));
         }
         self.reported.insert(device, (time_ms, now));
         Ok(())
@@ -104,9 +107,10 @@ impl Dispatcher {
         Self { layout, leaders, armed, disarmed, agenda, reports, proposals, pushes }
     }
 
-    pub(crate) fn lead(&mut self, shard: ShardId, state: &State) {
+    pub(crate) fn lead(&mut self, shard: ShardId, state: &State, now: Now) {
         let unreviewed = state.push(shard).subscribers_from(DeviceId::default()).next();
-        self.leaders[usize::from(shard)] = Some(Leader { unreviewed, ..Leader::default() });
+        let began = Some((now.wall_ms, now.instant));
+        self.leaders[usize::from(shard)] = Some(Leader { unreviewed, began, ..Leader::default() });
     }
 
     /// Returns what is to be freed, if that is anything.

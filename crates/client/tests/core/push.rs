@@ -209,12 +209,12 @@ fn gone_unnoticed() -> (World, GroupId) {
 }
 
 #[test]
-fn a_message_after_a_failover_is_pushed_within_twelve_seconds() {
+fn a_message_after_a_failover_is_pushed_within_four_seconds() {
     let (mut world, group) = gone_unnoticed();
     world.relay.fail_over();
     world.run(100);
     say(&mut world, 0, group, Payload::text("one"));
-    assert_eq!(pushes(&mut world, 12_500, Accepted), MESSAGE);
+    assert_eq!(pushes(&mut world, 4500, Accepted), MESSAGE);
 }
 
 #[test]
@@ -228,11 +228,11 @@ fn a_message_after_a_failover_is_not_pushed_to_a_device_that_is_awake() {
 }
 
 #[test]
-fn a_message_before_a_failover_is_pushed_within_twelve_seconds_of_that() {
+fn a_message_before_a_failover_is_pushed_within_four_seconds_of_that() {
     let (mut world, group) = gone_unnoticed();
     assert_eq!(text(&mut world, group, "one"), NONE);
     world.relay.fail_over();
-    assert_eq!(pushes(&mut world, 12_500, Accepted), MESSAGE);
+    assert_eq!(pushes(&mut world, 4500, Accepted), MESSAGE);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_protocol::push::{REFRESH_MS, REPORT_MS};
+use hawser_protocol::push::{REFRESH_MS, REPORT_MS, RETRY_MS};
 use hawser_protocol::wire::PushCursor;
 
 use crate::origin::Origin;
@@ -13,8 +13,8 @@ const GRACE: Duration = Duration::from_secs(2);
 pub(super) struct Presence {
     /// Where the last report came from. `None` if that went to an earlier leader.
     origin: Option<Origin>,
-    /// When it came, or else when this leader took over, of which the device is told by a Retry.
-    since: Instant,
+    /// Until when the device may put off its next. A Retry tells it of a change of leader.
+    quiet_until: Instant,
     /// That report's. They are logged only when the device goes to sleep.
     pub(super) cursors: Vec<PushCursor>,
     /// When it counts as asleep, unless it reports again.
@@ -24,13 +24,13 @@ pub(super) struct Presence {
 impl Presence {
     pub(super) fn new(origin: Option<Origin>, cursors: Vec<PushCursor>, now: Instant) -> Self {
         let until = now + Duration::from_millis(REFRESH_MS) + GRACE;
-        Self { origin, since: now, cursors, until }
+        let quiet = Duration::from_millis(if origin.is_some() { REPORT_MS } else { RETRY_MS });
+        Self { origin, quiet_until: now + quiet, cursors, until }
     }
 
     /// There is a message for the device, so it must report sooner.
     pub(super) fn expect_report(&mut self, now: Instant) {
-        let due = now.max(self.since + Duration::from_millis(REPORT_MS));
-        self.until = self.until.min(due + GRACE);
+        self.until = self.until.min(now.max(self.quiet_until) + GRACE);
     }
 
     /// Whether the end of this connection ends it. The device may have moved to another.

@@ -107,3 +107,26 @@ fn a_report_that_was_held_up_does_not_undo_a_later_one() {
     world.go_offline(VICTIM);
     assert!(old.borrow().is_some() && wakes(&mut world, FRIEND, real));
 }
+
+/// Bug Y11, when the later report went to an earlier leader.
+#[test]
+fn a_report_that_was_held_up_does_not_undo_a_later_one_across_a_failover() {
+    let (mut world, real) = scene(0);
+    let mut first = None;
+    world.intercept = Box::new(move |it| {
+        if let Some(request::Kind::PushReport(report)) = &mut it.kind {
+            let first = first.get_or_insert_with(|| report.clone()).clone();
+            if !report.awake {
+                *report = first;
+            }
+        }
+        None
+    });
+    world.phones[VICTIM].device.set_push_muted(real, true, world.now_ms);
+    subscribe(&mut world, VICTIM, "first");
+    world.phones[VICTIM].device.set_push_muted(real, false, world.now_ms);
+    world.settle();
+    world.relay.fail_over();
+    world.go_offline(VICTIM);
+    assert!(wakes(&mut world, FRIEND, real));
+}
