@@ -188,6 +188,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A device drops an admin's deletion that no admin sent](decisions/admins-delete-messages.md)
 - [Relays keep each account's block list, and devices enforce it](decisions/relays-keep-the-block-list.md)
 - [A stranger's groups get a quota until the user accepts them](decisions/strangers-get-a-quota.md)
+- [A stranger's quota only delays](decisions/a-quota-only-delays.md)
 - [Each group has a circuit breaker on the device](decisions/a-breaker-for-each-group.md)
 - [Every store is a copy until proved otherwise](decisions/copies-change-keys-first.md)
 - [A message bears a tag, by which a restored phone knows that it went](decisions/messages-bear-tags.md)

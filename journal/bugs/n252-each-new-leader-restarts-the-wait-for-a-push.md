@@ -31,4 +31,4 @@ We had rejected this for its request from each device that is awake. But those d
 **Costs.** Elections that are less than 12 s apart still put a push off until they stop. A device that is awake, but takes over 12 s to notice that its own relay died with its leader, can get a needless push,
 which [uses nothing up](n250-a-short-visit-left-a-group-silent.md).
 
-**Tests.** `a_message_after_a_failover_is_pushed_within_twelve_seconds`, `a_message_before_a_failover_is_pushed_within_twelve_seconds_of_that`, and `further_failovers_do_not_put_off_a_push`, which was an expected failure.
+**Tests.** `a_message_after_a_failover_is_pushed_within_four_seconds`, `a_message_before_a_failover_is_pushed_within_four_seconds_of_that`, and `further_failovers_do_not_put_off_a_push`, which was an expected failure.

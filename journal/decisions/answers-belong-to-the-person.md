@@ -10,7 +10,7 @@ A device sends only what the relays' list lacks, and the shard merges that in. N
 
 A device keeps every ordinary group as it enters it. We weighed keeping only what was accepted by hand, with exceptions written at the time of a block. That writes less, but fails whenever the device that blocks is not the one that has the group.
 
-Only the relays vouch for the list. So a place that is kept elsewhere counts as a contact's group, and its members do not become contacts. A captured relay could already have that by calling a seat a replacement's.
+Only the relays vouch for what is kept. So a place that is kept elsewhere counts as a contact's group, and its members do not become contacts. A captured relay could already have that by calling a seat a replacement's.
 
 ## One verdict
 
@@ -23,7 +23,7 @@ Only the relays vouch for the list. So a place that is kept elsewhere counts as 
 | The adder is a contact, or the place was an earlier device's and is not recorded as unanswered | Ordinary, and then kept |
 | Otherwise | A request |
 
-A Seat says whether its adder began the place, so a blocked person's usual addition still costs no tree. A block that was made before devices recorded what they keep proves nothing by a missing record. It only hides, until the person is blocked again.
+Leaving also takes a valid device's [signature](../bugs/k13-the-block-list-is-unsigned-so-a.md), and an Entry that shows who began the place. A block that was made before devices recorded what they keep proves nothing by a missing record. It only hides, until the person is blocked again.
 
 **What failed.** We first dated blocks, and left only places that began later. That needs a tree for each addition, compares two shards' clocks, and leaves standing the groups for which a flooder was blocked.
 
