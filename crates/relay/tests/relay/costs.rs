@@ -145,6 +145,7 @@ fn costliest(
         Kind::BlockList(_) => {
             let first = (place * MANY + nth + 1) * BLOCKS;
             let entry = |at| Block {
+                signature: <_>::default(),
                 account: me.account(),
                 handle: "h".repeat(HANDLE_BYTES),
                 group: Some(group),
