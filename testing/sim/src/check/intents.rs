@@ -191,6 +191,7 @@ fn is_just(
                 // A device that has been away for a year has no key package left.
                 (Reason::Expired, Intent::Add(_)) if crate::harsh::on("days") => true,
                 (Reason::Forbidden, Intent::SetPolicy(_)) => true,
+                (Reason::Forbidden, Intent::Leave) => would_strand(epochs, diaries, phone, life),
                 (
                     Reason::Forbidden,
                     Intent::Add(_) | Intent::Remove(_) | Intent::RemovePeople(_),
@@ -200,6 +201,21 @@ fn is_just(
             }
         }
     }
+}
+
+/// Whether, while a leave was pending, its device was the last to stay in a group where somebody's
+/// revoked phone may have left her a place.
+fn would_strand(epochs: &Epochs, diaries: &[&Diary], phone: usize, life: Life) -> bool {
+    let seen = epochs.all.get(&life.made_in).map_or(0, |epoch| epoch.entered.record);
+    let mut may_be_vacant = false;
+    epochs.ledger.steps(epochs.group).any(|(record, _, after)| {
+        may_be_vacant |= diaries.iter().any(|it| it.revoked && after.has(it.device));
+        let staying = after.seats.keys().filter(|it| after.stays(**it));
+        may_be_vacant
+            && record.number >= seen
+            && record.time_ms <= life.ended_ms
+            && staying.eq([&diaries[phone].device])
+    })
 }
 
 /// Phones are owned in pairs.
