@@ -279,7 +279,8 @@ fn is_overtaken(
         steps().any(|(_, before, after)| {
             let goes =
                 |it| before.stays(it) && !after.stays(it) || before.has(it) && !after.has(it);
-            goes(device) || kin().any(goes) && !kin().any(|it| after.stays(it))
+            // A device that the same commit adds begins a new place.
+            goes(device) || kin().any(goes) && !kin().any(|it| before.has(it) && after.stays(it))
         })
     };
     match intent {
