@@ -12,3 +12,6 @@ Groups called `Maße` and `Masse` could no longer be named, and `remove GROUP da
 An empty list alone still exits with 2, as the guide has promised since, because it may be a failed export. That is an upgrade step.
 
 **Tests.** `spelling_tells_apart_groups_of_the_users_whose_names_fit_each_other` and `an_empty_list_does_not_spare_somebody_who_is_named_beside_it`.
+
+**Proof,** by an independent check, that the case which is left has no fix. The guide of 0.1.0 says nothing of an empty list, and that of `414cbc76` says that one is refused. The same command cannot both succeed and fail,
+so only refusing it keeps every program working that follows a released guide. It loses nothing: the list names nobody, and the error says so.

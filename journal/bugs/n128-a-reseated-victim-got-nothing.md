@@ -15,7 +15,7 @@ As [before](n122-a-removal-gave-erased-masks.md), only masks that the device's o
 
 **Cost.** After a reseat, a device stores about 36 more bytes for each other member until that member speaks. The store and the commit's field have new formats. The field is no longer than it was, so a device with two such leaves takes two of its four places.
 
-**Tests.** `a_victim_that_is_reseated_and_then_removed_reads_what_was_sent_while_it_was_a_member` was an expected failure. `a_reseated_victim_gets_its_gap_under_its_old_leaf_which_opens_nothing_from_the_reseat_on`
+**Tests.** `a_victim_that_is_reseated_and_then_removed_reads_what_was_sent_while_it_was_a_member` was an expected failure. A removal has since [stopped carrying masks](n122-a-removal-gave-erased-masks.md), and the victim asks instead. `a_victims_old_keys_get_nothing_from_its_reseat_on_by_its_deposit_or_by_asking` bounds what it gets.
 and `a_victim_that_has_rejoined_and_is_removed_before_anybody_answers_gets_its_gap_too` also fail without the fix.
 
 `removed_victim.sh` still fails. With seeds 11 and 12, 8 of the 10 removed victims lost their gaps before the fix, and 3 after it.

@@ -14,9 +14,6 @@ With its leaf's key and that commit, the holder of the copy opened the epoch of 
 
 **Cost.** None. The device had no link with which to open that mask.
 
-**Tests.** `a_removal_gives_no_mask_of_the_epoch_that_added_the_device` fails without the fix. `a_reseated_victim_gets_its_gap_under_its_old_leaf_which_opens_nothing_from_the_reseat_on` counted that mask among three.
-It now demands two, and that the victim reads what it did.
+A removal has since [stopped carrying masks](n122-a-removal-gave-erased-masks.md).
 
-**Checked independently.** Both tests fail without the fix. The changed one is as strict as before: its count is still exact, and the mask that it no longer allows is the bug.
-A device that is reseated unharmed is given only masks that it has (`a_removal_gives_a_device_that_was_reseated_unharmed_only_masks_that_it_has`).
-One whose first change of key was committed by another member is still given one that it lacks, which is [open in N122](n122-a-removal-gave-erased-masks.md).
+**Test.** `the_leaf_key_of_a_package_gets_neither_the_epoch_of_its_addition_nor_a_later_one`.

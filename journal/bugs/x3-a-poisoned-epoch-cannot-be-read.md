@@ -104,16 +104,21 @@ The hostile simulator, with every ciphertext left, found that one which waited b
 
 ## A victim that is removed
 
-A removed device may not post and is served no later record, and a removal may not wait for a supplier to connect. So the only way to reach it is the commit that removes it, and unasked.
-That commit now carries the masks of the epochs since the device's floor, sealed to its leaf ([`parting.rs`](../../crates/client/src/group/parting.rs)). The device had that same leaf in all of them.
-It [does the same](n128-a-reseated-victim-got-nothing.md) for the leaf that a reseat or rejoin last took from the device.
-It carries only those that some other member may come to ask for too, as the device's own disk [would have erased the rest](n122-a-removal-gave-erased-masks.md). A removed device thus reads what it would have read without poison, and no more. A device that the committer knows to be revoked is given nothing.
+A removed device may not post and is served no later record, and a removal may not wait for a supplier to connect. At first the commit that removed it carried up to 22 masks, unasked.
+That failed whenever the committer was a victim too, the gap was long or many were removed, and it [gave a thief erased masks](n122-a-removal-gave-erased-masks.md).
 
-**The cost.** A commit that removes a device which has not shown the current epoch is up to 800 bytes longer, which the relay's limit already allowed. That is 22 epochs for one leaf, and 15 between four.
-SECURITY.md said that nothing is given to a device whose removal the supplier has asked for. That now holds of requests only: the thief of a victim that is removed, and not revoked, reads its gap, as he would have without poison.
+Now the device asks afterwards. Its request and the answers are GapNotes: records that are not under the group's keys, of which the relays serve it only its own.
+A first design sealed the answer to the device's leaf. That would have let the thief of any removed phone ask for what the phone had erased, so removal would have been weaker.
+An answer is instead sealed to the gap's *anchor* ([`removed.rs`](../../crates/client/src/group/escrow/removed.rs)): the link of the epoch before, every key that the device then held in the tree, and its leaf in the gap.
+Whoever has all those could have followed sound commits through the same epochs, so an answer gives nobody more than the log would have without poison. The link and the leaf alone would not do, as a removed member has the one and a later thief the other.
+Members keep no old trees, so the victim proves its path against the old tree hash.
 
-`a_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` was the expected failure. Two tests used such a removal to see how a loss is shown:
-`a_victim_that_is_removed_before_it_can_ask_is_told_of_each_message_that_it_missed` and `a_gap_is_called_a_delay_and_a_sender_that_came_and_went_inside_it_is_named`. Their gaps are now longer, and their assertions are the same.
+**The cost.** A member keeps 65 more bytes for each epoch in escrow, and about 50 for each device that it added, and derives one more public key for each commit. It keeps the masks of a removed device's silent epochs for 60 days, as if that device had stayed.
+A removed device can add 16 requests of 64 KiB to the log and then one an hour, and learns who answers. If nobody does, it shows its messages as delayed for 60 days, where it gave them up at once.
+If it is added again meanwhile, those senders' later messages wait behind them. A gap that began before the upgrade has no anchor, so it is lost if an upgraded member removes its victim before it asks. The device's and the sequencer's formats changed.
+
+**Tests.** [`parting.rs`](../../crates/client/tests/core/epoch_recovery/parting.rs) tests delivery, and [`thieves.rs`](../../crates/client/tests/core/epoch_recovery/thieves.rs) plays the attacks.
+`a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member` and `a_lone_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` were expected failures.
 
 ## What was rejected
 
@@ -137,17 +142,12 @@ Short of zero-knowledge proofs of path secrets, or of each sender encrypting to 
 
 In each of these, the device shows every message that it gives up as undecryptable.
 
-- A victim that is removed, or leaves, before it is answered has only what that commit brings. No fix can be complete, for the first three of these reasons:
-  - The committer may be the poisoner, or a victim, or a newcomer. Only waiting for another member would help, and a removal must not wait.
-  - After a spoilt Welcome, or where the committer has no mask, the victim needs a seal. Nobody can tell it from a phone that read those epochs, erased their keys and was stolen.
-    Giving them would open deleted messages to a thief at the moment that he is removed.
-  - The same holds of the masks themselves, once every other member has shown a later epoch. So a lone victim in a group where all others are active gets nothing.
-  - The gap may have more epochs than fit, the commit may remove over four devices that have been silent, or the victim may have lost two leaves since.
-    More room would help, but every member downloads it at every removal, poisoned or not, and a removal's size has to be bounded.
+- A removed victim can be answered only by a member that can check its anchor: one that was in the epoch before the gap, or saw the commit that added it. A member that came later, or in the same commit, has only the asker's word for which keys those were, and a thief would name keys that he has.
+  For the same reason a device that was added by a package whose secret it had erased gets nothing once it is removed: it holds just what the thief of a phone that had joined by that package would.
 - All that waits in a group is limited to 128 MiB. Beyond that, the person who has most loses their oldest. That takes over 200,000 delayed messages, or 64 MiB or more of later ones that wait behind a delayed one,
   whose keys have been used and wiped. A ciphertext that was left with the relays is lost if it expires there first. Without a limit, one member could fill the device's memory and stop its other groups. The other [limits](../../SECURITY.md#limits) on escrow can lose messages too.
 
-Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys and the removal cannot bring them (as when the remover was cut off too or lacks them for another reason, the gap has over 22 epochs, many are removed at once, the group has been reseated twice, or every other member has been active since the gap began), if over 200,000 of them, or 64 MiB of their senders' later messages, pile up before it gets them, if more than 64 MiB of them wait for 30 days, or if the other limits on escrow are passed; each is then shown as undecryptable.
+Open: Messages that a faulty key change has delayed are lost if over 200,000 or 64 MiB of them pile up unanswered, or if their reader is removed first and no honest member from before that change is left.
 
 ## The cost
 
@@ -175,6 +175,5 @@ overtakes one is kept with it, and applied again when it comes.
 
 `a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../../crates/client/tests/core/epoch_recovery.rs) tests delivery, among others by
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../../crates/client/tests/core/escrow.rs) plays the attacks.
-`a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member`,
-`a_lone_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` and `any_amount_can_wait_behind_a_delayed_message` are expected failures.
+`any_amount_can_wait_behind_a_delayed_message` is an expected failure.
 So is `a_gap_of_any_size_is_filled_however_late_the_answer_comes`, in the scene in which `a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_expired` bounds today's loss.

@@ -302,7 +302,7 @@ impl<C: MlsConfig> Foreigner<C> {
                         .chain([&commit.commit])
                         .for_each(|it| drop(self.take(it)));
                 }
-                Body::Departure(_) | Body::Creation(_) => {}
+                Body::Departure(_) | Body::Creation(_) | Body::GapNote(_) => {}
             },
             _ => {}
         }

@@ -173,7 +173,7 @@ impl Phone {
                     self.group = None;
                 }
             }
-            Body::Creation(_) | Body::Departure(_) => {}
+            Body::Creation(_) | Body::Departure(_) | Body::GapNote(_) => {}
         }
     }
 

@@ -476,9 +476,10 @@ fn a_gap_is_called_a_delay_and_a_sender_that_came_and_went_inside_it_is_named() 
         say(&mut world, visitor, group, Payload::text("hello"));
         world.grant(0, group, Intent::Remove(vec![world.id(visitor)]));
         if !is_answered {
-            // The gap is then too long for the removal to bring its keys.
-            (0..24).for_each(|_| _ = world.grant(0, group, Intent::Rotate));
             world.grant(0, group, Intent::Remove(vec![world.id(2)]));
+            [0, 1].into_iter().for_each(|phone| world.go_offline(phone));
+            come_back(&mut world, [2]);
+            [20, 20, 21].into_iter().for_each(|days| world.skip_days(days));
         }
         come_back(&mut world, [2]);
         let conversation = conversation(&world, 2, group);

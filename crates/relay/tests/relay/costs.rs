@@ -9,16 +9,17 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use hawser_mls::{ContentType, Epoch, PrivateMessage, SigningKey};
 use hawser_protocol::limits::{
-    ASK_REMOVALS, BLOCKS, COMMIT_BYTES, DEVICE_PROPOSALS, FREE_LIST_ENTRIES, HANDLE_BYTES,
-    KEY_PACKAGE_BYTES, MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS, PROPOSAL_BYTES,
-    RANGE_BYTES, SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
+    ASK_REMOVALS, BLOCKS, COMMIT_BYTES, DEVICE_PROPOSALS, FREE_LIST_ENTRIES, GAP_NOTE_BYTES,
+    HANDLE_BYTES, KEY_PACKAGE_BYTES, MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS,
+    PROPOSAL_BYTES, RANGE_BYTES, SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
 };
 use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::wire::{
     Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost, DeviceFrame,
-    Enter, Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers, Ping,
-    PlaceCursor, Post, Propose, PushCursor, PushReport, PushSubscription, ReadRange, Record,
-    Request, Resume, Sleep, Stock, Unfollow, Upload, record::Body, request::Kind,
+    Enter, Federation, Fetch, Follow, GapNote, Lookup, Message, MessageBody, Need, Offers, Ping,
+    PlaceCursor, Post, PostGapNote, Propose, PushCursor, PushReport, PushSubscription,
+    ReadGapAnswer, ReadRange, Record, Request, Resume, Sleep, Stock, Unfollow, Upload,
+    record::Body, request::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, tagged_data};
 use hawser_relay::Charge;
@@ -83,6 +84,12 @@ fn costliest(
             let post = post(group, me.device(), MESSAGE_BYTES - 128);
             ("DatedPost", 4, DatedPost { post, until_ms: u64::MAX }.into())
         }
+        Kind::PostGapNote(_) => {
+            let (asker, content) = (me.device(), vec![0; GAP_NOTE_BYTES].into());
+            let note = Some(GapNote { asker, supplier: asker, round: id + 1, content });
+            ("PostGapNote", 8, PostGapNote { group, note }.into())
+        }
+        Kind::ReadGapAnswer(_) => ("ReadGapAnswer", MANY, ReadGapAnswer { group, next: 0 }.into()),
         Kind::Ask(_) => {
             let others =
                 eve[..SPARE].iter().filter(|it| it.device() != me.device()).take(ASK_REMOVALS);

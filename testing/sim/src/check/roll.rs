@@ -37,7 +37,7 @@ impl Roll {
                 let revoked = warrants.revocations.iter().map(|it| &it.device);
                 self.departing.extend(asked.chain(revoked).filter(|it| seats.contains_key(*it)));
             }
-            Some(Body::Message(_)) | None => {}
+            Some(Body::Message(_) | Body::GapNote(_)) | None => {}
         }
     }
 

@@ -44,8 +44,11 @@ struct Request {
     gaps: Vec<(Range<u64>, Vec<[u8; 32]>)>,
     /// By the device's clock.
     due_ms: u64,
+    /// How often this process has answered, and when it may again.
     #[serde(skip)]
     tries: u32,
+    #[serde(skip)]
+    retry_ms: u64,
 }
 
 impl Removed {
@@ -133,7 +136,7 @@ impl Escrow {
             let members = roster.public().member_count();
             let due_ms =
                 turn_ms.unwrap_or_else(|| self.turn_ms(*person, time_ms, false, members, cx));
-            Request { want, gaps, due_ms, tries: 0 }
+            Request { want, gaps, due_ms, tries: 0, retry_ms: 0 }
         });
         self.set_request(asker, request, cx);
     }
@@ -164,9 +167,10 @@ impl Escrow {
 
     /// When each removed device's answer is due.
     pub(super) fn removed_due(&self) -> impl Iterator<Item = (u64, DeviceId)> {
-        self.asking
-            .iter()
-            .filter_map(|it| Some((self.removed.get(it)?.request.as_ref()?.due_ms, *it)))
+        self.asking.iter().filter_map(|asker| {
+            let request = self.removed.get(asker)?.request.as_ref()?;
+            Some((request.due_ms.max(request.retry_ms), *asker))
+        })
     }
 
     /// The answers that are due. Each request stays open until the log has its answer.
@@ -181,7 +185,7 @@ impl Escrow {
             self.set_request(asker, None, cx);
             return None;
         }
-        request.due_ms = cx.device.now_ms + (TIMEOUT_MS << request.tries);
+        request.retry_ms = cx.device.now_ms + (TIMEOUT_MS << request.tries);
         request.tries += 1;
         let Removed { debt, request, .. } = self.removed.get(&asker)?;
         let Request { want, gaps, .. } = request.as_ref()?;
