@@ -1,7 +1,9 @@
 //! The archive's face: it takes the host's calls, and routes events between the parts.
 
 mod blobs;
+mod long_term;
 mod reads;
+mod snapshots;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,10 +24,9 @@ use crate::{
     model::format::FormatError,
     model::fragment::{Flaw, Fragment},
     model::ids::{Extent, NodeId, SegmentId, ShardId, Stream},
-    model::layout::Spreads,
+    model::layout::{Manifest, Spreads},
     model::message::{MAX_REPORTED, Message, Report},
     model::node_list::Node,
-    model::snapshot::Snapshot,
     model::stats::{Health, Stats},
     model::tail::NewRecord,
     output::{Fault, Output},
@@ -92,8 +93,7 @@ impl Archive {
     /// An archive of `shards` empty shards on node `me`. Call [`tick`](Self::tick) and
     /// [`set_nodes`](Self::set_nodes) next. `seed` must differ on every start.
     pub fn new(config: Config, me: NodeId, shards: u16, seed: u64) -> Self {
-        // Each has an annex.
-        let shards = 2 * shards;
+        let shards = ShardId::TIERS * shards;
         let context = Context::new(config.clone(), me, shards, seed);
         Self {
             deposits: Deposits::default(),
@@ -149,8 +149,7 @@ impl Archive {
     /// Says which node leads a shard, as far as this node knows. A wrong belief costs only time,
     /// but name this node itself only once it has applied all that earlier leaders logged.
     pub fn set_leader(&mut self, shard: ShardId, leader: Option<NodeId>) {
-        self.context.leaders[shard.index()] = leader;
-        self.context.leaders[shard.annex().index()] = leader;
+        shard.tiers().into_iter().for_each(|it| self.context.leaders[it.index()] = leader);
         self.arrivals.leader_changed(shard, &mut self.context);
     }
 
@@ -188,11 +187,12 @@ impl Archive {
         let state = &mut shards[shard.index()];
         match Control::decode(entry)? {
             Control::Seal { segment } => state.seal(segment, outbox),
-            Control::Manifest { segment, manifest } => {
-                if state.store(segment, manifest) {
-                    self.local_inventory.touch(SegmentId { shard, number: segment });
-                    self.retire_stored(shard);
-                }
+            Control::Manifest { segment, manifest } => self.store(shard, segment, manifest),
+            Control::LongTermSeal { segment } => {
+                shards[shard.long_term().index()].seal(segment, outbox);
+            }
+            Control::LongTermManifest { segment, manifest } => {
+                self.store(shard.long_term(), segment, manifest);
             }
             Control::Reserve { blob, since_ms } => {
                 shards[shard.annex().index()].reserve(blob, since_ms);
@@ -203,8 +203,8 @@ impl Archive {
                 self.handle_arrival(shard, node, process);
             }
             Control::Extend { newcomers, staying } => {
-                self.changes.shards.insert(shard);
-                for shard in [shard, shard.annex()] {
+                self.changes.shards.extend([shard, shard.long_term()]);
+                for shard in shard.tiers() {
                     self.context.shards[shard.index()].extend(&newcomers, &staying);
                     if newcomers.contains(&self.context.me) {
                         self.local_inventory.touch_all(shard, &self.context);
@@ -224,10 +224,16 @@ impl Archive {
         Ok(())
     }
 
+    fn store(&mut self, shard: ShardId, number: u64, manifest: Manifest) {
+        if self.context.shards[shard.index()].store(number, manifest) {
+            self.local_inventory.touch(SegmentId { shard, number });
+            self.retire_stored(shard);
+        }
+    }
+
     /// The nodes that the last verdict on a shard counts on, though this one does not hear them.
     pub fn unheard_holders(&self, shard: ShardId) -> Vec<u32> {
-        let holders =
-            [shard, shard.annex()].into_iter().flat_map(|it| self.inventory_poll.holders(it));
+        let holders = shard.tiers().into_iter().flat_map(|it| self.inventory_poll.holders(it));
         holders.filter(|id| !self.context.node_list.is_live(*id)).map(|id| id.0).collect()
     }
 
@@ -235,7 +241,7 @@ impl Archive {
     /// needs. `None` if it lacks too many to go through.
     pub fn lacking_needs(&self, shard: ShardId) -> Option<Vec<u16>> {
         let mut needs = Vec::new();
-        for shard in [shard, shard.annex()] {
+        for shard in shard.tiers() {
             let (catalog, mut lacking) =
                 (self.context.catalog(shard), self.local_inventory.lacking(shard));
             let manifests = lacking.by_ref().take(MAX_REPORTED).flat_map(|it| catalog.manifest(it));
@@ -249,7 +255,7 @@ impl Archive {
 
     /// How a shard's history and blobs are spread over the nodes.
     pub fn spreads(&self, shard: ShardId) -> Spreads {
-        let layouts = [shard, shard.annex()].map(|it| self.context.catalog(it).layouts());
+        let layouts = shard.tiers().map(|it| self.context.catalog(it).layouts());
         layouts.into_iter().flatten().map(|it| (it.needed, it.sharers())).collect()
     }
 
@@ -257,11 +263,8 @@ impl Archive {
     /// one that gives new nodes fragments of all segments.
     pub fn needed_by(entry: &[u8]) -> Option<u16> {
         match Control::decode(entry).ok()? {
-            Control::Manifest { manifest, .. } | Control::AnnexManifest { manifest, .. } => {
-                Some(manifest.layout.needed)
-            }
             Control::Extend { .. } => Some(0),
-            Control::Seal { .. } | Control::Reserve { .. } | Control::Arrival { .. } => None,
+            control => Some(control.as_manifest()?.layout.needed),
         }
     }
 
@@ -281,34 +284,6 @@ impl Archive {
     /// Asks for a seal ahead of size and age, so that the log can be trimmed. Only a leader heeds it.
     pub fn seal_soon(&mut self, shard: ShardId) {
         self.coordinator.seal_soon(shard, &mut self.context);
-    }
-
-    /// The shard's replicated state, if its tail is empty, as it is right after a seal is applied.
-    /// This copies a few hundred pointers at most.
-    pub fn capture(&self, shard: ShardId) -> Option<Snapshot> {
-        let shards = &self.context.shards;
-        shards[shard.index()].capture(&shards[shard.annex().index()])
-    }
-
-    /// Whether the records before a snapshot captured here no longer need the log. Ask right after
-    /// the capture, and again at each [`Output::Stored`].
-    pub fn is_safe(&self, shard: ShardId, snapshot: &Snapshot) -> bool {
-        self.context.shards[shard.index()].is_safe(snapshot)
-    }
-
-    /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node. Forget
-    /// any snapshot of the shard that was captured earlier and is not yet safe.
-    pub fn restore(&mut self, shard: ShardId, mut snapshot: Snapshot) {
-        let Context { shards, outbox, .. } = &mut self.context;
-        shards[shard.annex().index()].restore_annex(std::mem::take(&mut snapshot.annex), outbox);
-        let arrivals = snapshot.arrivals.clone();
-        shards[shard.index()].restore(snapshot, outbox);
-        self.local_inventory.restart(shard.annex(), &self.context);
-        self.local_inventory.restart(shard, &self.context);
-        self.keeper.evict(&mut self.context);
-        self.refill.restart();
-        self.changes.shards.insert(shard);
-        arrivals.into_iter().for_each(|(node, process)| self.handle_arrival(shard, node, process));
     }
 
     fn handle_arrival(&mut self, shard: ShardId, node: NodeId, process: u64) {
@@ -478,7 +453,7 @@ impl Archive {
     /// How safe the shard's history and blobs are under the present node list, if its leader has
     /// said lately and no node that it counted on is known to have been down since.
     pub fn health(&self, shard: ShardId) -> Option<Health> {
-        let [records, blobs] = [shard, shard.annex()].map(|shard| {
+        let [records, blobs, long_term] = shard.tiers().map(|shard| {
             let (health, _) = self.inventory_poll.health(shard, &self.context)?;
             let is_whole = self.local_inventory.whole(shard).is_some();
             // What this node lacks can only disprove a verdict that counts on it.
@@ -487,14 +462,14 @@ impl Archive {
                 !is_counted || self.local_inventory.lacks_only_lost(shard, &self.context);
             Some(health.and(Health { settled: is_whole, allows_change, ..health }))
         });
-        Some(records?.and(blobs?))
+        Some(records?.and(blobs?).and(long_term?))
     }
 
     /// How old the shard's [`health`](Self::health) is. It allows for every disk that was lost
     /// before then, so to act on it, wait for one that is younger than the question: a second or two.
     pub fn health_age(&self, shard: ShardId) -> Option<Duration> {
         let as_of = |shard| Some(self.inventory_poll.health(shard, &self.context)?.1);
-        Some(self.context.now.saturating_sub(as_of(shard)?.min(as_of(shard.annex())?)))
+        Some(self.context.now.saturating_sub(shard.tiers().into_iter().map(as_of).min()??))
     }
 
     /// How much history is not yet known to outlast a minority since nodes left the list, leaving out
@@ -509,13 +484,13 @@ impl Archive {
 
     /// How much of a shard only its log keeps safe. Stop appending if this grows without end.
     pub fn unstored_bytes(&self, shard: ShardId) -> usize {
-        self.context.shards[shard.index()].unstored_bytes()
+        self.record_tiers(shard).into_iter().map(|it| it.unstored_bytes()).sum()
     }
 
     /// The part of that which waits only for this node's own jobs, and for no later entry of the
     /// log. Stop applying the log while this is large.
     pub fn unbuilt_bytes(&self, shard: ShardId) -> usize {
-        self.context.shards[shard.index()].unbuilt_bytes()
+        self.record_tiers(shard).into_iter().map(|it| it.unbuilt_bytes()).sum()
     }
 
     /// All that is stored, by how it is coded.
@@ -537,9 +512,9 @@ impl Archive {
         stats.audited = self.local_inventory.is_complete(&self.context);
         stats.lost_fragments = self.local_inventory.lost_count();
         let is_unreadable = |shard| self.inventory_poll.is_unreadable(shard, &self.context);
-        let owners = self.context.shard_ids().filter(|shard| !shard.is_annex());
+        let owners = self.context.shard_ids().filter(|shard| *shard == shard.owner());
         stats.unreadable_shards =
-            owners.filter(|it| is_unreadable(*it) || is_unreadable(it.annex())).count() as u64;
+            owners.filter(|it| it.tiers().into_iter().any(is_unreadable)).count() as u64;
         stats.short_of_space = self.coordinator.is_short_of_space(&self.context);
         stats.pending_reads = self.reads.pending_count();
         stats
@@ -583,7 +558,7 @@ impl Archive {
                 context.outbox.discard(evicted);
             }
         }
-        self.changes.shards.insert(shard.owner());
+        self.changes.shards.insert(if shard.is_annex() { shard.owner() } else { shard });
         context.outbox.push(Output::Stored(shard.owner()));
     }
 }

@@ -20,6 +20,7 @@
 //!
 //! A [`Blob`] is bytes too large for a log. The leader hands out its fragments, the log takes only
 //! its name and manifest, and from then on it is a segment like any other.
+//! [Long-term records](Archive::append_long_term) have segments of their own, which expire apart.
 //!
 //! [`Archive`] does no I/O, reads no clock, and is deterministic. Whatever is slow leaves it as a
 //! [`Job`], to be run against a [`Disk`] on any thread. Its documentation has the calling contract.
@@ -62,7 +63,7 @@ pub use model::layout::Spreads;
 pub use model::message::VERSION as DATAGRAM_VERSION;
 pub use model::node_list::{Node, Role};
 pub use model::page::{Page, Read, Record, Ticket, Unavailable};
-pub use model::snapshot::Snapshot;
+pub use model::snapshot::{Snapshot, VERSION as SNAPSHOT_VERSION};
 pub use model::stats::{Health, Readability, Stats};
 pub use model::tail::NewRecord;
 pub use output::{Fault, Output};

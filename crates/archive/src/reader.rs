@@ -13,7 +13,7 @@ use crate::{
     job::{Done, Job, Outcome},
     model::format::FormatError,
     model::fragment::Fragment,
-    model::ids::NodeId,
+    model::ids::{NodeId, ShardId},
     model::message::Message,
     model::page::{Page, Read, Ticket, Unavailable},
     model::stats::Stats,
@@ -72,7 +72,7 @@ impl Reader {
     pub fn new(config: Config, me: NodeId, shards: u16, seed: u64) -> Self {
         Self {
             reads: Reads::new(config.cache_bytes / 4 * 3, config.cache_bytes / 2, FIRST_TICKET),
-            context: Context::new(config, me, 2 * shards, seed),
+            context: Context::new(config, me, ShardId::TIERS * shards, seed),
             next_tick: Duration::ZERO,
             fetches: Fetches::default(),
             holder: Holder::default(),

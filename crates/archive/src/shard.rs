@@ -16,11 +16,11 @@ use crate::{
     job::Work,
     model::blob::{Blob, Register},
     model::catalog::Catalog,
-    model::ids::{NodeId, SegmentId, ShardId},
-    model::index::Index,
+    model::ids::{NodeId, SegmentId, ShardId, Stream},
+    model::index::{self, Index},
     model::layout::Manifest,
     model::segment::{Build, Built, Segment},
-    model::snapshot::{Annex, IndexSlot, Snapshot},
+    model::snapshot::{Annex, IndexSlot, Segments, Snapshot},
     model::stats::Stats,
     model::tail::{NewRecord, Tail},
     output::{Fault, Outbox, Output},
@@ -85,6 +85,13 @@ impl Shard {
     pub(crate) fn tails(&self) -> impl DoubleEndedIterator<Item = (u64, &Tail)> {
         let sealed = self.sealed.iter().map(|sealed| (sealed.number, &*sealed.tail));
         sealed.chain([(self.catalog.retained().end, &self.tail)])
+    }
+
+    /// The number of a stream's first record, or of one that has expired.
+    pub(crate) fn first_number(&self, stream: &Stream) -> Option<u64> {
+        let unbuilt = || self.tails().find_map(|(_, tail)| tail.find(stream, 0, u64::MAX).next());
+        let built = index::pointers(self.index.spine(stream)).next();
+        built.map(|it| it.first).or_else(|| Some(unbuilt()?.number))
     }
 
     /// The segments that are built and wait for a manifest.
@@ -181,29 +188,35 @@ impl Shard {
         stored
     }
 
-    pub(crate) fn capture(&self, annex: &Self) -> Option<Snapshot> {
+    pub(crate) fn capture(&self, annex: &Self, long_term: &Self) -> Option<Snapshot> {
         self.tail.is_empty().then(|| Snapshot {
-            catalog: self.catalog.clone(),
+            records: self.segments(),
+            long_term: long_term.segments(),
+            long_term_tail: long_term.tail.clone(),
             arrivals: self.arrivals.clone(),
             annex: Annex { catalog: annex.catalog.clone(), register: annex.register.capture() },
-            index: match self.sealed.back() {
-                Some(sealed) => sealed.index.clone(),
-                None => Arc::new(self.index.clone().into()),
-            },
         })
     }
 
-    pub(crate) fn is_safe(&self, snapshot: &Snapshot) -> bool {
-        snapshot.index.get().is_some()
-            && self.catalog.first_unstored() >= snapshot.catalog.retained().end
+    fn segments(&self) -> Segments {
+        let index = match self.sealed.back() {
+            Some(sealed) => sealed.index.clone(),
+            None => Arc::new(self.index.clone().into()),
+        };
+        Segments { catalog: self.catalog.clone(), index }
     }
 
-    pub(crate) fn restore(&mut self, snapshot: Snapshot, outbox: &mut Outbox) {
+    pub(crate) fn has_stored(&self, segments: &Segments) -> bool {
+        segments.index.get().is_some()
+            && self.catalog.first_unstored() >= segments.catalog.retained().end
+    }
+
+    pub(crate) fn restore(&mut self, segments: Segments, tail: Tail, outbox: &mut Outbox) {
         let restored = Self {
             incarnation: self.incarnation + 1,
-            index: snapshot.built_index().clone(),
-            catalog: snapshot.catalog,
-            arrivals: snapshot.arrivals,
+            index: segments.built_index().clone(),
+            catalog: segments.catalog,
+            tail,
             ..Self::new(self.id)
         };
         outbox.discard(mem::replace(self, restored));
@@ -221,9 +234,11 @@ impl Shard {
         self.sealed.iter().map(|sealed| sealed.tail.bytes()).sum()
     }
 
+    /// What the log cannot be trimmed of. That leaves out a long-term tail, which snapshots carry.
     pub(crate) fn unstored_bytes(&self) -> usize {
-        let tails: usize = self.tails().map(|(_, tail)| tail.bytes()).sum();
-        tails + self.built.values().map(|segment| segment.bytes.len()).sum::<usize>()
+        let tail = if self.id.is_long_term() { 0 } else { self.tail.bytes() };
+        tail + self.unbuilt_bytes()
+            + self.built.values().map(|segment| segment.bytes.len()).sum::<usize>()
     }
 
     pub(crate) fn add_to(&self, stats: &mut Stats) {

@@ -4,7 +4,8 @@
 //! may have claimed it just before. Nor does opening a Welcome, as any member that has seen the
 //! package can make one. That only shows that the package was claimed, and so when the honest
 //! Welcome must have been made by. The secret goes once the device has dealt with every seat from
-//! before then, or once such a Welcome would have expired.
+//! before then. One that no Welcome has used goes likewise, once it is as old as the retention period.
+//! Failing that, a secret goes once its Welcome would have expired.
 //!
 //! The private key of its leaf, which opens no Welcome, stays for as long as the package is valid. A
 //! member can still add the device by that package, and the others then seal epochs to that leaf.
@@ -13,7 +14,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hawser_mls::{KeyPackageSecrets, Lifetime, SecretBytes};
-use hawser_protocol::limits::{CLAIM_USE_MS, KEY_PACKAGE_LIFETIME_S, STOCK_PACKAGES};
+use hawser_protocol::limits::{
+    CLAIM_USE_MS, KEY_HISTORY_MS, KEY_PACKAGE_LIFETIME_S, STOCK_PACKAGES,
+};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
 use hawser_protocol::wire::{self, Reason, Refusal, Stock};
 use serde::{Deserialize, Serialize};
@@ -75,6 +78,12 @@ impl Package {
     fn is_spent(&self) -> bool {
         let ends = self.secrets.key_package().lifetime().map(|lifetime| lifetime.not_after);
         !self.last_resort && ends != Some(unix_time(self.usable_until_ms))
+    }
+
+    /// Whether it has been unusable for the retention period, and this much longer.
+    fn is_old(&self, extra_ms: u64, cx: &Context) -> bool {
+        let now_ms = cx.log_ms().min(self.own_ms(cx.now_ms));
+        self.usable_until_ms.saturating_add(extra_ms) < cx.longest_retention().horizon_ms(now_ms)
     }
 }
 
@@ -244,7 +253,7 @@ impl Shelf {
 
     /// The earliest time for which [`Self::erase_spent`] would erase something.
     pub(crate) fn first_spent_ms(&self, cx: &Context) -> Option<u64> {
-        let spent = self.packages.values().filter(|package| package.is_spent());
+        let spent = self.packages.values().filter(|it| it.is_spent() || it.is_old(0, cx));
         let lag_ms = |package: &Package| cx.log_ms().saturating_sub(package.own_ms(cx.now_ms));
         spent.map(|package| package.usable_until_ms.saturating_add(lag_ms(package))).min()
     }
@@ -254,7 +263,17 @@ impl Shelf {
     pub(crate) fn erase_spent(&mut self, time_ms: u64, cx: &mut Context) {
         let now_ms = cx.now_ms;
         let is_due = |it: &Package| it.usable_until_ms <= time_ms.min(it.own_ms(now_ms));
-        self.erase(|package| is_due(package) && package.is_spent(), cx);
+        self.erase(|package, _| is_due(package) && package.is_spent(), cx);
+        self.erase_old(0, cx);
+    }
+
+    fn erase_old(&mut self, extra_ms: u64, cx: &mut Context) {
+        let old = self.packages.values().filter(|it| it.is_old(extra_ms, cx));
+        if let Some(ended_ms) = old.map(|it| it.usable_until_ms + 1).max() {
+            self.ledger.expired_ms = self.ledger.expired_ms.max(ended_ms);
+            cx.output.touch(Key::Shelf);
+        }
+        self.erase(|package, cx| package.is_old(extra_ms, cx), cx);
     }
 
     pub(crate) fn mark_copied(&mut self, cx: &mut Context) {
@@ -276,12 +295,7 @@ impl Shelf {
     }
 
     fn make_stock(&mut self, one_time: u32, renew: bool, cx: &mut Context) -> Stock {
-        let (now_ms, log_ms, retention) = (cx.now_ms, cx.log_ms(), cx.longest_retention().clone());
-        let horizon_ms = |it: &Package| retention.horizon_ms(log_ms.min(it.own_ms(now_ms)));
-        let is_old = |package: &Package| package.usable_until_ms < horizon_ms(package);
-        let ends = self.packages.values().filter(|it| is_old(it)).map(|it| it.usable_until_ms + 1);
-        self.ledger.expired_ms = ends.fold(self.ledger.expired_ms, u64::max);
-        self.erase(is_old, cx);
+        self.erase_old(KEY_HISTORY_MS, cx);
         self.is_stale = false;
         // A node that is behind shows an old batch, and the relay ignores a number that it has had.
         self.ledger.batch = self.stocked.batch.max(self.ledger.batch).saturating_add(1);
@@ -297,8 +311,9 @@ impl Shelf {
         }
     }
 
-    fn erase(&mut self, is_over: impl Fn(&Package) -> bool, cx: &mut Context) {
-        for (number, Package { secrets, .. }) in self.packages.extract_if(.., |_, it| is_over(it)) {
+    fn erase(&mut self, is_over: impl Fn(&Package, &Context) -> bool, cx: &mut Context) {
+        let over = Vec::from_iter(self.packages.extract_if(.., |_, it| is_over(it, cx)));
+        for (number, Package { secrets, .. }) in over {
             let node = &secrets.key_package().leaf_node;
             let (public_key, valid_until_ms) = (node.encryption_key().into(), valid_until_ms(node));
             self.leaves

@@ -159,6 +159,10 @@ pub const DISPLAY_NAME_BYTES: usize = 128;
 /// The largest key package.
 pub const KEY_PACKAGE_BYTES: usize = 4 << 10;
 
+/// How much longer than messages the relays keep a group's key history: its commits, Welcomes and
+/// trees. It is a device's default term, after which one that has not connected has expired.
+pub const KEY_HISTORY_MS: u64 = 730 * DAY_MS;
+
 /// The longest lifetime of a key package, in seconds.
 pub const KEY_PACKAGE_LIFETIME_S: u64 = 730 * DAY_MS / 1000;
 

@@ -23,6 +23,7 @@ const STORED: &[Format] = &[
     ("snapshot", SNAPSHOT_VERSION as u32),
     ("sequencer", hawser_sequencer::FORMAT_VERSION as u32),
     ("archive", hawser_archive::FORMAT_VERSION as u32),
+    ("archive-snapshot", hawser_archive::SNAPSHOT_VERSION as u32),
     ("tree", hawser_mls::PublicGroup::CHECKPOINT_VERSION as u32),
 ];
 const SENT_ONLY: &[Format] = &[

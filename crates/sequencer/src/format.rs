@@ -15,7 +15,9 @@ use serde::de::DeserializeOwned;
 
 /// The version that is written. It rises once in each release that changes a stored type, even
 /// by adding a variant, so that peers and disks of different releases are told apart.
-pub const VERSION: u8 = 11;
+pub const VERSION: u8 = 12;
+/// The last version whose commits and Welcomes expire along with messages.
+pub(crate) const V11: u8 = 11;
 /// The version that brought push and the roll.
 pub(crate) const V10: u8 = 10;
 /// The version that release 0.1.0 wrote.
@@ -64,6 +66,11 @@ fn put(version: u8, value: &impl Serialize, out: &mut Vec<u8>) {
 /// Reads bytes of any version that stored them with the layout of `T`.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
     postcard::from_bytes(body(bytes)?).map_err(|_| Unreadable::Malformed)
+}
+
+/// The same, with the version that wrote them.
+pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<(u8, T), Unreadable> {
+    decode(bytes).map(|value| (bytes[0], value))
 }
 
 /// What follows the version byte, if this build reads that version.

@@ -25,7 +25,7 @@ pub fn decode(data: &[u8]) {
     drop((format::decode::<EpochStart>(data), format::decode::<Welcomes>(data)));
     drop(format::decode::<Checkpoint>(data));
     drop(Snapshot::decode(data));
-    if let Ok(entry) = format::decode(data) {
+    if let Ok(entry) = format::decode_versioned(data) {
         let mut state = State::new(Layout { regions: 1, shards_per_region: 1 });
         drop(state.machine(0).apply(entry, &mut VecDeque::new()));
     }
@@ -68,7 +68,7 @@ pub fn message_runs(data: &[u8]) {
                 (Stream::Records(it.group), it.number, it.time_ms, records.slice(it.range()))
             }));
             let Some(entry) = rest.split_off_first() else { break };
-            let entry = format::decode(entry).expect("it was just encoded");
+            let entry = format::decode_versioned(entry).expect("it was just encoded");
             let applied = state.machine(0).apply(entry, &mut out);
             assert!(!(in_runs && matches!(applied, Ok(Applied::Message(..)))));
             for output in out.drain(..) {

@@ -1,4 +1,8 @@
 //! What the sequencer keeps in history: everything bulky, so that its own state stays small.
+//!
+//! A message can be decrypted only by way of every commit since its reader's Welcome. So commits,
+//! Welcomes and their trees are *key history*, which is kept for
+//! [longer](hawser_protocol::limits::KEY_HISTORY_MS) than the rest.
 
 use bytes::Bytes;
 use hawser_protocol::{DeviceId, GroupId};
@@ -19,9 +23,16 @@ pub enum Stream {
     Checkpoints(GroupId),
     /// A device's one-time key packages.
     KeyPackages(DeviceId),
+    /// The checkpoints that came with commits, again and by epoch, for Welcomes that outlast those.
+    /// A read of it gives the last item that is not beyond the range.
+    Trees(GroupId),
 }
 
 impl Stream {
+    pub(crate) fn is_key_history(self) -> bool {
+        matches!(self, Self::Epochs(_) | Self::Welcomes(_) | Self::Trees(_))
+    }
+
     /// A key that names this stream and no other.
     #[inline]
     pub fn key(self) -> [u8; 17] {
@@ -31,6 +42,7 @@ impl Stream {
             Self::Welcomes(group) => (2, group.to_bytes()),
             Self::Checkpoints(group) => (3, group.to_bytes()),
             Self::KeyPackages(device) => (4, device.to_bytes()),
+            Self::Trees(group) => (5, group.to_bytes()),
         };
         let mut key = [kind; 17];
         key[1..].copy_from_slice(&id);
@@ -54,7 +66,7 @@ pub(crate) struct Welcomes {
     pub(crate) invitees: Vec<(DeviceId, [u8; 32])>,
 }
 
-/// An item of [`Stream::Checkpoints`].
+/// An item of [`Stream::Checkpoints`] or [`Stream::Trees`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub(crate) public: Bytes,

@@ -30,12 +30,19 @@ pub enum Output {
     /// Append this entry to the log of a shard that this node leads.
     Propose { shard: ShardId, entry: Bytes, fence: Fence },
     /// Keep this in history, durably. Every node is told the same.
-    Append { shard: ShardId, stream: Stream, number: u64, time_ms: u64, bytes: Bytes },
+    Append {
+        shard: ShardId,
+        stream: Stream,
+        number: u64,
+        time_ms: u64,
+        bytes: Bytes,
+        is_key_history: bool,
+    },
     /// Push a committed record to the devices on this node that follow its group.
     Publish(Published),
     /// Tell a device, wherever it is connected. Losing this costs only a retry.
     Notify { to: Origin, notice: Box<Notice> },
-    /// Read these items of a stream, and answer with `handle_read`, whatever happens.
+    /// Read these items of a stream, and answer with `handle_read` or `handle_failed_read`.
     Read { ticket: Ticket, shard: ShardId, stream: Stream, numbers: RangeInclusive<u64> },
     /// Run this off the node's thread, and answer with `handle_done`.
     Job(Job),
@@ -43,8 +50,9 @@ pub enum Output {
     /// group and are up to date. Pass each answer to `handle_present`.
     /// Devices on slow links are passed over, unless it `is_repeat`: the others may be of no use.
     PresenceQuery { group: GroupId, is_repeat: bool },
-    /// The shard's history from before this time may go. Every node is told the same.
-    Expire { shard: ShardId, before_ms: u64 },
+    /// The shard's history from before this time may go, and its key history from before the other.
+    /// Every node is told the same.
+    Expire { shard: ShardId, before_ms: u64, key_history_before_ms: u64 },
     /// Tell the operator that this group's tree cannot be read from history, and that its members are
     /// being asked for it.
     TreeUnreadable(GroupId),

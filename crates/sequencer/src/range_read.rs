@@ -22,6 +22,8 @@ use crate::state::Span;
 pub struct RangeRead {
     request: ReadRange,
     membership: Span,
+    /// The group's epoch. A page of the commits from before key history was kept ends with those.
+    epoch: u64,
 }
 
 impl RangeRead {
@@ -46,7 +48,8 @@ impl RangeRead {
         }
         let membership = sequencer.seat_as_of(device, group, cursor.saturating_sub(1));
         let stranger = || Reason::NotAMember.because("this device was not a member at that record");
-        Self::within(membership.ok_or_else(stranger)?, request)
+        let epoch = sequencer.epoch(group).unwrap_or(0);
+        Ok(Self { epoch, ..Self::within(membership.ok_or_else(stranger)?, request)? })
     }
 
     pub(crate) fn within(membership: Span, request: ReadRange) -> Result<Self, Denial> {
@@ -62,7 +65,7 @@ impl RangeRead {
         if !is_after_joining {
             return Err(Reason::Forbidden.because("the range begins before this device joined"));
         }
-        Ok(Self { request, membership })
+        Ok(Self { request, membership, epoch: 0 })
     }
 
     /// The stream to read.
@@ -106,7 +109,8 @@ impl RangeRead {
                 return Ok(range);
             }
         }
-        Ok(Range { more, ..range })
+        let next = first.saturating_add(range.records.len() as u64);
+        Ok(Range { more: more || (commits && first < next && next <= self.epoch), ..range })
     }
 
     fn decode(&self, item: Bytes) -> Option<Record> {

@@ -31,6 +31,8 @@ pub struct Host {
     pub history: HashMap<Stream, BTreeMap<u64, (u64, Bytes)>>,
     /// What the operator has been told of.
     pub unreadable_trees: Vec<GroupId>,
+    /// Unless this is set, commits and Welcomes expire with messages, as an earlier release's do.
+    pub keeps_key_history: bool,
     page_items: usize,
     keys: DirectoryKeys,
 }
@@ -61,6 +63,7 @@ impl Host {
             stuck_reads,
             history,
             unreadable_trees,
+            keeps_key_history: true,
             page_items,
             keys,
         }
@@ -117,6 +120,11 @@ impl Host {
             Output::Read { .. } if self.stuck_reads.is_some() => {
                 self.stuck_reads.as_mut()?.push(output);
             }
+            Output::Read { ticket, stream: stream @ Stream::Trees(_), numbers, .. } => {
+                let last = self.history.get(&stream).and_then(|it| it.range(numbers).next_back());
+                let page = last.map(|(number, (_, bytes))| (*number, bytes.clone()));
+                self.sequencer.handle_read(self.now, ticket, Vec::from_iter(page));
+            }
             Output::Read { ticket, stream, numbers, .. } => {
                 let items = self
                     .history
@@ -127,8 +135,10 @@ impl Host {
                 self.sequencer.handle_read(self.now, ticket, page.take(self.page_items).collect());
             }
             Output::Job(job) => self.sequencer.handle_done(self.now, job.run()),
-            Output::Expire { before_ms, .. } => {
-                for items in self.history.values_mut() {
+            Output::Expire { before_ms, key_history_before_ms, .. } => {
+                for (stream, items) in &mut self.history {
+                    let is_kept = self.keeps_key_history && stream.is_key_history();
+                    let before_ms = if is_kept { key_history_before_ms } else { before_ms };
                     items.retain(|_, (time_ms, _)| *time_ms >= before_ms);
                 }
             }

@@ -28,6 +28,7 @@ impl Archive {
         max_bytes: usize,
     ) -> Read {
         let (number, through) = numbers.into_inner();
+        let shard = self.tier_of(shard, &stream, number);
         let query = Query { shard, stream, span: Span::From { number, through, max_bytes } };
         self.reads.start(query, None, &mut self.fetches, &mut self.context)
     }
@@ -36,6 +37,7 @@ impl Archive {
     /// checkpoint to start from. The page holds that record or none, and `more` is false. If it
     /// has expired, `expired_through` is set, though later records may have expired too.
     pub fn read_last(&mut self, shard: ShardId, stream: Stream, at_most: u64) -> Read {
+        let shard = self.tier_of(shard, &stream, at_most);
         let query = Query { shard, stream, span: Span::Last { at_most } };
         self.reads.start(query, None, &mut self.fetches, &mut self.context)
     }
@@ -50,6 +52,7 @@ impl Archive {
         max_bytes: usize,
     ) -> PreparedRead {
         let (number, through) = numbers.into_inner();
+        let shard = self.tier_of(shard, &stream, number);
         let query = Query { shard, stream, span: Span::From { number, through, max_bytes } };
         let prepared = PreparedRead::new(query, &self.context.shards[shard.index()]);
         self.context.stats.reads_ready += u64::from(prepared.is_unsealed());

@@ -171,7 +171,7 @@ impl SegmentCoordinator {
         let awaited = duty.proposed.and_then(of_this).is_some_and(|at| now < at + RETRY);
         if due && !awaited && context.leads(shard) {
             duty.proposed = Some((segment, now));
-            context.outbox.propose(shard, &Control::Seal { segment });
+            context.outbox.propose(shard, &Control::seal(shard, segment));
         }
     }
 

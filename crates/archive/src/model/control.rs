@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     model::blob::Blob,
     model::format::{self, FormatError},
-    model::ids::{NodeId, SegmentId},
+    model::ids::{NodeId, SegmentId, ShardId},
     model::layout::Manifest,
 };
 
@@ -27,16 +27,40 @@ pub(crate) enum Control {
     /// Every stored segment and blob gets a fragment for each of the `newcomers` that has none.
     /// This takes nothing from any node, so it is safe at any time.
     Extend { newcomers: Vec<NodeId>, staying: Vec<NodeId> },
+    /// Like `Seal`, for the long-term records.
+    LongTermSeal { segment: u64 },
+    /// Like `Manifest`, for a segment of those.
+    LongTermManifest { segment: u64, manifest: Manifest },
 }
 
 impl Control {
+    pub(crate) fn seal(shard: ShardId, segment: u64) -> Self {
+        if shard.is_long_term() { Self::LongTermSeal { segment } } else { Self::Seal { segment } }
+    }
+
     pub(crate) fn manifest(
         SegmentId { shard, number: segment }: SegmentId,
         manifest: Manifest,
     ) -> Self {
-        match shard.is_annex() {
-            true => Self::AnnexManifest { segment, manifest },
-            false => Self::Manifest { segment, manifest },
+        if shard.is_annex() {
+            Self::AnnexManifest { segment, manifest }
+        } else if shard.is_long_term() {
+            Self::LongTermManifest { segment, manifest }
+        } else {
+            Self::Manifest { segment, manifest }
+        }
+    }
+
+    pub(crate) fn as_manifest(&self) -> Option<&Manifest> {
+        match self {
+            Self::Manifest { manifest, .. }
+            | Self::AnnexManifest { manifest, .. }
+            | Self::LongTermManifest { manifest, .. } => Some(manifest),
+            Self::Seal { .. }
+            | Self::LongTermSeal { .. }
+            | Self::Reserve { .. }
+            | Self::Arrival { .. }
+            | Self::Extend { .. } => None,
         }
     }
 
@@ -47,15 +71,7 @@ impl Control {
     pub(crate) fn decode(mut entry: &[u8]) -> Result<Self, FormatError> {
         format::take_version("log entry", &mut entry)?;
         format::take(&mut entry)
-            .filter(|control| match control {
-                Self::Seal { .. }
-                | Self::Reserve { .. }
-                | Self::Arrival { .. }
-                | Self::Extend { .. } => true,
-                Self::Manifest { manifest, .. } | Self::AnnexManifest { manifest, .. } => {
-                    manifest.is_valid()
-                }
-            })
+            .filter(|control: &Self| control.as_manifest().is_none_or(Manifest::is_valid))
             .ok_or(FormatError::Malformed("log entry"))
     }
 }

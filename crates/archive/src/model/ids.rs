@@ -12,16 +12,27 @@ pub struct ShardId(pub u16);
 
 /// Within the archive, each shard has a twin that holds its blobs: its *annex*, marked by this bit.
 const ANNEX: u16 = 1 << 15;
+/// Another twin holds its long-term records, as a segment can expire only as a whole.
+const LONG_TERM: u16 = 1 << 14;
 
 impl ShardId {
-    /// Its place among all shards and annexes.
+    /// How many places a shard and its twins take.
+    pub(crate) const TIERS: u16 = 3;
+
+    /// The shard and its twins.
+    pub(crate) fn tiers(self) -> [Self; Self::TIERS as usize] {
+        [self, self.annex(), self.long_term()]
+    }
+
+    /// Its place among all shards and their twins.
     pub(crate) fn index(self) -> usize {
-        2 * usize::from(self.owner().0) + usize::from(self.is_annex())
+        let tier = usize::from(self.is_annex()) + 2 * usize::from(self.is_long_term());
+        usize::from(Self::TIERS) * usize::from(self.owner().0) + tier
     }
 
     pub(crate) fn at(index: usize) -> Self {
-        let shard = Self((index / 2) as u16);
-        if index % 2 == 1 { shard.annex() } else { shard }
+        let tiers = usize::from(Self::TIERS);
+        Self((index / tiers) as u16).tiers()[index % tiers]
     }
 
     pub(crate) fn annex(self) -> Self {
@@ -32,9 +43,17 @@ impl ShardId {
         self.0 & ANNEX != 0
     }
 
-    /// The shard whose log this one uses.
+    pub(crate) fn long_term(self) -> Self {
+        Self(self.0 | LONG_TERM)
+    }
+
+    pub(crate) fn is_long_term(self) -> bool {
+        self.0 & (ANNEX | LONG_TERM) == LONG_TERM
+    }
+
+    /// The shard whose log this one uses. It is out of range for an id that has both bits.
     pub(crate) fn owner(self) -> Self {
-        Self(self.0 & !ANNEX)
+        Self(self.0 & !if self.is_annex() { ANNEX } else { LONG_TERM })
     }
 }
 

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The version of the datagrams that archives exchange.
-pub const VERSION: u8 = 7;
+pub const VERSION: u8 = 8;
 
 /// The most segments that a [`Report`] names.
 pub(crate) const MAX_REPORTED: usize = 64;

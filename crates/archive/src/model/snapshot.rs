@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,22 +13,46 @@ use crate::{
     model::catalog::{Catalog, Entry},
     model::format::{self, FormatError},
     model::fragment::Content,
-    model::ids::NodeId,
+    model::ids::{NodeId, Stream},
     model::index::Index,
     model::layout::{Layout, Manifest},
+    model::tail::{NewRecord, Tail},
 };
+
+/// The version of the snapshots that are written.
+pub const VERSION: u8 = 2;
+/// The version that had no long-term records.
+const V1: u8 = 1;
 
 /// An index that is filled in when its segment has been built.
 pub(crate) type IndexSlot = Arc<OnceLock<Arc<Index>>>;
 
-/// A shard's catalogue of segments and index of streams. It holds no records, and is the same on
-/// every node that captures it at the same entry. Encode and decode it on any thread.
+/// A shard's catalogue of segments and index of streams. Its only records are the unsealed long-term
+/// ones. It is the same on every node that captures it at the same entry. Encode and decode it on any thread.
 #[derive(Clone)]
 pub struct Snapshot {
-    pub(crate) catalog: Catalog,
-    pub(crate) index: IndexSlot,
+    pub(crate) records: Segments,
+    pub(crate) long_term: Segments,
+    pub(crate) long_term_tail: Tail,
     pub(crate) annex: Annex,
     pub(crate) arrivals: BTreeMap<NodeId, u64>,
+}
+
+/// Sealed records.
+#[derive(Clone)]
+pub(crate) struct Segments {
+    pub catalog: Catalog,
+    pub index: IndexSlot,
+}
+
+impl Segments {
+    fn new(catalog: Catalog, index: Arc<Index>) -> Self {
+        Self { catalog, index: Arc::new(index.into()) }
+    }
+
+    pub(crate) fn built_index(&self) -> &Arc<Index> {
+        self.index.get().expect("a snapshot is used only once it is safe")
+    }
 }
 
 /// A shard's blobs, one for each segment of this catalogue.
@@ -38,7 +63,7 @@ pub(crate) struct Annex {
 }
 
 /// After the version byte come this, the index, the annex, the arrivals, the most fragments that
-/// each catalogue has ever needed, and a checksum of all that precedes it.
+/// each catalogue has ever needed, the long-term records, and a checksum of all that precedes it.
 #[derive(Serialize, Deserialize)]
 struct SavedCatalog {
     floor: u64,
@@ -98,19 +123,31 @@ impl Snapshot {
     ///
     /// If it was captured and has not yet been found [safe](crate::Archive::is_safe).
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = format::versioned(&SavedCatalog::of(&self.catalog));
-        format::put(&mut out, self.built_index());
+        let Self { records, long_term, long_term_tail: tail, .. } = self;
+        let mut out = vec![VERSION];
+        format::put(&mut out, &(SavedCatalog::of(&records.catalog), records.built_index()));
         let blobs = Vec::from_iter(self.annex.register.blobs().iter());
         format::put(&mut out, &(SavedCatalog::of(&self.annex.catalog), blobs));
         format::put(&mut out, &self.arrivals);
-        format::put(&mut out, &[&self.catalog, &self.annex.catalog].map(|it| it.most_ever_needed));
+        format::put(
+            &mut out,
+            &[&records.catalog, &self.annex.catalog].map(|it| it.most_ever_needed),
+        );
+        format::put(&mut out, &(SavedCatalog::of(&long_term.catalog), long_term.built_index()));
+        format::put(&mut out, &long_term.catalog.most_ever_needed);
+        for (stream, slot) in tail.in_order() {
+            format::put(&mut out, &(stream, slot.number, slot.time_ms, tail.data(slot).len()));
+            out.extend_from_slice(tail.data(slot));
+        }
         out.extend(format::checksum(&out).to_le_bytes());
         out
     }
 
     /// Checks and reads what [`encode`](Self::encode) wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        format::take_version("snapshot", &mut &*bytes)?;
+        if bytes.first() != Some(&V1) {
+            format::expect_version(VERSION, "snapshot", &mut &*bytes)?;
+        }
         Self::parse(bytes).ok_or(FormatError::Malformed("snapshot"))
     }
 
@@ -125,7 +162,12 @@ impl Snapshot {
         let arrivals = format::take(&mut input)?;
         [catalog.most_ever_needed, annex.most_ever_needed] = format::take(&mut input)?;
         let annex = Annex { register: Register::rebuild(annex.floor(), blobs), catalog: annex };
-        Some(Self { catalog, annex, arrivals, index: Arc::new(index.into()) })
+        let (long_term, long_term_tail) = match body[0] {
+            V1 => (Segments::new(Catalog::default(), Arc::default()), Tail::default()),
+            _ => parse_long_term(input)?,
+        };
+        let records = Segments::new(catalog, index);
+        Some(Self { records, long_term, long_term_tail, annex, arrivals })
     }
 
     /// The same without its arrivals, which take up to 11 bytes a node whatever the shard holds.
@@ -133,14 +175,24 @@ impl Snapshot {
     pub fn without_arrivals(self) -> Self {
         Self { arrivals: BTreeMap::new(), ..self }
     }
+}
 
-    pub(crate) fn built_index(&self) -> &Arc<Index> {
-        self.index.get().expect("a snapshot is used only once it is safe")
+fn parse_long_term(mut input: &[u8]) -> Option<(Segments, Tail)> {
+    let (saved, index): (SavedCatalog, Arc<Index>) = format::take(&mut input)?;
+    let mut catalog = saved.load()?;
+    catalog.most_ever_needed = format::take(&mut input)?;
+    let mut tail = Tail::default();
+    while !input.is_empty() {
+        let (stream, number, time_ms, length): (Stream, _, _, usize) = format::take(&mut input)?;
+        let data = input.split_off(..length)?;
+        let record = [NewRecord { stream, number, time_ms, range: 0..length }];
+        tail.extend(&Bytes::copy_from_slice(data), &record).is_empty().then_some(())?;
     }
+    Some((Segments::new(catalog, index), tail))
 }
 
 impl std::fmt::Debug for Snapshot {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Snapshot").field("segments", &self.catalog.retained()).finish()
+        f.debug_struct("Snapshot").field("segments", &self.records.catalog.retained()).finish()
     }
 }

@@ -45,6 +45,7 @@ pub(crate) struct Slot {
 }
 
 /// It fills one cache line.
+#[derive(Clone)]
 #[repr(align(64))]
 struct StreamSlots {
     stream: Stream,
@@ -54,7 +55,7 @@ struct StreamSlots {
     places: Vec<u32>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Tail {
     buffers: Vec<Bytes>,
     /// In order of arrival.
@@ -148,6 +149,14 @@ impl Tail {
         let mut streams = Vec::from_iter(self.streams.iter().map(|it| (it.stream, &it.places[..])));
         streams.sort_unstable_by_key(|(stream, _)| stream.sort_key());
         streams.into_iter().map(|(stream, places)| (stream, self.slots_at(places)))
+    }
+
+    /// Every record in order of arrival. Adding them to an empty tail gives the same one again.
+    pub(crate) fn in_order(&self) -> impl Iterator<Item = (Stream, Slot)> {
+        let places = self.streams.iter().flat_map(|it| it.places.iter().map(|at| (*at, it.stream)));
+        let mut places = Vec::from_iter(places);
+        places.sort_unstable();
+        places.into_iter().map(|(place, stream)| (stream, self.slots[place as usize]))
     }
 
     pub(crate) fn data(&self, slot: Slot) -> &[u8] {

@@ -29,7 +29,7 @@ pub(crate) struct RestartBarrier {
 
 impl RestartBarrier {
     pub(crate) fn new(context: &Context) -> Self {
-        let awaited = context.shard_ids().filter(|shard| !shard.is_annex()).collect();
+        let awaited = context.shard_ids().filter(|shard| *shard == shard.owner()).collect();
         Self { awaited, requests: BTreeMap::new() }
     }
 

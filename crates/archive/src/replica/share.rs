@@ -46,7 +46,7 @@ impl Debts {
         local_inventory: &mut LocalInventory,
         context: &mut Context,
     ) {
-        for shard in [shard, shard.annex()] {
+        for shard in shard.tiers() {
             self.owed[shard.index()] = Some(context.catalog(shard).retained());
             local_inventory.begin_pass(shard, context);
         }

@@ -103,7 +103,11 @@ impl Device {
             Kind::Gap(gap) => {
                 self.tell_with_shelf(gap.group, |it, shelf, cx| it.handle_gap(&gap, shelf, cx));
             }
-            Kind::Range(range) => self.tell(range.group, |group, cx| group.handle_range(range, cx)),
+            Kind::Range(range) => {
+                self.tell_with_shelf(range.group, |it, shelf, cx| {
+                    it.handle_range(range, shelf, cx)
+                });
+            }
             Kind::Head(head) => {
                 self.awaits_commits |= head.suspended
                     || self.groups.get(&head.group).is_some_and(|it| it.is_looking_ahead());

@@ -5,11 +5,11 @@
 //! epoch's Entry does if there is none. Until then the device signs nothing, since its roster may be
 //! stale. Either way it rejoins before it sends, as it has lost count of its own messages.
 //!
-//! Expired commits that the device has [prefetched](super::prefetch) are first applied from its
-//! store, so it skips only the records between them.
+//! The relays keep commits for far longer than the log. The device [fetches](super::prefetch) and
+//! applies those of the expired part first, so it skips only the records between them.
 
 use hawser_protocol::limits::CURRENT_EPOCH;
-use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Retention};
+use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Refusal, Retention};
 
 use super::lookahead::Lookahead;
 use super::{Group, Membership};
@@ -31,6 +31,10 @@ impl Group {
 
     /// Sends what it takes to be reading the log.
     pub(super) fn follow(&mut self, cx: &mut Scope) {
+        if self.prefetch.replays_until.is_some() {
+            // The only answer would be the same Gap.
+            return self.feed.repeat.reset();
+        }
         self.feed.fetch_again(self.delayed.first_due(), cx);
         self.feed.advance(cx);
     }
@@ -95,7 +99,7 @@ impl Group {
         self.feed.resume();
     }
 
-    pub(crate) fn handle_range(&mut self, range: Range, cx: &mut Scope) {
+    pub(crate) fn handle_range(&mut self, range: Range, shelf: &mut Shelf, cx: &mut Scope) {
         if !range.commits {
             self.lead.handle_range(range);
         } else if let Some(epoch) = self.roster().map(Roster::epoch) {
@@ -103,6 +107,18 @@ impl Group {
                 lookahead.follow(&range.records, &self.pending_commits, cx);
             }
             self.prefetch.handle_range(range, epoch, &self.feed, cx);
+            self.replay(shelf, cx);
+        }
+    }
+
+    pub(super) fn commits_refused(&mut self, refusal: &Refusal, cx: &mut Scope) {
+        if self.prefetch.handle_refusal(refusal, &self.feed, cx) {
+            self.forget_saved_commits(cx);
+        } else if refusal.reason() == Reason::NotAMember {
+            // The seat may have been forgotten since the Gap, which the answer to a Follow settles.
+            self.prefetch.replays_until.take().into_iter().for_each(|_| self.feed.restart());
+        } else if !self.prefetch.is_fetching() && self.prefetch.saved.last_page().is_none() {
+            self.end_replay(cx);
         }
     }
 
@@ -133,19 +149,17 @@ impl Group {
             }
             cx.alarm(from, RelayMisbehaviour::EarlyGap);
         }
-        if first_kept > from && self.prefetch.saved.last_page().is_some() {
-            self.prefetch.replays_until = Some(first_kept);
+        if first_kept > from && self.keys_mut().is_none_or(|it| !it.metadata.creating) {
+            self.prefetch.replay_until(first_kept);
             self.feed.fetch_again(None, cx);
-        } else if first_kept > from && self.keys_mut().is_some_and(|it| !it.metadata.creating) {
-            self.skip_to(first_kept, cx);
         } else {
             self.report_gap(cx);
             self.stand_lost(self.roster().map_or(0, Roster::epoch), first_kept, cx);
         }
     }
 
-    /// Applies the saved commits that have expired, and goes on to the first record that is kept.
-    /// It stops at a page that is not in memory, and is called again when that has been read.
+    /// Applies the commits among the expired records, and goes on to the first record that is kept.
+    /// It stops at a page that must be fetched or read from the store, and is then called again.
     pub(crate) fn replay(&mut self, shelf: &mut Shelf, cx: &mut Scope) {
         while let Some(first_kept) = self.prefetch.replays_until
             && let Some(epoch) = self.roster().map(Roster::epoch)
@@ -155,14 +169,26 @@ impl Group {
                 None if cx.device.config.reads_pages => return,
                 commits => commits.unwrap_or_default(),
             };
+            if commits.is_empty() && self.feed.cursor < first_kept && self.prefetch.fetch_more() {
+                return;
+            }
             commits.retain(|commit| commit.number < first_kept);
             if commits.is_empty() {
-                self.prefetch.replays_until = None;
-                self.skip_to(first_kept, cx);
-                self.feed.restart();
+                self.end_replay(cx);
             } else if !commits.iter().all(|commit| self.replay_commit(commit, shelf, cx)) {
                 self.forget_saved_commits(cx);
+                // The commits are asked for again after the next Gap, which another relay may send.
+                self.prefetch.replays_until = None;
+                self.feed.restart();
             }
+        }
+    }
+
+    /// No more commits can be had from before the first record that is kept.
+    fn end_replay(&mut self, cx: &mut Scope) {
+        if let Some(first_kept) = self.prefetch.replays_until.take() {
+            self.skip_to(first_kept, cx);
+            self.feed.restart();
         }
     }
 

@@ -1,9 +1,9 @@
 //! Fetching a group's commits ahead of its messages.
 //!
-//! A message can be decrypted only after every earlier commit has been applied. A device that never
-//! stays connected for long enough to catch up would see a commit expire unread, and lose all the
-//! messages after it. Commits are a small share of a log, so a device with a long backlog first
-//! [saves](super::saved_commits) those. It [applies](super::expiry) them if the relays' copies expire.
+//! A message can be decrypted only after every earlier commit has been applied. The relays keep
+//! commits after the rest of the log has expired, and a device that meets a Gap fetches them a page at
+//! a time, [saves](super::saved_commits) and [applies](super::expiry) them. A device with a long
+//! backlog fetches them first too, for the lookahead and the lead.
 
 use hawser_protocol::limits::RANGE_BYTES;
 use hawser_protocol::wire::{Range, ReadRange, Reason, Refusal, Stamp};
@@ -27,6 +27,8 @@ pub(crate) struct Prefetch {
     pub(crate) saved: SavedCommits,
     /// While saved commits are being applied in place of expired records: the first that is kept.
     pub(super) replays_until: Option<u64>,
+    /// Whether the relay has given all that it has, since the Gap that began that.
+    is_exhausted: bool,
     pub(super) lookahead: Option<Box<Lookahead>>,
     is_fetching: bool,
     /// Whether the relay has answered on this connection, which it does only if it has the saved commits.
@@ -49,6 +51,17 @@ impl Prefetch {
         let begins = !self.is_fetching && self.is_needed(epoch, feed);
         self.is_fetching |= begins;
         begins
+    }
+
+    /// The records before this one have expired.
+    pub(super) fn replay_until(&mut self, first_kept: u64) {
+        self.is_exhausted &= self.replays_until.replace(first_kept) == Some(first_kept);
+    }
+
+    /// Has the next page fetched, unless the relay has no more. Returns whether it will be.
+    pub(super) fn fetch_more(&mut self) -> bool {
+        self.is_fetching |= !self.is_exhausted;
+        !self.is_exhausted
     }
 
     pub(super) fn look_ahead(&mut self, lookahead: Lookahead) {
@@ -86,7 +99,7 @@ impl Prefetch {
     /// Asks for the next page if one is needed. A group that `has_quota` gets small pages, as it is
     /// paused only after it has exceeded that.
     pub(super) fn advance(&mut self, epoch: u64, has_quota: bool, feed: &Feed, cx: &mut Scope) {
-        self.is_fetching &= !feed.is_caught_up();
+        self.is_fetching &= !feed.is_caught_up() || self.replays_until.is_some();
         if self.is_fetching && self.asked.is_none() {
             let credit = cx.device.config.credit_bytes / if has_quota { QUOTA_DIVISOR } else { 1 };
             let first_bytes = cx.device.first_step_bytes(FIRST_PAGE_BYTES) as usize;
@@ -161,12 +174,13 @@ impl Prefetch {
 
     fn finish(&mut self, feed: &Feed) {
         (self.full_pages, self.finished_head) = (0, feed.head().unwrap_or(0));
-        self.is_fetching = false;
+        (self.is_fetching, self.is_exhausted) = (false, true);
     }
 
     /// Starts afresh on a new connection.
     pub(super) fn reconnect(&mut self) {
         (self.is_fetching, self.is_answered, self.failures) = (false, false, 0);
+        self.replays_until = None;
     }
 
     /// Forgets what the relay has been asked and has said, so that it is asked again.

@@ -136,10 +136,8 @@ impl Group {
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
         if refusal.subject() == Subject::ReadRange {
-            if !self.lead.handle_refusal(refusal, cx)
-                && self.prefetch.handle_refusal(refusal, &self.feed, cx)
-            {
-                self.forget_saved_commits(cx);
+            if !self.lead.handle_refusal(refusal, cx) {
+                self.commits_refused(refusal, cx);
             }
             return;
         }

@@ -165,7 +165,6 @@ fn a_device_that_was_removed_after_its_records_expired_reads_up_to_its_removal()
 }
 
 #[test]
-#[should_panic(expected = "a message of 20 days ago is missed")]
 fn a_message_can_be_read_for_30_days_although_the_commit_before_it_has_expired() {
     let rotate = |world: &mut World, group| _ = world.grant(2, group, Intent::Rotate);
     let (mut world, group) = absence(rotate, |world, group| _ = world.send(0, group, "young"));

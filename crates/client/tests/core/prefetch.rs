@@ -310,9 +310,7 @@ fn a_removed_device_is_given_no_commit_after_its_removal_and_reads_up_to_it() {
     assert_eq!(saved_pages(&world), 0);
 }
 
-/// What is left of bug M2: only the present membership's commits are fetched, and no later Welcome.
 #[test]
-#[should_panic(expected = "a message of 20 days ago is missed")]
 fn a_device_that_was_removed_and_added_again_in_an_expired_backlog_reads_all_that_is_kept() {
     let (mut world, group) = behind(3, true);
     world.grant(0, group, Intent::Remove(vec![world.id(READER)]));

@@ -148,9 +148,11 @@ impl Node {
         while let Some(output) = self.sequencer.poll() {
             match output {
                 Output::Propose { shard, entry, fence } => self.sequence(shard, &entry, fence),
-                Output::Append { shard, stream, number, time_ms, bytes } => {
+                Output::Append { shard, stream, number, time_ms, bytes, is_key_history } => {
+                    let append =
+                        if is_key_history { Archive::append_long_term } else { Archive::append };
                     let shard = hawser_archive::ShardId(shard);
-                    self.archive.append(shard, archived(stream), number, time_ms, bytes);
+                    append(&mut self.archive, shard, archived(stream), number, time_ms, bytes);
                 }
                 Output::Publish(published) => {
                     let Published { group, number, epoch, record, author, added, removed } =
@@ -197,10 +199,12 @@ impl Node {
                         _ = self.send(to, Datagram::PresenceQuery { group, is_repeat })
                     });
                 }
-                Output::Expire { shard, before_ms } => {
+                Output::Expire { shard, before_ms, key_history_before_ms } => {
                     // Devices must know of a shorter period before they are told of its gaps.
                     self.announce_retention();
                     self.archive.expire(hawser_archive::ShardId(shard), before_ms);
+                    self.archive
+                        .expire_long_term(hawser_archive::ShardId(shard), key_history_before_ms);
                     self.expire_files(shard, before_ms);
                     self.shards[usize::from(shard)].snapshots.expired = true;
                 }

@@ -132,12 +132,16 @@ impl Node {
         numbers: RangeInclusive<u64>,
         ticket: hawser_sequencer::Ticket,
     ) {
-        let max_bytes = match stream {
-            Stream::Records(_) => PAGE_BYTES,
-            Stream::Epochs(_) => REPLAY_BYTES,
-            Stream::Welcomes(_) | Stream::Checkpoints(_) | Stream::KeyPackages(_) => 1,
+        let (archive, shard, name) = (&mut self.archive, ShardId(shard), archived(stream));
+        let read = match stream {
+            Stream::Records(_) => archive.read_through(shard, name, numbers, PAGE_BYTES),
+            Stream::Epochs(_) => archive.read_through(shard, name, numbers, REPLAY_BYTES),
+            Stream::Trees(_) => archive.read_last(shard, name, *numbers.end()),
+            Stream::Welcomes(_) | Stream::Checkpoints(_) | Stream::KeyPackages(_) => {
+                archive.read_through(shard, name, numbers, 1)
+            }
         };
-        match self.archive.read_through(ShardId(shard), archived(stream), numbers, max_bytes) {
+        match read {
             Read::Ready(page) => self.answer_sequencer(ticket, page),
             Read::Pending(pending) => drop(self.reads.tickets.insert(pending, ticket)),
         }
@@ -145,7 +149,10 @@ impl Node {
 
     pub(super) fn answer_read(&mut self, pending: Ticket, result: Result<Page, Unavailable>) {
         if let Some(ticket) = self.reads.tickets.remove(&pending) {
-            self.answer_sequencer(ticket, result.unwrap_or_default());
+            match result {
+                Ok(page) => self.answer_sequencer(ticket, page),
+                Err(Unavailable) => self.sequencer.handle_failed_read(self.now, ticket),
+            }
             self.drain_sequencer();
         }
     }

@@ -7,7 +7,7 @@ use hawser_protocol::wire::{Enter, Reason};
 use hawser_protocol::{About, Denial};
 
 use super::Sequencer;
-use super::loading::Operation;
+use super::loading::{Operation, out_of_reach};
 use crate::history::Stream;
 use crate::job::Work;
 use crate::origin::Origin;
@@ -61,7 +61,7 @@ impl Sequencer {
             None if tree.start.time_ms < self.retention().horizon_ms(self.now.wall_ms) => {
                 self.refuse(to, about, Reason::Expired.because("the Welcome has expired; rejoin"));
             }
-            None => self.refuse(to, about, Reason::Unavailable.because("history is out of reach")),
+            None => self.refuse(to, about, out_of_reach()),
         }
     }
 }

@@ -7,6 +7,7 @@ use hawser_protocol::wire::Reason;
 use hawser_protocol::{About, Denial, GroupId};
 
 use super::Sequencer;
+use crate::Now;
 use crate::history::Stream;
 use crate::job::{Base, Debt, Offer, Proposals, Work};
 use crate::origin::Origin;
@@ -35,8 +36,9 @@ pub(super) enum Operation {
 /// A tree on its way. Everything that wants it shares the one load.
 pub(super) struct Load {
     operations: Vec<Operation>,
-    /// The checkpoint's number, and what to replay onto once it is read.
-    checkpoint: u64,
+    /// The checkpoint's number, or `None` if that has expired and only key history has the tree.
+    checkpoint: Option<u64>,
+    /// What to replay onto, once it is read.
     base: Option<Base>,
     commits: Vec<Bytes>,
     /// The epoch that the base and the commits reach.
@@ -57,19 +59,18 @@ impl Sequencer {
             }
             return;
         }
-        let Some(mark) = self.state.group(group).and_then(|state| state.checkpoints.base(epoch))
-        else {
-            let denial = Reason::Expired.because("that epoch has expired; rejoin");
-            return self.run_operation(group, operation, Err(denial));
-        };
-        let cached = cached.filter(|tree| tree.epoch() >= mark.epoch);
+        let mark = self.state.group(group).and_then(|state| state.checkpoints.base(epoch));
+        if mark.is_none() && !matches!(operation, Operation::Enter { .. }) {
+            return self.run_operation(group, operation, Err(expired()));
+        }
+        let cached = cached.filter(|tree| mark.is_some_and(|it| tree.epoch() >= it.epoch));
         let asker = self.asker.filter(|_| matches!(operation, Operation::Schedule));
         let bytes = self.state.group(group).map_or(0, |it| it.checkpoints.tree_bytes() as usize);
         let charge = asker.map(|device| Operation::Charge(self.lend(device, bytes)));
         let load = Load {
             operations: charge.into_iter().chain([operation]).collect(),
-            checkpoint: mark.number,
-            reached: cached.as_ref().map_or(mark.epoch, |tree| tree.epoch()),
+            checkpoint: mark.map(|it| it.number),
+            reached: cached.as_ref().map_or(mark.map_or(0, |it| it.epoch), |tree| tree.epoch()),
             base: cached.map(Base::Tree),
             commits: Vec::new(),
         };
@@ -93,9 +94,10 @@ impl Sequencer {
                 let urgent = self.state.group(group).is_some_and(|it| it.epoch() == epoch);
                 return self.start(Work::Replay { group, epoch, base, commits, urgent });
             }
-            None if load.base.is_none() => {
-                (Stream::Checkpoints(group), load.checkpoint..=load.checkpoint)
-            }
+            None if load.base.is_none() => match load.checkpoint {
+                Some(number) => (Stream::Checkpoints(group), number..=number),
+                None => (Stream::Trees(group), 0..=epoch),
+            },
             None => (Stream::Epochs(group), load.reached + 1..=epoch),
         };
         let shard = self.state.layout.group_shard(group);
@@ -106,8 +108,13 @@ impl Sequencer {
     pub(super) fn load_read(&mut self, group: GroupId, epoch: u64, items: Vec<(u64, Bytes)>) {
         let Some(load) = self.loads.get_mut(&(group, epoch)) else { return };
         let before = (load.base.is_some(), load.reached);
-        if load.base.is_none() {
-            let checkpoint = items.into_iter().find(|(number, _)| *number == load.checkpoint);
+        if load.base.is_none() && load.checkpoint.is_none() {
+            let Some((reached, tree)) = items.into_iter().rfind(|it| it.0 <= epoch) else {
+                return self.loaded(group, epoch, Err(expired()));
+            };
+            (load.reached, load.base) = (reached, Some(Base::Checkpoint(tree)));
+        } else if load.base.is_none() {
+            let checkpoint = items.into_iter().find(|(number, _)| Some(*number) == load.checkpoint);
             load.base = checkpoint.map(|(_, checkpoint)| Base::Checkpoint(checkpoint));
         } else {
             for (number, commit) in items {
@@ -118,9 +125,22 @@ impl Sequencer {
             }
         }
         if before == (load.base.is_some(), load.reached) {
-            self.loaded(group, epoch, Err(Reason::Unavailable.because("history is out of reach")));
+            self.loaded(group, epoch, Err(out_of_reach()));
         } else {
             self.load_on(group, epoch);
+        }
+    }
+
+    /// Takes the end of an [`Output::Read`] whose items may exist, but cannot be had now.
+    pub fn handle_failed_read(&mut self, now: Now, ticket: Ticket) {
+        self.now = now;
+        match ticket.0 {
+            Purpose::Tree { group, epoch } => self.loaded(group, epoch, Err(out_of_reach())),
+            Purpose::Welcome { to, about, debt, .. } => {
+                self.job_quota.repay(debt);
+                self.refuse(to, about, out_of_reach());
+            }
+            _ => self.handle_read(now, ticket, Vec::new()),
         }
     }
 
@@ -173,4 +193,12 @@ impl Sequencer {
             (Operation::Inspect | Operation::Charge(_), _) => {}
         }
     }
+}
+
+fn expired() -> Denial {
+    Reason::Expired.because("that epoch has expired; rejoin")
+}
+
+pub(super) fn out_of_reach() -> Denial {
+    Reason::Unavailable.because("history is out of reach")
 }

@@ -290,7 +290,8 @@ impl Sequencer {
     /// Applies a shard's next committed entry.
     pub fn apply(&mut self, now: Now, shard: ShardId, entry: &[u8]) -> Result<(), ApplyError> {
         self.now = now;
-        let applied = self.state.machine(shard).apply(format::decode(entry)?, &mut self.out);
+        let applied =
+            self.state.machine(shard).apply(format::decode_versioned(entry)?, &mut self.out);
         let time_ms = self.state.shard(shard).time_ms;
         let refusal = match &applied {
             Ok(Applied::Listed(Err(denial))) => Some(denial.clone()),
@@ -398,7 +399,7 @@ impl Sequencer {
     }
 
     /// Takes the items that an [`Output::Read`] found, each with its number: as many as is
-    /// convenient, but none only if they have expired or cannot be had.
+    /// convenient, but none only if they have expired, or never existed.
     pub fn handle_read(&mut self, now: Now, ticket: Ticket, items: Vec<(u64, Bytes)>) {
         self.now = now;
         let item = |wanted| items.iter().find(|(n, _)| *n == wanted).map(|(_, item)| item.clone());

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_protocol::limits::KEY_HISTORY_MS;
 use hawser_protocol::wire::{BlockList, ListEntry, Message, Reason, Record, record::Body};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
@@ -43,6 +44,8 @@ pub(crate) enum Applied {
 struct Effects<'a> {
     shard: ShardId,
     time_ms: u64,
+    /// An older entry must give the archive just what it gave under the release that logged it.
+    keeps_key_history: bool,
     out: &'a mut VecDeque<Output>,
     push: &'a mut PushState,
 }
@@ -50,20 +53,29 @@ struct Effects<'a> {
 impl Effects<'_> {
     fn append(&mut self, stream: Stream, number: u64, bytes: Bytes) {
         let Self { shard, time_ms, .. } = *self;
-        self.out.push_back(Output::Append { shard, stream, number, time_ms, bytes });
+        let is_key_history = self.keeps_key_history && stream.is_key_history();
+        self.out.push_back(Output::Append {
+            shard,
+            stream,
+            number,
+            time_ms,
+            bytes,
+            is_key_history,
+        });
     }
 }
 
 impl StateMachine {
     pub(crate) fn apply(
         &mut self,
-        entry: LogEntry,
+        (version, entry): (u8, LogEntry),
         out: &mut VecDeque<Output>,
     ) -> Result<Applied, Denial> {
         let (shard, state) = (self.id, &mut self.shard);
         let previous_ms = state.time_ms;
         let time_ms = state.advance_time(entry.time_ms, entry.delayed_ms);
-        let mut effects = Effects { shard, time_ms, out, push: &mut self.push };
+        let keeps_key_history = version > format::V11;
+        let mut effects = Effects { shard, time_ms, keeps_key_history, out, push: &mut self.push };
         match entry.action {
             Action::Record(bytes, transition) => {
                 return state.apply_record(bytes, transition.as_deref(), None, effects);
@@ -152,7 +164,11 @@ impl StateMachine {
                     .iter()
                     .filter(is_disbanded)
                     .for_each(|id| effects.push.forget_group(*id));
-                let expire = |before_ms| Output::Expire { shard, before_ms };
+                let expire = |before_ms: u64| Output::Expire {
+                    shard,
+                    before_ms,
+                    key_history_before_ms: before_ms.saturating_sub(KEY_HISTORY_MS),
+                };
                 effects.out.extend(swept.expire_before_ms.map(expire));
                 return Ok(Applied::Swept(swept));
             }
@@ -257,6 +273,9 @@ impl Shard {
             }
             if let (Some(checkpoint), Some(mark)) = (checkpoint, group.checkpoints.newest()) {
                 effects.append(Stream::Checkpoints(id), mark.number, checkpoint.clone());
+                if effects.keeps_key_history {
+                    effects.append(Stream::Trees(id), epoch, checkpoint.clone());
+                }
             }
             for device in &added {
                 self.memberships.begin(*device, id, group.seat(*device)?);
