@@ -142,6 +142,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Processes pass the device between them, and all read one timeline](decisions/processes-pass-the-device.md)
 - [Each group is caught up by itself, and the store says when](decisions/catching-up-is-per-group.md)
 - [A device that is far behind saves commits before it reads messages](decisions/commits-are-fetched-first.md)
+- [Commits and Welcomes outlast messages by two years](decisions/key-history-outlasts-messages.md)
 - [An unsaved copy of the keys reads and sends ahead of a backlog](decisions/the-lead-is-a-copy.md)
 - [The bindings only convert types](decisions/bindings-only-convert-types.md)
 - [A device holds a relay to the retention that it presents](decisions/retention-is-what-a-relay-presents.md)

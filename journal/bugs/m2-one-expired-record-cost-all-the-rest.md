@@ -4,8 +4,6 @@ Bug: M2
 
 Found by: the independent review of `48cb672` (the promises, checked from outside; the simulators).
 
-Open: A device that is away for more than 30 days, or that was removed and added again in a backlog which expired before it could read that far, misses even the newer messages of a group whose keys changed more than 30 days before its return; it shows a gap and rejoins.
-
 **How it showed.** A device came back after 32.5 days to a group in which no key had changed. One message had expired. It showed a gap,
 and never read the messages of day 3 or of a moment before.
 
@@ -20,9 +18,9 @@ each commit that it meets ([`expiry.rs`](../../crates/client/src/group/expiry.rs
 - A sender's expired messages may have moved its ratchet by more than 1,000 keys. So each sender's first message may skip two more for each
   skipped record, up to 2²⁰.
 
-A device that connects briefly now [saves the commits first](../decisions/commits-are-fetched-first.md). What is left needs a commit or a Welcome that expired before the device fetched it. The keys after it are gone, and the device shows the gap.
-To read the younger messages it would need every commit since it left. An absence has no bound, so the relays would have to keep commits
-for as long as a device's term, which is two years. `a_message_can_be_read_for_30_days_although_the_commit_before_it_has_expired` shows the loss, and is expected to fail.
+A commit or a Welcome that had expired still cost every younger message. So the relays now [keep those for a device's whole term](../decisions/key-history-outlasts-messages.md), and a device that
+meets a Gap fetches and applies them. That entry has the costs. `a_message_can_be_read_for_30_days_although_the_commit_before_it_has_expired` and
+`a_device_that_was_removed_and_added_again_in_an_expired_backlog_reads_all_that_is_kept` were expected failures.
 
 At first it also gave up at the next commit that was kept, and so missed a message of its own epoch that had lost the race to both. It now reads others'
 messages for as long as that commit's window stays open, and then takes the log up again from before the commit. That costs at most 20 seconds of records twice.
@@ -37,7 +35,6 @@ it has queued messages that a copy may have sent, it can fetch the tree once mor
 **Checks that changed.** The simulator used to excuse every message in a gap. It now excuses only one that may have expired, and fails a device
 that skips an epoch unless the next commit may have expired or was poisoned. It lets a device enter epochs by commits between a gap and its rejoin.
 So does the audit's checker, where one absence or restore now excuses one rejoin with the gaps before it, and no message of an epoch entered after a gap.
-The statement of `absences.py` for `old-commit` demands messages whose keys are gone, and still fails. A second statement demands one gap, a rejoin, and messages both ways.
 The lying relay in `a_forged_welcome_does_not_take_the_place_of_a_seat_that_is_said_to_have_ended` now also withholds the real record that lies where it
 claims a Welcome. The device would otherwise read that, and never be offered the forgery. What the test asserts is unchanged.
 

@@ -37,12 +37,7 @@ Relays already stored commits as a stream of their own. The request is a general
 **The cost.** A device with a long backlog downloads its commits twice, and writes them once. A load generator's devices have no store and ask for nothing, so no load test includes this yet.
 The first page waits behind up to one window of credit, so a connection must last for that and for the new commits. [N244](../bugs/n244-messages-outran-the-first-page-of-commits.md) cut that from 1 MiB to 64 KiB: the relay now suspends a longer backlog, which replaces both the threshold and the Unfollow above.
 
-**What is left.**
-
-- An absence beyond retention, as before.
-- A device that was removed and added again in its backlog fetches only the first membership's commits, and its second Welcome can expire.
-  `a_device_that_was_removed_and_added_again_in_an_expired_backlog_reads_all_that_is_kept` is expected to fail.
-- A key package's secret is kept for the retention period and at least 30 days more after a Welcome could use it. With a period of over 30 days, a reseat in a saved commit can outlast it, and the device then rejoins. That was reasoned, and not run.
+**What was left.** An absence beyond retention, a second Welcome in the backlog, and a reseat that outlasted its key package. [Keeping key history](key-history-outlasts-messages.md) ended those.
 
 **Tests.** `prefetch.rs` in the client's tests, `a_device_that_connected_briefly_reads_a_message_although_the_commits_before_it_have_expired` and
 `every_promise_holds_when_phones_save_commits_that_then_expire` in the simulator, and `a_ranged_read_gives_what_was_asked_for_within_the_membership_and_nothing_else`, whose model the `requests` fuzzer shares.

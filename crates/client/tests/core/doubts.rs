@@ -21,11 +21,11 @@ pub(crate) fn absence(lately: impl Fn(&mut World, GroupId)) -> (World, GroupId) 
     world.settle();
     world.grant(0, group, Intent::Add(vec![world.id(NEWCOMER)]));
     for days in [1, 59] {
-        world.skip_days(days);
+        world.skip_days_losing_commits(days);
         world.grant(NEWCOMER, group, Intent::Rotate);
     }
     lately(&mut world, group);
-    world.skip_days(10);
+    world.skip_days_losing_commits(10);
     world.grant(NEWCOMER, group, Intent::Rotate);
     world.send(1, group, "queued");
     world.go_online(1);

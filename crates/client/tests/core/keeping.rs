@@ -2,7 +2,7 @@
 
 use hawser_client::{GapCause, GroupEvent, Intent, RelayMisbehaviour, Status};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Need, Request, Subject, notice, record::Body, request};
+use hawser_protocol::wire::{Need, Range, Request, Subject, notice, record::Body, request};
 use hawser_sequencer::Stream;
 
 use crate::insiders::request_as;
@@ -179,6 +179,7 @@ fn a_device_signs_nothing_for_an_epoch_whose_end_has_expired() {
         [|_, _| (), |world, group| _ = world.send(0, group, "unreadable")];
     for late in silent_or_not {
         let remove = |world: &mut World, group| {
+            world.relay.host.keeps_key_history = false;
             world.settle();
             world.grant(0, group, Intent::Remove(vec![world.id(2)]));
         };
@@ -293,6 +294,10 @@ fn a_message_that_lost_to_two_commits_is_read_although_the_first_has_expired() {
         // Retention runs out between the two commits.
         let records = world.relay.host.history.get_mut(&Stream::Records(group)).unwrap();
         records.retain(|number, _| *number >= first_kept);
+        let expired = Range { group, commits: true, first: 2, first_kept: 3, ..Range::default() };
+        world.intercept = Box::new(move |request| {
+            (request.about().subject == Subject::ReadRange).then(|| vec![expired.clone().into()])
+        });
 
         let before = world.phones[READER].writes;
         world.phones[READER].crash_at = crash_at.map(|(write, how)| (before + write, how));

@@ -202,7 +202,7 @@ fn a_queued_name_does_not_undo_a_later_one_that_has_expired_unread() {
         let (mut world, group) = queue_a_name(is_sent);
         edit(&mut world, 0, group, Some("later"), None);
         world.settle();
-        world.skip_days(40);
+        world.skip_days_losing_commits(40);
         (0..3).for_each(|phone| world.go_online(phone));
         world.settle();
         assert_eq!(label(&world, 2, group).0, "later");
@@ -228,7 +228,7 @@ fn a_name_that_was_saved_in_a_gap_has_nothing_behind_it_sent_twice() {
     world.tamper = Box::new(|_, notice| vec![notice]);
     world.settle();
     assert_eq!(world.view(1, group).unsent().count(), 1);
-    world.skip_days(40);
+    world.skip_days_losing_commits(40);
     (0..3).for_each(|phone| world.go_online(phone));
     world.settle();
     assert_eq!(label(&world, 2, group).0, "dock 9");

@@ -41,7 +41,7 @@ fn absence(days: u64, meanwhile: impl Fn(&mut World, GroupId)) -> (World, GroupI
     world.grant(0, group, Intent::Rotate);
     meanwhile(&mut world, group);
     for _ in 0..2 {
-        world.skip_days(days / 2);
+        world.skip_days_losing_commits(days / 2);
         world.grant(2, group, Intent::Rotate);
     }
     (world, group)
@@ -175,7 +175,7 @@ fn an_intent_that_was_granted_during_a_gap_still_ends() {
     world.go_offline(1);
     world.intercept = Box::new(|_| None);
     world.grant(0, group, Intent::Remove(vec![world.id(2)]));
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     assert_whole(&mut world, group);
     assert_eq!(gaps(&world, 1, group), [GapCause::Expired]);
     assert_eq!(world.phones[1].outcome(group, intent), Some(&Outcome::Moot));
@@ -193,7 +193,7 @@ fn a_device_learns_that_its_group_is_over_though_that_has_expired() {
     let (lost, now_ms) = (world.id(0), world.now_ms);
     world.phones[revoker].device.revoke(lost, now_ms);
     world.settle();
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     world.go_online(1);
     world.settle();
     assert_eq!(world.view(1, group).status(), Status::Removed);
@@ -208,14 +208,20 @@ fn a_welcome_that_outlives_its_key_is_blamed_on_nobody() {
     world.grant(0, group, Intent::Add(vec![world.id(newcomer)]));
     // To the newcomer it is a hundred days later, but the relay has not swept.
     world.phones[newcomer].device.handle_timeout(world.now_ms + 100 * DAY_MS);
-    world.tamper = Box::new(move |phone, mut notice| {
-        if let Some(Kind::Ready(ready)) = notice.kind.as_mut().filter(|_| phone == newcomer) {
-            ready.time_ms += 100 * DAY_MS;
-        }
-        vec![notice]
-    });
-    world.go_online(newcomer);
-    world.run(5000);
+    // It erases the key while the seat is withheld.
+    for is_withheld in [true, false] {
+        world.tamper = Box::new(move |phone, mut notice| {
+            match notice.kind.as_mut().filter(|_| phone == newcomer) {
+                Some(Kind::Ready(ready)) => ready.time_ms += 100 * DAY_MS,
+                Some(Kind::Seat(_)) if is_withheld => return Vec::new(),
+                _ => {}
+            }
+            vec![notice]
+        });
+        world.go_online(newcomer);
+        world.run(5000);
+        world.go_offline(newcomer);
+    }
     assert_eq!(gaps(&world, newcomer, group), [GapCause::Expired]);
 }
 
@@ -268,7 +274,7 @@ fn an_intent_that_a_gap_cut_in_two_is_not_done_before_its_second_half() {
     world.go_offline(1);
     world.intercept = Box::new(|_| None);
     assert_eq!(world.grant(0, group, Intent::Add(vec![both[1]])), Outcome::Done { epoch: 3 });
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     assert_whole(&mut world, group);
     assert_eq!(gaps(&world, 1, group), [GapCause::Expired]);
     assert_eq!(world.phones[1].outcome(group, intent), Some(&Outcome::Done { epoch: 4 }));
@@ -303,7 +309,7 @@ fn a_message_saved_in_a_gap_has_an_epoch_only_if_that_is_certain() {
     world.go_offline(1);
     world.tamper = Box::new(|_, notice| vec![notice]);
     world.intercept = Box::new(|_| None);
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     assert_whole(&mut world, group);
 
     let logged = world.phones[0].events(group).filter_map(|event| match event {
@@ -329,11 +335,11 @@ fn a_backup_from_beyond_retention_repeats_nothing_and_swallows_nothing() {
         world.send(1, group, "queued");
         world.run(1000);
         let backup = world.phones[1].disk.clone();
-        world.skip_days(days_until_sent);
+        world.skip_days_losing_commits(days_until_sent);
         world.go_online(1);
         world.settle();
         world.go_offline(1);
-        world.skip_days(70 - days_until_sent);
+        world.skip_days_losing_commits(70 - days_until_sent);
         world.grant(0, group, Intent::Rotate);
 
         world.phones[1].history.clear();
@@ -361,7 +367,7 @@ fn a_message_for_a_seat_that_a_restart_forgot_and_that_has_expired_still_ends() 
     world.crash(newcomer);
     world.intercept = Box::new(|_| None);
     world.grant(0, group, Intent::Remove(vec![world.id(newcomer)]));
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     world.go_online(newcomer);
     world.settle();
     assert_eq!(gaps(&world, newcomer, group), [GapCause::Expired]);
@@ -388,7 +394,7 @@ fn a_backup_does_not_call_a_message_saved_because_its_original_used_that_number(
     world.send(1, group, "another");
     world.settle();
     world.go_offline(1);
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
 
     world.phones[1].history.clear();
     world.restore(1, backup);
@@ -423,7 +429,7 @@ fn a_device_learns_that_its_seat_is_forgotten_although_its_idea_of_the_time_is_w
         world.settle();
         world.grant(1 - phone, group, Intent::Remove(vec![world.id(phone)]));
         world.go_offline(phone);
-        world.skip_days(45);
+        world.skip_days_losing_commits(45);
 
         // A relay's agreed time stands still for as long as it has no majority.
         world.tamper = Box::new(|_, mut notice| {

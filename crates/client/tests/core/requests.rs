@@ -244,7 +244,7 @@ fn a_request_that_may_have_been_made_inside_a_gap_ends_as_unknown() {
     world.go_offline(1);
     world.settle();
     world.grant(0, group, add("p3"));
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     assert_eq!(come_back(&mut world, group, intent), Outcome::Unknown);
     assert!(is_in(&world, group, 3));
 }

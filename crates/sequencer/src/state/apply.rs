@@ -116,6 +116,9 @@ impl StateMachine {
                 if let Some(group) = group.filter(|group| group.epoch() == epoch) {
                     let checkpoints = &mut Arc::make_mut(group).checkpoints;
                     let mark = checkpoints.add(epoch, checkpoint.len(), time_ms);
+                    if effects.keeps_key_history {
+                        checkpoints.make_due();
+                    }
                     effects.append(Stream::Checkpoints(id), mark.number, checkpoint);
                     return Ok(Applied::Checkpoint);
                 }
@@ -273,7 +276,7 @@ impl Shard {
             }
             if let (Some(checkpoint), Some(mark)) = (checkpoint, group.checkpoints.newest()) {
                 effects.append(Stream::Checkpoints(id), mark.number, checkpoint.clone());
-                if effects.keeps_key_history {
+                if effects.keeps_key_history && epoch > 0 {
                     effects.append(Stream::Trees(id), epoch, checkpoint.clone());
                 }
             }

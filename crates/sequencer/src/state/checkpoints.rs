@@ -72,9 +72,15 @@ impl Checkpoints {
         }
     }
 
-    /// Whether the next commit should bring a checkpoint.
+    /// Has the next commit bring a checkpoint, as the newest is not in key history.
+    pub(crate) fn make_due(&mut self) {
+        self.commits_since = COMMITS;
+    }
+
+    /// Whether the next commit should bring a checkpoint. A group's first does, for key history.
     pub(crate) fn is_due(&self, time_ms: u64) -> bool {
         self.commits_since >= COMMITS
+            || self.newest().is_some_and(|it| it.epoch == 0)
             || self.bytes_since > self.tree_bytes.max(COMMIT_BYTES)
             || self.age_ms(time_ms) > AGE_MS
     }

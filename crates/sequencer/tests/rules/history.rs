@@ -33,8 +33,27 @@ fn a_device_added_while_offline_joins_29_days_later_through_any_node() {
 }
 
 #[test]
+fn key_history_alone_outlasts_retention_and_goes_730_days_later() {
+    let mut dock = Dock::open(2);
+    let absent = add_an_absentee(&mut dock);
+    let kept = |dock: &Dock| {
+        [Stream::Records, Stream::Epochs, Stream::Welcomes, Stream::Trees]
+            .map(|stream| !dock.node.host.history[&stream(GROUP)].is_empty())
+    };
+    dock.node.skip_days(700.0);
+    dock.node.fail_over();
+    dock.join(absent);
+    assert_eq!(kept(&dock), [false, true, true, true]);
+    dock.node.skip_days(59.9);
+    assert_eq!(kept(&dock)[1..], [true; 3]);
+    dock.node.skip_days(2.0);
+    assert_eq!(kept(&dock)[1..], [false; 3]);
+}
+
+#[test]
 fn history_is_freed_after_30_days_but_a_silent_group_still_works() {
     let mut dock = Dock::open(2);
+    dock.node.host.keeps_key_history = false;
     let absent = add_an_absentee(&mut dock);
     dock.node.fail_over();
     dock.node.skip_days(90.0);

@@ -11,6 +11,7 @@ use hawser_protocol::wire::{
     Claim, Create, Lookup, PlaceCursor, Policy, Post, Reason, Stock, notice::Kind,
 };
 use hawser_protocol::{AccountId, GroupId, Identity, Terms, sequence_data};
+use hawser_sequencer::Stream;
 use hawser_sequencer::sim::steps;
 
 use crate::dock::Dock;
@@ -250,5 +251,9 @@ fn a_group_that_everyone_has_left_is_freed_thirty_days_later_but_keeps_its_id() 
         dock.node.fail_over();
     }
     dock.node.skip_days(30.0);
+    let key_history = [Stream::Epochs(GROUP), Stream::Trees(GROUP)];
+    let mut history = dock.node.host.history.iter();
+    assert!(history.all(|(stream, items)| items.is_empty() || key_history.contains(stream)));
+    dock.node.skip_days(701.0);
     assert!(dock.node.host.history.values().all(|items| items.is_empty()));
 }

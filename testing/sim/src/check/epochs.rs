@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hawser_client::{Change, Entered, GapCause, GroupEvent, Via};
+use hawser_protocol::limits::KEY_HISTORY_MS;
 use hawser_protocol::{DeviceId, GroupId};
 
 use super::diary::{Diary, Order};
@@ -86,6 +87,7 @@ impl<'a> Epochs<'a> {
                         let cut_off = std::mem::take(&mut path.cut_off);
                         if let Some(gap) = path.open_gap() {
                             // A device that had keys keeps them, unless the next commit has expired.
+                            let time_ms = time_ms.saturating_sub(KEY_HISTORY_MS);
                             let is_gone = ledger
                                 .next_commit(group, gap.start)
                                 .is_some_and(|it| ledger.may_have_expired(group, it, time_ms));

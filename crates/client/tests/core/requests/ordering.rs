@@ -50,7 +50,7 @@ fn a_removal_that_was_never_sent_outlasts_commits_that_have_expired() {
         world.send(1, group, "not for p3");
         // Any member can bring this about.
         world.grant(3, group, Intent::Rotate);
-        world.skip_days(70);
+        world.skip_days_losing_commits(70);
         if has_rebooted {
             world.restore(1, world.phones[1].disk.clone());
         }
@@ -85,7 +85,7 @@ fn remove_from_backup(is_asked_for: bool, days: u64) -> (Outcome, bool) {
     assert!(!is_in(&world, group, 3));
     assert!(is_done(&world.grant(0, group, add("p3"))));
     if days > 0 {
-        world.skip_days(days);
+        world.skip_days_losing_commits(days);
     }
     world.restore(1, backup);
     world.go_online(1);
@@ -198,7 +198,7 @@ fn a_removal_fails_aloud_for_one_who_left_and_returned_in_a_gap_and_still_remove
     let held = world.send(1, group, "not for p3");
     world.grant(3, group, Intent::Leave);
     world.grant(4, group, add("p3"));
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     let outcome = come_back(&mut world, group, intent);
     assert!(matches!(outcome, Outcome::Unknown | Outcome::Partial(_)), "{outcome:?}");
     assert!(is_in(&world, group, 3) && !is_in(&world, group, 4));
@@ -301,7 +301,7 @@ fn sleep_through_a_commit(world: &mut World, group: GroupId) {
         world.go_online(1);
         world.run(1000);
         world.go_offline(1);
-        world.skip_days(18);
+        world.skip_days_losing_commits(18);
     }
     world.go_online(3);
     world.settle();
@@ -361,7 +361,7 @@ fn a_restored_device_names_no_epoch_for_a_message_that_the_original_may_have_enc
     world.go_online(1);
     world.settle();
     world.go_offline(1);
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     world.restore(1, backup);
     world.go_online(1);
     world.settle();
@@ -403,7 +403,7 @@ fn a_group_that_was_made_offline_long_ago_is_not_lost_while_its_creation_is_put_
     let group = device.create_group("hoist", Policy::open(), now_ms).unwrap();
     let intent = world.request_change(1, group, add("p4"));
     world.send(1, group, "welcome");
-    world.skip_days(35);
+    world.skip_days_losing_commits(35);
     world.intercept = Box::new(|request: &mut Request| {
         let refusal = request.about().refuse(Reason::Unavailable.because("no leader"));
         (request.about().subject == Subject::Create).then(|| vec![refusal])
@@ -429,7 +429,7 @@ fn a_device_that_is_restored_to_making_a_group_that_is_long_over_stops_waiting()
         world.crash(1);
         world.go_online(1);
         world.settle();
-        world.skip_days(70);
+        world.skip_days_losing_commits(70);
         world.restore(1, backup);
         world.run(300_000);
         assert_eq!(world.view(1, group).status(), Status::Removed, "{ahead_days} days ahead");
@@ -456,7 +456,7 @@ fn restore_founder(is_current_lost: bool) {
     world.restore(1, backup);
     world.run(2000);
     world.go_offline(1);
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     world.go_online(1);
     world.run(60_000);
     assert_ne!(world.view(1, group).status(), Status::Rejoining, "it never rejoins");
@@ -479,7 +479,7 @@ fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_depa
     world.request_change(1, group, Intent::Leave);
     world.run(10_000);
     world.go_offline(1);
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     // Its own departure is logged, but it gets no further Ask in until the group is forgotten.
     let mut asks = 0;
     world.intercept = Box::new(move |request: &mut Request| {
@@ -498,7 +498,7 @@ fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_depa
     assert!(world.view(0, group).is_departing(world.id(0)));
     // It follows the group on a node that is just about to forget it, and then answers like this.
     world.go_offline(0);
-    world.skip_days(29);
+    world.skip_days_losing_commits(29);
     world.go_online(0);
     world.run(1000);
     world.intercept = Box::new(|request: &mut Request| {
@@ -528,7 +528,7 @@ fn send_from_forgotten_seat(is_added_again: bool) -> (Option<Failure>, usize) {
     world.settle();
     world.grant(0, group, remove("p4"));
     world.go_offline(4);
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     if is_added_again {
         world.grant(0, group, add("p4"));
     }
@@ -555,7 +555,7 @@ fn a_leave_that_is_sent_ahead_of_a_rejoin_ends_although_it_missed_the_other_depa
     world.request_change(1, group, Intent::Leave);
     world.run(10_000);
     world.go_offline(1);
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     let intent = world.request_change(0, group, Intent::Leave);
     world.go_online(0);
     world.run(10_000);

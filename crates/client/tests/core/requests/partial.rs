@@ -54,7 +54,7 @@ fn an_addition_that_was_made_in_part_inside_a_gap_ends_as_partial() {
     world.go_offline(1);
     world.settle();
     world.grant(0, group, Intent::Rotate);
-    world.skip_days(70);
+    world.skip_days_losing_commits(70);
     let outcome = come_back(&mut world, group, intent);
     assert!(is_in(&world, group, 4));
     assert_partial(&outcome);

@@ -39,7 +39,7 @@ fn is_added_after(days: u64) -> bool {
     let away = world.enrol("away");
     world.settle();
     world.go_offline(away);
-    world.skip_days(days);
+    world.skip_days_losing_commits(days);
     let outcome = world.grant(0, group, add("away"));
     world.go_online(away);
     world.settle();

@@ -305,4 +305,10 @@ impl World {
         online.iter().for_each(|phone| self.go_online(*phone));
         self.settle();
     }
+
+    /// The same, on relays whose commits and Welcomes expire with messages, as an earlier release's do.
+    pub(crate) fn skip_days_losing_commits(&mut self, days: u64) {
+        self.relay.host.keeps_key_history = false;
+        self.skip_days(days);
+    }
 }

@@ -1,4 +1,4 @@
-//! A scene in which a device never stays connected for long enough to catch up.
+//! Scenes in which records expire before a device has caught up.
 
 use hawser_client::page_key_prefix;
 
@@ -36,4 +36,33 @@ fn a_device_that_connected_briefly_reads_a_message_although_the_commits_before_i
     assert_eq!(Vec::from_iter(read(world, 1).into_iter().filter(|it| it != "old")), ["young"]);
     assert!(seen(world, 1).any(|it| matches!(it, GroupEvent::Gap { .. })));
     assert!(say(world, 1, group, "back", 10_000));
+}
+
+#[test]
+fn a_device_that_is_back_after_100_days_reads_what_is_kept_although_every_node_has_restarted() {
+    let world = &mut started(shape(3, 3), 0);
+    let group = found(world, Who::Anyone, &[]);
+    [1, 2].into_iter().for_each(|phone| world.set_online(phone, false));
+    let added_again = vec![world.phones[2].device.id()];
+    for intent in [Intent::Remove(added_again.clone()), Intent::Add(added_again)] {
+        request_change(world, 0, group, intent);
+        assert!(say(world, 0, group, "expires", 10_000));
+    }
+    for step in 0..5 {
+        request_change(world, 0, group, Intent::Rotate);
+        assert!(say(world, 0, group, if step < 4 { "expires" } else { "young" }, 10_000));
+        world.stop(step % 3, End::PowerCut);
+        world.start(step % 3);
+        run_for(world, 20_000);
+        world.set_online(0, false);
+        world.skipped_ms += 20 * DAY_MS;
+        run_for(world, 20_000);
+        world.set_online(0, true);
+    }
+
+    for phone in [1, 2] {
+        world.set_online(phone, true);
+        run_for(world, 30_000);
+        assert_eq!(read(world, phone), ["young"]);
+    }
 }

@@ -1,0 +1,94 @@
+//! However long a device has been away within its term, it reads every message that is still kept.
+
+use hawser_client::Intent;
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Reason, Subject};
+
+use crate::epoch_recovery::say;
+use crate::rejoining::assert_whole;
+use crate::world::{Crash, World};
+
+const READER: usize = 1;
+
+/// The reader has gone offline.
+fn away(members: usize) -> (World, GroupId) {
+    let mut world = World::new(1);
+    (world.witness, world.config.reads_pages) = (0, true);
+    let group = world.form_group(members, Default::default());
+    if members == 1 {
+        world.enrol("reader");
+        world.settle();
+    }
+    world.go_offline(READER);
+    (world, group)
+}
+
+/// Keys change between messages, and all of that is so many days old when one more is sent.
+fn pass(world: &mut World, group: GroupId, commits: usize, days: u64) {
+    for _ in 0..commits {
+        say(world, 0, group, "expires");
+        world.grant(0, group, Intent::Rotate);
+    }
+    world.skip_days(days);
+    say(world, 0, group, "young");
+}
+
+fn assert_has_read_all(world: &mut World, group: GroupId) {
+    assert_whole(world, group);
+    assert_eq!(world.phones[READER].heard(group), ["young", "welcome back"]);
+    assert!(!world.reused_a_key(READER));
+}
+
+#[test]
+fn a_device_that_is_back_after_700_days_applies_many_pages_of_commits() {
+    let (mut world, group) = away(2);
+    pass(&mut world, group, 150, 700);
+    assert_has_read_all(&mut world, group);
+}
+
+#[test]
+fn a_welcome_is_opened_although_it_has_outlasted_its_key_package() {
+    let (mut world, group) = away(1);
+    world.grant(0, group, Intent::Add(vec![world.id(READER)]));
+    pass(&mut world, group, 2, 50);
+    pass(&mut world, group, 2, 50);
+    world.relay.fail_over();
+    assert_has_read_all(&mut world, group);
+}
+
+#[test]
+fn a_long_absence_loses_nothing_that_is_kept_although_the_device_is_killed_at_any_write() {
+    let run = |is_added_again, crash_at: Option<(usize, Crash)>| {
+        let (mut world, group) = away(2);
+        if is_added_again {
+            world.grant(0, group, Intent::Remove(vec![world.id(READER)]));
+            world.grant(0, group, Intent::Add(vec![world.id(READER)]));
+        }
+        pass(&mut world, group, 2, 32);
+        let before = world.phones[READER].writes;
+        world.phones[READER].crash_at = crash_at.map(|(write, how)| (before + write, how));
+        assert_has_read_all(&mut world, group);
+        world.phones[READER].writes - before
+    };
+    for is_added_again in [false, true] {
+        for write in 0..run(is_added_again, None) {
+            run(is_added_again, Some((write, Crash::Before)));
+            run(is_added_again, Some((write, Crash::After)));
+        }
+    }
+}
+
+#[test]
+fn a_device_waits_for_old_commits_that_are_out_of_reach() {
+    let (mut world, group) = away(2);
+    pass(&mut world, group, 2, 32);
+    world.intercept = Box::new(|request| {
+        let refusal = request.about().refuse(Reason::Unavailable.because("out of reach"));
+        (request.about().subject == Subject::ReadRange).then(|| vec![refusal])
+    });
+    world.go_online(READER);
+    world.run(120_000);
+    world.intercept = Box::new(|_| None);
+    world.run(120_000);
+    assert_has_read_all(&mut world, group);
+}
