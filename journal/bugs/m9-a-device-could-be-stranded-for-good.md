@@ -4,8 +4,6 @@ Bug: M9
 
 Found by: the independent review of `48cb672` (the promises, checked from outside; devices).
 
-Open: A device whose invitation had no fallback address, and that is offline while relays are added, cannot find the cluster if every relay that it knew is then lost, until a relay runs at one of those addresses again.
-
 **How it showed.** In two ways. A captured relay sent one list of 128 relays at closed ports, and the device never dialled a true relay
 again, even after a restart. And a device that was offline while every node that it knew was replaced reached nobody, although a new relay
 served one of the old addresses, as the operator's guide advised.
@@ -25,9 +23,16 @@ devices by server name ([since lifted](../decisions/dialling-and-listening.md)).
 **Tests.** `a_device_that_was_given_a_false_list_of_relays_still_dials_the_true_ones`, which now also demands a true relay by the fifth dial,
 `a_device_finds_the_cluster_through_a_new_relay_at_an_address_that_it_knew` and `a_proof_is_given_only_to_the_relay_that_it_is_good_at`.
 
-**What cannot be fixed.** While no relay runs at any address that a device has known, it has nobody to ask. The first check of `old_addresses` in
-`audit/promises/operating.py` demands just that, and still fails, as does
-`a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minority`, which is expected to. The second, in which a new relay has taken over an old address, holds.
+**With no relay at any address that it knows,** a device could not be told of another. Now there are two ways back, and neither needs a setting made beforehand.
+
+- The operator points a name at any relay, which brings back every device. `hawser init` refuses a federation that would have no such name: it needs a node with a DNS name, or a fallback address. Browsers need DNS names anyway.
+- The user gives any relay's address in `HAWSER_RELAY`, to the command line or a program that uses the library. That serves federations of earlier releases too. The address needs no trust, as the relay must be certified.
+
+That costs an incompatible change to `init`. `a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minority` was an expected failure, and now gives the address.
+`init_makes_no_federation_whose_every_address_can_be_lost` is new.
+
+**Proof.** No way back can need nobody's help. A device that has been offline since before the surviving nodes were added holds nothing that depends on their addresses, and they cannot dial a phone.
+So either somebody makes something that it knows lead to them, or somebody tells it.
 
 **Drained relays stranded it too.** An independent tester of the fix of N187 drained two real relays of three and killed the third, so that the two stood in. Once a new node had been added they stopped doing so,
 and a device that had not been connected meanwhile could not send, although two relays that it knew were running. Ending one drain with `hawser admin add` mended that at once, and nothing was lost.

@@ -17,7 +17,7 @@ If no node is active, the drained ones list themselves, since an empty list is n
 That is now one expression with no timer, and no device is turned away by it.
 
 **With no known relay running,** nothing in the cluster can help. So `hawser init --fallback-address` takes a name that the operator keeps pointing at some relay. Invitations carry it as a retired relay, which a device never
-forgets and tries after the others. It is optional, and M9 stays open without it. The first attempt used the address as that relay's name too, and the test failed: a native device dials only a relay whose name has the form of a DNS name.
+forgets and tries after the others. It is required where no node has a DNS name. The first attempt used the address as that relay's name too, and the test failed: a native device dials only a relay whose name has the form of a DNS name.
 
 **Cost.** While every active node is down, a device on a drained one dials them about once a second, where it used to be told that the drained ones were in service. No stored format or protocol changed.
 

@@ -140,9 +140,11 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
             "It is safe on this device, and goes out with the next command that connects once there \
              is room. Do not repeat it, but tell whoever runs the relays.",
         ),
-        (Some(Stop::Offline), _) => {
-            (5, "Check the network and try again, or allow a longer --timeout.")
-        }
+        (Some(Stop::Offline), _) => (
+            5,
+            "Check the network and try again, or allow a longer --timeout. If the relays have \
+             moved, set HAWSER_RELAY to the HOST:PORT of any of them.",
+        ),
         (Some(Stop::Unanswered(advice)), _) => (8, *advice),
         (Some(Stop::Behind(_)), _) => (5, "Try again, or allow a longer --timeout."),
         (Some(Stop::Mismatch), _) => (

@@ -1,19 +1,21 @@
 //! `hawser init`.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use hawser_relay::federation::{Directory, NodePlan, Plan, found};
 use serde_json::json;
 
+use crate::exit::usage;
 use crate::output::say;
 
 /// Make a federation: its authority, its certificates and each relay's config
 ///
 /// With no --node, the relays are laid out on this machine, for trying things out.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  hawser init harborline --node east-1,east,10.0.0.1 \
-    --node west-1,west,10.1.0.1 --node south-1,south,10.2.0.1")]
+#[command(after_help = "Example:\n  hawser init harborline --fallback-address chat.example.org \
+    --node east-1,east,10.0.0.1 --node west-1,west,10.1.0.1 --node south-1,south,10.2.0.1")]
 pub(crate) struct Args {
     /// The directory to make it in
     dir: PathBuf,
@@ -32,10 +34,7 @@ pub(crate) struct Args {
     /// Fixed for good, so allow for growth [default: the relays in the largest region]
     #[arg(long, value_name = "COUNT")]
     shards_per_region: Option<u16>,
-    /// A name that you will always keep pointing at some relay, for devices whose relays have all gone
-    // This lets a device that was away find a cluster whose nodes have all been replaced. It is off
-    // because only the operator can supply such a name. Give it for any lasting cluster. See
-    // journal/decisions/draining-is-advice.md.
+    /// A name that you will always keep pointing at some relay, for devices whose relays have all gone. Required if the relays have only IP addresses
     #[arg(long, value_name = "HOST[:PORT]")]
     fallback_address: Option<String>,
 }
@@ -61,6 +60,16 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     ensure!(
         fallback.iter().all(|it| !it.address.starts_with(':')),
         "--fallback-address needs a host"
+    );
+    // A DNS name can be pointed at another relay when its machine is lost. An IP address may go with it.
+    let may_be_lost =
+        |it: &NodePlan| it.address.parse::<SocketAddr>().is_ok_and(|it| !it.ip().is_loopback());
+    ensure!(
+        fallback.is_some() || !plan.nodes.iter().all(may_be_lost) || plan.nodes.is_empty(),
+        usage(
+            "devices would know the relays only by IP address, and lose the cluster with those \
+             machines. Give a relay a DNS name, or give a --fallback-address that you will keep"
+        )
     );
     let founded = found(&args.dir, &plan)?;
     if let Some(fallback) = fallback {

@@ -10,6 +10,8 @@ use crate::wire::{Federation, Relay};
 
 /// How many relays in service a link names. A device learns of the rest when it connects.
 const LINKED_RELAYS: usize = 6;
+/// The name of a [fallback](Relay::fallback). A device accepts any certified relay at an address.
+const FALLBACK: &str = "fallback.invalid";
 
 /// Equal for lists whose relays in service are the same, in any order. Never zero.
 pub fn relays_digest(relays: &[Relay]) -> u64 {
@@ -21,6 +23,13 @@ pub fn relays_digest(relays: &[Relay]) -> u64 {
     each.fold(0, u64::wrapping_add).max(1)
 }
 
+impl Relay {
+    /// An address at which some relay may answer, for a device that knows of none in service.
+    pub fn fallback(address: String) -> Self {
+        Self { name: FALLBACK.into(), region: 0, address, retired: true }
+    }
+}
+
 impl Federation {
     /// Keeps a few relays, from as many regions as it can, and any fallback address. Different
     /// seeds keep different relays.
@@ -28,7 +37,7 @@ impl Federation {
         if self.relays.len() <= LINKED_RELAYS {
             return;
         }
-        let fallback = self.relays.iter().find(|it| it.name == "fallback.invalid").cloned();
+        let fallback = self.relays.iter().find(|it| it.name == FALLBACK).cloned();
         self.relays.retain(|it| Some(it) != fallback.as_ref());
         self.relays
             .sort_by_cached_key(|it| (it.retired, hawser_mls::hash(&[seed, it.name.as_bytes()])));

@@ -75,16 +75,34 @@ fn init_saves_a_sound_fallback_address_and_makes_nothing_for_another() {
     assert_eq!(init("chat.example").as_deref(), Some("chat.example:7400"));
 }
 
+#[test]
+fn init_makes_no_federation_whose_every_address_can_be_lost() {
+    let fleet = Fleet::init(1, "");
+    let init = |words: &[&str]| fleet.hawser(&[&["init", "--node=a,r,192.0.2.1"], words].concat());
+    assert_eq!(init(&["bare", "--node=b,r,[2001:db8::1]"]).status.code(), Some(2));
+    assert!(!fleet.dir.path().join("bare").exists());
+    assert!(init(&["named", "--node=b,r,b.example"]).status.success());
+    assert!(init(&["kept", "--fallback-address=chat.example"]).status.success());
+}
+
 /// Bug M9, for a federation with no fallback address.
 #[test]
-#[should_panic(expected = "no relay answered")]
 fn a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minority() {
     let mut fleet = Fleet::start(1, "");
     let sleeper = Member::enrol(&fleet, "sleeper", 0);
     (0..2).for_each(|_| fleet.spare());
     fleet.admin(&["add", "n1", "n2"]);
     fleet.end(0, "KILL");
-    sleeper.ok(&["people", "--timeout=5s"]);
+    sleeper.fails(&["people", "--timeout=1s"], 5, "HAWSER_RELAY");
+    let through = |address: &str, timeout: &[&str]| {
+        let mut people = sleeper.command(&[&["people"], timeout].concat());
+        people.env("HAWSER_RELAY", address).output().unwrap().status.code()
+    };
+    assert_eq!(through("https://chat.example", &[]), Some(3));
+    let foreign = Fleet::start(1, "");
+    assert_eq!(through(&foreign.address(0), &["--timeout=1s"]), Some(5));
+    assert_eq!(through(&fleet.address(2), &[]), Some(0));
+    sleeper.ok(&["people"]);
 }
 
 /// Bug M9. The only relay that the sleeper knows is running, and knows where the other is.

@@ -284,13 +284,23 @@ impl Device {
     fn learn_relays(&mut self, listed: &[Relay]) {
         if relays_digest(listed) != relays_digest(&self.federation.relays) {
             Arc::make_mut(&mut self.federation).learn_relays(listed);
-            self.connection.set_federation(
-                Arc::clone(&self.federation),
-                &mut self.cx.rng,
-                self.cx.now_ms,
-            );
+            self.use_relays();
             self.cx.output.touch(Key::Identity);
         }
+    }
+
+    /// Dials this `host:port` too, for a device whose relays have all gone. It may come from anyone,
+    /// as only a relay that the federation has certified is accepted there.
+    pub fn add_fallback_address(&mut self, address: String) {
+        if self.federation.relays.iter().all(|it| it.address != address) {
+            Arc::make_mut(&mut self.federation).relays.push(Relay::fallback(address));
+            self.use_relays();
+        }
+    }
+
+    fn use_relays(&mut self) {
+        let federation = Arc::clone(&self.federation);
+        self.connection.set_federation(federation, &mut self.cx.rng, self.cx.now_ms);
     }
 
     /// The relay is closing the link, and says why.

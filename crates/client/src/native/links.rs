@@ -14,19 +14,19 @@ use futures_util::{SinkExt, StreamExt};
 use hawser_net::quic::TooLarge;
 use hawser_net::{Route, explain};
 use hawser_protocol::limits::FRAME_BYTES;
-use hawser_protocol::wire::{Federation, Relay};
+use hawser_protocol::wire::{Federation, Reason, Relay};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio_rustls::rustls::pki_types::CertificateDer;
-use tokio_tungstenite::tungstenite::{self, Message};
+use tokio_tungstenite::tungstenite::{self, Message, http::uri::Authority};
 
 use self::quic::Quic;
 use self::transport::{Closer, Opened, Race, Transports};
 use self::websocket::{Broken, WebSocket};
 use super::dial_failures::{Dial, DialFailures};
 use super::tls;
-use crate::{Action, LinkId};
+use crate::{Action, CommandError, LinkId};
 
 /// What a frame is charged besides its length, so that empty ones are bounded too.
 const FRAME_OVERHEAD: usize = 256;
@@ -156,6 +156,20 @@ impl Links {
         });
         self.open.insert(link, Link { task: task.abort_handle(), frames, moved, closer });
     }
+}
+
+/// The address that the user has given in `HAWSER_RELAY`, if any.
+pub(super) fn fallback_address() -> Result<Option<String>, CommandError> {
+    let is_sound = |address: &String| {
+        let parsed = address.parse::<Authority>();
+        parsed
+            .is_ok_and(|it| !it.host().is_empty() && it.port().is_some() && !address.contains('@'))
+    };
+    let address = std::env::var("HAWSER_RELAY").ok().filter(|it| !it.is_empty());
+    if !address.iter().all(is_sound) {
+        return Err(Reason::Invalid.because("HAWSER_RELAY must be HOST:PORT").into());
+    }
+    Ok(address)
 }
 
 /// Where one link's frames go.

@@ -15,7 +15,7 @@ use super::arrivals::Arrivals;
 use super::catch_up::{Backlogs, CatchUp, OverdueWait, Trickle};
 use super::clock::BootClock;
 use super::lease::Lease;
-use super::links::{Bell, Links};
+use super::links::{Bell, Links, fallback_address};
 use super::seal::random;
 use super::store::{HORIZON, Notes, OPERATIONS, Store};
 use super::wall_clock::wall_ms;
@@ -121,7 +121,8 @@ impl DeviceSession {
         let saved = pairs.extract_if(.., |(key, _)| key == OPERATIONS).next();
         let operations: Operations =
             saved.map(|(_, it)| decode(&it)).transpose()?.unwrap_or_default();
-        let device = load(pairs, config, random())?;
+        let mut device = load(pairs, config, random())?;
+        fallback_address()?.into_iter().for_each(|it| device.add_fallback_address(it));
         let mut session = Self {
             saved_operations: operations.clone(),
             operations,

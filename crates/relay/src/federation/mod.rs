@@ -178,13 +178,7 @@ impl Federation {
             address: node.address.clone(),
             retired: false,
         };
-        // A device accepts any certified relay at an address, so the name is only a label.
-        let fallback = self.fallback_address.iter().map(|address| wire::Relay {
-            name: "fallback.invalid".into(),
-            region: 0,
-            address: address.clone(),
-            retired: true,
-        });
+        let fallback = self.fallback_address.clone().map(wire::Relay::fallback);
         wire::Federation {
             name: self.name.clone(),
             authority_key: self.authority_key.clone().into(),
