@@ -23,13 +23,11 @@ devices by server name ([since lifted](../decisions/dialling-and-listening.md)).
 **Tests.** `a_device_that_was_given_a_false_list_of_relays_still_dials_the_true_ones`, which now also demands a true relay by the fifth dial,
 `a_device_finds_the_cluster_through_a_new_relay_at_an_address_that_it_knew` and `a_proof_is_given_only_to_the_relay_that_it_is_good_at`.
 
-**With no relay at any address that it knows,** a device could not be told of another. Now there are two ways back, and neither needs a setting made beforehand.
+**With no relay at any address that it knows,** a device could not be told of another. Now its user gives any relay's address in `HAWSER_RELAY`, to the command line or to a program that uses the library, and
+the error says so. That needs no setting made beforehand, so it serves devices of earlier releases too. The address needs no trust, as the relay must be certified. A browser knows relays only by DNS names, which the operator can point at another.
+`a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minority` was an expected failure, and now gives the address, as does `old_addresses` in `audit/promises/operating.py`.
 
-- The operator points a name at any relay, which brings back every device. `hawser init` refuses a federation that would have no such name: it needs a node with a DNS name, or a fallback address. Browsers need DNS names anyway.
-- The user gives any relay's address in `HAWSER_RELAY`, to the command line or a program that uses the library. That serves federations of earlier releases too. The address needs no trust, as the relay must be certified.
-
-That costs an incompatible change to `init`. `a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minority` was an expected failure, and now gives the address.
-`init_makes_no_federation_whose_every_address_can_be_lost` is new.
+**Tried.** `hawser init` refused a federation with neither a DNS name nor a fallback address. That broke the example in the released `--help`, and helped no federation that exists, so it was undone.
 
 **Proof.** No way back can need nobody's help. A device that has been offline since before the surviving nodes were added holds nothing that depends on their addresses, and they cannot dial a phone.
 So either somebody makes something that it knows lead to them, or somebody tells it.

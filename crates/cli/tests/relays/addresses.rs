@@ -75,16 +75,6 @@ fn init_saves_a_sound_fallback_address_and_makes_nothing_for_another() {
     assert_eq!(init("chat.example").as_deref(), Some("chat.example:7400"));
 }
 
-#[test]
-fn init_makes_no_federation_whose_every_address_can_be_lost() {
-    let fleet = Fleet::init(1, "");
-    let init = |words: &[&str]| fleet.hawser(&[&["init", "--node=a,r,192.0.2.1"], words].concat());
-    assert_eq!(init(&["bare", "--node=b,r,[2001:db8::1]"]).status.code(), Some(2));
-    assert!(!fleet.dir.path().join("bare").exists());
-    assert!(init(&["named", "--node=b,r,b.example"]).status.success());
-    assert!(init(&["kept", "--fallback-address=chat.example"]).status.success());
-}
-
 /// Bug M9, for a federation with no fallback address.
 #[test]
 fn a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minority() {
