@@ -112,11 +112,11 @@ fn past_the_window_space_is_freed_and_a_device_is_told_what_it_missed_and_rejoin
     assert_eq!(said(&timeline), ["ada: seen", "bram: back", "ada: welcome"]);
     let gap = timeline.iter().position(|entry| entry["kind"] == "gap").unwrap();
     assert_eq!(
-        (&timeline[gap]["record"], &timeline[gap + 1]["kind"]),
-        (&first_missed, &"rejoined".into())
+        (&timeline[gap]["record"], &timeline[gap + 1]["kind"], &timeline[gap + 2]["kind"]),
+        (&first_missed, &"commit".into(), &"rejoined".into())
     );
     assert_eq!(
-        timeline[gap + 1]["record"],
+        timeline[gap + 2]["record"],
         first_missed.as_u64().unwrap() + 11,
         "ten messages and a commit"
     );
