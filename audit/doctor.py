@@ -82,8 +82,7 @@ def expiry(it, history):
     back = it.find("rejoined", lambda event: seat(event) == seat(gap))
     before = it.find("decrypt", lambda event: seat(event) == seat(gap) and event["record"] < gap["record"])
     after = it.find("decrypt", lambda event: seat(event) == seat(gap) and event["record"] > back["record"])
-    doubt = it.find("doubt")
-    held = it.find("ack", lambda event: seat(event) == seat(doubt) and event["t"] > doubt["t"])
+    held = it.find("ack", lambda event: seat(event) == seat(gap) and event["record"] > back["record"])
 
     yield "a gap at 29.9 days", "P11", [dict(e, days=29.9) if e["event"] == "absent" else e for e in history]
     nothing_expired = [dict(e, kept_from=-inf) if e["event"] == "absent" else e for e in history]
@@ -93,7 +92,7 @@ def expiry(it, history):
     yield "a device never rejoins", "P11", it.without(lambda event: seat(event) == seat(gap) and event in later)
     yield "a message before the gap is missed", "P9", it.swap(before)
     yield "a message after the rejoin is missed", "P9", it.swap(after)
-    yield "a message is sent in doubt", "vouching", it.swap(held, dict(held, t=doubt["since"]))
+    yield "a message is sent in doubt", "vouching", [*history, dict(held, event="doubt", since=-inf, t=inf)]
 
 
 def files(it, history):

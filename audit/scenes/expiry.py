@@ -4,7 +4,7 @@ import time
 
 from relays import REGIONS, wait_until
 
-SHOWS = ["gap", "rejoined", "doubt", "saved"]
+SHOWS = ["gap", "rejoined", "saved"]
 LAST_DAY = 31.2
 
 
@@ -31,7 +31,7 @@ def play(port, relays, draw):
     relays.mend()
     admin, *crew, late, stranger, unwelcomed, punctual = port.enrol(10, REGIONS)
     quay = port.create(admin, [*crew, late, punctual])
-    # Everyone whom the late one knows here leaves while it is away, so that nobody can vouch.
+    # Everyone whom the late one knows here leaves while it is away, so that only the commits can vouch for the group.
     shed = port.create(crew[0], [late])
     admin.attach(quay, 6 << 20)
     for _ in range(8):
@@ -81,11 +81,10 @@ def play(port, relays, draw):
     punctual.note(quay, "absent", days=29.9, kept_from=kept_from)
     for person, group in (late, quay), (late, shed), (unwelcomed, quay):
         person.note(group, "absent", days=LAST_DAY, kept_from=kept_from)
-    since = time.monotonic()
     late.send(shed)
     late.send(quay, timeout="30s")
     stranger.catch_up(shed)
-    late.note(shed, "doubt", since=since)
+    late.note(shed, since=since)
     port.settle(port.people)
     for person in port.people:
         person.send(quay)
