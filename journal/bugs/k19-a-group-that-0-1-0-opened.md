@@ -4,13 +4,14 @@ Bug: K19
 
 Found by: the review of the project's own records at `414cbc76`.
 
-Open: A group that 0.1.0 opened to removals can lose its last admin.
-
 **How it showed.** A group in which release 0.1.0 let anyone remove, and only admins post, after the upgrade. HAWSER_OLD is the folder of that release's programs.
 
 **Cause.** Such a group still has the rule by which anyone may remove an admin, and under that rule nobody succeeds her.
 
-**Not reached.** No fix was built. Giving that rule a successor would change the verdict on commits that are already in logs. Having an admin's device change the rule by itself does nothing for a group whose admin is removed before she next connects.
-A fix needs a mark in the commit that chooses the rule, which relays demand of new commits only.
+**Fix.** Devices and relays now judge every new request as if that rule spared admins, and the commit that ends an admin's place names her successor and replaces the rule.
+Members still accept a commit under the old rule, so no verdict on an old log changes, and no mark in the commit is needed. The relay takes no more of those, but for a removal that it had accepted before the upgrade.
 
-**Test.** [`k19_last_admin_of_an_old_group.py`](../../audit/bugs/leads/k19_last_admin_of_an_old_group.py), expected to fail.
+**Cost.** In such a group, a device of an earlier release cannot commit the last admin's departure, and stops reading at a commit that ends an admin's place until it is upgraded.
+A member and a captured relay together can still use the old rule, until an admin sets it again.
+
+**Tests.** `where_an_earlier_release_let_anyone_remove_the_last_admin_is_spared_and_succeeded`. `where_anyone_may_remove_nobody_becomes_an_admin_by_removing_the_last` now expects that removal to be refused.

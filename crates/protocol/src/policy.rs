@@ -45,9 +45,14 @@ impl Policy {
         self.admins.contains(&person)
     }
 
-    /// Whether this person is the only admin, under the one rule that gives her no successor.
-    pub fn is_heirless(&self, person: AccountId) -> bool {
-        self.remove() == Who::Anyone && self.admins == [person]
+    /// The policy by which new requests are judged. Release 0.1.0 wrote [`Who::Anyone`] where admins are
+    /// meant to be spared. Commits are still judged by that, as logs hold some that relied on it.
+    pub fn sparing_admins(&self) -> Self {
+        let mut policy = self.clone();
+        if self.remove() == Who::Anyone && !self.admins.is_empty() {
+            policy.set_remove(Who::AnyoneSparingAdmins);
+        }
+        policy
     }
 
     /// Whether this person may send messages.
@@ -99,11 +104,9 @@ impl Policy {
     /// What a commit must make of this policy if it removes these devices and strikes these accounts
     /// from the roll. Both must be sorted. `None` if it may stay as it is.
     ///
-    /// An admin's rights end with her place. If no admin has one then, and only admins may remove one,
-    /// the person of longest standing who has a device succeeds, and of several, the lowest account
-    /// id. Nobody can get ahead of a member or put another there, and in such a group no other member
-    /// can cause an admin to go. If anyone may remove an admin, a member could, so nobody succeeds,
-    /// and anyone may post instead.
+    /// An admin's rights end with her place. If no admin has one then, the person of longest standing
+    /// who has a device succeeds, and of several, the lowest account id. Nobody can get ahead of a
+    /// member or put another there, and [no other member](Self::sparing_admins) can cause an admin to go.
     ///
     /// It takes O(n) only to find a successor.
     pub fn after_removing(
@@ -124,10 +127,11 @@ impl Policy {
         struck: &[AccountId],
         successors: &[AccountId],
     ) -> Option<Self> {
-        self.without(group, removed, struck, successors, Roll::of(group))
+        self.sparing_admins().without(group, removed, struck, successors, Roll::of(group))
     }
 
-    /// The same, if the admins who remain are those on this roll.
+    /// The same, if the admins who remain are those on this roll, and the rule is taken as it is written:
+    /// if anyone may remove an admin, nobody succeeds, and anyone may post instead.
     pub(crate) fn without(
         &self,
         group: &PublicGroup,

@@ -56,6 +56,9 @@ pub struct Change {
     pub policy: Option<Policy>,
     /// Whether it sets a name, a topic or a policy by choice, and not just [what its removals require](Policy::after_removing).
     pub chooses_policy: bool,
+    /// Whether it leaves the last admin without a successor, as earlier releases did where anyone could
+    /// remove her. Old logs hold such commits, but a relay takes no more.
+    pub leaves_no_admin: bool,
     /// Whether it shuts every earlier epoch out of the [`Window`](crate::Window).
     pub closes_window: bool,
     /// It would be refused at any later time than this.
@@ -208,6 +211,9 @@ fn judge_change(
     let only_renames = only_renames(group, &policy, commit);
     let chooses_policy = check_policy(group, &policy, &next_policy, commit, &removed, &roll)?;
     let sets_policy = commit.extension_change().is_some() && !only_renames;
+    let has_place = |admin: &AccountId| Roll::of(commit.next()).contains(*admin);
+    let leaves_no_admin =
+        sets_policy && !chooses_policy && !next_policy.admins.iter().any(has_place);
 
     let updaters = commit.updated().iter().map(|update| &update.after);
     let entering = commit.added().iter().map(|added| &added.member);
@@ -233,6 +239,7 @@ fn judge_change(
         expired: grounds.expired,
         policy: sets_policy.then_some(next_policy),
         chooses_policy,
+        leaves_no_admin,
         closes_window: !commit.removed().is_empty() || sets_policy,
         valid_until_ms: entering
             .map(|member| valid_until_ms(member.node()))
@@ -263,7 +270,9 @@ fn check_policy(
     let next_roll = Roll::of(commit.next());
     // Release 0.1.0 also counted an admin whom the same commit adds.
     let remaining = if roll.may_predate { next_roll } else { Roll::of(group) };
-    let due = policy.without(group, removed, &roll.struck, &roll.successors, remaining);
+    let due_under =
+        |it: &Policy| it.without(group, removed, &roll.struck, &roll.successors, remaining);
+    let due = due_under(&policy.sparing_admins());
     let Some(change) = commit.extension_change() else {
         return match due {
             Some(_) => forbidden("a commit that removes an admin must end that admin's rights"),
@@ -271,7 +280,8 @@ fn check_policy(
         };
     };
     let digests = LabelDigests::of(group.extensions());
-    if due.as_ref().is_some_and(|due| change.extensions == digests.to_extensions(due)) {
+    let is_set = |due: &Policy| change.extensions == digests.to_extensions(due);
+    if due.as_ref().is_some_and(is_set) || due_under(policy).as_ref().is_some_and(is_set) {
         return Ok(false);
     }
     // A longer one could leave no room in the group context for an admin's successor.

@@ -81,12 +81,8 @@ pub(super) fn policy(policy: &Policy, admins: &[String]) -> String {
     let absent = policy.admins.len().saturating_sub(admins.len());
     let absent =
         if absent == 0 { String::new() } else { format!(" ({absent} more not in the group)") };
-    let succession = match policy.remove() == Who::Anyone && !admins.is_empty() {
-        true => "; anyone may remove them too, and the last has no successor",
-        false => "",
-    };
     format!(
-        "{add} may add, {remove} may remove, {post} may post; admins: {}{absent}{succession}",
+        "{add} may add, {remove} may remove, {post} may post; admins: {}{absent}",
         names(admins)
     )
 }

@@ -496,7 +496,9 @@ impl Pending {
         let (me, policy) = (cx.device.identity.account(), roster.policy());
         let refused = |why| Some(Outcome::Refused(Reason::Forbidden.because(why)));
         let is_protected = |device: &DeviceId| {
-            roster.peer(*device).is_some_and(|peer| !policy.may_remove(me, peer.account))
+            roster
+                .peer(*device)
+                .is_some_and(|peer| !policy.sparing_admins().may_remove(me, peer.account))
         };
         let is_other = |them: &String| !selects(them, cx.device.identity.handle());
         match &self.aim {
@@ -513,9 +515,12 @@ impl Pending {
                 refused("only admins may add other people")
             }
             Aim::Remove(leavers)
-                if !policy.may_remove_others(me)
+                if !policy.sparing_admins().may_remove_others(me)
                     && (leavers.devices.iter().any(is_protected)
-                        || leavers.accounts.iter().any(|it| !policy.may_remove(me, *it))) =>
+                        || leavers
+                            .accounts
+                            .iter()
+                            .any(|it| !policy.sparing_admins().may_remove(me, *it))) =>
             {
                 refused(policy.removal_rule())
             }

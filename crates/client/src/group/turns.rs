@@ -178,7 +178,7 @@ impl Group {
             member.roster.peer(*it).is_some_and(|it| it.account == cx.device.identity.account())
         };
         agenda.remove.extend(member.revoked.devices().filter(is_own));
-        let (policy, me) = (member.roster.policy(), cx.device.identity.account());
+        let (policy, me) = (member.roster.policy().sparing_admins(), cx.device.identity.account());
         let impostors = member.unlisted.impostors().filter(|it| policy.may_remove(me, it.account));
         agenda.remove.extend(impostors.map(|it| it.device));
         // A Post would make the same offer, but none is made while a device that is going could read it.

@@ -314,13 +314,14 @@ pub(crate) fn check_removal(removal: &Removal, group: &Group, state: &State) -> 
         state.person(id).ok_or_else(behind)
     };
     let asker = person(removal.asker)?;
-    if removal.accounts.iter().any(|it| *it == asker || !group.policy.may_remove(asker, *it)) {
-        return Err(Reason::Forbidden.because(group.policy.removal_rule()));
+    let policy = group.policy.sparing_admins();
+    if removal.accounts.iter().any(|it| *it == asker || !policy.may_remove(asker, *it)) {
+        return Err(Reason::Forbidden.because(policy.removal_rule()));
     }
     // A member that joined late cannot tell which targets came after the request, and checks all.
     for target in removal.targets.iter().filter(|device| group.seat(**device).is_ok()) {
-        if !group.policy.may_remove(asker, person(*target)?) {
-            return Err(Reason::Forbidden.because(group.policy.removal_rule()));
+        if !policy.may_remove(asker, person(*target)?) {
+            return Err(Reason::Forbidden.because(policy.removal_rule()));
         }
     }
     Ok(())

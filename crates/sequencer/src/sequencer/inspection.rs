@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use hawser_protocol::wire::Who;
 use hawser_protocol::{
     Account, AccountId, DeviceId, Ending, GroupId, InvitationState, ListedDevice, ListedInvitation,
     handle,
@@ -287,7 +286,6 @@ impl Sequencer {
         let needs_successor = |group: &GroupId| {
             state.group(*group).is_some_and(|it| {
                 it.policy.is_admin(id)
-                    && it.policy.remove() != Who::Anyone
                     && it.policy.admins.iter().all(|admin| *admin == id || is_going(*admin, it))
             })
         };

@@ -247,3 +247,28 @@ fn succession_behind_a_logged_removal(people: usize) -> (Dock, Option<Reason>, u
     let refusal = dock.refusal(committer, commit);
     (dock, refusal, committer)
 }
+
+/// Bug K19. Members still accept both commits, as old logs hold some like them.
+#[test]
+fn where_an_earlier_release_let_anyone_remove_the_last_admin_is_spared_and_succeeded() {
+    let mut dock = Dock::open(4);
+    let old =
+        Policy { remove: Who::Anyone.into(), post: Who::Admins.into(), ..policy(&dock, &[0]) };
+    dock.commit(0, vec![setting(&old)]);
+    dock.node.wait(Duration::from_secs(10));
+    let removals = vec![dock.phones[1].removal(dock.id(0))];
+    let ask = Ask { group: GROUP, removals, ..Ask::default() };
+    assert_eq!(dock.refusal(1, ask), Some(Reason::Forbidden));
+    let commit = dock.build(1, vec![dock.phones[1].remove(dock.id(0))]);
+    assert_eq!(dock.refusal(1, commit), Some(Reason::Forbidden));
+
+    dock.node.online = vec![dock.id(3)];
+    dock.ask_to_remove(0, 0);
+    let (_, turn) = dock.only_turn();
+    assert_eq!(answer(&mut dock, &turn, vec![setting(&Policy::open())]), Some(Reason::Invalid));
+    dock.node.wait(Duration::from_secs(3));
+    let (_, turn) = dock.turns().pop().unwrap();
+    assert_eq!(answer(&mut dock, &turn, Vec::new()), None);
+    let next = policy_of(&dock, 3);
+    assert_eq!((next.admins.len(), next.post()), (1, Who::Admins));
+}

@@ -43,7 +43,8 @@ impl Pending {
         {
             return;
         }
-        let may_remove = |them| roster.policy().may_remove(cx.device.identity.account(), them);
+        let may_remove =
+            |them| roster.policy().sparing_admins().may_remove(cx.device.identity.account(), them);
         let is_free = roster.absentees().all(|it| may_remove(it.account));
         if let Some(first) = roster.absentees().next().filter(|_| is_free) {
             self.snag = Some(Reason::Forbidden.because(format!(
