@@ -4,7 +4,7 @@ Bug: H18
 
 Found by: the independent review of `48cb672` (the simulators). Its ledger of known faults lists all or part of it too.
 
-Open: If five or more members, who are half of a group or sixteen, falsely report an admin's key change, that admin cannot change the group's rules for up to an hour, unless an operator lifts the suspension; and a long stream of removals still holds up a sender whose round trip is over 1.5 s.
+Open: A long stream of removals holds up a sender whose round trip is over about 5 s.
 
 ## Large messages in a small group
 
@@ -24,7 +24,7 @@ Both were checked independently. The first still fails without the limit on what
 
 Each removal shuts out the messages in flight, and the next came 600 ms later. A sender with a longer round trip never got one in.
 
-Once a sender has lost for 2 s, [one gap is stretched](../../crates/sequencer/src/scheduler/starved_senders.rs) to at most 1.5 s. The removal that waits still takes effect on time: from when its turn would have
+Once a sender has lost for 2 s, [one gap is stretched](../../crates/sequencer/src/scheduler/starved_senders.rs) to 1.5 s, or up to 5 s if the leader has seen its messages come that late. The removal that waits still takes effect on time: from when its turn would have
 begun, the gate takes only messages that it had already refused by then. The device that is going reads nothing that was written later.
 
 At first that device could be the starving sender itself. By stale messages with a sequence number far ahead it put off its own removal's commit, and was the only one heard meanwhile. No gap is now stretched for
@@ -33,11 +33,13 @@ a device that is going.
 No gap suits every sender. A message must be encrypted after one removal and arrive before the next, so a sender's round trip is the least that a commit must wait for it.
 Revocations are never held back.
 
-**Cost.** In a long stream, one removal's commit in about four seconds comes up to 0.9 s later, and others' messages wait for it. A member can cause that by pretending to starve.
+**Proof** that a limit must remain. A leader sees the same from a member that waits before it posts as from a slow one, and everybody else is silenced during the gap. With no limit, one member could thus stop a group for as long as it liked.
+
+**Cost.** In a long stream, one removal's commit in about four seconds comes up to 0.9 s later, and others' messages wait for it. For the slowest senders it is one in 15 s, by up to 4.4 s. A member can cause that by pretending to starve.
 
 **Tests.** `a_stream_of_removals_does_not_starve_a_slow_sender`, `a_stretched_gap_lets_in_nothing_that_was_written_after_its_removal_was_due` and
 `a_device_cannot_put_off_its_own_removal_by_pretending_to_starve`.
-`a_stream_of_removals_does_not_starve_a_sender_that_is_slower_than_a_stretched_gap` shows what is left, and is an expected failure.
+`a_stream_of_removals_does_not_starve_a_sender_that_is_slower_than_a_stretched_gap` has a sender that needs 2 s. `a_stream_of_removals_does_not_starve_a_sender_however_slow` shows what is left, and is an expected failure.
 The first of these tests used a group in which only admins may post, so its sender could never have been heard. Anyone may post in it now, and nothing else has changed.
 That was checked independently: the sender was no admin, and the new form still fails if no gap is stretched.
 
@@ -52,16 +54,15 @@ The turn goes round the people who are online, in case the liars leave the propo
 At first that turn could go to a removed device, if a node that was behind named it as online, and so showed it who was being added. Only members are now considered
 (`a_removed_device_is_not_handed_a_suspended_persons_additions`).
 
-A change of policy, a rejoin and an addition of 256 devices or more need the person's own commit, and still wait. So does everything while no honest member is online.
+A rejoin and an addition of 256 devices or more need the person's own commit, and still wait. So does everything while no honest member is online.
 
-Two ways to free the policy were worked through, and neither was built. Letting a suspended admin commit a policy gives a real poisoner another commit, since a change of extensions needs a path, and the liars need
-only report that one too. Having another member commit it is allowed by the rules of commits. But that member's own removals may need a policy too, and a commit takes only one, so the proposal could have a removal refused. Devices
-also take a policy for its committer's doing. A rejoin is the person's own commit by its nature. The admin can still have the liars removed.
+A change of policy needs one too, so a suspended admin gets [three such commits, and then one an hour](../../crates/sequencer/src/scheduler/reprieves.rs). That was first rejected, as it gives a real poisoner more commits.
+But poison now only delays messages, and an admin could have every member removed anyway. Having another member commit the policy would clash with the one that its own removals may need.
 
-**Cost.** A real poisoner can add people while suspended, if the policy lets it. The sequencer's stored format changed, to tell an operator's suspension from the other kind.
+**Cost.** A real poisoner can add people while suspended, if the policy lets it, and as an admin can poison those few commits. The sequencer's stored format changed, to tell an operator's suspension from the other kind.
 
 **Tests.** `false_reports_by_many_people_delay_an_honest_persons_changes_by_seconds`, `a_falsely_accused_person_adds_somebody_although_the_liars_leave_that_out_of_their_commits` and
-`a_person_whom_an_operator_has_suspended_has_nothing_committed_by_others`. `false_reports_by_many_people_delay_an_honest_admins_policy_by_seconds` shows what is left, and is an expected failure.
+`a_person_whom_an_operator_has_suspended_has_nothing_committed_by_others`. `false_reports_by_many_people_delay_an_honest_admins_policy_by_seconds` and `a_suspended_admin_has_only_three_such_commits` test the policy.
 
 Four tests took a rotation that did not happen as the sign of a suspension. `a_suspended_person_commits_nothing_from_any_device_even_with_a_removal_waiting` now checks who made each commit.
 In `the_culprit_may_not_commit_for_a_while_but_can_still_talk`, `a_change_of_leader_does_not_end_a_suspension` and `a_culprit_cannot_put_the_quorum_out_of_reach_with_devices_of_its_own` the others go

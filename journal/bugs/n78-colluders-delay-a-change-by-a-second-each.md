@@ -4,7 +4,7 @@ Bug: N78
 
 Found by: a run of the simulator with hostile members; by whom is not recorded.
 
-Open: Several hostile members who act together can delay another member's addition or key change by about a second each, or a rejoin by about three, and so by over 10 s, though they cannot delay a removal in that way.
+Open: Hostile members who act together can delay another's addition or key change by about 0.4 s each, or a rejoin by about 2 s each, though not a removal.
 
 **How it showed.** In seed 97000796 of `HAWSER_HARSH=gang --hostile`, an admin's addition waited for over 10 s while hostile devices rejoined one after another.
 
@@ -16,17 +16,17 @@ A device whose turn could carry only removals has its place again if it asks wit
 
 **Cost.** One more rule of the protocol. If a new leader gives an ordinary turn to a device that is answering the old leader's turn to rejoin, that rejoin is a second or two later.
 
-**What is left.** Whoever is ahead in the queue can still use a turn to remove a device of their own, or as an admin to change the policy, which also pauses the group for a second. Refusing the first would put off a
-removal, and not pausing would starve senders. They can also let a lease run out, which takes 0.4 s or more, and which a leader cannot tell from a slow phone. So a queue that is fair to people takes time in proportion to the colluders.
-The remedy is to remove them.
+**A second fix.** Colluders could still use their turns to remove devices of their own, which paused the group for a second each. Now a device that has waited 2 s gets [a turn during the pause](../../crates/sequencer/src/scheduler/early_turns.rs).
+A commit that would close the window is refused there, and keeps its place. So only such commits wait for each other.
+And the eight turns that go between two rejoins, which two dawdlers made last 3 s, now [end after a second](../../crates/sequencer/src/scheduler/rejoin_turns.rs).
+That costs an admin who changes the policy of a busy group one commit that is built in vain.
 
-The same goes for the queue of rejoins, in which a relay cannot tell a false one from a true one. In seed 274899420417484 of `HAWSER_HARSH=gang,poison,people,churn,strict --hostile`, a person's second phone waited over 10 s to rejoin,
-as it went behind the colluders again once the first had had its turn. That seed fails with or without the fix.
-Each false rejoin also puts [eight other turns](h9-rejoins-on-ordinary-turns-starved-real-ones.md) ahead of the next, and two colluders who use most of each lease make those last about 3 s.
-Letting fewer go between would only move the delay to those who wait for an ordinary turn.
+**Proof** that the rest cannot be ended by any order of turns. A member that uses nearly all of its lease, or rejoins needlessly, sends just what an honest phone on a slow link, or a victim, would. So among n people who ask at once the leader cannot find the honest one,
+and in some run serves it last. An epoch takes one commit, and a rejoin is its own author's commit, so that wait grows with n. Refusing commits that leave out another's proposal would help additions and rotations,
+but the leader cannot check a proposal's membership tag, so one member could then have every honest commit refused. The remedy is to remove the colluders.
 
 **Tests.** `colluders_who_rejoin_on_ordinary_turns_delay_a_change_by_under_ten_seconds` and `a_turn_that_could_carry_only_removals_does_not_cost_its_holder_its_place` each fail without their half of the fix. The seed passes, though its trace has changed.
-`colluders_who_remove_devices_of_their_own_delay_a_change_by_under_ten_seconds` and `six_colluders_who_rejoin_and_dawdle_delay_a_rejoin_by_under_ten_seconds` show what is left, and are expected failures.
+`colluders_who_remove_devices_of_their_own_delay_a_change_by_under_ten_seconds` and `six_colluders_who_rejoin_and_dawdle_delay_a_rejoin_by_under_ten_seconds` were expected failures until the second fix. `forty_colluders_who_dawdle_delay_a_change_by_under_ten_seconds` shows what is left, and is one.
 
 Checked independently: both tests fail without their halves, and the trace of seed 274899420417484 shows four colluders' turns ahead of the second phone, and no refusal by the new rule. The old expected failure is kept unchanged as a passing
 test, and its successor has the same crowd and bound. No honest device was locked out: `a_rejoin_is_done_within_five_seconds_whenever_the_leader_changes`. The attackers of `rejoins_do_not_starve_a_sender` now have

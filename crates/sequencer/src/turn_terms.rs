@@ -28,6 +28,10 @@ pub(crate) struct TurnTerms {
     pub(crate) rejoin: bool,
     /// It may commit that rejoin and nothing else, although it is suspended or over its quota.
     pub(crate) is_reprieve: bool,
+    /// The holder is a suspended admin, so the commit must set the policy or the name.
+    pub(crate) must_govern: bool,
+    /// The turn came during a pause for senders, so the commit must not close the window by choice.
+    pub(crate) is_early: bool,
     pub(crate) reseat: bool,
     /// The only key packages that a reseat may use.
     pub(crate) packages: Vec<Bytes>,

@@ -157,7 +157,6 @@ fn a_suspension_is_not_said_to_be_lifted_while_both_orders_are_unsaved() {
 
 /// Bug H18. Only an admin's own commit can change the policy.
 #[test]
-#[should_panic(expected = "the honest admin is still suspended")]
 fn false_reports_by_many_people_delay_an_honest_admins_policy_by_seconds() {
     let mut world = World::new(1);
     let policy = Policy { admins: vec![account("p0")], ..Policy::default() };
@@ -173,6 +172,21 @@ fn false_reports_by_many_people_delay_an_honest_admins_policy_by_seconds() {
         world.phones[0].outcome(group, intent).is_some(),
         "the honest admin is still suspended"
     );
+}
+
+#[test]
+fn a_suspended_admin_has_only_three_such_commits() {
+    let mut world = World::new(1);
+    let policy = Policy { admins: vec![account("p0")], ..Policy::default() };
+    let group = world.form_group(12, policy.clone());
+    accuse(&mut world, 1..9, group);
+    let before = commits_by(&world, 0, group);
+    for post in [Who::Admins, Who::Anyone].repeat(3) {
+        let policy = Policy { post: post.into(), ..policy.clone() };
+        world.request_change(0, group, Intent::SetPolicy(policy));
+        world.run(8_000);
+    }
+    assert_eq!(commits_by(&world, 0, group) - before, 3);
 }
 
 fn commits_by(world: &World, phone: usize, group: GroupId) -> usize {

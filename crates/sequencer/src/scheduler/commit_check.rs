@@ -41,6 +41,14 @@ impl CommitCheck<'_> {
         if turn_terms.is_reprieve && !change.rejoin {
             return Err(Reason::Overloaded.because("this person may only rejoin for now"));
         }
+        if turn_terms.must_govern && !change.chooses_policy {
+            return Err(Reason::Overloaded.because("this person's commits are suspended"));
+        }
+        let is_asked_for = only_removes(change)
+            && change.removed.iter().all(|it| self.removals.is_going(*it, self.tip));
+        if turn_terms.is_early && change.closes_window && !is_asked_for {
+            return Err(too_early());
+        }
         let reseats = !change.reseated.is_empty();
         if reseats && !turn_terms.reseat {
             return Err(Reason::Forbidden.because("members are reseated only by invitation"));
@@ -232,4 +240,9 @@ impl CommitCheck<'_> {
 
 pub(super) fn only_removes(change: &Change) -> bool {
     change.added.is_empty() && change.roll.reserved.is_empty() && !change.chooses_policy
+}
+
+/// The refusal of a commit that would end a pause for senders.
+pub(super) fn too_early() -> Denial {
+    Reason::Queued.because("senders are being given time; wait for another turn")
 }

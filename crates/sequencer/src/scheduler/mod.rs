@@ -6,12 +6,14 @@ mod backoff;
 mod bucket;
 mod commit_check;
 mod cooldown;
+mod early_turns;
 mod fan_out;
 mod moves;
 mod pacing;
 mod queue;
 mod recovery;
 mod rejoin_priority;
+mod rejoin_turns;
 mod removals;
 mod repair;
 mod reprieves;
@@ -36,7 +38,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use self::additions::{Additions, can_add};
 use self::attempts::Tried;
 pub(crate) use self::bucket::Buckets;
-use self::commit_check::{CommitCheck, only_removes};
+use self::commit_check::{CommitCheck, only_removes, too_early};
 use self::cooldown::Cooldown;
 use self::fan_out::FanOut;
 pub use self::fan_out::GROUP_BYTES_PER_S;
@@ -88,7 +90,7 @@ pub(crate) struct CommitScheduler {
     pub(crate) tree_search: Option<TreeSearch>,
     pub(crate) fan_out: FanOut,
     /// The records of GapNotes that may be uncommitted, by author and asker.
-    pub(crate) gap_notes: std::collections::BTreeMap<(DeviceId, DeviceId), u64>,
+    pub(crate) gap_notes: BTreeMap<(DeviceId, DeviceId), u64>,
     pub(crate) starved_senders: StarvedSenders,
     /// Since the group halted.
     pub(crate) turned_away: TurnedAway,
@@ -195,10 +197,11 @@ impl CommitScheduler {
         }
         self.turns.expire(now);
         let (removing, paused_until) = (self.is_removing(), self.pacing.paused_until(now));
-        if !removing && paused_until.is_some() {
-            return Move::Wait(paused_until);
+        if let Some(until) = paused_until.filter(|_| !removing) {
+            return self.during_pause(until, state, now);
         }
         let unanswered = self.removals.is_unanswered(now);
+        let paused_until = paused_until.max(self.turns.rejoins.leased_until(now));
         let demand = Demand {
             removing,
             is_going: &|device| self.removals.is_going(device, &self.tip),
@@ -314,6 +317,10 @@ impl CommitScheduler {
                     turn_terms.restricted =
                         is_over_quota || self.check_may_commit(member.owner, state, now).is_err();
                     turn.removals_only = turn_terms.restricted || batch.is_partial || is_retry;
+                } else {
+                    turn_terms.must_govern =
+                        self.check_not_suspended(member.owner, state, now).is_err();
+                    turn_terms.is_early = self.pacing.paused_until(now.instant).is_some();
                 }
                 (turn.remove, turn.warrants) = (batch.devices, batch.warrants);
                 (turn_terms.named, turn_terms.strike) = (batch.named, batch.strike);
@@ -456,6 +463,7 @@ impl CommitScheduler {
             self.check_may_commit(member.owner, state, now)?;
         }
         let quiet = self.removals.is_empty()
+            && self.turns.rejoins.leased_until(now.instant).is_none()
             && self.cooldown_until(member, now.instant).is_none()
             && (self.tip.is_halted() || self.pacing.paused_until(now.instant).is_none());
         let queued = || Reason::Queued.because("others are committing; wait for a turn");
@@ -484,6 +492,10 @@ impl CommitScheduler {
         }
         let overtaken = self.commit_check(state).is_overtaken(turn_terms);
         let committer = Candidate::new(state, origin);
+        if denial == too_early() {
+            self.turns.put_off(committer, now.instant);
+            return denial;
+        }
         if culprits.is_empty() && !overtaken {
             self.turns.refused(committer, &denial, now.instant);
             return denial;
@@ -519,7 +531,7 @@ impl CommitScheduler {
         if let Some(change) = &change {
             self.additions.prune(change);
             let owner = Owner::of(state, change.committer);
-            if turn_terms.is_reprieve {
+            if turn_terms.is_reprieve || turn_terms.must_govern {
                 self.use_reprieve(owner, change.committer, now);
             }
             self.recovery.committed(change, owner, &self.tip, wall_ms);
@@ -570,7 +582,7 @@ impl CommitScheduler {
         // A removal that a rejoin or a policy has overtaken has already waited once.
         if change.is_some_and(|change| change.closes_window) && !self.overtaken {
             self.turns.space(now);
-            self.starved_senders.note_closing(now);
+            self.starved_senders.note_closing(self.tip.epoch(), now);
         }
         match repair_bytes {
             Some(bytes) => self.repair.charge(bytes, tree.public.member_count(), now),

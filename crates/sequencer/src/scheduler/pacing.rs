@@ -6,7 +6,7 @@
 //!
 //! | Bucket | Limits | Once it is empty |
 //! |---|---|---|
-//! | The group's | Commits that carry no requested removal | Turns wait: 1 s after a commit that closes the window, else 125 ms |
+//! | The group's | Commits that carry no requested removal | Turns wait, but for [early ones](super::early_turns): 1 s after a commit that closes the window, else 125 ms |
 //! | The group's removals | Commits that close the window | Removals are 600 ms apart instead of 200 ms |
 //! | Each person's | What that person asks for | The person can have others removed, and nothing else |
 //!
@@ -29,6 +29,8 @@ use crate::turn_terms::TurnTerms;
 /// The time that the group's bucket guarantees to a sender.
 const SENDER_TIME: Duration = Duration::from_secs(1);
 const GROUP_BURST: Duration = Duration::from_secs(4);
+/// Early turns use at most half of the window's epochs in that time.
+const EARLY_SPACING: Duration = Duration::from_millis(250);
 
 /// What a person is charged for a commit, and for closing the window.
 const PERSON_COMMIT: Duration = Duration::from_millis(500);
@@ -47,6 +49,8 @@ const STREAM_BURST: Duration = Duration::from_secs(8);
 /// The group's bucket, and each person's.
 pub(super) struct Pacing {
     group: Bucket,
+    /// If the last charge to that was for closing the window: when the next early turn may begin.
+    early_from: Option<Instant>,
     people: Buckets,
     pub(super) rejoin_priority: RejoinPriority,
 }
@@ -55,6 +59,7 @@ impl Pacing {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             group: Bucket::full(now),
+            early_from: None,
             people: Buckets::default(),
             rejoin_priority: RejoinPriority::default(),
         }
@@ -65,6 +70,10 @@ impl Pacing {
         self.group.empty_until(GROUP_BURST, now)
     }
 
+    pub(super) fn early_from(&self) -> Option<Instant> {
+        self.early_from
+    }
+
     /// For how long a person is over the rate limit or held, if at all.
     pub(super) fn wait(&self, owner: Owner, now: Instant) -> Option<Duration> {
         self.people.wait(owner, PERSON_BURST, now).max(self.rejoin_priority.wait(owner, now))
@@ -73,6 +82,7 @@ impl Pacing {
     pub(super) fn charge_group(&mut self, closes_window: bool, now: Instant) {
         let cost = if closes_window { SENDER_TIME } else { SENDER_TIME / Window::EPOCHS as u32 };
         self.group.charge(cost, GROUP_BURST + SENDER_TIME, now);
+        self.early_from = closes_window.then_some(now);
     }
 
     pub(super) fn charge_person(&mut self, owner: Owner, closes_window: bool, now: Instant) {
@@ -92,7 +102,10 @@ impl Pacing {
             return;
         }
         let (owner, for_removals) = (Owner::of(state, change.committer), turn_terms.has_removals());
-        if !for_removals {
+        if turn_terms.is_early && !change.closes_window {
+            // To lengthen the pause would starve those who wait for its end.
+            self.early_from = Some(now + EARLY_SPACING);
+        } else if !for_removals {
             self.charge_group(change.closes_window, now);
         }
         let closes = change.rejoin

@@ -35,6 +35,8 @@ pub(super) struct Waiter {
     part: Part,
     /// A holder has left its proposals out before.
     slighted: bool,
+    /// Its commit would close the window, so an early turn is of no use to it.
+    pub(super) closes_window: bool,
 }
 
 /// A waiter's part in this epoch's collection.
@@ -87,7 +89,14 @@ impl Queue {
                 let since = own.filter(|it| now < it.until).map(|it| it.since);
                 let place = since.and_then(|at| self.waiters.iter().position(|it| at <= it.since));
                 let since = since.unwrap_or(now);
-                let waiter = Waiter { member, need, since, part: Part::None, slighted: false };
+                let waiter = Waiter {
+                    member,
+                    need,
+                    since,
+                    part: Part::None,
+                    slighted: false,
+                    closes_window: false,
+                };
                 self.waiters.insert(place.unwrap_or(self.waiters.len()), waiter);
             }
         }
@@ -139,6 +148,15 @@ impl Queue {
             self.retain(|other| other.device() != holder.member.device());
             self.waiters.insert(0, Waiter { part: Part::None, ..holder });
         }
+    }
+
+    /// Gives the holder of an early turn its place again, as its commit has to wait. If another has
+    /// been invited meanwhile, it goes last.
+    pub(super) fn put_off(&mut self, member: Candidate, now: Instant) {
+        self.keep_place(member.device(), now);
+        self.retain(|other| other.device() != member.device());
+        self.ask(member, Need::Turn, now);
+        self.waiter(member.device()).into_iter().for_each(|it| it.closes_window = true);
     }
 
     /// Moves a person's devices to the back, so that people take turns and not devices.

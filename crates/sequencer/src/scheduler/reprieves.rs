@@ -3,13 +3,18 @@
 //! A device that must rejoin reads nothing until it has, and never gets what is sent meanwhile. But a
 //! rejoin is a commit, which is stored and could be poisoned. So such a person gets a few, and none
 //! while a recent commit of theirs stands reported as unreadable.
+//!
+//! An admin who is suspended only on others' word gets as many commits that set the policy, or liars
+//! could keep her from governing the group. She could have every member removed anyway.
 
 use std::time::{Duration, Instant};
 
 use hawser_protocol::DeviceId;
 
 use super::CommitScheduler;
-use crate::owner::Owner;
+use crate::origin::Now;
+use crate::owner::{Candidate, Owner};
+use crate::state::State;
 
 /// One this often in each group, after a burst of three.
 const REPRIEVE: Duration = Duration::from_secs(60 * 60);
@@ -21,7 +26,14 @@ impl CommitScheduler {
         self.reprieves.wait(owner, BURST, now).is_none() && !self.recovery.has_victims(owner)
     }
 
-    /// Such a rejoin has been committed. It earns no invitation to reseat the others.
+    /// Whether an admin who is suspended on reports may have a turn to set the policy.
+    pub(crate) fn may_only_govern(&self, member: Candidate, state: &State, now: Now) -> bool {
+        self.may_only_propose(member, state, now)
+            && state.person(member.device()).is_some_and(|it| self.tip.policy.is_admin(it))
+            && self.reprieves.wait(member.owner, BURST, now.instant).is_none()
+    }
+
+    /// Such a commit has been made. It earns no invitation to reseat the others.
     pub(super) fn use_reprieve(&mut self, owner: Owner, device: DeviceId, now: Instant) {
         self.reprieves.charge(owner, REPRIEVE, MOST_DEBT, now);
         self.recovery.forget_report(device);

@@ -22,6 +22,7 @@ use super::backoff::TurnBackoff;
 use super::moves::{Move, Task};
 use super::pacing::Spacing;
 use super::queue::{Queue, Waiter};
+use super::rejoin_turns::RejoinTurns;
 use crate::origin::Origin;
 use crate::owner::{Candidate, Owner};
 use crate::room::Room;
@@ -48,8 +49,6 @@ const NOTICEABLE: usize = 100;
 const SESSIONS: usize = 4;
 /// After this many failed turns, a removal waits for this fraction of a lease before the next.
 const HASTE: u32 = 4;
-/// After a rejoin this many other changes go before the next, which gives each kind equal time.
-const BETWEEN_REJOINS: u8 = 8;
 /// In a group this small no fold is slow or dear, so a crowd is collected at once.
 const SMALL_GROUP: usize = 100;
 
@@ -104,8 +103,7 @@ pub(crate) struct Turns {
     /// Whether this epoch has had a collection, and whether the last one had.
     collected: bool,
     just_folded: bool,
-    /// How many more turns go before those of devices that wait to rejoin.
-    rejoins_yield: u8,
+    pub(super) rejoins: RejoinTurns,
     /// Whether this epoch has had a turn.
     has_leased: bool,
     /// When the latest turn began.
@@ -129,7 +127,7 @@ impl Turns {
             collected,
             just_folded,
             slow: BTreeSet::new(),
-            rejoins_yield: 0,
+            rejoins: RejoinTurns::default(),
             has_leased: false,
             leased_at: now,
             sent: None,
@@ -196,6 +194,7 @@ impl Turns {
     /// The device gives back its turn, if it has one.
     pub(crate) fn pass(&mut self, member: Candidate, now: Instant) {
         let device = member.device();
+        self.rejoins.end(device);
         self.volunteers.retain(|volunteer| volunteer.device() != device);
         if matches!(self.phase, Phase::Leased { holder, .. } if holder.device() == device) {
             self.phase = Phase::Open;
@@ -338,9 +337,9 @@ impl Turns {
         let due = now + usual / self.attempts.count().clamp(1, HASTE);
         self.phase = Phase::Leased { holder, due, until: now + lease };
         self.leased_at = now;
-        // A turn that came to nothing counts too, or stalling would keep rejoins waiting for ever.
-        if std::mem::replace(&mut self.has_leased, true) {
-            self.rejoins_yield = self.rejoins_yield.saturating_sub(1);
+        self.rejoins.note_turn(std::mem::replace(&mut self.has_leased, true), now);
+        if turn_terms.rejoin && !self.is_backing_off(holder.owner, now) {
+            self.rejoins.lease(holder.device(), now + lease);
         }
         if turn_terms.has_removals() {
             self.attempts.note(holder, turn_terms.removals_only);
@@ -456,15 +455,21 @@ impl Turns {
         }
     }
 
-    /// Takes note of the kind of each commit. The group pauses after a rejoin, so a long queue of
-    /// them must not keep everything else waiting. A rejoin that came without a turn has jumped
-    /// that queue, which therefore goes next.
+    /// Takes note of the kind of each commit.
     pub(super) fn note_commit(&mut self, rejoin: bool) {
-        self.rejoins_yield = match rejoin {
-            true if self.queue.is_holder_rejoining() => BETWEEN_REJOINS,
-            true => 0,
-            false => self.rejoins_yield.saturating_sub(1),
-        };
+        self.rejoins.note_commit(rejoin, self.queue.is_holder_rejoining());
+    }
+
+    /// The first waiter that could use an [early turn](super::early_turns), and when it is due one.
+    pub(super) fn early_waiter(&self, now: Instant) -> Option<(Origin, Instant)> {
+        let waiter = self.waiters(now).find(|it| !it.is_rejoining() && !it.closes_window)?;
+        Some((waiter.member.origin, waiter.since + TIMEOUT))
+    }
+
+    /// The commit came too early, and its sender goes on waiting.
+    pub(super) fn put_off(&mut self, committer: Candidate, now: Instant) {
+        self.excused(committer);
+        self.queue.put_off(committer, now);
     }
 
     /// A device's turn could carry only removals, so it is still owed the one that it waited for.
@@ -484,6 +489,7 @@ impl Turns {
 
     /// Opens the epoch again, unless it has moved on without waiting for this commit's verdict.
     fn end_validation(&mut self, refused: Candidate) {
+        self.rejoins.end(refused.device());
         if matches!(self.phase, Phase::Validating { committer, .. } if committer.origin == refused.origin)
         {
             self.phase = Phase::Open;
@@ -501,7 +507,7 @@ impl Turns {
 
     /// The first in the queue, unless a crowd's changes depend on this turn.
     fn next_holder(&self, now: Instant) -> Option<Move> {
-        let yields = |waiter: &&Waiter| self.rejoins_yield > 0 && waiter.is_rejoining();
+        let yields = |waiter: &&Waiter| self.rejoins.are_yielding(now) && waiter.is_rejoining();
         let first = self.waiters(now).min_by_key(yields)?;
         Some(invite(
             self.folder(self.waiters(now))

@@ -136,7 +136,7 @@ impl Sequencer {
             (self.append_with(group, Body::Message(message), None, alert), self.group_rate);
         let (scheduler, state) = self.scheduler_and_state(group)?;
         if taken.as_ref().is_err_and(|denial| denial.reason == Reason::WrongEpoch) {
-            scheduler.starved_senders.note_refused(sender, sequence, now.instant);
+            scheduler.starved_senders.note_refused(sender, header, now.instant);
         }
         taken?;
         let members = scheduler.tip.member_count();

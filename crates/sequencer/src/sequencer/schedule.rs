@@ -93,7 +93,10 @@ impl Sequencer {
             && ask.additions.is_empty()
             && scheduler.is_barred(member.owner, state, time)
             && scheduler.has_reprieve(member.owner, now);
-        let mut outcome = match wants_more && !is_reprieved {
+        let governs = need == Need::Turn
+            && ask.additions.is_empty()
+            && scheduler.may_only_govern(member, state, time);
+        let mut outcome = match wants_more && !is_reprieved && !governs {
             true => scheduler.check_may_commit(member.owner, state, time),
             false => Ok(()),
         };

@@ -3,6 +3,7 @@
 //! The attackers here are next to the leader, and commit in no time at all. The sender needs half a
 //! second between reading an epoch and its message reaching the gate.
 
+mod colluders;
 mod steady;
 
 use std::collections::VecDeque;
@@ -370,9 +371,8 @@ fn a_stream_of_removals_does_not_starve_a_slow_sender() {
     assert!(!dock.messages().is_empty(), "no message was taken in 30 s");
 }
 
-/// Bug H18. The sender needs two seconds to be heard, which is longer than any gap.
+/// Bug H18. The sender needs two seconds to be heard, which is longer than the usual stretched gap.
 #[test]
-#[should_panic(expected = "no message was taken in 30 s")]
 fn a_stream_of_removals_does_not_starve_a_sender_that_is_slower_than_a_stretched_gap() {
     let mut dock = Dock::open(80);
     let (mut in_flight, mut targets) = (VecDeque::new(), 2..80);
@@ -467,7 +467,6 @@ fn nor_can_four_members_together() {
 
 /// Bug N78. Each of these commits shuts out the messages in flight, and so pauses the group for a second.
 #[test]
-#[should_panic(expected = "no turn in 10 s")]
 fn colluders_who_remove_devices_of_their_own_delay_a_change_by_under_ten_seconds() {
     let mut dock = Dock::open(20);
     dock.add_siblings(1..20, 1);
@@ -507,7 +506,6 @@ fn colluders_who_rejoin_on_ordinary_turns_delay_a_change_by_under_ten_seconds() 
 
 /// Bug N78. Eight other turns go after each rejoin, and the colluders use nearly all of each lease.
 #[test]
-#[should_panic(expected = "no turn in 10 s")]
 fn six_colluders_who_rejoin_and_dawdle_delay_a_rejoin_by_under_ten_seconds() {
     let mut dock = Dock::open(7);
     (3..7).for_each(|phone| dock.phones[phone].group = None);
@@ -567,9 +565,8 @@ fn rejoins_among_strangers(is_removing: bool) -> bool {
     false
 }
 
-/// Bug N198. While a removal waits, a slow phone's lease is not stretched.
+/// Bug N198. A waiting removal cuts a slow phone's lease short.
 #[test]
-#[should_panic(expected = "the rejoin is still waiting")]
 fn strangers_delay_a_rejoin_while_a_removal_waits_by_under_ten_seconds() {
     assert!(rejoins_among_strangers(false), "the control has failed");
     assert!(rejoins_among_strangers(true), "the rejoin is still waiting");
