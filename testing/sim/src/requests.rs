@@ -5,6 +5,7 @@
 
 use hawser_adversary::is_hostile_group;
 use hawser_protocol::GroupId;
+use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 
 use crate::check::is_stranded;
 use crate::violation::{Verdict, ensure};
@@ -62,10 +63,15 @@ pub(crate) fn answer_all(world: &mut World) {
     }
 }
 
-/// Checks that the attackers' groups which nobody has accepted keep within each phone's quota.
+/// Checks that the attackers' groups which nobody has accepted keep within each phone's quota,
+/// until one of them is so old that the phone must fetch it or lose it.
 pub(crate) fn check_share(world: &World) -> Verdict {
     for (index, phone) in world.phones.iter().enumerate() {
         let (quota, requests) = (world.shape.quota(index), hostile_requests(world, index));
+        let due_ms = world.latest_ms() + DEFAULT_RETENTION_MS / 2;
+        if requests.iter().any(|id| world.ledger.may_have_expired(*id, 0, due_ms)) {
+            continue;
+        }
         let is_joined =
             |id: &&GroupId| phone.device.group(**id).is_some_and(|it| it.epoch().is_some());
         let joined = requests.iter().filter(is_joined).count();

@@ -18,6 +18,8 @@ pub(super) struct Loss {
     pub(super) is_last: bool,
     /// Whether the device that reads the record is known to have asked for it.
     pub(super) is_own_doing: bool,
+    /// Whether this device, in the same commit, gave its owner another.
+    pub(super) is_replaced: bool,
 }
 
 /// Those who are still to be added.

@@ -3,6 +3,7 @@
 use hawser_client::{Intent, Outcome, PolicyEdit, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Policy;
+use hawser_protocol::wire::Subject;
 
 use crate::recovery::numbered;
 use crate::world::{World, account};
@@ -141,4 +142,26 @@ fn a_removal_by_a_name_that_only_nearly_fits_a_member_fails_with_the_messages_be
     assert!(matches!(outcome, Some(Outcome::Refused(it)) if it.detail.contains("İpek")));
     assert!(world.phones[ipek].heard(group).is_empty());
     assert!(matches!(world.grant(ANA, group, remove("İPEK")), Outcome::Done { .. }));
+}
+
+/// Bug EC2. The first commit is lost, so that the next has both the addition and the removal.
+#[test]
+fn an_addition_is_not_refused_for_the_commit_that_carries_it_out() {
+    let (mut world, group) = World::with_group(2);
+    let new = world.enrol_sibling(1);
+    world.settle();
+    world.go_offline(1);
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Commit).then(Vec::new));
+    let additions =
+        [0; 2].map(|_| world.request_change(0, group, Intent::Add(vec![world.id(new)])));
+    world.run(300);
+    world.go_offline(0);
+    world.request_change(0, group, Intent::Remove(vec![world.id(1)]));
+    world.intercept = Box::new(|_| None);
+    world.run(3000);
+    world.go_online(0);
+    world.settle();
+    let [first, second] = additions.map(|it| world.phones[0].outcome(group, it).cloned());
+    assert_eq!(first, Some(Outcome::Done { epoch: world.view(0, group).epoch().unwrap() }));
+    assert_eq!(second, Some(Outcome::Moot));
 }

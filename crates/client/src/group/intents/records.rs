@@ -44,6 +44,7 @@ pub(in crate::group) fn losses(
         is_own_doing: is_own
             || own.contains(&peer.device)
             || (peer.is_absent() && own_people.contains(&peer.account)),
+        is_replaced: false,
         peer,
     };
     going.map(loss).collect()
@@ -139,7 +140,9 @@ impl Intents {
                 let is_news = match &mut intent.aim {
                     Aim::Add(entrants) => {
                         (entrants.names(&loss.peer) && entrants.bar_device(loss.peer.device))
-                            | (loss.is_last && entrants.bar_person(&loss.peer.person))
+                            | (loss.is_last
+                                && !loss.is_replaced
+                                && entrants.bar_person(&loss.peer.person))
                     }
                     Aim::Policy(edit) if edit.is_voided_by(loss) => {
                         intent.snag.replace(overtaken()).is_none()
