@@ -109,7 +109,9 @@ fn check_is_recent(waiting: &Status, last_ran: Option<Date>) -> Result<()> {
     let dated = Timestamp::from_millisecond(term.start as i64)?;
     let when = dated.strftime("%Y-%m-%d %H:%M UTC");
     let Some(day) = last_ran else {
-        let now_ms = waiting.time_ms.max(Timestamp::now().as_millisecond() as u64);
+        // Just after a start, the agreed time is still that of the disks.
+        let clocks_ms = waiting.clock_ms.max(Timestamp::now().as_millisecond() as u64);
+        let now_ms = waiting.time_ms.max(clocks_ms);
         ensure!(
             now_ms < term.end,
             "these disks last ran at about {when}. If the cluster has run since, they are old \
@@ -163,4 +165,28 @@ fn check_is_latest(
         names.join(" ")
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug LC1.
+    #[test]
+    fn old_disks_are_doubted_before_the_nodes_have_agreed_on_the_time() {
+        const DAY_MS: u64 = 86_400_000;
+        let dated_ms = Timestamp::now().as_millisecond() as u64;
+        let at = |clock_ms: u64| {
+            let status = json!({
+                "name": "", "uid": "0000000000000000", "federation": "", "version": "",
+                "ready": false, "awaited": [], "spare_nodes": 0, "connections": 0,
+                "certificate_expires_s": 0, "nodes_per_leader": 1, "shards": [], "nodes": [],
+                "time_ms": dated_ms, "clock_ms": clock_ms,
+                "list_term_ms": { "start": dated_ms, "end": dated_ms + DAY_MS },
+            });
+            check_is_recent(&serde_json::from_value(status).unwrap(), None)
+        };
+        assert!(at(dated_ms + DAY_MS / 2).is_ok());
+        assert!(at(dated_ms + 2 * DAY_MS).unwrap_err().to_string().contains("--last-ran"));
+    }
 }

@@ -29,6 +29,9 @@ pub struct Status {
     /// Whether no majority of clocks are within a minute of that, so that it may be behind.
     #[serde(default)]
     pub clocks_disagree: bool,
+    /// The time by its own clock, since 1970.
+    #[serde(default)]
+    pub clock_ms: u64,
     /// Whether it takes devices, which it does only once it holds its share of history, and
     /// while its certificate is valid. A drained or leaving node that has somewhere to send them is not ready.
     pub ready: bool,

@@ -260,6 +260,8 @@ impl Sequencer {
             }
             size += DEVICE_ROOM * (report.devices.len() + report.invitations.len());
             size += report.devices.iter().map(|device| device.groups.len()).sum::<usize>();
+            // An earlier release took keys of any length.
+            size += report.invitations.iter().map(|it| it.key.len() / 32).sum::<usize>();
             page.push(report);
             if size >= GROUPS {
                 break;

@@ -122,6 +122,7 @@ impl Report {
             listening: vec![listen.devices, listen.peers, listen.admin],
             time_ms: inside.time_ms,
             clocks_disagree: !inside.clocks_agree,
+            clock_ms: UnixTime::now().as_secs() * 1000,
             ready: waiting_for.is_none(),
             waiting_for,
             awaited: inside.awaited(config),
