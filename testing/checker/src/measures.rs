@@ -38,12 +38,15 @@ pub(crate) struct Measures {
     /// What was left out of waits because all who could have acted were offline.
     pub(crate) offline_in_catch_up: Histogram,
     pub(crate) offline_in_change: Histogram,
+    pub(crate) offline_in_send: Histogram,
     /// Equal slices of the measured time: its days, if it is accelerated.
     pub(crate) slices: Vec<Slice>,
     /// For each fault.
     pub(crate) stalls: Vec<Wait>,
     /// The longest that a member's send waited, from the first fault on, while a majority was up.
     pub(crate) majority_stall: Wait,
+    /// The same for an addition, a removal or a rotation.
+    pub(crate) majority_change: Wait,
     /// Of named groups.
     pub(crate) commits: Vec<CommitCost>,
 }
@@ -167,6 +170,7 @@ impl Measures {
         self.held.merge(&other.held);
         self.offline_in_catch_up.merge(&other.offline_in_catch_up);
         self.offline_in_change.merge(&other.offline_in_change);
+        self.offline_in_send.merge(&other.offline_in_send);
         for (ours, theirs) in self.slices.iter_mut().zip(&other.slices) {
             ours.waits.merge(&theirs.waits);
             ours.slow += theirs.slow;
@@ -174,6 +178,7 @@ impl Measures {
             ours.catch_up += theirs.catch_up;
         }
         self.majority_stall = self.majority_stall.max(other.majority_stall);
+        self.majority_change = self.majority_change.max(other.majority_change);
         self.stalls.resize(self.stalls.len().max(other.stalls.len()), Wait(0));
         self.stalls.iter_mut().zip(other.stalls).for_each(|(a, b)| *a = b.max(*a));
         self.commits.extend(other.commits);
@@ -183,7 +188,8 @@ impl Measures {
     pub(crate) fn coarsen(&mut self) {
         let deliveries = self.deliveries.iter_mut().flat_map(|d| [&mut d.wait, &mut d.excess]);
         let rest = [&mut self.catch_up, &mut self.returning, &mut self.lateness, &mut self.held];
-        let offline = [&mut self.offline_in_catch_up, &mut self.offline_in_change];
+        let offline =
+            [&mut self.offline_in_catch_up, &mut self.offline_in_change, &mut self.offline_in_send];
         deliveries
             .chain(&mut self.changes)
             .chain(rest)

@@ -1,16 +1,32 @@
-//! Sends go on while a majority of the nodes is up.
+//! Sends and changes go on while a majority of the nodes is up.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hawser_workload::{FaultKind, Time};
 
+use super::scope::Scope;
+use super::seat::Seat;
 use crate::histogram::Wait;
 use crate::observations::Struck;
 
+/// The longest that the relays kept a member waiting, from the first fault on, for what it was to do
+/// at `at`. That is nothing unless it stayed online, on a good link. A device that had no seat yet
+/// was waiting for another member.
+pub(super) fn stall(scope: &Scope<'_>, seat: &Seat<'_>, at: Time, wait: Range<Time>) -> Wait {
+    let (plan, faults) = (scope.plan, scope.setting.faults);
+    let Some(from) = faults.first().map(|first| first.at.max(wait.start)) else { return Wait(0) };
+    let is_judged = from < wait.end
+        && seat.next_seat(wait.start).is_none()
+        && scope.has_good_link(seat.device)
+        && plan.online(seat.device, at, wait.end.min(plan.limit()));
+    let nodes = plan.workload().cluster.nodes.iter().sum();
+    if is_judged { longest_with_majority(from..wait.end, faults, nodes) } else { Wait(0) }
+}
+
 /// The longest unbroken part of `wait` in which a majority of `nodes` was up. A node with a slow
 /// disk is up, and one under any other fault is not.
-pub(super) fn longest_with_majority(wait: Range<Time>, faults: &[Struck], nodes: u32) -> Wait {
+fn longest_with_majority(wait: Range<Time>, faults: &[Struck], nodes: u32) -> Wait {
     let has_majority = |at: Time| {
         let lasting = faults.iter().filter(|fault| {
             fault.kind != FaultKind::SlowDisk

@@ -51,7 +51,7 @@ impl<'a> CatchUp<'a> {
                 }
                 let finished = Time(finished.load(Ordering::Relaxed));
                 let offline =
-                    offline::in_catch_up(self.plan, DeviceId(device), session.from..finished);
+                    offline::of_device(self.plan, DeviceId(device), session.from..finished);
                 let wait = Wait::between(session.from + offline, finished);
                 measures.catch_up.record(wait);
                 if session.arrival == Arrival::Return {

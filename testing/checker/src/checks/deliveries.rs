@@ -165,21 +165,22 @@ fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) 
     };
     scope.setting.catch_up.owed(device, owed_since, t);
     if message.steady && plan.steady(device, scope.id, at) && scope.has_good_link(message.sender) {
-        let floor = plan.floor(message.sender, scope.id, device);
+        let (due, floor) =
+            (message.due + message.offline, plan.floor(message.sender, scope.id, device));
         if let Some(link) = plan.workload().link_of(device) {
             let class = named(scope).map_or(0, |named| 1 + named);
             let (_, excess) = &mut scope.findings.measures.links[link].excess[class];
-            return excess.record(Wait::between(message.due + floor, t));
+            return excess.record(Wait::between(due + floor, t));
         }
         let class = named(scope).map_or_else(
             || size_class(scope.group.founders.len()),
             |named| SIZE_CLASSES.len() + named,
         );
-        let (measures, wait) = (&mut scope.findings.measures, Wait::between(message.due, t));
+        let (measures, wait) = (&mut scope.findings.measures, Wait::between(due, t));
         measures.deliveries[class].wait.record(wait);
-        measures.deliveries[class].excess.record(Wait::between(message.due + floor, t));
+        measures.deliveries[class].excess.record(Wait::between(due + floor, t));
         let slice = measures.slice(at, plan.end());
         slice.waits.record(wait);
-        slice.slow += u64::from(t > message.due + floor + SLOW);
+        slice.slow += u64::from(t > due + floor + SLOW);
     }
 }

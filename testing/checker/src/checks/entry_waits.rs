@@ -33,7 +33,7 @@ pub(super) fn measure(scope: &mut Scope<'_>, chain: &Chain<'_>, seats: &[Seat<'_
 
 fn record(scope: &mut Scope<'_>, device: DeviceId, added: Time, entered: Time) {
     if let Some(link) = scope.plan.workload().link_of(device).filter(|_| scope.measured(added)) {
-        let offline = offline::in_catch_up(scope.plan, device, added..entered);
+        let offline = offline::of_device(scope.plan, device, added..entered);
         scope.findings.measures.links[link].entry.record(Wait::between(added + offline, entered));
     }
 }

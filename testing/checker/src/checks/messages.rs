@@ -6,8 +6,9 @@ use hawser_workload::{DeviceId, GroupId, Stamp, Time};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::availability::longest_with_majority;
+use super::availability::stall;
 use super::chain::Chain;
+use super::offline;
 use super::scope::Scope;
 use super::seat::Seat;
 use super::unseated::Unseated;
@@ -27,6 +28,8 @@ pub(super) struct Message {
     pressed: Option<Time>,
     /// When the wait for it began.
     pub(super) due: Time,
+    /// For how much of that wait its sender was offline, before any relay had it.
+    pub(super) offline: Duration,
     pub(super) outcome: Outcome,
     /// Its epoch, if anyone saw it in the log.
     pub(super) epoch: Option<u64>,
@@ -71,8 +74,9 @@ impl Messages {
         for (index, message) in messages.all.iter_mut().enumerate() {
             message.due = unseated.due(message.sender, message.stamp.at);
             messages.index.insert((message.sender, message.stamp.n), index);
-            if let (Some(pressed), Some(seat)) = (message.pressed, Seat::of(seats, message.sender))
-            {
+            let (seat, unseen) = (Seat::of(seats, message.sender), message.due..message.first_seen);
+            message.offline = offline::before_heard(scope.plan, message.sender, seat, unseen);
+            if let (Some(pressed), Some(seat)) = (message.pressed, seat) {
                 message.ended_well(scope, seat, pressed);
                 message.is_not_stale(scope, chain, pressed);
                 message.measure(scope, pressed);
@@ -100,6 +104,7 @@ impl Messages {
             content,
             pressed: None,
             due: stamp.at,
+            offline: Duration::ZERO,
             outcome: Outcome::Unknown,
             epoch: None,
             first_seen: Time::NEVER,
@@ -196,18 +201,13 @@ impl Message {
         }
     }
 
-    /// A sender that had no seat yet was waiting for another member, and not for the relays.
     fn measure_availability(&self, scope: &mut Scope<'_>, seat: &Seat<'_>, pressed: Time) {
-        let (faults, longest) = (scope.setting.faults, &mut scope.findings.measures.majority_stall);
+        let longest = scope.findings.measures.majority_stall;
         if let Outcome::Acked(answered) = self.outcome
-            && let Some(from) = faults.first().map(|first| first.at.max(pressed))
-            && Wait::between(from, answered) > *longest
-            && seat.next_seat(pressed).is_none()
-            && scope.plan.workload().link_of(self.sender).is_none()
-            && scope.plan.online(self.sender, self.stamp.at, answered.min(scope.plan.limit()))
+            && Wait::between(pressed, answered) > longest
         {
-            let nodes = scope.plan.workload().cluster.nodes.iter().sum();
-            *longest = longest_with_majority(from..answered, faults, nodes).max(*longest);
+            let wait = stall(scope, seat, self.stamp.at, pressed..answered);
+            scope.findings.measures.majority_stall = wait.max(longest);
         }
     }
 
@@ -230,6 +230,9 @@ impl Message {
         }
         if measured {
             measures.hold(at, self.due);
+        }
+        if self.steady && !self.offline.is_zero() {
+            measures.offline_in_send.record(self.offline.into());
         }
 
         let answered = match self.outcome {

@@ -59,6 +59,6 @@ pub(super) fn check(
     let Some(newest) = accepted.filter(|it| *it <= from).max() else { return };
     let current = shown.into_iter().filter(|(_, accepted)| *accepted >= newest).map(|(t, _)| t);
     let until = current.min().unwrap_or(Time::NEVER).max(from);
-    let offline = offline::in_catch_up(scope.plan, device, from..until);
+    let offline = offline::of_device(scope.plan, device, from..until);
     scope.findings.measures.newest.record(Wait::between(from + offline, until));
 }

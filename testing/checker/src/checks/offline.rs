@@ -7,18 +7,55 @@ use std::time::Duration;
 
 use hawser_workload::{Change, DeviceId, Plan, Request, Time};
 
-/// How much of a catch-up's `span` the device was offline for.
-pub(super) fn in_catch_up(plan: &Plan, device: DeviceId, span: Range<Time>) -> Duration {
+use super::seat::Seat;
+use crate::event::Event;
+
+/// What a device reads this soon after it asks for something may have been on its way already.
+const IN_FLIGHT: Duration = Duration::from_secs(1);
+
+/// How much of `span` the device was offline for.
+pub(super) fn of_device(plan: &Plan, device: DeviceId, span: Range<Time>) -> Duration {
     uncovered(span.clone(), online(plan, device, span).collect())
+}
+
+/// How much of `span` a device was offline for with something that no relay had yet, where that was
+/// due at the start of `span`, and somebody first saw it in the log at the end.
+///
+/// A relay had it by the device's last visit before then, or by the first in which the device read
+/// anything of the group.
+pub(super) fn before_heard(
+    plan: &Plan,
+    device: DeviceId,
+    seat: Option<&Seat<'_>>,
+    span: Range<Time>,
+) -> Duration {
+    of_device(plan, device, span.start..heard_from(plan, device, seat, span))
+}
+
+fn heard_from(plan: &Plan, device: DeviceId, seat: Option<&Seat<'_>>, span: Range<Time>) -> Time {
+    if span.end == Time::NEVER || plan.online(device, span.start, span.end) {
+        return span.start;
+    }
+    let read = seat.iter().flat_map(|seat| seat.events).filter(|seen| {
+        seen.t > span.start + IN_FLIGHT
+            && matches!(
+                seen.event,
+                Event::Decrypted { .. } | Event::Acked { .. } | Event::Entered(_)
+            )
+    });
+    let end = read.map(|seen| seen.t).fold(span.end, Time::min);
+    online(plan, device, span.start..end).last().map_or(span.start, |visit| visit.start)
 }
 
 /// How much of a request's `span` passed with nobody online who could take it further.
 ///
-/// Other members can do so until it is `committed`. The asker can at any time, but a member cannot
-/// commit its own leave, and so has nothing to hear of until another has been online.
+/// Other members can do so from when a relay has it until it is `committed`. The asker can at any
+/// time, but a member cannot commit its own leave, and so has nothing to hear of until another has
+/// been online.
 pub(super) fn in_change(
     plan: &Plan,
     request: &Request,
+    asker: &Seat<'_>,
     span: Range<Time>,
     committed: Time,
 ) -> Duration {
@@ -37,6 +74,11 @@ pub(super) fn in_change(
         // Somebody committed it, so the group had members that the plan does not.
         None => return Duration::ZERO,
     };
+    let heard = heard_from(plan, request.asker, Some(asker), span.start..committed.min(span.end));
+    periods.retain_mut(|period| {
+        period.start = period.start.max(heard);
+        !period.is_empty()
+    });
     periods.extend(online(plan, request.asker, asker_from..span.end));
     uncovered(span, periods)
 }

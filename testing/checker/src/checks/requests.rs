@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use hawser_workload::{Change, DeviceId, Plan, Request, RequestId, Time};
 use rustc_hash::FxHashMap;
 
+use super::availability::stall;
 use super::chain::Chain;
 use super::offline;
 use super::rosters::Rosters;
@@ -59,6 +60,7 @@ pub(super) fn check(
             Some(_) => {}
         }
 
+        story.measure_availability(scope, request);
         let done = story.ending.map_or(Some(Time::NEVER), |(t, epoch)| epoch.map(|_| t));
         let (measured, has_good_link) = (scope.measured(at), scope.has_good_link(asker));
         let measures = &mut scope.findings.measures;
@@ -74,7 +76,8 @@ pub(super) fn check(
             if let Some(done) = done.filter(|_| scope.plan.online(asker, at, at + Plan::STEADY)) {
                 let link = story.ending.and_then(|(_, epoch)| chain.links.get(&epoch?));
                 let committed = link.map_or(done, |link| link.first_seen);
-                let offline = offline::in_change(scope.plan, request, due..done, committed);
+                let offline =
+                    offline::in_change(scope.plan, request, story.seat, due..done, committed);
                 measures.changes[change.kind() as usize].record(Wait::between(due + offline, done));
                 if !offline.is_zero() {
                     measures.offline_in_change.record(offline.into());
@@ -124,6 +127,17 @@ impl Story<'_> {
     /// The epochs from the asker's, when it asked, to `last`.
     fn epochs_to(&self, last: u64) -> RangeInclusive<u64> {
         self.seat.entry_at(self.asked).map_or(0, |(_, entry)| entry.epoch).min(last)..=last
+    }
+
+    /// A leave waits for another member, and so is not judged.
+    fn measure_availability(&self, scope: &mut Scope<'_>, request: &Request) {
+        if let Some((answered, _)) = self.ending
+            && request.change != Change::Leave
+        {
+            let wait = stall(scope, self.seat, request.at, self.asked..answered);
+            let longest = &mut scope.findings.measures.majority_change;
+            *longest = wait.max(*longest);
+        }
     }
 
     fn took_effect(

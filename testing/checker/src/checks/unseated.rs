@@ -8,10 +8,11 @@
 
 use std::time::Duration;
 
-use hawser_workload::{Change, DeviceId, Request, Time};
+use hawser_workload::{Change, DeviceId, Plan, Request, Time};
 use rustc_hash::FxHashMap;
 
 use super::chain::Chain;
+use super::offline;
 use super::scope::Scope;
 use super::seat::Seat;
 use crate::event::Event;
@@ -23,6 +24,7 @@ const ADDERS_MAX: u32 = 4;
 type Addition<'a> = (&'a Request, Option<(Time, Option<u64>)>);
 
 pub(super) struct Unseated<'a> {
+    plan: &'a Plan,
     chain: &'a Chain<'a>,
     seats: &'a [Seat<'a>],
     additions: FxHashMap<DeviceId, Vec<Addition<'a>>>,
@@ -48,7 +50,7 @@ impl<'a> Unseated<'a> {
                 additions.entry(joiner).or_default().push((request, endings.get(id).copied()));
             }
         }
-        Self { chain, seats, additions }
+        Self { plan: scope.plan, chain, seats, additions }
     }
 
     /// When the wait began for what `device` was to do at `at`.
@@ -67,12 +69,18 @@ impl<'a> Unseated<'a> {
             let due = adders.checked_sub(1).and_then(|left| self.due_behind(it.asker, it.at, left));
             due.unwrap_or(it.at)
         };
-        let first = additions.iter().filter(may_have_added).map(asked).min()?;
+        // Nobody is adding it while the adder is offline with its request unheard.
+        let heard = |it: &Addition<'_>| {
+            let (adder, due) = (it.0.asker, asked(it));
+            due + offline::before_heard(self.plan, adder, Seat::of(self.seats, adder), due..added)
+        };
+        let first = additions.iter().filter(may_have_added).map(heard).min()?;
         // One that came to nothing was still the system's to answer, for as long as it took.
         let answering = |it: &Addition<'_>| {
             it.1.map_or(Duration::ZERO, |(ended, _)| ended.min(first).since(asked(it).max(at)))
         };
-        let in_vain: Duration = additions.iter().map(answering).sum();
+        let in_vain: Duration =
+            additions.iter().filter(|it| !may_have_added(it)).map(answering).sum();
         Some((first - in_vain).max(at)).filter(|_| first <= added)
     }
 }

@@ -33,7 +33,7 @@ pub(super) struct Figures {
     pub(super) catch_up: [(&'static str, Spread); 3],
     pub(super) lateness_p99_ms: f64,
     pub(super) held: Spread,
-    pub(super) offline: [(&'static str, Spread); 2],
+    pub(super) offline: [(&'static str, Spread); 3],
     /// Each fault's stall, in milliseconds.
     stalls: Vec<f64>,
     pub(super) moments: Vec<Moment>,
@@ -123,6 +123,7 @@ impl Figures {
             offline: [
                 ("catch_up", measures.offline_in_catch_up.spread()),
                 ("change", measures.offline_in_change.spread()),
+                ("send", measures.offline_in_send.spread()),
             ],
             stalls: measures.stalls.iter().map(|stall| stall.ms()).collect(),
             moments: moments.collect(),

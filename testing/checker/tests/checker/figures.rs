@@ -194,6 +194,45 @@ fn a_leave_is_charged_only_from_when_another_member_could_have_committed_it() {
     }
 }
 
+/// Nothing gets through from 1 s until `until_s`. At 9 s, `dropped` phones go offline for 30 s.
+fn after_an_outage(until_s: f64, dropped: u32) -> Run {
+    let event = format!("event=[{{at_s=9,kind='drop',count={dropped},for_s=30}}]");
+    let steady = ["churn.online_s=0", "population.online=1.0", "churn.leave=0", "churn.join=0"];
+    let mut run = Run::sound(&[&steady[..], &["duration_s=41", "drain_s=90", &event]].concat());
+    let (plan, outage) = (&run.plan, Time::from_secs(1.0)..Time::from_secs(until_s));
+    let held_up = |at, _| if at >= outage.start { outage.end.since(at) } else { Duration::ZERO };
+    run.lines = model::play(plan, &held_up);
+    let (at, until) = (outage.start, Some(outage.end));
+    run.observations.faults.push(Struck { at, until, kind: FaultKind::Kill, nodes: vec![] });
+    run
+}
+
+/// Bug I4.
+#[test]
+fn a_planned_absence_is_no_wait_for_what_no_relay_had_before_it() {
+    // Everybody is away for 30 s of an outage of 39.
+    let report = after_an_outage(40.0, 200).whole().json();
+    for figure in [&report["wait_ms"]["all"], &report["change_wait_ms"]["rotate"]] {
+        assert!((6000.0..10_000.0).contains(&figure["max"].as_f64().unwrap()), "{figure}");
+    }
+    is_about(&report["offline_ms"]["send"]["max"], 30_000.0);
+    // Those who stay could not have made the change for an asker whom no relay had heard.
+    let report = after_an_outage(40.0, 100).whole().json();
+    is_about(&report["offline_ms"]["change"]["p50"], 30_000.0);
+    assert!(report["wait_ms"]["all"]["max"].as_f64().unwrap() > 38_000.0);
+}
+
+#[test]
+fn a_long_wait_for_a_change_fails_a_run() {
+    let fails = |until_s| {
+        let run = after_an_outage(until_s, 1);
+        [run.whole(), run.in_parts()].map(|report| {
+            report.violations().iter().any(|it| it.detail.contains("a change waited"))
+        })
+    };
+    assert_eq!([fails(35.0), fails(50.0)], [[false; 2], [true; 2]]);
+}
+
 #[derive(PartialEq)]
 enum Ending {
     AtOnce,
