@@ -4,7 +4,6 @@
 
 use std::cell::RefCell;
 
-use hawser_client::people_list::RosterFile;
 use hawser_client::{Action, Config, Device, LinkId};
 use hawser_fuzz::cast::{self, NOW_MS};
 use hawser_protocol::wire::{
@@ -46,7 +45,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     drop((Payload::parse(data), Policy::decode(data), Warrants::decode(data)));
     drop((Invitation::decode(data), String::from_utf8_lossy(data).parse::<Invitation>()));
     let text = String::from_utf8_lossy(data);
-    drop((RosterFile::parse(&text), format!("hawser-clerk1.{text}").parse::<Clerk>()));
+    drop(format!("hawser-clerk1.{text}").parse::<Clerk>());
     let taken: Result<Vec<Notice>, _> = fields::notices(&data.to_vec().into()).collect();
     if let (Ok(taken), Ok(frame)) = (taken, RelayFrame::decode(data)) {
         assert_eq!(taken, frame.notices);

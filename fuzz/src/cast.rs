@@ -2,7 +2,7 @@
 
 use hawser_client::{Config, Device};
 use hawser_mls::{Group, SigningKey};
-use hawser_protocol::wire::{Federation, Policy, Relay};
+use hawser_protocol::wire::{Federation, Invitation, Policy, Relay};
 use hawser_protocol::{AccountId, Authority, GroupId, Identity, Terms, Trust};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -29,13 +29,21 @@ pub fn device() -> (Identity, Federation) {
     CAST.with(|(identity, federation, _)| (identity.clone(), federation.clone()))
 }
 
+/// The device's one group.
+pub fn group() -> Group {
+    CAST.with(|(.., keys)| keys.clone())
+}
+
+/// The authority's invitation, if it will sign these terms.
+pub fn invite(terms: Terms) -> Option<Invitation> {
+    let authority = Authority::new(SigningKey::generate(&mut ChaCha20Rng::seed_from_u64(0)));
+    authority.invite(device().1, terms, &mut ChaCha20Rng::seed_from_u64(2)).ok()
+}
+
 /// Another person's device.
 pub fn stranger() -> Identity {
-    let authority = Authority::new(SigningKey::generate(&mut ChaCha20Rng::seed_from_u64(0)));
-    let rng = &mut ChaCha20Rng::seed_from_u64(2);
-    let terms = Terms::new(AccountId::from_seed("bo", &[]), "bo", NOW_MS);
-    let invitation = authority.invite(device().1, terms, rng).unwrap();
-    Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap()
+    let invitation = invite(Terms::new(AccountId::from_seed("bo", &[]), "bo", NOW_MS)).unwrap();
+    Identity::enrol(&invitation, SigningKey::generate(&mut ChaCha20Rng::seed_from_u64(3))).unwrap()
 }
 
 /// It has a message to send to its one group, which is the one that a notice names by default.
