@@ -103,7 +103,7 @@ class Person:
             for n, answer in zip(numbers, answers):
                 if "refused" in answer:
                     self.note(group, "refused", n=n)
-                else:
+                elif "queued" not in answer:
                     self.note(group, "ack", n=n, epoch=answer["epoch"], record=answer["record"])
         if code in (NO_SUCH, REFUSED, UNKNOWN):
             for n in numbers[len(answers) :]:
