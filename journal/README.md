@@ -142,6 +142,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Processes pass the device between them, and all read one timeline](decisions/processes-pass-the-device.md)
 - [Each group is caught up by itself, and the store says when](decisions/catching-up-is-per-group.md)
 - [A device that is far behind saves commits before it reads messages](decisions/commits-are-fetched-first.md)
+- [Commits and Welcomes outlast messages by two years](decisions/key-history-outlasts-messages.md)
 - [An unsaved copy of the keys reads and sends ahead of a backlog](decisions/the-lead-is-a-copy.md)
 - [The bindings only convert types](decisions/bindings-only-convert-types.md)
 - [A device holds a relay to the retention that it presents](decisions/retention-is-what-a-relay-presents.md)
@@ -188,6 +189,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A device drops an admin's deletion that no admin sent](decisions/admins-delete-messages.md)
 - [Relays keep each account's block list, and devices enforce it](decisions/relays-keep-the-block-list.md)
 - [A stranger's groups get a quota until the user accepts them](decisions/strangers-get-a-quota.md)
+- [A stranger's quota only delays](decisions/a-quota-only-delays.md)
 - [Each group has a circuit breaker on the device](decisions/a-breaker-for-each-group.md)
 - [Every store is a copy until proved otherwise](decisions/copies-change-keys-first.md)
 - [A message bears a tag, by which a restored phone knows that it went](decisions/messages-bear-tags.md)
