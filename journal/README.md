@@ -282,23 +282,17 @@ Each says whether a fix has been tried since `414cbc76`.
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (not reached)
 - [FB8: A killed program's forked worker keeps the device locked](bugs/fb8-a-forked-worker-keeps-a-killed-programs-lock.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
-- [I4: `hawser-load` counts a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md) (not reached)
 - [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
 - [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (tried)
 - [JB2: Somebody who was removed and added again between two commands was told that they were out](bugs/jb2-somebody-who-was-removed-and-added-again.md) (tried)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md) (not reached)
 - [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md) (not reached)
-- [K13: The block list is unsigned](bugs/k13-the-block-list-is-unsigned-so-a.md) (tried)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
-- [K24: A failover delays a push by 12 s](bugs/k24-a-failover-delays-a-push-by-12.md) (tried)
 - [K25: Behind a backlog, refusals come late, previews are printed twice](bugs/k25-behind-a-backlog-refusals-come-late-previews.md) (not reached)
 - [K26: An operator's key cannot be revoked, a captured relay can replay an old removal](bugs/k26-an-operators-key-cannot-be-revoked-a.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
-- [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md) (not reached)
-- [M9: A device could be stranded for good](bugs/m9-a-device-could-be-stranded-for-good.md) (not reached)
-- [M17: A paused request loses messages](bugs/m17-a-paused-request-loses-messages.md) (tried)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (not reached)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (not reached)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (not reached)
@@ -318,14 +312,12 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
-- [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md) (tried)
 - [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md) (not reached)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
 - [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
 - [N613: Overload misses its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md) (not reached)
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
-- [N672: `hawser-load follower` sometimes fails its set-up](bugs/n672-hawser-load-follower-sometimes-fails-its-set.md) (not reached)
 - [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md) (not reached)
 - [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md) (tried)
 - [O11: Any gateway reveals the reset token of another's QUIC connection](bugs/o11-any-gateway-reveals-the-reset-token-of.md) (not reached)
@@ -447,6 +439,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H17: The web app stopped or went blank](bugs/h17-the-web-app-stopped-or-went-blank.md)
 - [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md)
 - [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)
+- [I4: `hawser-load` counted a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md)
 - [I5: `hawser-load` passed a run in which a relay crashed](bugs/i5-a-run-passed-although-a-relay-crashed.md)
 - [I6: With round trips of over 0.75 s, catching up almost stops](bugs/i6-with-round-trips-of-over-0-75.md)
 - [I7: A dead QUIC connection stays open while anything is written to it](bugs/i7-a-dead-quic-connection-stays-open-while.md)
@@ -477,20 +470,25 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K10: Connections of 64 KiB never reached the commits](bugs/k10-short-connections-never-reached-the-commits.md)
 - [K11: The library's removal of `ipek` succeeded, and `İpek` read on](bugs/k11-a-removal-by-a-near-name-succeeded.md)
 - [K12: A device that sent ahead of its backlog could encrypt for a revoked phone](bugs/k12-a-device-that-sends-ahead-of-its.md)
+- [K13: The block list is unsigned](bugs/k13-the-block-list-is-unsigned-so-a.md)
 - [K15: Members who connected only briefly never seated a new phone](bugs/k15-members-who-connect-only-briefly-never-seat.md)
 - [K17: A clerk's groups beyond 128](bugs/k17-a-clerks-groups-beyond-128-and-a.md)
 - [K18: Disappearing messages went unseen, or stayed](bugs/k18-disappearing-messages-went-unseen-or-stayed.md)
 - [K20: `call-off` through a cut-off node undoes a confirmed order](bugs/k20-call-off-through-a-cut-off-node.md)
 - [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md)
 - [K23: Names and mentions that dated from 0.1.0 were wrong](bugs/k23-names-and-mentions-that-date-from-0.md)
+- [K24: A failover delays a push by 12 s](bugs/k24-a-failover-delays-a-push-by-12.md)
 - [K28: Some figures and verdicts in the guides are out of date](bugs/k28-some-figures-and-verdicts-in-the-guides.md)
+- [LC1: `resume` took old disks for recent ones just after their start](bugs/lc1-resume-took-old-disks-just-after-their-start.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
+- [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
 - [M4: Any member could spend a newcomer's key package](bugs/m4-any-member-could-spend-a-key-package.md)
 - [M5: Restocking dropped secrets that a Welcome still needed](bugs/m5-restocking-dropped-secrets-that-were-needed.md)
 - [M6: Declining erased an earlier membership](bugs/m6-declining-erased-an-earlier-membership.md)
 - [M7: The browser evicted the device](bugs/m7-the-browser-evicted-the-device.md)
 - [M8: A double tap erased the device](bugs/m8-a-double-tap-erased-the-device.md)
+- [M9: A device could be stranded for good](bugs/m9-a-device-could-be-stranded-for-good.md)
 - [M10: Typed words were dropped](bugs/m10-typed-words-were-dropped.md)
 - [M11: A claimed key package outlived its secret](bugs/m11-a-claimed-key-package-outlived-its-secret.md)
 - [M12: One false batch number spoilt every later Welcome](bugs/m12-a-false-batch-number-spoilt-every-welcome.md)
@@ -498,6 +496,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [M14: A device whose sequence number was too high could never send again](bugs/m14-too-high-a-number-stopped-a-sender.md)
 - [M15: A browser took a slow tree for silence](bugs/m15-a-browser-took-a-slow-tree-for-silence.md)
 - [M16: A decline was not followed up until the next connection](bugs/m16-a-decline-was-not-followed-up.md)
+- [M17: A paused request loses messages](bugs/m17-a-paused-request-loses-messages.md)
 - [N1: Files were never stored over slow links between relays](bugs/n1-files-never-arrived-over-slow-links.md)
 - [N2: A lost Create was put off for ever](bugs/n2-a-creation-was-never-repeated.md)
 - [N3: Refusals of repeated messages kept a halted group's records from a device](bugs/n3-refusals-kept-records-out.md)
@@ -714,6 +713,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N431: Early data starved a QUIC handshake](bugs/n431-early-data-starved-a-handshake.md)
 - [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
 - [N437: The load generator runs out of UDP ports](bugs/n437-the-load-generator-runs-out-of-udp-ports.md)
+- [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md)
 - [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)
 - [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
 - [N514: A command aborted as it exited](bugs/n514-a-command-aborted-as-it-exited.md)
@@ -731,6 +731,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N663: A tap on the push for a new group says that there is no such group, until it has been joined](bugs/n663-a-tap-on-the-push-for-a.md)
 - [N670: A group that a restore of the relays had lost could not be left](bugs/n670-a-group-that-a-restore-of-the.md)
 - [N671: The `send` of a member who had just been removed gave no advice](bugs/n671-the-send-of-a-member-who-has.md)
+- [N672: `hawser-load follower` sometimes failed its set-up](bugs/n672-hawser-load-follower-sometimes-fails-its-set.md)
 - [O1: A list of people lost rows](bugs/o1-remove-from-skips-rows-and-exits-with.md)
 - [O3: A Python program can abort as it exits](bugs/o3-a-python-program-can-abort-as-it.md)
 - [O4: The Docker image does not build](bugs/o4-the-docker-image-does-not-build.md)
