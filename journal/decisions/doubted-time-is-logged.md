@@ -21,7 +21,9 @@ Only the last was built.
 
 A leader logs when no majority of clocks are within a minute of the time, and when they are again. The shard adds up the leaps that its time makes between those entries
 ([`clock_doubts.rs`](../../crates/sequencer/src/state/clock_doubts.rs)). No date in the span was early by more than that sum, so its records expire that much later, and two hours more for a leap too small to see.
-If the wrong clock was the fast one, no leap comes, and the cost is those two hours.
+
+That missed a clock that is put right gradually ([SC1](../bugs/sc1-a-slow-clock-that-was-mended-gradually.md)). So the leader also logs how far the fastest clock is ahead, which does not depend on how the error ends.
+It counts for no more than the span's length, so a clock that shows 2099 keeps records only until one period after the doubt. Measuring the gain against a monotonic clock was not built: NTP slews that too, and a restart loses it.
 
 ## What went wrong
 

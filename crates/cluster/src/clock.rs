@@ -55,8 +55,8 @@ pub(crate) struct Clock {
     pub(crate) confirmed: bool,
     /// Whether a majority were near that time, so that it is not far behind either.
     pub(crate) close: bool,
-    /// Whether it found a clock that is far ahead.
-    disputed: bool,
+    /// By how much the fastest clock that it found was ahead of that time.
+    pub(crate) lag: Duration,
     /// When this node's clock was last set.
     set_at: Option<Instant>,
 }
@@ -115,7 +115,7 @@ impl Clock {
         // A node that wakes from a long pause has not reviewed the clocks yet.
         let own_is_ahead = self.own.is_some_and(|(_, own)| own.1 > self.agreed + FAR);
         let was_just_set = self.set_at.is_some_and(|at| now < at + STEP);
-        !self.confirmed || self.disputed || own_is_ahead || was_just_set
+        !self.confirmed || self.lag > FAR || own_is_ahead || was_just_set
     }
 
     /// Whether a telling that has just come could advance the agreed time, and calls for a review.
@@ -158,7 +158,7 @@ impl Clock {
             |it: &Reading| it.time.abs_diff(self.agreed) <= FAR && Some(*it.steady.end()) >= oldest;
         let near = readings.iter().filter(|(_, it)| is_near(it)).map(|(node, _)| *node);
         self.close = is_quorum(&Vec::from_iter(near));
-        let is_ahead = |(_, it): &(NodeId, Reading)| it.time > self.agreed + FAR;
-        self.disputed = readings.first().is_some_and(is_ahead);
+        let fastest = readings.first().map_or(self.agreed, |(_, it)| it.time);
+        self.lag = fastest.saturating_sub(self.agreed);
     }
 }

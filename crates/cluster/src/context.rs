@@ -61,6 +61,8 @@ pub(crate) struct Context {
     /// The lists that have been offered and are not believed: by removed nodes that are members
     /// again on them, and by configured nodes that are in another cluster.
     pub(crate) claims: BTreeMap<NodeId, NodeList>,
+    /// When any shard last found each node to be on another [branch](crate::branch), by `awake`.
+    pub(crate) diverged_at: BTreeMap<NodeId, Duration>,
 
     pub(crate) completeness: Completeness,
     pub(crate) serving: bool,
@@ -113,6 +115,7 @@ impl Context {
             has_listened: false,
             had_leader: false,
             claims: BTreeMap::new(),
+            diverged_at: BTreeMap::new(),
             completeness: Completeness::Complete,
             serving: false,
             is_forsaken: false,
@@ -311,6 +314,12 @@ impl Context {
                 && ours < majority(theirs.voters().count())
         });
         claims.map(|(node, _)| *node)
+    }
+
+    /// The nodes that have lately been found to be on another branch.
+    pub(crate) fn diverged(&self) -> impl Iterator<Item = NodeId> {
+        let is_recent = |at: Duration| self.awake < at + self.config.timing.election_timeout;
+        self.diverged_at.iter().filter(move |(_, at)| is_recent(**at)).map(|(node, _)| *node)
     }
 
     /// The configured nodes that have offered another cluster's list.

@@ -4,6 +4,7 @@
 //! Raft messages leave out the fields that are zero: an acknowledgement takes about 25 bytes and a
 //! commit notice about 7. Any change here needs a new [`VERSION`].
 
+mod dissent;
 pub(crate) mod fetch;
 
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
+pub(crate) use self::dissent::Dissent;
 use self::fetch::FetchItem;
 use crate::branch::Branch;
 use crate::clock::Telling;
@@ -22,7 +24,7 @@ use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::request::Request;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 14;
+pub(crate) const VERSION: u8 = 15;
 
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),
@@ -55,7 +57,7 @@ pub(crate) enum ShardItem {
     Commit(Position),
     Report(Report),
     /// Answers a report of a log that has [diverged](crate::branch) from the sender's.
-    Diverged,
+    Diverged(Box<Dissent>),
     /// Asks a replica to give up its id and pledge to a cold start.
     RecoveryVoteRequest {
         envelope: Envelope,
@@ -283,7 +285,7 @@ impl ShardItem {
             Self::PayloadRequest(_) => 11,
             Self::PayloadProbe(_) => 12,
             Self::PayloadPending(_) => 13,
-            Self::Diverged => 14,
+            Self::Diverged(_) => 14,
             Self::Raft(message) => {
                 let position = RAFT_TYPES.iter().position(|kind| *kind == message.msg_type);
                 FIRST_RAFT_TAG + position.expect("we provoke no other kind of message") as u8
@@ -295,7 +297,7 @@ impl ShardItem {
         match self {
             Self::Commit(position) => position.encode(out),
             Self::Report(report) => report.encode(out),
-            Self::Diverged => {}
+            Self::Diverged(dissent) => dissent.encode(out),
             Self::RecoveryVoteRequest { envelope, founding } => {
                 envelope.encode(out);
                 out.byte((*founding).into());
@@ -339,7 +341,7 @@ impl ShardItem {
             11 => Self::PayloadRequest(PayloadId::decode(input)?),
             12 => Self::PayloadProbe(PayloadId::decode(input)?),
             13 => Self::PayloadPending(PayloadId::decode(input)?),
-            14 => Self::Diverged,
+            14 => Self::Diverged(Box::new(Dissent::decode(input, route)?)),
             _ => {
                 let kind = RAFT_TYPES.get(usize::from(tag - FIRST_RAFT_TAG));
                 Self::Raft(decode_raft(*kind.ok_or(Malformed("tag"))?, input, route)?)

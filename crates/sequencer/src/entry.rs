@@ -104,6 +104,8 @@ pub(crate) enum Action {
     },
     /// Adds to an account's block list.
     MergeBlocks(AccountId, Arc<BlockList>),
+    /// While the log's time is in doubt, a clock is this many milliseconds ahead of it.
+    ClockLag(u64),
 }
 
 /// What is logged with such a message, but not sent to members.

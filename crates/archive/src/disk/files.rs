@@ -28,6 +28,8 @@ pub struct FileDisk {
     root: PathBuf,
     /// The default if `None`.
     reserve_bytes: Option<u64>,
+    /// See [`share_with`](Self::share_with).
+    former_roots: Vec<PathBuf>,
     next_incoming: AtomicU64,
     /// Directories that this process has made durable. That one exists proves nothing: whoever
     /// created it may not have synced its parent yet.
@@ -40,8 +42,8 @@ impl FileDisk {
         let root = std::path::absolute(root.into())?;
         fs::create_dir_all(&root)?;
         root.parent().map_or(Ok(()), sync_directory)?;
-        let (next_incoming, durable) = Default::default();
-        let disk = Self { root, reserve_bytes: None, next_incoming, durable };
+        let (former_roots, next_incoming, durable) = Default::default();
+        let disk = Self { root, reserve_bytes: None, former_roots, next_incoming, durable };
         let is_marked = is_marked(&disk.root)?;
         // The directories themselves stay, as a full disk might have no room to make them again.
         fs::create_dir_all(disk.root.join("kept"))?;
@@ -64,6 +66,12 @@ impl FileDisk {
     /// Sets [`DiskSpace::reserve_bytes`], in place of the default.
     pub fn set_reserve(&mut self, bytes: u64) {
         self.reserve_bytes = Some(bytes);
+    }
+
+    /// Names an archive that has been set aside. A file that it has too is written as a hard link, so
+    /// that rebuilding takes room only for what differs. No file is ever changed in place.
+    pub fn share_with(&mut self, former_root: PathBuf) {
+        self.former_roots.push(former_root);
     }
 
     /// Checks that this user may write in the folder of fragments, and in each shard's within it.
@@ -94,12 +102,22 @@ impl FileDisk {
     fn write_through(
         &self,
         incoming: &Path,
-        path: &Path,
+        path: &str,
         content: &[u8],
         durability: Durability,
     ) -> io::Result<()> {
-        let mut file = File::create(incoming)?;
-        file.write_all(content)?;
+        let links = |twin: PathBuf| {
+            fs::read(&twin).is_ok_and(|it| it == content) && fs::hard_link(twin, incoming).is_ok()
+        };
+        let mut twins = self.former_roots.iter().map(|root| root.join(path));
+        let path = &self.root.join(path);
+        let is_linked = durability != Durability::Scratch && twins.any(links);
+        let file = match is_linked {
+            true => File::open(incoming)?,
+            false => {
+                File::create(incoming).and_then(|mut it| it.write_all(content).map(|()| it))?
+            }
+        };
         if durability == Durability::Scratch {
             return fs::rename(incoming, path);
         }
@@ -107,6 +125,10 @@ impl FileDisk {
         let directory = path.parent().expect("it is below the root");
         self.make_durable(directory)?;
         fs::rename(incoming, path)?;
+        if is_linked {
+            // Renaming one link to a file over another leaves both.
+            unless_missing(fs::remove_file(incoming))?;
+        }
         sync_directory(directory)
     }
 }
@@ -115,12 +137,10 @@ impl Disk for FileDisk {
     fn write(&self, path: &str, content: &[u8], durability: Durability) -> io::Result<()> {
         let serial = self.next_incoming.fetch_add(1, Ordering::Relaxed);
         let incoming = self.root.join(format!("incoming/{serial}"));
-        self.write_through(&incoming, &self.root.join(path), content, durability).inspect_err(
-            |_| {
-                // The first error is the one to report, and the next start removes what is left.
-                let _ = fs::remove_file(&incoming);
-            },
-        )
+        self.write_through(&incoming, path, content, durability).inspect_err(|_| {
+            // The first error is the one to report, and the next start removes what is left.
+            let _ = fs::remove_file(&incoming);
+        })
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {

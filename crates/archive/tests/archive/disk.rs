@@ -60,3 +60,21 @@ fn a_truncated_file_is_read_around_and_replaced() {
     assert!(page.unwrap().records == [record]);
     assert!(fs::read(&path).unwrap() == sound);
 }
+
+/// Bug SC5.
+#[test]
+fn a_file_that_an_archive_which_was_set_aside_has_too_takes_no_more_room() {
+    use std::os::unix::fs::MetadataExt;
+    let root = tempfile::tempdir().unwrap();
+    let [former, present] = ["former", "present"].map(|name| root.path().join(name));
+    let [old, mut new] = [&former, &present].map(|path| FileDisk::open(path).unwrap());
+    new.share_with(former.clone());
+    for (name, content, links) in [("kept/same", b"monday", 2), ("kept/other", b"friday", 1)] {
+        old.write(name, b"monday", Durability::Synced).unwrap();
+        (0..2).for_each(|_| new.write(name, content, Durability::Synced).unwrap());
+        assert_eq!(new.read(name, 0..6).unwrap(), content);
+        assert_eq!(former.join(name).metadata().unwrap().nlink(), links);
+        new.write(name, b"sunday", Durability::Synced).unwrap();
+        assert_eq!(old.read(name, 0..6).unwrap(), b"monday");
+    }
+}

@@ -335,3 +335,18 @@ fn a_device_that_a_later_release_saved_is_left_as_it_is_and_its_user_is_told_to_
     ada.fails(&["status"], 6, "Update hawser");
     assert!(fs::read(path).unwrap() == later);
 }
+
+/// Bug SC3. `resume` judges the disks' age by this date.
+#[test]
+fn disks_whose_list_was_never_dated_are_dated_by_their_logs() {
+    let mut fleet = fixture("0.1.0/federation", 3 * 24 * 60);
+    let path = fleet.path(0, "relay.toml");
+    let settings = fs::read_to_string(&path).unwrap();
+    fs::write(path, settings.replace("[cluster]", "[cluster]\nlist_lifetime_s = 86400")).unwrap();
+    fleet.launch(0);
+    let dated_s = eventually("the log's date", || {
+        fleet.get(0, "/healthz")?;
+        Some(fleet.status(0)["list_term_ms"]["start"].as_i64()? / 1000).filter(|it| *it > 0)
+    });
+    assert!(dated_s.abs_diff(WRITTEN_S) < 3600, "{dated_s}");
+}

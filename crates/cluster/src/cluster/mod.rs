@@ -284,6 +284,13 @@ impl Cluster {
         self.clock.close
     }
 
+    /// How far [`wall_time`](Self::wall_time) is behind the fastest clock, if no majority
+    /// [agree](Self::clocks_agree) on it. It is in whole minutes, so that it seldom changes.
+    pub fn clock_lag(&self) -> Duration {
+        let is_doubted = self.clock.confirmed && !self.clock.close;
+        Duration::from_secs(if is_doubted { self.clock.lag.as_secs() / 60 * 60 } else { 0 })
+    }
+
     /// Whether [`wall_time`](Self::wall_time) may be about to leap, as agreeing takes a moment.
     pub fn time_may_leap(&self, now: Instant) -> bool {
         self.clock.may_leap(now)

@@ -6,7 +6,8 @@
 //! log/mark         how far they had got
 //! log/rewritten    likewise, for those to which it copies old records
 //! log/snapshots/
-//! damaged/         the last log that was set aside, for the operator to examine and delete
+//! damaged/         what was set aside, for the operator to examine and delete: the last damaged
+//!                  log, and each that has diverged, in diverged-N/
 //! ```
 
 use std::collections::{BTreeMap, VecDeque};
@@ -90,14 +91,23 @@ pub(super) fn recover(
     match attempt() {
         Err(error @ DiskError::Damaged(_)) => {
             tracing::error!(%error, moved_to = %damaged.display(), "rejoining with an empty log");
-            if damaged.exists() {
-                fs::remove_dir_all(&damaged).map_err(failed)?;
+            let holds_sound_logs = !diverged_places(dir).is_empty();
+            let place = if holds_sound_logs { damaged.join("log") } else { damaged.clone() };
+            if place.exists() {
+                fs::remove_dir_all(&place).map_err(failed)?;
             }
-            fs::rename(&log, &damaged).map_err(failed)?;
+            fs::rename(&log, place).map_err(failed)?;
             attempt()
         }
         outcome => outcome,
     }
+}
+
+/// The places to which [`set_aside`] has moved things.
+pub(super) fn diverged_places(dir: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir.join("damaged")).into_iter().flatten().flatten();
+    let places = entries.filter(|it| it.file_name().to_string_lossy().starts_with("diverged-"));
+    places.map(|it| it.path()).collect()
 }
 
 /// This deletes nothing, as a log that has diverged is sound, and may be the one that was wanted.

@@ -144,6 +144,11 @@ impl Driver {
         disk::has_damaged_log(data_dir)
     }
 
+    /// What [`set_aside`](Self::set_aside) has moved, and the operator has yet to delete.
+    pub fn diverged_places(data_dir: &Path) -> Vec<PathBuf> {
+        disk::diverged_places(data_dir)
+    }
+
     /// Moves a stopped node's log to where a damaged one would go, so that it starts with none. A
     /// directory of what the application has `derived` from the log goes there first.
     pub fn set_aside(data_dir: &Path, derived: &Path) -> io::Result<PathBuf> {

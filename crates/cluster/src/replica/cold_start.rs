@@ -192,8 +192,8 @@ impl Replica {
                 None => missing.push(node),
             }
         }
-        let has_diverged = |node: &NodeId| self.divergences.contains(*node, context);
-        let diverged = Vec::from_iter(missing.iter().copied().filter(has_diverged));
+        let is_awaited = |node: &NodeId| awaited.contains(node) && !dead.contains(node);
+        let diverged = Vec::from_iter(context.diverged().filter(is_awaited));
         if !diverged.is_empty() {
             return Err(ColdStart::Diverged(diverged));
         }

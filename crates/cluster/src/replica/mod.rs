@@ -47,7 +47,7 @@ use raft::eraftpb::{Message, MessageType};
 use self::adapter::{HeartbeatFields, HeartbeatResponseFields, RaftNode};
 use self::cold_start::Ballot;
 use self::delayed_ack::DelayedAck;
-use self::divergence::Divergences;
+use self::divergence::Dissents;
 use self::election::Election;
 use self::feed::Feed;
 use self::health::Freshness;
@@ -92,7 +92,7 @@ pub(crate) struct Replica {
     snapshots: Snapshots,
     election: Election,
     ballot: Option<Ballot>,
-    divergences: Divergences,
+    dissents: Dissents,
     leadership: Option<Leadership>,
     /// How many `Leading` events the application has yet to poll.
     unpolled_leadings: usize,
@@ -145,7 +145,7 @@ impl Replica {
             snapshots: Snapshots::new(shard, snapshot, context),
             election: Election::default(),
             ballot: None,
-            divergences: Divergences::default(),
+            dissents: Dissents::default(),
             leadership: None,
             unpolled_leadings: 0,
             leader: None,
@@ -184,14 +184,12 @@ impl Replica {
                     feed.overdue.note_pending(id.index, context.now);
                 }
             }
-            ShardItem::Report(report) if self.diverges_from(&report) => {
-                context.send(from, self.shard, ShardItem::Diverged);
-                self.note_divergence(from, context);
-            }
-            ShardItem::Diverged => self.note_divergence(from, context),
+            ShardItem::Diverged(dissent) => self.hear_dissent(*dissent, context),
             ShardItem::Report(report) => {
-                self.take_on(&report, context);
-                self.hear_report(report, context);
+                if self.compare_branches(&report, context) {
+                    self.take_on(&report, context);
+                    self.hear_report(report, context);
+                }
             }
             ShardItem::RecoveryVoteRequest { envelope, founding } => {
                 self.handle_recovery_vote_request(envelope, founding, context)

@@ -158,6 +158,23 @@ fn a_log_with_a_rotten_entry_record_or_snapshot_is_set_aside() {
     }
 }
 
+/// Bug SC7.
+#[test]
+fn damage_to_a_log_does_not_delete_a_history_that_was_set_aside() {
+    let mut rack = Rack::serving(3);
+    rack.write("in the log");
+    rack.write("and more");
+    rack.settle();
+    rack.stop(0);
+    let kept = rack.dir(0).join("damaged/diverged-1/archive");
+    fs::create_dir_all(&kept).unwrap();
+    rot(log_file(&rack, 0), b"in the log");
+    rack.start(0);
+    assert!(kept.exists());
+    assert!(rack.dir(0).join("damaged/log/entries").exists());
+    rack.settle();
+}
+
 #[test]
 fn a_lone_node_with_a_damaged_log_does_not_found_a_new_cluster() {
     let mut rack = Rack::serving(1);

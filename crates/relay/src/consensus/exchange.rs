@@ -84,6 +84,7 @@ pub(super) struct Health {
     pub(super) is_disk_full: bool,
     pub(super) knows_time: bool,
     pub(super) clocks_agree: bool,
+    pub(super) clock_lag: Duration,
     pub(super) time_may_leap: bool,
 }
 
@@ -98,6 +99,7 @@ impl Health {
             is_disk_full: cluster.is_disk_full(),
             knows_time: cluster.knows_time(),
             clocks_agree: cluster.clocks_agree(),
+            clock_lag: cluster.clock_lag(),
             time_may_leap: cluster.time_may_leap(now),
         }
     }

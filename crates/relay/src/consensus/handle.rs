@@ -344,6 +344,10 @@ impl Handle {
         self.view.health.knows_time
     }
 
+    pub fn clock_lag(&self) -> Duration {
+        self.view.health.clock_lag
+    }
+
     pub fn clocks_agree(&self) -> bool {
         self.view.health.clocks_agree
     }

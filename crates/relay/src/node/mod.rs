@@ -248,6 +248,7 @@ impl Node {
         self.now = Now { wall_ms: agreed_ms.max(self.sequencer.logged_ms()), ..now };
         self.sequencer.doubt_time(self.now, self.cluster.time_may_leap());
         self.sequencer.set_clocks_agree(self.cluster.clocks_agree());
+        self.sequencer.set_clock_lag(self.cluster.clock_lag());
         self.batch_timer.handle_time(now);
         self.archive.tick(now.instant - self.started);
     }
@@ -256,6 +257,11 @@ impl Node {
     /// the Unix epoch. A majority of the nodes has voted for it. It is zero until one is known.
     pub fn time_ms(&self) -> u64 {
         self.now.wall_ms
+    }
+
+    /// The time of the latest entry that it has applied, likewise.
+    pub fn logged_ms(&self) -> u64 {
+        self.sequencer.logged_ms()
     }
 
     /// Once any log has a time, that is a floor under a slow clock. The first has none.

@@ -32,6 +32,9 @@ pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so it 
     this one is down. After a reboot, or if `cluster.run_dir` is lost, it stays stopped until the \
     others are back, or are declared dead";
 
+const ONLY_NODE: &str = "a cluster of one has no node to spare. After a reboot, it stays stopped \
+    until you run `hawser admin resume`";
+
 /// Returns the error with which [`Relay::start`](super::Relay::start) would fail on this
 /// configuration, or else warnings of what is allowed but is probably a mistake.
 ///
@@ -108,6 +111,14 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     );
     if file.cluster.may_found && config.log_dir().exists() {
         warnings.push("`cluster.may_found` is on, though this node has run before".into());
+    }
+    let nodes = match &running {
+        Some(status) => status.nodes.iter().filter(|it| it.standing.is_member()).count(),
+        None => config.federation.nodes.iter().filter(|it| it.listed).count(),
+    };
+    let timing = config.cluster().timing;
+    if nodes == 1 && !timing.list_lifetime.is_zero() && !timing.resumes_unaided {
+        warnings.push(ONLY_NODE.into());
     }
     if running.is_some_and(|it| it.restart_would_stop_cluster) {
         warnings.push(NO_SPARE_NODE.into());

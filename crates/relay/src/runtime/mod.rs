@@ -126,6 +126,9 @@ impl Relay {
         if config.file.disk.reserve_mib > 0 {
             disk.set_reserve(u64::from(config.file.disk.reserve_mib) << 20);
         }
+        for place in Driver::diverged_places(&config.log_dir()) {
+            disk.share_with(place.join("archive"));
+        }
         let disk = Arc::new(disk);
         check::note_ports(&config);
 

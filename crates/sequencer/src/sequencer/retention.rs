@@ -38,12 +38,17 @@ impl Sequencer {
     }
 
     /// Says whether a majority of clocks are near the time. What is logged while they are not is
-    /// kept longer, by as much as the time turns out to have been behind.
+    /// kept longer, by as much as the time may have been behind.
     pub fn set_clocks_agree(&mut self, clocks_agree: bool) {
         let since = self.clocks_disagree_since.unwrap_or(self.now);
         // The agreed time goes back when a slow clock takes over.
         let since = Now { wall_ms: since.wall_ms.min(self.now.wall_ms), ..since };
         self.clocks_disagree_since = (!clocks_agree).then_some(since);
+    }
+
+    /// Says how far the time is behind the fastest clock, while no majority agree.
+    pub fn set_clock_lag(&mut self, lag: Duration) {
+        self.clock_lag_ms = lag.as_millis() as u64;
     }
 
     /// Logs the beginning or end of a doubt about the time, in a shard that this node leads. A
@@ -58,6 +63,9 @@ impl Sequencer {
         });
         if is_doubted != is_open {
             self.propose(shard, Action::DoubtClocks(is_doubted));
+        }
+        if is_doubted && self.clock_lag_ms > self.state.shard(shard).clock_doubts.lag_ms() {
+            self.propose(shard, Action::ClockLag(self.clock_lag_ms));
         }
     }
 

@@ -186,6 +186,7 @@ impl StateMachine {
             Action::RevokeClerk(key) => state.revoked_clerks.insert(&key),
             Action::Barrier => {}
             Action::DoubtClocks(is_open) => state.clock_doubts.set_open(is_open, time_ms),
+            Action::ClockLag(lag_ms) => state.clock_doubts.note_lag(lag_ms),
             Action::Lead(key) => state.continuity.note_leader(key, previous_ms, time_ms),
             Action::Rollback { lost_ms } => state.continuity.note_lost(lost_ms),
             Action::AcknowledgeRollbacks { until_ms } => state.continuity.acknowledge(until_ms),

@@ -1,10 +1,10 @@
 //! The spans in which the log's time may have been behind the true time.
 //!
 //! Unless a majority of clocks agree, the slowest of a majority dates the log, and nobody can tell
-//! whether it is slow or the others are fast. If it was slow, the log's time leaps when it is put
-//! right, and that leap is the most by which any date in the span was early. So what was logged in a
-//! span expires as if its leaps had not happened. The same goes for a shortening of retention, whose
-//! date may have been taken from the log meanwhile. If no leap comes, nothing is kept for long.
+//! whether it is slow or the others are fast. No date in such a span is early by more than the
+//! fastest clock was ahead, nor by more than the span's length, as the time is right at its end. So
+//! what was logged in a span expires later by the lesser of those, however the clock is put right.
+//! The same goes for a shortening of retention, whose date may have been taken from the log meanwhile.
 
 use hawser_protocol::wire::Retention;
 use serde::{Deserialize, Serialize};
@@ -19,8 +19,16 @@ pub(crate) struct ClockDoubts(Vec<Doubt>);
 struct Doubt {
     began_ms: u64,
     ended_ms: Option<u64>,
-    /// The sum of the leaps that the log's time has made in it.
-    leapt_ms: u64,
+    /// The most by which a clock was seen to be ahead. The leaps of the log's time are added, as the
+    /// right clock may not have been heard.
+    lag_ms: u64,
+}
+
+impl Doubt {
+    /// The most by which a date in it can be early, as of this time.
+    fn error_ms(&self, time_ms: u64) -> u64 {
+        self.lag_ms.min(self.ended_ms.unwrap_or(time_ms) - self.began_ms)
+    }
 }
 
 impl ClockDoubts {
@@ -36,7 +44,7 @@ impl ClockDoubts {
         }
         match self.0.last_mut().filter(|it| it.ended_ms.is_none_or(|at| time_ms - at <= STOP_MS)) {
             Some(last) => last.ended_ms = (!is_open).then_some(time_ms),
-            None => self.0.push(Doubt { began_ms: time_ms, ended_ms: None, leapt_ms: 0 }),
+            None => self.0.push(Doubt { began_ms: time_ms, ended_ms: None, lag_ms: 0 }),
         }
     }
 
@@ -45,7 +53,18 @@ impl ClockDoubts {
         if step_ms > STOP_MS
             && let Some(open) = self.0.last_mut().filter(|it| it.ended_ms.is_none())
         {
-            open.leapt_ms += step_ms;
+            open.lag_ms = open.lag_ms.saturating_add(step_ms);
+        }
+    }
+
+    /// The lag that is allowed for in the present span, if there is one.
+    pub(crate) fn lag_ms(&self) -> u64 {
+        self.0.last().filter(|it| it.ended_ms.is_none()).map_or(0, |it| it.lag_ms)
+    }
+
+    pub(super) fn note_lag(&mut self, lag_ms: u64) {
+        if let Some(open) = self.0.last_mut().filter(|it| it.ended_ms.is_none()) {
+            open.lag_ms = open.lag_ms.max(lag_ms);
         }
     }
 
@@ -54,9 +73,9 @@ impl ClockDoubts {
         // The margins are for a leap too small to tell from a quiet spell, and for the time that a
         // leader takes to log a doubt.
         let cutoff_ms =
-            |it: &Doubt| setting.cutoff_ms(time_ms.saturating_sub(it.leapt_ms + STOP_MS));
+            |it: &Doubt| setting.cutoff_ms(time_ms.saturating_sub(it.error_ms(time_ms) + STOP_MS));
         let oldest_ms = |it: &Doubt| cutoff_ms(it).max(it.began_ms.saturating_sub(STOP_MS));
-        self.0.retain(|it| it.ended_ms.is_none_or(|at| cutoff_ms(it) + it.leapt_ms <= at));
+        self.0.retain(|it| it.ended_ms.is_none_or(|at| cutoff_ms(it) + it.error_ms(time_ms) <= at));
         self.0.iter().map(oldest_ms).min().unwrap_or(u64::MAX)
     }
 }

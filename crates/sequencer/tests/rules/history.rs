@@ -148,6 +148,28 @@ fn a_message_that_a_slow_clock_dated_is_kept_for_as_much_longer_as_that_was_behi
     }
 }
 
+/// Bug SC1. If the other clock was fast instead, nothing is kept for longer than the doubt lasted.
+#[test]
+fn a_slow_clock_that_is_put_right_gradually_cuts_no_message_short() {
+    for (lag_hours, gained_hours) in [(48, 48), (600_000, 0)] {
+        let mut dock = Dock::open(2);
+        dock.node.host.sequencer.set_clocks_agree(false);
+        dock.post(1, 1);
+        for hour in 0..=gained_hours {
+            let sequencer = &mut dock.node.host.sequencer;
+            sequencer.set_clocks_agree(false);
+            sequencer.set_clock_lag(std::time::Duration::from_secs((lag_hours - hour) * 3600));
+            dock.node.skip_days(1.0 / 24.0);
+            if hour == 24 {
+                dock.node.fail_over();
+            }
+        }
+        dock.node.host.sequencer.set_clocks_agree(true);
+        dock.node.skip_days(0.001);
+        assert_kept_for_its_thirty_days(dock);
+    }
+}
+
 #[test]
 fn a_shortening_that_a_slow_clock_dated_does_not_cut_earlier_messages_short() {
     assert_kept_for_its_thirty_days(send_in_doubt(5.0, |dock| {

@@ -61,6 +61,7 @@ struct Inside {
     own_disk: Option<DiskSpace>,
     log_blocked: bool,
     time_ms: u64,
+    logged_ms: u64,
     clocks_agree: bool,
     egress_delay: Duration,
     regional_delay: Duration,
@@ -151,9 +152,9 @@ impl Report {
             nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
             list_version: inside.cluster.list_version,
             called_off_in: inside.cluster.called_off_in,
-            list_term_ms: (inside.cluster.list_term.as_ref())
-                .map(|term| term.start.as_millis() as u64..term.end.as_millis() as u64),
-            list_expired: inside.cluster.cold_start == Some(ColdStart::Expired),
+            list_term_ms: inside.list_term_ms(config),
+            list_expired: inside.cluster.cold_start == Some(ColdStart::Expired)
+                && inside.knows_when_it_ran(),
             completion_delay_s: inside.cluster.completion_delay.as_secs(),
             nodes: inside.nodes.clone(),
             shards: inside.shards(config),
@@ -208,6 +209,7 @@ impl Inside {
             own_disk: node.disk_space(node.cluster().id()),
             log_blocked: node.cluster().is_disk_full(),
             time_ms: node.time_ms(),
+            logged_ms: node.logged_ms(),
             clocks_agree: node.cluster().clocks_agree(),
             egress_delay: node.cluster().egress_delay(),
             regional_delay: node.cluster().regional_delay(),
@@ -220,6 +222,18 @@ impl Inside {
             node: node.stats(),
             archive: archive.stats(),
         }
+    }
+
+    /// Release 0.1.0 never dated its list, so the logs' last time stands in.
+    fn list_term_ms(&self, config: &Config) -> Option<std::ops::Range<u64>> {
+        let lifetime_ms = config.cluster().timing.list_lifetime.as_millis() as u64;
+        let dated_ms = self.cluster.list_term.as_ref().map(|term| term.start.as_millis() as u64);
+        let start_ms = dated_ms.unwrap_or(self.logged_ms);
+        (lifetime_ms > 0).then(|| start_ms..start_ms + lifetime_ms)
+    }
+
+    fn knows_when_it_ran(&self) -> bool {
+        self.cluster.list_term.is_some() || self.cluster.shards.iter().all(|it| it.lag == 0)
     }
 
     fn name(&self, id: NodeId, config: &Config) -> String {
@@ -235,6 +249,11 @@ impl Inside {
         let slow = Vec::from_iter(slow.map(|it| it.node.name.as_str()));
         match (&self.cluster.cold_start, me.map(|me| me.standing)) {
             (_, Some(Removed | Dead)) => "no longer in the cluster".into(),
+            _ if (self.log_blocked || !self.takes_fragments(config))
+                && Driver::has_damaged_log(&config.log_dir()) =>
+            {
+                "its disk is full: move or delete `log/damaged` in its `data_dir`".into()
+            }
             _ if self.log_blocked => "its disk is full: the log is waiting for room".into(),
             (Some(cold_start), _) => cold_start.explain(|id| self.name(id, config)),
             (_, Some(Joining | Leaving)) if !self.cluster.completion_delay.is_zero() => {
