@@ -342,7 +342,8 @@ fn disks_whose_list_was_never_dated_are_dated_by_their_logs() {
     let mut fleet = fixture("0.1.0/federation", 3 * 24 * 60);
     let path = fleet.path(0, "relay.toml");
     let settings = fs::read_to_string(&path).unwrap();
-    fs::write(path, settings.replace("[cluster]", "[cluster]\nlist_lifetime_s = 86400")).unwrap();
+    fs::write(path, settings.replace("\n[cluster]", "\n[cluster]\nlist_lifetime_s = 86400"))
+        .unwrap();
     fleet.launch(0);
     let dated_s = eventually("the log's date", || {
         fleet.get(0, "/healthz")?;
