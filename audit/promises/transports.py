@@ -199,7 +199,7 @@ def lost_echoes(make):
                 print(texts[0], file=sender.stdin, flush=True)
                 wait_until(lambda: ben.texts(group), "she is connected")
                 firewall(f"{EITHER} sport 7400 drop")
-                sender.stdin.write("\n".join(texts[1:]))
+                sender.stdin.write("\n".join(texts[1:]) + "\n")
                 sender.stdin.close()
                 time.sleep(1)
                 if fault == "changes relay":
@@ -218,7 +218,7 @@ def lost_echoes(make):
                 backup = shutil.copytree(ana.home, world.folder / ana.name, ignore=shutil.ignore_patterns("*.sock"))
                 shutil.rmtree(ana.home)
                 shutil.copytree(backup, ana.home)
-            answers = ana.must("send", group, "--once", "burst", lines="\n".join(texts))
+            answers = ana.must("send", group, "--once", "burst", lines="\n".join(texts) + "\n")
             ana.say(group, "last")
             hers, his = ([(it["record"], it["text"]) for it in phone.read(group) if it["kind"] == "message"] for phone in (ana, ben))
             is_same = hers == his and his[:-1] == [(it.get("record"), text) for it, text in zip(answers, texts, strict=True)]

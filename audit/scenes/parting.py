@@ -27,7 +27,7 @@ def play(port, relays, draw):
         for verb in changes:
             admin.must(verb, group, leaver.name)
         port.settle([leaver])
-        leaver.post(group, numbers, ["send", group], "\n".join(texts), "60s")
+        leaver.post(group, numbers, ["send", group], "\n".join(texts) + "\n", "60s")
 
     # The first line fails with its seat, and the rest go. Then the first goes, and the rest cannot.
     admin.must("remove", group, leaver.name)

@@ -38,7 +38,7 @@ pub(crate) struct Measures {
     /// What was left out of waits because all who could have acted were offline.
     pub(crate) offline_in_catch_up: Histogram,
     pub(crate) offline_in_change: Histogram,
-    pub(crate) offline_in_send: Histogram,
+    pub(crate) offline_in_delivery: Histogram,
     /// Equal slices of the measured time: its days, if it is accelerated.
     pub(crate) slices: Vec<Slice>,
     /// For each fault.
@@ -170,7 +170,7 @@ impl Measures {
         self.held.merge(&other.held);
         self.offline_in_catch_up.merge(&other.offline_in_catch_up);
         self.offline_in_change.merge(&other.offline_in_change);
-        self.offline_in_send.merge(&other.offline_in_send);
+        self.offline_in_delivery.merge(&other.offline_in_delivery);
         for (ours, theirs) in self.slices.iter_mut().zip(&other.slices) {
             ours.waits.merge(&theirs.waits);
             ours.slow += theirs.slow;
@@ -188,8 +188,11 @@ impl Measures {
     pub(crate) fn coarsen(&mut self) {
         let deliveries = self.deliveries.iter_mut().flat_map(|d| [&mut d.wait, &mut d.excess]);
         let rest = [&mut self.catch_up, &mut self.returning, &mut self.lateness, &mut self.held];
-        let offline =
-            [&mut self.offline_in_catch_up, &mut self.offline_in_change, &mut self.offline_in_send];
+        let offline = [
+            &mut self.offline_in_catch_up,
+            &mut self.offline_in_change,
+            &mut self.offline_in_delivery,
+        ];
         deliveries
             .chain(&mut self.changes)
             .chain(rest)

@@ -10,6 +10,7 @@ use hawser_workload::{DeviceId, PastKind, Time};
 use super::catch_up::CatchUp;
 use super::chain::Chain;
 use super::messages::{Message, Messages, Outcome};
+use super::offline;
 use super::rosters::Rosters;
 use super::scope::Scope;
 use super::seat::Seat;
@@ -165,8 +166,12 @@ fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) 
     };
     scope.setting.catch_up.owed(device, owed_since, t);
     if message.steady && plan.steady(device, scope.id, at) && scope.has_good_link(message.sender) {
-        let (due, floor) =
-            (message.due + message.offline, plan.floor(message.sender, scope.id, device));
+        let unread = message.first_seen.max(message.due)..t;
+        let offline = message.offline + offline::of_device(plan, device, unread);
+        if !offline.is_zero() {
+            scope.findings.measures.offline_in_delivery.record(offline.into());
+        }
+        let (due, floor) = (message.due + offline, plan.floor(message.sender, scope.id, device));
         if let Some(link) = plan.workload().link_of(device) {
             let class = named(scope).map_or(0, |named| 1 + named);
             let (_, excess) = &mut scope.findings.measures.links[link].excess[class];

@@ -231,9 +231,6 @@ impl Message {
         if measured {
             measures.hold(at, self.due);
         }
-        if self.steady && !self.offline.is_zero() {
-            measures.offline_in_send.record(self.offline.into());
-        }
 
         let answered = match self.outcome {
             Outcome::Acked(t) => t,

@@ -15,6 +15,9 @@ const IN_FLIGHT: Duration = Duration::from_secs(1);
 
 /// How much of `span` the device was offline for.
 pub(super) fn of_device(plan: &Plan, device: DeviceId, span: Range<Time>) -> Duration {
+    if plan.online(device, span.start, span.end) {
+        return Duration::ZERO;
+    }
     uncovered(span.clone(), online(plan, device, span).collect())
 }
 

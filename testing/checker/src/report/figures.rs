@@ -123,7 +123,7 @@ impl Figures {
             offline: [
                 ("catch_up", measures.offline_in_catch_up.spread()),
                 ("change", measures.offline_in_change.spread()),
-                ("send", measures.offline_in_send.spread()),
+                ("delivery", measures.offline_in_delivery.spread()),
             ],
             stalls: measures.stalls.iter().map(|stall| stall.ms()).collect(),
             moments: moments.collect(),

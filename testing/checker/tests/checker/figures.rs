@@ -215,11 +215,14 @@ fn a_planned_absence_is_no_wait_for_what_no_relay_had_before_it() {
     for figure in [&report["wait_ms"]["all"], &report["change_wait_ms"]["rotate"]] {
         assert!((6000.0..10_000.0).contains(&figure["max"].as_f64().unwrap()), "{figure}");
     }
-    is_about(&report["offline_ms"]["send"]["max"], 30_000.0);
+    is_about(&report["offline_ms"]["delivery"]["max"], 30_000.0);
     // Those who stay could not have made the change for an asker whom no relay had heard.
     let report = after_an_outage(40.0, 100).whole().json();
     is_about(&report["offline_ms"]["change"]["p50"], 30_000.0);
     assert!(report["wait_ms"]["all"]["max"].as_f64().unwrap() > 38_000.0);
+    // Nor can a recipient read before it is back.
+    let report = after_an_outage(11.0, 100).whole().json();
+    assert!((9000.0..11_000.0).contains(&report["wait_ms"]["hall"]["max"].as_f64().unwrap()));
 }
 
 #[test]
