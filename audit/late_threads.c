@@ -1,4 +1,4 @@
-// Preloaded, this holds tokio's new threads until the program's destructors have run, as a busy machine may.
+// Preloaded, this holds tokio's threads, all but its one worker, until the program's destructors have run, as a busy machine may.
 
 #define _GNU_SOURCE
 #include <pthread.h>
@@ -7,10 +7,10 @@
 #include <string.h>
 #include <unistd.h>
 
-static atomic_int is_exiting;
+static atomic_int is_exiting, threads;
 
 int pthread_setname_np(pthread_t thread, const char *name) {
-  if (strncmp(name, "tokio", 5)) return 0;
+  if (strncmp(name, "tokio", 5) || threads++ == 0) return 0;
   while (!is_exiting) usleep(1000);
   fputs("a thread started late\n", stderr);
   return 0;

@@ -14,6 +14,8 @@ from pathlib import Path
 from search import MARK
 
 DONE, NO_SUCH, REFUSED, QUEUED, NO_ANSWER, UNKNOWN, PARTIAL, KILLED = 0, 2, 3, 4, 5, 8, 10, -9
+# A message that fails for this reason gives up its `--once` key, so a repeat may send it.
+NO_SEAT = "this device is no longer in the group"
 
 
 def digest(content):
@@ -35,6 +37,8 @@ class Person:
         self.sent, self.read, self.read_at, self.saved = {}, {}, {}, set()
         # Only a phone that is to be revoked may be left not knowing how a request ended.
         self.lost = False
+        # The messages that were given to a command, those given to several, and those that a repeat saved.
+        self.posted, self.repeated, self.resent = set(), set(), set()
         # Only an addition or removal of one of these people, who have several devices, may be done in part.
         self.divisible = set()
         # The groups in which it may be changing its keys, and how often it has asked to in each.
@@ -98,12 +102,17 @@ class Person:
     def post(self, group, numbers, words, lines, timeout):
         """Repeats a killed `--once`, as docs/cli.md says a script may."""
         code, words = KILLED, [*words, "--once", f"{group}-{numbers[0]}"]
+        messages = {(group, n) for n in numbers}
         while code in (KILLED, NO_ANSWER):
+            self.repeated.update(self.posted & messages)
+            self.posted |= messages
             code, answers = self.run(*words, lines=lines, kill_after=self.risk(), timeout=timeout)
             for n, answer in zip(numbers, answers):
                 if "refused" in answer:
-                    self.note(group, "refused", n=n)
+                    if code not in (KILLED, NO_ANSWER) or not answer["refused"].startswith(NO_SEAT):
+                        self.note(group, "refused", n=n)
                 elif "queued" not in answer:
+                    self.resent |= self.repeated & {(group, n)}
                     self.note(group, "ack", n=n, epoch=answer["epoch"], record=answer["record"])
         if code in (NO_SUCH, REFUSED, UNKNOWN):
             for n in numbers[len(answers) :]:
@@ -222,7 +231,8 @@ class Person:
             elif kind == "removed":
                 self.note(group, "removed", inf, epoch=epoch)
             elif kind == "failed" and entry["text"]:
-                self.note(group, "refused", t, n=number(entry))
+                if (group, number(entry)) not in self.resent or not entry["reason"].startswith(NO_SEAT):
+                    self.note(group, "refused", t, n=number(entry))
             elif kind == "gap":
                 self.note(group, "gap", t, record=entry["record"])
             elif kind in ("alarm", "undecryptable"):

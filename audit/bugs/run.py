@@ -18,17 +18,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).parent
-ID = r"[A-Z]{1,2}\d+"
+sys.path.insert(0, str(HERE.parent))
+from known_issues import ID, open_ids  # noqa: E402
 
 
 def ids_of(script: Path) -> set[str]:
     prefix = re.match(rf"({ID}_)*", script.stem.upper())
     return set(re.findall(ID, prefix[0]))
-
-
-def open_ids() -> set[str]:
-    issues = Path("README.md").read_text().split("## Known issues")[1]
-    return set(re.findall(ID, " ".join(re.findall(r"^- \[([^]]+)\]", issues, re.M))))
 
 
 def play(script: Path, binaries: Path, log: Path, limit_s: float) -> str:

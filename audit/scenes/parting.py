@@ -23,13 +23,14 @@ def play(port, relays, draw):
         # A command that does not wait still dials, and must not hear of a removal before it has queued its line.
         relays.cable.send_signal(signal.SIGSTOP if options else signal.SIGCONT)
         leaver.must("send", group, texts[0], "--once", f"{group}-{numbers[0]}", *options)
+        leaver.posted.add((group, numbers[0]))
         relays.cable.send_signal(signal.SIGCONT)
         for verb in changes:
             admin.must(verb, group, leaver.name)
         port.settle([leaver])
         leaver.post(group, numbers, ["send", group], "\n".join(texts) + "\n", "60s")
 
-    # The first line fails with its seat, and the rest go. Then the first goes, and the rest cannot.
+    # The first line is queued for a seat that has ended, and all go in the next. Then the first goes, and the rest cannot.
     admin.must("remove", group, leaver.name)
     resume("add", options=["--no-wait"])
     resume("remove")
