@@ -1,7 +1,10 @@
 // The generated Kotlin, on the JVM. test_bindings.py starts the relays and the bot, and runs this.
 
 import hawser.*
+import java.io.File
+import java.util.concurrent.locks.LockSupport
 import kotlin.random.Random
+import kotlin.system.measureNanoTime
 import kotlin.test.*
 import kotlinx.coroutines.*
 import kotlinx.coroutines.flow.*
@@ -65,6 +68,19 @@ suspend fun aRemovedMemberReadsNoMore(ada: Client, bram: Client, group: GroupId)
     assertFailsWith<HawserException.NotAMember> { bram.send(group, "hello?") }
 }
 
+// Bug VA12. The cancellations are spread over twice the time that an open takes.
+suspend fun cancelledOpensLeaveNoClient(folder: String, secret: Secret) = coroutineScope {
+    fun open() = launch(Dispatchers.Default) { Client.open(folder, secret).close() }
+    val openNs = List(9) { measureNanoTime { open().join() } }.sorted()[4]
+    repeat(400) {
+        val opening = open()
+        LockSupport.parkNanos(openNs * it / 200)
+        opening.cancelAndJoin()
+    }
+    fun isLock(file: File) = runCatching { file.canonicalPath.endsWith("device.lock") }.getOrDefault(false)
+    while (File("/proc/self/fd").listFiles()!!.any(::isLock)) delay(10)
+}
+
 fun main(args: Array<String>) = runBlocking {
     val (folder, forAda, forBram) = args
     val secret = Secret.Passphrase("correct horse")
@@ -84,4 +100,5 @@ fun main(args: Array<String>) = runBlocking {
     assertFailsWith<HawserException.Stopped> { ada.groups() }
     assertFailsWith<HawserException.WrongSecret> { Client.open("$folder/ada", Secret.Passphrase("guess")) }
     Client.open("$folder/ada", secret).use { assertEquals("not for Bram", it.history(group).first().text) }
+    cancelledOpensLeaveNoClient("$folder/bram", Secret.KeyFile("$folder/key"))
 }

@@ -77,6 +77,58 @@ class Processes(unittest.TestCase):
         )
 
     @scene
+    async def test_a_forked_child_does_not_keep_a_killed_parents_folder(self, relays):
+        """Bug FB8."""
+        await run(
+            relays,
+            """
+            import signal
+            async def use():
+                client = await open_client()
+                await client.catch_up()
+                return client
+            wait, done = os.pipe()
+            if (parent := os.fork()) == 0:
+                os.close(done)
+                client = asyncio.run(use())
+                if os.fork() == 0:
+                    os.read(wait, 1)
+                os.kill(os.getpid(), signal.SIGKILL)
+            assert os.waitpid(parent, 0)[1] == signal.SIGKILL
+            asyncio.run(asyncio.run(use()).stop())
+            """,
+        )
+
+    @scene
+    async def test_an_open_that_is_cancelled_as_it_ends_leaves_no_client(self, relays):
+        """Bug VA12. The library has answered, and the task has yet to take that."""
+        await run(
+            relays,
+            """
+            import pathlib
+            def is_open():
+                for it in pathlib.Path("/proc/self/fd").iterdir():
+                    try:
+                        yield it.readlink().name == "device.lock"
+                    except FileNotFoundError:
+                        pass
+            async def main():
+                loop, opening = asyncio.get_running_loop(), asyncio.ensure_future(open_client())
+                wake = loop.call_soon_threadsafe
+                def cancel_if_ready(callback, future, is_pending):
+                    wake(callback, future, is_pending)
+                    if not is_pending:
+                        wake(opening.cancel)
+                loop.call_soon_threadsafe = cancel_if_ready
+                await asyncio.wait([opening])
+                assert opening.cancelled()
+                while any(is_open()):
+                    await asyncio.sleep(0.01)
+            asyncio.run(main())
+            """,
+        )
+
+    @scene
     async def test_a_client_on_a_relative_path_outlasts_a_change_of_directory(self, relays):
         """Bug VA11."""
         await run(

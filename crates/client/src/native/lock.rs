@@ -5,23 +5,24 @@
 //! holder to let go, and keeps idle processes from slipping in first. The system drops both locks
 //! when a process dies.
 
+mod file;
+
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
+use self::file::UninheritedFile;
 use super::Error;
 
 pub(super) struct Lock {
     dir: PathBuf,
-    device: File,
-    wanted: File,
+    device: UninheritedFile,
+    wanted: UninheritedFile,
     asking: bool,
 }
 
 impl Lock {
     pub(super) fn new(dir: &Path) -> Result<Self, Error> {
-        let open = |name| {
-            File::options().create(true).append(true).open(dir.join(name)).map_err(Error::file(dir))
-        };
+        let open = |name| UninheritedFile::open(&dir.join(name)).map_err(Error::file(dir));
         let (device, wanted) = (open("device.lock")?, open("wanted.lock")?);
         Ok(Self { dir: dir.into(), device, wanted, asking: false })
     }
@@ -30,24 +31,24 @@ impl Lock {
     /// asks for it until the next call.
     pub(super) fn take(&mut self, needed: bool) -> Result<bool, Error> {
         if needed && !self.asking {
-            self.asking = self.got(self.wanted.try_lock())?;
+            self.asking = self.got(self.wanted.with(File::try_lock))?;
         }
         let first = self.asking || (!needed && !self.is_wanted()?);
-        let taken = first && self.got(self.device.try_lock())?;
+        let taken = first && self.got(self.device.with(File::try_lock))?;
         if (taken || !needed) && std::mem::take(&mut self.asking) {
-            self.wanted.unlock().map_err(Error::file(&self.dir))?;
+            self.wanted.with(File::unlock).map_err(Error::file(&self.dir))?;
         }
         Ok(taken)
     }
 
     pub(super) fn release(&self) -> Result<(), Error> {
-        self.device.unlock().map_err(Error::file(&self.dir))
+        self.device.with(File::unlock).map_err(Error::file(&self.dir))
     }
 
     /// Whether another process is waiting. Looking takes a shared lock, so it is not asking.
     pub(super) fn is_wanted(&self) -> Result<bool, Error> {
-        let free = self.got(self.wanted.try_lock_shared())?;
-        self.wanted.unlock().map_err(Error::file(&self.dir))?;
+        let free = self.got(self.wanted.with(File::try_lock_shared))?;
+        self.wanted.with(File::unlock).map_err(Error::file(&self.dir))?;
         Ok(!free)
     }
 
@@ -57,13 +58,6 @@ impl Lock {
             Err(TryLockError::WouldBlock) => Ok(false),
             Err(TryLockError::Error(error)) => Err(Error::file(&self.dir)(error)),
         }
-    }
-}
-
-/// Closing would not be enough, as a child of `fork` may share the files.
-impl Drop for Lock {
-    fn drop(&mut self) {
-        drop((self.device.unlock(), self.wanted.unlock()));
     }
 }
 
