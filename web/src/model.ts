@@ -32,6 +32,8 @@ export interface Overview {
   displayName: string;
   /** Why a new one was refused, until the user has dismissed that. */
   nameRefusal: string | null;
+  /** Whether a later invitation was used before this device’s, until the user has dismissed that. */
+  passedOver: boolean;
   /** The person's valid devices, each with the invitation that it used. */
   devices: OwnDevice[];
   /** Each is a device that has joined the account, or null if the relays rewrote its list. */
@@ -382,6 +384,7 @@ export interface Commands {
   link(_: object): { code: string; passcode: string; invitation: string };
   dismiss(_: { device: string | null }): void;
   dismissName(_: object): void;
+  dismissPassedOver(_: object): void;
   name(_: { name: string }): void;
   nameDevice(_: { device: string; name: string }): void;
   share(_: { device: string }): void;

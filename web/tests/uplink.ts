@@ -5,11 +5,16 @@
 
 import { once } from "node:events";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { BrowserContext } from "@playwright/test";
 
 const LOOPBACK = /^(localhost|127(\.\d+){3})$/;
 
 export class Uplink {
+  /** How fast the browser can send, and after how many bytes of that each connection drops. */
+  bytesPerS = Infinity;
+  dropsAfter = Infinity;
+  drops = 0;
   private open = Promise.resolve();
   private reopen?: () => void;
   private sockets = new Set<Socket>();
@@ -52,10 +57,19 @@ export class Uplink {
     const far = this.track(connect(port, host === "localhost" ? "127.0.0.1" : host));
     await once(far, "connect");
     near.write(Uint8Array.of(5, 0, 0, 1, 0, 0, 0, 0, 0, 0));
-    await Promise.all([this.carry(near, far), this.carry(far, near)]);
+    await Promise.all([this.carry(this.weaken(near), far), this.carry(far, near)]);
   }
 
-  private async carry(from: Socket, to: Socket) {
+  private async *weaken(near: Socket) {
+    let sent = 0;
+    for await (const chunk of near) {
+      if ((sent += chunk.length) > this.dropsAfter) return void this.drops++;
+      if (this.bytesPerS < Infinity) await sleep((1000 * chunk.length) / this.bytesPerS);
+      yield chunk;
+    }
+  }
+
+  private async carry(from: AsyncIterable<Buffer>, to: Socket) {
     try {
       for await (const chunk of from) (await this.open, to.write(chunk));
     } finally {

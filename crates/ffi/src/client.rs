@@ -93,6 +93,12 @@ impl Client {
         call(self.0.inspect(|device| device.identity().certificate().clone().into())).await
     }
 
+    /// Whether a later invitation of the user's was used before this device's own. It then joins
+    /// their present groups only if another of their devices shares those. Ask after enrolling.
+    pub async fn is_passed_over(&self) -> Result<bool> {
+        call(self.0.inspect(Device::is_passed_over)).await
+    }
+
     /// How the client stands. Given an earlier answer, it waits until there is another.
     #[uniffi::method(default(previous = None))]
     pub async fn connection(&self, previous: Option<Connection>) -> Result<Connection> {

@@ -232,6 +232,18 @@ class Bindings(unittest.TestCase):
         self.assertEqual(texts(await heard(ada, group, len(words) + 1)), [*words, "the end"])
 
     @scene
+    async def test_a_device_whose_invitation_was_passed_over_says_so(self, relays):
+        """Bug FB7."""
+        secret, answers = Secret.KEY_FILE(relays.key_file), []
+        await (await relays.enrol("ada")).stop()
+        earlier, later = (relays.run("invite", "ada", "--another-device") for _ in range(2))
+        for name, invitation in [("tablet", later), ("laptop", earlier)]:
+            client = await Client.enrol(relays.home(name), secret, invitation)
+            answers.append(await client.is_passed_over())
+            await client.stop()
+        self.assertEqual(answers, [False, True])
+
+    @scene
     async def test_kotlin(self, relays):
         relays.start_bot("echo", await relays.enrol_bot("echo"))
         java = ["java", f"-Djna.library.path={os.environ['BINDINGS']}", "BindingsTestKt", relays.home("jvm")]

@@ -22,6 +22,8 @@ pub(crate) struct Notes {
     pub(crate) region: u32,
     /// Whether a relay has ever accepted the device, and holds its key packages.
     pub(crate) enrolled: bool,
+    /// Whether the user has dismissed the news that this device's invitation was passed over.
+    pub(crate) knows_passed_over: bool,
     /// Why a new display name was refused, until the user has dismissed that.
     pub(crate) name_refusal: Option<String>,
     #[serde(skip_serializing)]

@@ -222,6 +222,7 @@ pub(crate) enum Request {
         device: Option<String>,
     },
     DismissName {},
+    DismissPassedOver {},
     NameDevice {
         device: String,
         name: String,
@@ -521,6 +522,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let mut shown = phone.device.announcements();
             shown.retain(|it| rows::announcement(it)["device"] == json!(device));
             phone.device.dismiss_announcements(&shown);
+            Value::Null
+        }
+        Request::DismissPassedOver {} => {
+            phone.notes.knows_passed_over = true;
             Value::Null
         }
         Request::DismissName {} => {

@@ -33,6 +33,18 @@ export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) 
           </button>
         </p>
       ))}
+      {me.passedOver && (
+        <p className="banner">
+          <TriangleAlert size={18} />
+          <span>
+            A later invitation of yours was used first, so this device does not join your present
+            groups by itself. Add it under “You and your devices” on your other one.
+          </span>
+          <button className="quiet" onClick={() => attempt(call("dismissPassedOver", {}))}>
+            Dismiss
+          </button>
+        </p>
+      )}
       {me.nameRefusal !== null && (
         <p className="banner">
           <TriangleAlert size={18} />

@@ -65,10 +65,7 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
         );
     }
     let device = client.inspect(|it| it.id().to_string()).await?;
-    let is_passed_over = |it: &Device| {
-        it.device_list().device(it.id()).is_some_and(|me| it.device_list().is_passed_over(me))
-    };
-    if client.inspect(is_passed_over).await? {
+    if client.inspect(Device::is_passed_over).await? {
         eprintln!(
             "A later invitation of yours was used first, so this device does not join your present \
              groups by itself. Run `hawser devices share {}` on your other device.",

@@ -11,6 +11,13 @@ use crate::error::CommandError;
 use crate::group::{GroupView, Status};
 
 impl Device {
+    /// Whether a later invitation of its user's was used before this device's own. It then joins her
+    /// present groups only if another device [shares](Self::share_with) them, which she must be told.
+    pub fn is_passed_over(&self) -> bool {
+        let list = self.device_list();
+        list.device(self.id()).is_some_and(|me| list.is_passed_over(me))
+    }
+
     /// Sends what the account needs. The groups must have been advanced.
     pub(super) fn advance_account(&mut self) {
         self.advance_shares();
