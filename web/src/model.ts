@@ -58,6 +58,8 @@ export interface Push {
   lacksKey: boolean;
   /** If there are any, that relay pushes only to these hosts and their subdomains. */
   hosts: string[];
+  /** Whether the relays have found that they may not contact the subscription’s service. */
+  forbidden: boolean;
   status: "off" | "pending" | "on" | "dropped";
   /** Why the relays dropped the subscription. */
   why: string | null;

@@ -25,7 +25,7 @@ const test = base.extend<{ service: PushService }>({
 });
 
 /** Has the browser allow notifications and subscribe at the service, until the test says otherwise. */
-async function subscribing(who: Phone, service: PushService) {
+async function subscribing(who: Phone, service: PushService, site = "http://127.0.0.1") {
   const keys = { p256dh: [...createECDH("prime256v1").generateKeys()], auth: [...randomBytes(16)] };
   const imitate = ({ endpoint, keys }: { endpoint: string; keys: Record<string, number[]> }) => {
     Object.defineProperty(Notification, "permission", { value: "granted" });
@@ -45,7 +45,7 @@ async function subscribing(who: Phone, service: PushService) {
     });
     ServiceWorkerRegistration.prototype.showNotification = async () => {};
   };
-  const endpoint = `http://127.0.0.1:${service.port}/ada`;
+  const endpoint = `${site}:${service.port}/ada`;
   await who.page.addInitScript(imitate, { endpoint, keys });
   return who;
 }
@@ -104,3 +104,30 @@ test("a push service that the relays forbid is named", async ({ harbor, phone, s
   await eve(["send", GROUP, "Berth 4, @ada"]);
   await expect.poll(() => service.answers.length).toBeGreaterThan(0);
 });
+
+// Bug WK4.
+for (const host of ["127.0.0.1", "localhost"]) {
+  test(`a push service at an internal address is named: ${host}`, async ({
+    harbor,
+    phone,
+    service,
+  }) => {
+    const allow = (networks: string) =>
+      reconfigure(harbor, (folder) => {
+        const settings = readFileSync(`${folder}/relay.toml`, "utf8");
+        writeFileSync(
+          `${folder}/relay.toml`,
+          settings.replace(/^(allow_networks = ).*/m, `$1[${networks}]`),
+        );
+      });
+    await allow("");
+    const { ada } = await begin(
+      harbor,
+      await subscribing(await phone(), service, `https://${host}`),
+    );
+    await ada.visit("You and your devices");
+    await ada.sees(`your operator does not allow your browser’s push service, ${host}`);
+    await allow('"127.0.0.1/32"');
+    await ada.sees(CLOSED);
+  });
+}

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use hawser_protocol::push::{GROUPS, REFRESH_MS, REPORT_MS, RETRY_MS};
-use hawser_protocol::wire::{PushCursor, PushLevel, PushReport, PushSubscription, Refusal};
+use hawser_protocol::wire::{
+    PushCursor, PushLevel, PushReport, PushSaved, PushSubscription, Refusal,
+};
 use hawser_protocol::{Denial, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +52,8 @@ pub(crate) struct PushReporter {
     pub(crate) key: Bytes,
     /// And the hosts to which it limits pushes.
     pub(crate) hosts: Vec<String>,
+    /// What a relay last said of the subscription's service.
+    pub(crate) is_forbidden: Option<bool>,
     is_asleep: bool,
     /// The earliest time to report a message, once this connection has had a report.
     earliest_ms: Option<u64>,
@@ -89,6 +93,7 @@ impl PushReporter {
             || settings.subscription.as_deref() != subscription.as_ref()
         {
             (settings.subscription, settings.is_pending) = (subscription.map(Box::new), true);
+            self.is_forbidden = None;
             cx.output.touch(Key::Push);
             self.report_now();
         }
@@ -168,8 +173,9 @@ impl PushReporter {
         PushReport { id, subscription, awake, cursors, time_ms: self.reported_ms }
     }
 
-    pub(crate) fn handle_saved(&mut self, id: u64, cx: &mut Context) {
-        if self.unanswered.take_if(|it| *it == id).is_some() {
+    pub(crate) fn handle_saved(&mut self, saved: PushSaved, cx: &mut Context) {
+        if self.unanswered.take_if(|it| *it == saved.id).is_some() {
+            self.is_forbidden = saved.is_forbidden.or(self.is_forbidden);
             self.repeat.reset();
             if std::mem::take(&mut self.settings.is_pending) {
                 cx.output.touch(Key::Push);
@@ -188,6 +194,6 @@ impl PushReporter {
         let denial = refusal.reason().because(&refusal.detail);
         self.settings.dropped = self.settings.subscription.take().map(|_| denial);
         self.settings.is_pending = true;
-        self.handle_saved(refusal.number, cx);
+        self.handle_saved(PushSaved { id: refusal.number, is_forbidden: None }, cx);
     }
 }

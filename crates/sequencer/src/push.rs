@@ -13,6 +13,7 @@ mod agenda;
 mod delivery;
 mod interest;
 mod presence;
+mod services;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::agenda::{Agenda, Task};
 pub use self::delivery::{Push, PushOutcome};
 use self::interest::Interest;
 use self::presence::Presence;
+use self::services::Services;
 use crate::entry::{PushAction, Wakefulness};
 use crate::layout::{Layout, ShardId};
 use crate::origin::{Now, Origin};
@@ -56,6 +58,7 @@ pub(crate) struct Dispatcher {
     disarmed: VecDeque<(GroupId, BTreeSet<DeviceId>)>,
     agenda: Agenda,
     reports: Buckets,
+    pub(crate) services: Services,
     pub(crate) proposals: VecDeque<(DeviceId, PushAction)>,
     pub(crate) pushes: VecDeque<Push>,
 }
@@ -103,8 +106,8 @@ struct Attempt {
 impl Dispatcher {
     pub(crate) fn new(layout: Layout) -> Self {
         let leaders = (0..layout.shards()).map(|_| None).collect();
-        let (armed, disarmed, agenda, reports, proposals, pushes) = Default::default();
-        Self { layout, leaders, armed, disarmed, agenda, reports, proposals, pushes }
+        let (armed, disarmed, agenda, reports, services, proposals, pushes) = Default::default();
+        Self { layout, leaders, armed, disarmed, agenda, reports, services, proposals, pushes }
     }
 
     pub(crate) fn lead(&mut self, shard: ShardId, state: &State, now: Now) {
@@ -159,6 +162,8 @@ impl Dispatcher {
                 "the push service no longer has this subscription, or the relay may not use it";
             return Err(Reason::Expired.because(why));
         }
+        let account = state.vouched(device)?.account;
+        let check = Push::check(device, account, Arc::clone(&subscription));
         let cursors = tidy(cursors, device, state);
         let levels = |it: &PushCursor| (it.group, it.level);
         let is_logged = |it: &Subscriber| match awake {
@@ -172,6 +177,7 @@ impl Dispatcher {
             leader.awake.insert(device, presence);
             self.agenda.add(until, Task::Presence(device));
         }
+        self.services.check(check, now);
         if is_logged {
             self.agenda.add(now, Task::Device(device));
         } else {
@@ -191,6 +197,9 @@ impl Dispatcher {
     }
 
     pub(crate) fn handle_outcome(&mut self, push: &Push, outcome: PushOutcome, now: Instant) {
+        if push.is_check() {
+            return self.services.note(push, outcome);
+        }
         let Push { device, group, record, is_mention, serial, mut alert_ms, .. } = *push;
         let Some(leader) = self.leader(device) else { return };
         let attempt = leader.attempts.get_mut(&(device, group));

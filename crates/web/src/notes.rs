@@ -46,6 +46,8 @@ pub(crate) struct Notes {
     pub(crate) lacks_push_key: bool,
     /// And the hosts to which it limited them, if any.
     pub(crate) push_hosts: Vec<String>,
+    /// Whether the relays last said that they may not contact the browser's push service.
+    pub(crate) is_push_forbidden: bool,
     /// Whether the user wants notifications, once they have said.
     pub(crate) notifying: Option<bool>,
     /// How much the history and the copies of files may take.

@@ -213,6 +213,9 @@ impl Phone {
         self.search.iter_mut().for_each(|it| it.search.forget(&history.erased));
         self.forget_files(&history.erased);
         let files = std::mem::take(&mut self.files.copies);
+        if let Some(is_forbidden) = self.device.is_push_forbidden() {
+            self.notes.is_push_forbidden = is_forbidden;
+        }
         let notes = json!(self.notes).to_string();
         let changed = self.saving_device
             || history != Changes::default()

@@ -74,7 +74,7 @@ pub(crate) fn push(device: &Device, notes: &Notes) -> Value {
         PushStatus::On => ("on", None),
         PushStatus::Dropped(denial) => ("dropped", Some(denial.detail)),
     };
-    json!({ "key": device.push_key(), "lacksKey": notes.lacks_push_key, "hosts": notes.push_hosts, "status": status, "why": why })
+    json!({ "key": device.push_key(), "lacksKey": notes.lacks_push_key, "hosts": notes.push_hosts, "forbidden": notes.is_push_forbidden, "status": status, "why": why })
 }
 
 pub(crate) fn announcement(announcement: &Announcement) -> Value {

@@ -20,10 +20,10 @@ export const isNotifying = (me: Overview, allowed: NotificationPermission) =>
   allowed === "granted" && me.notifying !== false;
 
 /** Why the relays will not push to this host, as their operator has set them up. */
-export function pushObstacle({ lacksKey, hosts }: Push, host: string | null) {
+export function pushObstacle({ lacksKey, hosts, forbidden }: Push, host: string | null) {
   if (lacksKey) return "your operator has not set up push";
   const isListed = hosts.some((it) => `.${host}`.endsWith(`.${it.toLowerCase()}`));
-  if (!host || hosts.length === 0 || isListed) return null;
+  if (!host || (!forbidden && (hosts.length === 0 || isListed))) return null;
   return `your operator does not allow your browser’s push service, ${host}`;
 }
 

@@ -146,7 +146,7 @@ impl Device {
             Kind::Retention(retention) => self.cx.learn_retention(Some(retention)),
             Kind::Receipt(receipt) => self.handle_receipt(&receipt),
             Kind::Slice(slice) => self.handle_slice(&slice),
-            Kind::PushSaved(saved) => self.push.handle_saved(saved.id, &mut self.cx),
+            Kind::PushSaved(saved) => self.push.handle_saved(saved, &mut self.cx),
             Kind::Queued(queued) => self.tell(queued.group, |it, cx| it.handle_queued(&queued, cx)),
             Kind::Retry(_) => self.retry(),
             Kind::Stalled(stall) => {

@@ -21,6 +21,12 @@ impl Device {
         &self.push.hosts
     }
 
+    /// Whether the relay that pushes to this device may not contact its push service, as when that has
+    /// only internal addresses. `None` until one has said, which takes up to 30 s.
+    pub fn is_push_forbidden(&self) -> Option<bool> {
+        self.push.is_forbidden
+    }
+
     /// Has the relays wake this device through a push service, in place of any earlier one. It ends
     /// in [`PushStatusChanged`](crate::Event::PushStatusChanged). Repeating it changes nothing.
     pub fn subscribe_push(

@@ -375,12 +375,15 @@ impl Node {
 
     /// The next push to send. Each must be answered with [`Self::handle_push_outcome`].
     pub fn poll_push(&mut self) -> Option<Push> {
-        self.sequencer.poll_push().inspect(|_| self.stats.pushes.in_flight += 1)
+        let push = self.sequencer.poll_push().inspect(|_| self.stats.pushes.in_flight += 1);
+        push.or_else(|| self.sequencer.poll_push_check())
     }
 
     /// Takes the end of a try at a push.
     pub fn handle_push_outcome(&mut self, push: &Push, outcome: PushOutcome) {
-        self.stats.pushes.count(outcome);
+        if !push.is_check() {
+            self.stats.pushes.count(outcome);
+        }
         self.sequencer.handle_push_outcome(self.now, push, outcome);
         self.drain_sequencer();
     }

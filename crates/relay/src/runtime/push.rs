@@ -168,16 +168,30 @@ impl Sender {
         if Arc::strong_count(&service) > WAITING {
             return Err(FAILED);
         }
-        let all = self.all.clone();
+        let (all, policy) = (self.all.clone(), self.policy.clone());
         Ok(async move {
             let permits = async {
                 let person = (here.acquire().await, anywhere.acquire().await);
                 (person, service.permits.acquire().await, all.acquire().await)
             };
             let Ok(_permits) = timeout(QUEUE_TIMEOUT, permits).await else { return FAILED };
+            if push.is_check() {
+                return Box::pin(check(&to, policy)).await;
+            }
             // Boxed, so that a push which only waits takes little memory.
             Box::pin(post(&service.client, &push, &to, &authorization)).await
         })
+    }
+}
+
+/// How a push would end, as far as the policy decides that. It contacts only the resolver.
+async fn check(to: &Endpoint, policy: Arc<EndpointPolicy>) -> PushOutcome {
+    let host = to.uri().host().unwrap_or_default().trim_matches(['[', ']']);
+    let Ok(name) = host.parse() else { return FAILED };
+    match timeout(REQUEST_TIMEOUT, resolve(name, policy)).await {
+        Ok(Ok(_)) => PushOutcome::Accepted,
+        Ok(Err(ResolveError::Internal)) => PushOutcome::Forbidden,
+        _ => FAILED,
     }
 }
 

@@ -63,6 +63,21 @@ impl PushOutcome {
 }
 
 impl Push {
+    pub(super) fn check(
+        device: DeviceId,
+        account: AccountId,
+        subscription: Arc<PushSubscription>,
+    ) -> Self {
+        let (group, record, is_mention, serial, alert_ms) = Default::default();
+        Self { device, account, subscription, group, record, is_mention, serial, alert_ms }
+    }
+
+    /// Whether it is for no message, and only asks if its service is [forbidden](PushOutcome::Forbidden).
+    /// Nothing is then to be sent.
+    pub fn is_check(&self) -> bool {
+        self.record == 0
+    }
+
     /// Exponential backoff after so many failures. Each device has its own jitter.
     pub(super) fn backoff(&self, failures: u32, retry_after: Duration) -> Duration {
         let wait = match failures < FREQUENT_TRIES {

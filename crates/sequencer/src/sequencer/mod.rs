@@ -38,7 +38,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Notice, PushSaved, Reason, Refusal, Request, Subject, request::Kind};
+use hawser_protocol::wire::{Notice, Reason, Refusal, Request, Subject, request::Kind};
 use hawser_protocol::{About, Denial, DeviceId, GroupId};
 
 use self::expulsions::Revokers;
@@ -326,7 +326,7 @@ impl Sequencer {
             Applied::EndingsAcknowledged => self.endings_acknowledged(shard),
             Applied::PushReported(device) => {
                 if let Some((to, id)) = self.push.note_reported(device, now.instant) {
-                    self.notify(to, PushSaved { id });
+                    self.answer_push_report(to, id);
                 }
             }
             Applied::PushSent(device, group, serial) => {

@@ -14,6 +14,11 @@ impl Sequencer {
         self.push.pushes.pop_front()
     }
 
+    /// The next [check](Push::is_check) to make, which is answered in the same way.
+    pub fn poll_push_check(&mut self) -> Option<Push> {
+        self.push.services.checks.pop_front()
+    }
+
     /// Takes the end of a try at a push.
     pub fn handle_push_outcome(&mut self, now: Now, push: &Push, outcome: PushOutcome) {
         self.now = now;
@@ -28,10 +33,17 @@ impl Sequencer {
     ) -> Result<(), Denial> {
         let id = report.id;
         if self.push.handle_report(from, report, &self.state, self.now.instant)? {
-            self.notify(from, PushSaved { id });
+            self.answer_push_report(from, id);
         }
         self.propose_for_push();
         Ok(())
+    }
+
+    pub(super) fn answer_push_report(&mut self, to: Origin, id: u64) {
+        let subscriber = self.state.subscriber(to.device);
+        let is_forbidden =
+            subscriber.and_then(|it| self.push.services.is_forbidden(&it.subscription));
+        self.notify(to, PushSaved { id, is_forbidden });
     }
 
     /// What to log with an alerting message. It can mention only other people's members who can read it.
