@@ -34,9 +34,11 @@ test("a person is added before enrolling, and a recovery code brings her group a
   await expect(found.page.getByRole("region", { name: "Request" })).toHaveCount(0);
   await lost.sees(/revoked/);
   await ada.visit("Quay");
-  await expect(
-    ada.page.locator("[data-position]", { hasText: "noor joined on a new device" }),
-  ).toHaveCount(2);
+  // Bug WP12.
+  await expect(ada.page.locator("[data-position]", { hasText: "noor joined" })).toHaveText([
+    /noor joined(?! on)/,
+    /noor joined on a new device/,
+  ]);
   await ada.say("Welcome back");
   await found.reads(["Welcome back"]);
   await expect(lost.page.getByText("Welcome back")).toHaveCount(0);

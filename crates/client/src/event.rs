@@ -315,6 +315,8 @@ pub struct Change {
     /// Those of them that came by a new invitation of somebody who was on the roll already. The
     /// committer need have had no say in that.
     pub seated: Vec<DeviceId>,
+    /// Those of the seated whose owners had never had a device in their places.
+    pub first_seated: Vec<DeviceId>,
     /// People whom it put on the roll with no device.
     pub reserved: Vec<Person>,
     /// People whose last device it removed as revoked or expired. They stay on the roll.

@@ -115,10 +115,15 @@ impl Roster {
             .map(Person::from)
             .partition(|it| roll.reserved.binary_search(&it.account).is_ok());
         let struck = roll.struck.iter().filter_map(|it| self.roll().place(*it)).map(Person::from);
+        let is_first = |device: &DeviceId| {
+            let place = next.peer(*device).and_then(|it| self.roll().place(it.account));
+            place.is_some_and(|it| it.adder.is_some() && it.devices.is_empty())
+        };
         let change = Arc::new(Change {
             committer,
             newcomers: added.iter().filter_map(|device| next.peer(*device)).collect(),
             added,
+            first_seated: roll.seated.iter().copied().filter(is_first).collect(),
             seated: roll.seated,
             reserved,
             vacated,

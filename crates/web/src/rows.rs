@@ -122,10 +122,10 @@ fn notice(kind: &Kind) -> Value {
             ..
         } => json!({
             "kind": "change",
-            "joined": people(added, |person| !staying.contains(person)),
+            "joined": people(added, |person| !staying.contains(person) || roll.first_seated.contains(person)),
             "left": people(removed, |person| !staying.contains(person)),
             "linked": people(added, |person| staying.contains(person) && !roll.seated.contains(person)),
-            "seated": names(&roll.seated),
+            "seated": names(&roll.on_new_devices()),
             "reserved": names(&roll.reserved),
             "struck": names(&roll.struck),
             "unlinked": people(removed, |person| staying.contains(person)),

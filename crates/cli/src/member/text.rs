@@ -198,7 +198,8 @@ fn change(cause: &Cause) -> Option<String> {
         }
     };
     let list = |peers: &[Peer], stays, verb| {
-        let peers = Vec::from_iter(peers.iter().filter(|it| staying.contains(&it.person) == stays));
+        let is_staying = |it| staying.contains(it) && !roll.first_seated.contains(it);
+        let peers = Vec::from_iter(peers.iter().filter(|it| is_staying(&it.person) == stays));
         let people: BTreeSet<_> = peers.iter().map(|peer| &peer.person).collect();
         let devices = if peers.len() > people.len() {
             format!(" ({} devices)", peers.len())
@@ -214,7 +215,7 @@ fn change(cause: &Cause) -> Option<String> {
         (!people.is_empty()).then(|| format!("{verb}: {}", names(people)))
     };
     let parts = [
-        named(&roll.seated, "Joined on a new device"),
+        named(&roll.on_new_devices(), "Joined on a new device"),
         list(added, false, "Joined"),
         named(&roll.reserved, "Added, with no device yet"),
         named(&roll.struck, "Removed, with no device"),

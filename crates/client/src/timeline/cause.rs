@@ -42,10 +42,20 @@ pub enum Cause {
 pub struct RollChange {
     /// Those who have a new device here, by a new invitation or a recovery code.
     pub seated: Vec<String>,
+    /// Those of them for whom it is the first here.
+    #[serde(skip)]
+    pub first_seated: Vec<String>,
     /// Those who were added with no device.
     pub reserved: Vec<String>,
     /// Those who were removed while they had no device.
     pub struck: Vec<String>,
+}
+
+impl RollChange {
+    /// Those of the seated who have had a device here before.
+    pub fn on_new_devices(&self) -> Vec<String> {
+        self.seated.iter().filter(|it| !self.first_seated.contains(it)).cloned().collect()
+    }
 }
 
 /// The first four are as release 0.1.0 stored them.
@@ -56,6 +66,8 @@ enum StoredCause {
     Rejoined(u64),
     Commit(StoredCommit),
     CommitWithRoll(StoredCommit, Box<RollChange>),
+    /// With that change's `first_seated`.
+    CommitWithFirstSeats(StoredCommit, Box<RollChange>, Vec<String>),
 }
 
 type StoredCommit = (Peer, Vec<Peer>, Vec<Peer>, Vec<String>, Option<Policy>, Vec<String>);
@@ -66,8 +78,12 @@ impl From<Cause> for StoredCause {
             Cause::Founded => Self::Founded,
             Cause::Added => Self::Added,
             Cause::Rejoined { record } => Self::Rejoined(record),
-            Cause::Commit { committer, added, removed, staying, policy, admins, roll } => {
-                Self::CommitWithRoll((committer, added, removed, staying, policy, admins), roll)
+            Cause::Commit { committer, added, removed, staying, policy, admins, mut roll } => {
+                let commit = (committer, added, removed, staying, policy, admins);
+                match std::mem::take(&mut roll.first_seated) {
+                    first if first.is_empty() => Self::CommitWithRoll(commit, roll),
+                    first => Self::CommitWithFirstSeats(commit, roll, first),
+                }
             }
         }
     }
@@ -81,6 +97,9 @@ impl From<StoredCause> for Cause {
             StoredCause::Rejoined(record) => return Self::Rejoined { record },
             StoredCause::Commit(commit) => (commit, Box::default()),
             StoredCause::CommitWithRoll(commit, roll) => (commit, roll),
+            StoredCause::CommitWithFirstSeats(commit, roll, first_seated) => {
+                (commit, Box::new(RollChange { first_seated, ..*roll }))
+            }
         };
         Self::Commit { committer, added, removed, staying, policy, admins, roll }
     }

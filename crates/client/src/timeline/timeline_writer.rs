@@ -256,7 +256,12 @@ impl TimelineWriter {
             present.chain(policy.admins.iter().filter_map(|it| awaited.get(it))).cloned()
         });
         let struck = change.struck.iter().map(|it| &it.person).filter(|it| !going.contains(it));
+        let first = change
+            .newcomers
+            .iter()
+            .filter(|it| change.first_seated.binary_search(&it.device).is_ok());
         let roll = RollChange {
+            first_seated: first.map(|it| it.person.clone()).collect(),
             seated: seated.into_iter().cloned().collect(),
             reserved: change.reserved.iter().map(|it| it.person.clone()).collect(),
             struck: struck.cloned().collect(),
@@ -323,6 +328,7 @@ mod tests {
         let newcomers = vec![tablet, peer("femi", 4)];
         let change = Change {
             seated: Vec::new(),
+            first_seated: Vec::new(),
             reserved: Vec::new(),
             vacated: Vec::new(),
             struck: Vec::new(),
