@@ -109,6 +109,30 @@ test("a jump that lands at the end passes nothing, and going to the latest does"
   await expect(ada.page).toHaveTitle("Hawser");
 });
 
+// Bug WT14.
+test("a reload finds the count of unread messages as it was last shown", async ({
+  harbor,
+  phone,
+}) => {
+  const { ada, fill } = await begin(harbor, await phone());
+  await fill(100, 99);
+  await ada.visit(GROUP);
+  await ada.tap("Go to the next mention");
+  await expect(ada.saved().last()).toBeInViewport();
+  await ada.sees("100 unread");
+  await ada.page.reload();
+  await expect(ada.page).toHaveTitle(/100/);
+  // The page leaves the chat and reloads in the very task that shows the count as gone.
+  await ada.page.evaluate(() => {
+    const leave = () =>
+      document.title === "Hawser" && (history.replaceState(null, "", "#/"), location.reload());
+    new MutationObserver(leave).observe(document.head, { childList: true, subtree: true });
+  });
+  await Promise.all([ada.page.waitForEvent("load"), ada.tap(/^Go to the latest/)]);
+  await ada.sees("eve: Crate");
+  await expect(ada.page.locator(".badge")).toHaveCount(0);
+});
+
 test("the view follows the end while a long message is typed", async ({ harbor, phone }) => {
   const { eve, ada, fill, box } = await begin(harbor, await phone());
   await fill(40);
