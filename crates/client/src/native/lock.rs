@@ -7,7 +7,8 @@
 
 mod file;
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use self::file::UninheritedFile;
@@ -52,11 +53,11 @@ impl Lock {
         Ok(!free)
     }
 
-    fn got(&self, attempt: Result<(), TryLockError>) -> Result<bool, Error> {
+    fn got(&self, attempt: io::Result<()>) -> Result<bool, Error> {
         match attempt {
             Ok(()) => Ok(true),
-            Err(TryLockError::WouldBlock) => Ok(false),
-            Err(TryLockError::Error(error)) => Err(Error::file(&self.dir)(error)),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+            Err(error) => Err(Error::file(&self.dir)(error)),
         }
     }
 }

@@ -48,13 +48,13 @@ impl UninheritedFile {
     }
 
     /// `act` must not block, as every other such file waits for it.
-    pub(super) fn with<E: From<io::Error>>(
+    pub(super) fn with<E: Into<io::Error>>(
         &self,
         act: fn(&File) -> Result<(), E>,
-    ) -> Result<(), E> {
+    ) -> io::Result<()> {
         match &table()[self.0] {
-            Slot::Open(file) => act(file),
-            _ => Err(io::Error::other("it was opened before this process was forked").into()),
+            Slot::Open(file) => act(file).map_err(E::into),
+            _ => Err(io::Error::other("it was opened before this process was forked")),
         }
     }
 }
