@@ -25,6 +25,7 @@ mod files;
 mod harsh;
 mod operator;
 mod overload;
+mod people;
 mod requests;
 mod run;
 mod shape;

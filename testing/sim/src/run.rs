@@ -1,7 +1,9 @@
 //! One run, from its seed to its verdict.
 
+mod people;
+
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_protocol::GroupId;
 use hawser_relay::link::Content;
@@ -61,6 +63,9 @@ pub fn run(seed: u64, variant: Variant) -> Outcome {
 }
 
 fn play(world: &mut World) -> Verdict {
+    if world.shape.people {
+        return people::play(world);
+    }
     let (mut operator, mut users) = (Operator::new(world), Users::new(world));
     // A siege holds every phone to deadlines, which one that gets no records cannot meet.
     if crate::harsh::on("behind") && !world.shape.hostile {
@@ -149,17 +154,32 @@ fn play(world: &mut World) -> Verdict {
 }
 
 fn storm(world: &mut World, operator: &mut Operator, users: &mut Users) -> Verdict {
-    let (mut faults, mut round) = (Faults::new(world), world.now());
+    let faults = Faults::new(world);
+    storm_with(world, operator, faults, users.next_at, |world| {
+        users.act(world);
+        users.next_at
+    })
+}
+
+/// `act` has somebody do something, first at `act_at`, and returns when to call it next.
+fn storm_with(
+    world: &mut World,
+    operator: &mut Operator,
+    mut faults: Faults,
+    mut act_at: Instant,
+    mut act: impl FnMut(&mut World) -> Instant,
+) -> Verdict {
+    let mut round = world.now();
     let end = world.now() + world.shape.storm;
     while world.now() < end {
         let look = if operator.awaits_recovery() { round.min(world.now() + GLANCE) } else { round };
-        if let Some(server) = world.run_until(look.min(users.next_at).min(faults.next_at()))? {
+        if let Some(server) = world.run_until(look.min(act_at).min(faults.next_at()))? {
             faults.spring(world, operator, server);
         }
         faults.pounce(world, operator);
         faults.act(world, operator);
-        if users.next_at <= world.now() {
-            users.act(world);
+        if act_at <= world.now() {
+            act_at = act(world);
         }
         if round <= world.now() {
             round += ROUND;

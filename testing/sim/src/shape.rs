@@ -56,6 +56,12 @@ pub struct Variant {
     // storage or expiry. See journal/decisions/full-disks-are-waited-out.md.
     #[arg(long, global = true)]
     pub small_disks: bool,
+    /// Have people block each other, link and recover devices, be hired and off-boarded, and be pushed to.
+    // This checks who is seated, and who leaves. The gain was not measured. It is off because the
+    // usual checks assume two fixed phones for each person. Give it after changing consent, the
+    // roll or push. See journal/decisions/simulate-the-whole-system.md.
+    #[arg(long, global = true, conflicts_with_all = ["crowd", "hostile"])]
+    pub people: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -63,6 +69,7 @@ pub(crate) struct Shape {
     pub(crate) plant: Option<Plant>,
     pub(crate) crowd: bool,
     pub(crate) hostile: bool,
+    pub(crate) people: bool,
     /// How many groups a connection may follow, in a run with attackers.
     pub(crate) subscriptions: Option<usize>,
     /// The nodes that found the cluster.
@@ -116,6 +123,9 @@ impl Shape {
         }
         if crate::harsh::on("members") || crate::harsh::on("replace") {
             shape.spares = 4;
+        }
+        if variant.people {
+            (shape.nodes, shape.phones) = (shape.nodes.min(5), 7);
         }
         if variant.hostile { shape.with_attackers(dice) } else { shape }
     }
@@ -191,7 +201,7 @@ impl Shape {
 
     fn draw_honest(
         dice: &mut Dice,
-        Variant { plant, crowd, hostile, small_disks }: Variant,
+        Variant { plant, crowd, hostile, small_disks, people }: Variant,
     ) -> Self {
         let nodes = match dice.between(1, 200) {
             1 => 40,
@@ -220,6 +230,7 @@ impl Shape {
             plant,
             crowd,
             hostile,
+            people,
             subscriptions: None,
             nodes,
             spares: 2,

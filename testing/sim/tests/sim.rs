@@ -95,6 +95,25 @@ fn every_promise_holds_while_disks_fill_and_empty() {
 }
 
 #[test]
+fn people_are_seated_and_woken_and_leave_only_when_they_ask() {
+    let Totals { failures, coverage, .. } =
+        run_all(0..48, Variant { people: true, ..Variant::default() });
+    assert!(
+        failures.is_empty(),
+        "`hawser-sim replay SEED --people` tells the story: {failures:#?}"
+    );
+    let deeds = ["Block", "Unblock", "Decline", "Link", "Recover", "Hire", "Enrol"];
+    for path in
+        deeds.iter().chain(&["an admin is off-boarded with a successor", "pushes that were due"])
+    {
+        assert!(
+            coverage.hits(&format!("people: {path}")) >= 5,
+            "too little of `{path}`:\n{coverage}"
+        );
+    }
+}
+
+#[test]
 fn honest_members_keep_going_whatever_attackers_send() {
     let run = |seeds| {
         let Totals { failures, coverage, .. } =

@@ -35,7 +35,7 @@ use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
-use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, UnpackedBatch};
+use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Sequencer, UnpackedBatch};
 
 use self::admission::BaseDelay;
 use self::balance::Balance;
@@ -61,6 +61,7 @@ use crate::clock::LocalClock;
 use crate::consensus::{Fences, Handle};
 use crate::latency::{RecentWorst, Stage};
 use crate::link::{Command, Publication, Update};
+pub use hawser_sequencer::{Push, PushOutcome};
 
 const TICK: Duration = Duration::from_millis(250);
 

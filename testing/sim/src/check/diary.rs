@@ -110,7 +110,7 @@ impl Diary {
         seen.chain(self.commands.iter().map(|command| command.group)).collect()
     }
 
-    pub(super) fn seen_in(&self, group: GroupId) -> impl Iterator<Item = (u64, &GroupEvent)> {
+    pub(crate) fn seen_in(&self, group: GroupId) -> impl Iterator<Item = (u64, &GroupEvent)> {
         self.events.iter().filter_map(move |(time_ms, event)| match event {
             Event::Group(id, event) if *id == group => Some((*time_ms, event)),
             _ => None,

@@ -91,7 +91,15 @@ impl Ledger {
             .count()
     }
 
-    pub(super) fn was_member(&self, group: GroupId, device: DeviceId, epoch: u64) -> bool {
+    pub(crate) fn has_seat(&self, group: GroupId, device: DeviceId) -> bool {
+        self.steps(group).last().is_some_and(|(.., roll)| roll.stays(device))
+    }
+
+    pub(crate) fn has_lost_seat(&self, group: GroupId, device: DeviceId) -> bool {
+        self.steps(group).any(|(_, before, after)| before.stays(device) && !after.stays(device))
+    }
+
+    pub(crate) fn was_member(&self, group: GroupId, device: DeviceId, epoch: u64) -> bool {
         self.had_keys(group, device, epoch)
     }
 

@@ -106,6 +106,11 @@ impl Faults {
         }
     }
 
+    /// Lets no more days pass than these.
+    pub(crate) fn within_days(self, days: u64) -> Self {
+        Self { days: self.days.min(days), ..self }
+    }
+
     pub(crate) fn next_at(&self) -> Instant {
         self.agenda.next_at().expect("there is always a next strike")
     }

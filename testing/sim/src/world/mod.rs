@@ -8,22 +8,23 @@ mod gateways;
 mod history;
 mod links;
 mod phones;
+mod pushes;
 mod servers;
 mod starvation;
 mod tripwire;
 mod volumes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_cluster::NodeId;
 use hawser_cluster::sim::Hardware;
 use hawser_mls::SigningKey;
-use hawser_protocol::Authority;
 use hawser_protocol::wire::{Federation, Relay};
+use hawser_protocol::{Authority, DeviceId, GroupId};
 use hawser_relay::link::Page;
-use hawser_relay::node::{Done, Job};
+use hawser_relay::node::{Done, Job, Push};
 use xxhash_rust::xxh3::Xxh3;
 
 use self::attackers::Hostile;
@@ -56,6 +57,7 @@ enum ServerStep {
     Preempted(starvation::Starvation),
     JobRuns(Box<Job>),
     JobReturns(Box<Done>),
+    PushReturns(Box<Push>),
     History(history::HistoryStep),
     Connects(u64),
     Frame(u64, Bytes),
@@ -88,6 +90,8 @@ pub(crate) struct World {
     pub(crate) coverage: Coverage,
     /// Answers to [`World::read_history`].
     pub(crate) pages: Vec<Page>,
+    /// The devices that a push service has taken a push for, each with its group.
+    pub(crate) pushes: BTreeSet<(DeviceId, GroupId)>,
     tripwire: Option<Tripwire>,
     pub(crate) authority: Authority,
     federation: Federation,
@@ -124,6 +128,7 @@ impl World {
             ledger: Ledger::default(),
             coverage: Coverage::default(),
             pages: Vec::new(),
+            pushes: BTreeSet::new(),
             tripwire: None,
             authority,
             federation: Federation { authority_key, regions, relays, ..Federation::default() },

@@ -9,7 +9,7 @@ use hawser_mls::rand_core::SeedableRng;
 use hawser_protocol::wire::{
     Chunk, Entry, Invitation, Message, Range, Record, RelayFrame, chunk::Rest, notice::Kind,
 };
-use hawser_protocol::{AccountId, Terms};
+use hawser_protocol::{AccountId, Clerk, Terms};
 use rand_chacha::ChaCha20Rng;
 
 use super::{Alarm, PhoneStep, World};
@@ -72,6 +72,17 @@ impl World {
         };
         let mut rng = ChaCha20Rng::from_seed(self.dice.seed());
         self.authority.invite(self.federation.clone(), terms, &mut rng).expect("the name is sound")
+    }
+
+    /// A clerk's invitation for a new person, who takes the inviter as a contact.
+    pub(crate) fn invite_as_clerk(&mut self, person: &str, inviter: AccountId) -> Invitation {
+        let (now_ms, mut rng) = (self.true_ms(), ChaCha20Rng::from_seed(self.dice.seed()));
+        let clerk = Clerk::new(&self.authority, "", now_ms + 900 * DAY_MS, &mut rng);
+        let terms =
+            Terms { serial: 1, ..Terms::new(AccountId::from_seed(person, &[]), person, now_ms) };
+        clerk
+            .invite(self.federation.clone(), terms, Some(inviter), &mut rng)
+            .expect("the name is sound")
     }
 
     /// Adds a phone. Each person has two.

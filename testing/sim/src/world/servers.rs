@@ -335,7 +335,6 @@ impl World {
     }
 
     /// Does something to a node, as its admin port would, unless it is down or frozen.
-    #[cfg(test)]
     pub(crate) fn with_node(&mut self, server: usize, act: impl FnOnce(&mut Node)) {
         let awake = !self.is_frozen(server);
         if let Some(process) = self.servers[server].process.as_mut().filter(|_| awake) {
@@ -411,6 +410,7 @@ impl World {
                 self.on_server(at, server, ServerStep::JobReturns(done));
             }
             ServerStep::JobReturns(done) => self.mail_node(server, NodeMail::Done(done)),
+            ServerStep::PushReturns(push) => self.answer_push(server, *push),
             ServerStep::GatewayWakes(index) => self.wake_porter(server, index),
             ServerStep::Preempted(starvation) => self.preempt(server, starvation),
             ServerStep::History(step) => self.step_history(server, step),
@@ -432,7 +432,7 @@ impl World {
         self.mail_node(server, NodeMail::Command(command.0, command.1, now));
     }
 
-    fn mail_node(&mut self, server: usize, mail: NodeMail) {
+    pub(super) fn mail_node(&mut self, server: usize, mail: NodeMail) {
         self.process(server).mail.push(mail);
         self.wake_node(server);
     }
@@ -558,6 +558,7 @@ impl World {
         while let Some(order) = self.process(server).node.poll_order() {
             self.mail_history(server, history::Input::Order(order));
         }
+        self.send_pushes(server);
         while let Some(job) = self.process(server).node.poll_job() {
             let mut at = self.soon(self.servers[server].job_time);
             if matches!(job.class(), Class::Reading | Class::Storing) {

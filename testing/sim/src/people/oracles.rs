@@ -1,0 +1,161 @@
+//! What must hold of people's seats, messages and pushes once everything has settled.
+
+use std::collections::BTreeSet;
+
+use hawser_client::{GroupEvent, Status};
+use hawser_protocol::{DeviceId, GroupId};
+
+use super::{People, Succession, ordinary_groups, valid_phones};
+use crate::violation::{Verdict, ensure};
+use crate::world::World;
+
+impl People {
+    /// Every valid device of a member is seated, or is reported as lacking. No place waits for a
+    /// person who has a device.
+    pub(crate) fn check_seats(&self, world: &World) -> Verdict {
+        for phone in valid_phones(world) {
+            let device = &world.phones[phone].device;
+            for group in ordinary_groups(world, phone) {
+                let awaited = device.group(group).map(|it| it.awaited()).unwrap_or_default();
+                for at in valid_phones(world) {
+                    let other = &world.phones[at].device;
+                    let is_awaited = awaited.iter().any(|it| it.account == other.account());
+                    ensure!(
+                        !is_awaited || other.is_passed_over(),
+                        Drains,
+                        "phone {at} is not given its owner's place in {group}"
+                    );
+                    let is_seated = world.ledger.has_seat(group, other.id());
+                    let is_reported = device.groups_without(other.id()).any(|it| it.id() == group)
+                        && device.device_list().valid_devices().any(|it| it.id == other.id());
+                    ensure!(
+                        other.account() != device.account() || is_seated != is_reported,
+                        Answered,
+                        "phone {phone} is wrong about whether phone {at} lacks {group}"
+                    );
+                    let is_shown =
+                        other.groups().any(|it| it.id() == group && it.status() != Status::Removed);
+                    ensure!(
+                        is_seated == is_shown || self.may_refuse(world, at, group),
+                        Delivered,
+                        "phone {at} is wrong about its seat in {group}"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// No device leaves a group or erases a message unless its owner asked, or it was removed. A
+    /// block excuses that only in a seat from which the device has not written.
+    pub(crate) fn check_exits(&self, world: &World) -> Verdict {
+        for phone in valid_phones(world) {
+            let device = &world.phones[phone].device;
+            let groups = world.ledger.groups().into_iter();
+            for group in groups.filter(|it| !self.wishes.exits.contains(&(*it, device.account()))) {
+                let mut may_refuse = self.may_refuse(world, phone, group);
+                let has_left = world.ledger.has_lost_seat(group, device.id());
+                ensure!(may_refuse || !has_left, Answered, "phone {phone} left {group} unasked");
+                for (_, event) in world.phones[phone].diary.seen_in(group) {
+                    may_refuse &= !matches!(event, GroupEvent::Saved { .. });
+                    let ends =
+                        matches!(event, GroupEvent::Declined { .. } | GroupEvent::Removed { .. });
+                    ensure!(
+                        may_refuse || !ends,
+                        Answered,
+                        "phone {phone} saw {event:?} in {group} unasked"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Every acknowledged message has reached each device that was seated then, and no other, once.
+    /// That includes requests which were never answered.
+    pub(crate) fn check_messages(&self, world: &World) -> Verdict {
+        for (&(sender, group, sent), payload) in &self.wishes.messages {
+            let epoch =
+                world.phones[sender].diary.seen_in(group).find_map(|(_, event)| match event {
+                    GroupEvent::Saved { id, epoch, .. } if *id == sent => *epoch,
+                    _ => None,
+                });
+            let Some(epoch) = epoch else { continue };
+            for reader in valid_phones(world).filter(|it| *it != sender) {
+                let events = world.phones[reader].diary.seen_in(group);
+                let copies = events
+                    .filter(|it| matches!(it.1, GroupEvent::Received(it) if it.payload == *payload))
+                    .count();
+                let owed = usize::from(world.ledger.was_member(
+                    group,
+                    world.phones[reader].device.id(),
+                    epoch,
+                ));
+                ensure!(
+                    copies == owed || (copies == 0 && self.may_refuse(world, reader, group)),
+                    Delivered,
+                    "phone {reader} has {copies} of message {sent} of phone {sender} in {group}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a phone's owner may have declined a group, or has blocked anybody who may have put her in it.
+    fn may_refuse(&self, world: &World, phone: usize, group: GroupId) -> bool {
+        let owner = world.phones[phone].device.account();
+        let mut blocked = self.wishes.blocks.iter().filter(|it| it.0 == owner);
+        self.wishes.exits.contains(&(group, owner))
+            || blocked.any(|it| self.wishes.adders.contains(&(group, it.1)))
+    }
+
+    /// The pushes that [`Self::all_talk`] should cause: one to each sleeping phone for each of its
+    /// ordinary groups in which somebody else is awake.
+    pub(crate) fn due_pushes(world: &World) -> BTreeSet<(DeviceId, GroupId)> {
+        let (awake, asleep): (Vec<_>, Vec<_>) =
+            valid_phones(world).partition(|it| world.phones[*it].online);
+        let mut due = BTreeSet::new();
+        for phone in asleep {
+            let device = &world.phones[phone].device;
+            let others =
+                awake.iter().filter(|it| world.phones[**it].device.account() != device.account());
+            let busy = BTreeSet::from_iter(others.flat_map(|it| ordinary_groups(world, *it)));
+            let groups = ordinary_groups(world, phone).into_iter().filter(|it| busy.contains(it));
+            due.extend(groups.map(|group| (device.id(), group)));
+        }
+        due
+    }
+
+    /// Those pushes have been sent, and none for a group that its phone does not show.
+    pub(crate) fn check_pushes(world: &World, due: &BTreeSet<(DeviceId, GroupId)>) -> Verdict {
+        let missing = due.difference(&world.pushes).next();
+        ensure!(missing.is_none(), Drains, "there was no push for {missing:?}");
+        for (index, phone) in world.phones.iter().enumerate() {
+            for (_, group) in world.pushes.iter().filter(|it| it.0 == phone.device.id()) {
+                let is_shown = phone.device.groups().any(|it| it.id() == *group);
+                ensure!(
+                    is_shown,
+                    Unstoppable,
+                    "phone {index} was woken for {group}, which it hides"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Succession {
+    pub(crate) fn check(&self, world: &World) -> Verdict {
+        let Self { group, successor, .. } = self;
+        for phone in valid_phones(world).filter(|it| ordinary_groups(world, *it).contains(group)) {
+            let admins =
+                world.phones[phone].device.group(*group).map(|it| it.admins()).unwrap_or_default();
+            ensure!(
+                admins == [&**successor],
+                Answered,
+                "{admins:?} run {group} for phone {phone}, and not {successor}"
+            );
+        }
+        Ok(())
+    }
+}
