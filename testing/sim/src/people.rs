@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use hawser_client::{GroupView, Intent, MessageId, PushStatus, Status};
-use hawser_protocol::wire::{Invitation, Payload, PushSubscription, Request, amendment};
+use hawser_protocol::wire::{
+    Invitation, Payload, Policy, PushSubscription, Request, Who, amendment,
+};
 use hawser_protocol::{AccountId, GroupId};
 
 use crate::dice::{DAY_MS, ms};
@@ -133,7 +135,10 @@ impl People {
             Deed::Create if self.groups == GROUPS => return None,
             Deed::Create | Deed::Add => {
                 if deed == Deed::Create {
-                    let policy = open_policy(world, phone);
+                    let policy = Policy {
+                        remove: Who::AnyoneSparingAdmins.into(),
+                        ..open_policy(world, phone)
+                    };
                     self.groups += 1;
                     group = world.with_device(phone, |it, now_ms| {
                         it.device.create_shared_group("dock", policy, now_ms).ok()

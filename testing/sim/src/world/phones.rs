@@ -78,8 +78,12 @@ impl World {
     pub(crate) fn invite_as_clerk(&mut self, person: &str, inviter: AccountId) -> Invitation {
         let (now_ms, mut rng) = (self.true_ms(), ChaCha20Rng::from_seed(self.dice.seed()));
         let clerk = Clerk::new(&self.authority, "", now_ms + 900 * DAY_MS, &mut rng);
-        let terms =
-            Terms { serial: 1, ..Terms::new(AccountId::from_seed(person, &[]), person, now_ms) };
+        let terms = Terms {
+            serial: 1,
+            // A member seats nobody whose invitation is old by its own clock, and some here are weeks fast.
+            enrol_within_ms: 900 * DAY_MS,
+            ..Terms::new(AccountId::from_seed(person, &[]), person, now_ms)
+        };
         clerk
             .invite(self.federation.clone(), terms, Some(inviter), &mut rng)
             .expect("the name is sound")
