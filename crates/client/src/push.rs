@@ -174,7 +174,13 @@ impl PushReporter {
     }
 
     pub(crate) fn handle_saved(&mut self, saved: PushSaved, cx: &mut Context) {
-        if self.unanswered.take_if(|it| *it == saved.id).is_some() {
+        if let Some(time_ms) = saved.overtaken_ms {
+            // The device's idea of the log's time may be behind.
+            self.reported_ms = self.reported_ms.max(time_ms);
+            if self.unanswered == Some(saved.id) {
+                self.report_now();
+            }
+        } else if self.unanswered.take_if(|it| *it == saved.id).is_some() {
             self.is_forbidden = saved.is_forbidden.or(self.is_forbidden);
             self.repeat.reset();
             if std::mem::take(&mut self.settings.is_pending) {
@@ -194,6 +200,6 @@ impl PushReporter {
         let denial = refusal.reason().because(&refusal.detail);
         self.settings.dropped = self.settings.subscription.take().map(|_| denial);
         self.settings.is_pending = true;
-        self.handle_saved(PushSaved { id: refusal.number, is_forbidden: None }, cx);
+        self.handle_saved(PushSaved { id: refusal.number, ..PushSaved::default() }, cx);
     }
 }

@@ -83,17 +83,21 @@ struct Leader {
 }
 
 impl Leader {
-    /// Refuses a report that another node has held up until after a later one. An earlier leader may
-    /// have had one from any time before this term, and need not have logged it.
-    fn check_order(&mut self, device: DeviceId, time_ms: u64, now: Instant) -> Result<(), Denial> {
-        let is_later =
-            |&(latest_ms, at): &(u64, Instant)| latest_ms > time_ms && now < at + ORDERING;
-        if time_ms > 0 && self.reported.get(&device).or(self.began.as_ref()).is_some_and(is_later) {
-            return Err(Reason::Unavailable.because("a later report may have come"));
-        }
-        self.reported.insert(device, (time_ms, now));
-        Ok(())
+    /// The time that a report should have had, if another node may have held it up until after a later
+    /// one. An earlier leader may have had one from any time before this term, and need not have logged it.
+    fn overtaken_ms(&self, device: DeviceId, time_ms: u64, now: Instant) -> Option<u64> {
+        let &(latest_ms, at) = self.reported.get(&device).or(self.began.as_ref())?;
+        ((1..latest_ms).contains(&time_ms) && now < at + ORDERING).then_some(latest_ms)
     }
+}
+
+/// What has become of a report.
+pub(crate) enum Reported {
+    Saved,
+    /// [`Dispatcher::note_reported`] will say when it is saved.
+    Proposed,
+    /// A report of this time may have come before it.
+    Overtaken(u64),
 }
 
 struct Attempt {
@@ -126,14 +130,13 @@ impl Dispatcher {
         self.leaders.iter_mut().flatten().for_each(|it| it.unreviewed = Some(DeviceId::default()));
     }
 
-    /// Returns whether the report can be answered now. If not, [`Self::note_reported`] will say when.
     pub(crate) fn handle_report(
         &mut self,
         origin: Origin,
         report: PushReport,
         state: &State,
         now: Instant,
-    ) -> Result<bool, Denial> {
+    ) -> Result<Reported, Denial> {
         let PushReport { id, subscription, awake, cursors, time_ms } = report;
         let device = origin.device;
         if cursors.len() > GROUPS {
@@ -142,8 +145,11 @@ impl Dispatcher {
         subscription.iter().try_for_each(|it| it.check())?;
         self.charge_report(device, cursors.len(), state, now)?;
 
-        let Some(leader) = self.leader(device) else { return Ok(false) };
-        leader.check_order(device, time_ms, now)?;
+        let Some(leader) = self.leader(device) else { return Ok(Reported::Proposed) };
+        if let Some(latest_ms) = leader.overtaken_ms(device, time_ms, now) {
+            return Ok(Reported::Overtaken(latest_ms));
+        }
+        leader.reported.insert(device, (time_ms, now));
         leader.awake.remove(&device);
         leader.kept_until.remove(&device);
         leader.adders.remove(&device);
@@ -151,10 +157,10 @@ impl Dispatcher {
             (state.subscriber(device), !leader.unapplied.contains_key(&device));
         let Some(subscription) = subscription.map(Arc::from) else {
             if is_current && logged.is_none() {
-                return Ok(true);
+                return Ok(Reported::Saved);
             }
             self.log_report(device, PushAction::Unsubscribe, Some((origin, id)));
-            return Ok(false);
+            return Ok(Reported::Proposed);
         };
         let logged = logged.filter(|it| it.subscription == subscription);
         if logged.is_some_and(|it| it.is_dropped) {
@@ -185,7 +191,7 @@ impl Dispatcher {
             let action = PushAction::Report { subscription, wakefulness, cursors };
             self.log_report(device, action, Some((origin, id)));
         }
-        Ok(is_logged)
+        Ok(if is_logged { Reported::Saved } else { Reported::Proposed })
     }
 
     pub(crate) fn handle_sleep(&mut self, origin: Origin, state: &State, now: Instant) {

@@ -6,7 +6,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use super::Sequencer;
 use crate::entry::{Action, Alert};
 use crate::origin::{Now, Origin};
-use crate::push::{Push, PushOutcome};
+use crate::push::{Push, PushOutcome, Reported};
 
 impl Sequencer {
     /// The next push to send. Each must be answered with [`Self::handle_push_outcome`].
@@ -32,8 +32,12 @@ impl Sequencer {
         report: PushReport,
     ) -> Result<(), Denial> {
         let id = report.id;
-        if self.push.handle_report(from, report, &self.state, self.now.instant)? {
-            self.answer_push_report(from, id);
+        match self.push.handle_report(from, report, &self.state, self.now.instant)? {
+            Reported::Saved => self.answer_push_report(from, id),
+            Reported::Proposed => {}
+            Reported::Overtaken(time_ms) => {
+                self.notify(from, PushSaved { id, is_forbidden: None, overtaken_ms: Some(time_ms) })
+            }
         }
         self.propose_for_push();
         Ok(())
@@ -43,7 +47,7 @@ impl Sequencer {
         let subscriber = self.state.subscriber(to.device);
         let is_forbidden =
             subscriber.and_then(|it| self.push.services.is_forbidden(&it.subscription));
-        self.notify(to, PushSaved { id, is_forbidden });
+        self.notify(to, PushSaved { id, is_forbidden, overtaken_ms: None });
     }
 
     /// What to log with an alerting message. It can mention only other people's members who can read it.

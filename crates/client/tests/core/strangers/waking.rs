@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use hawser_client::Intent;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, Policy, request};
+use hawser_protocol::wire::{Payload, Policy, notice, request};
 use hawser_sequencer::PushOutcome::Accepted;
 
 use super::blocking::{PEST, add_victim, block, create};
@@ -127,6 +127,24 @@ fn a_report_that_was_held_up_does_not_undo_a_later_one_across_a_failover() {
     world.phones[VICTIM].device.set_push_muted(real, false, world.now_ms);
     world.settle();
     world.relay.fail_over();
+    world.go_offline(VICTIM);
+    assert!(wakes(&mut world, FRIEND, real));
+}
+
+#[test]
+fn a_device_that_is_behind_the_logs_time_can_subscribe_after_a_failover() {
+    let (mut world, real) = scene(0);
+    world.tamper = Box::new(|_, mut it| {
+        if let Some(notice::Kind::Ready(ready)) = &mut it.kind {
+            ready.time_ms -= 3_600_000;
+        }
+        vec![it]
+    });
+    super::reconnect(&mut world);
+    world.relay.fail_over();
+    let began_ms = world.now_ms;
+    subscribe(&mut world, VICTIM, "first");
+    assert!(world.now_ms - began_ms < 10_000);
     world.go_offline(VICTIM);
     assert!(wakes(&mut world, FRIEND, real));
 }
