@@ -112,7 +112,8 @@ impl Device {
         let (since, adder) = (group.place_since(self.account()), pending.adder.account);
         let is_proven =
             pending.is_proven || pending.paused.is_some() || self.was_shown_as(adder, id, since);
-        let (epoch, admins) = (group.open_epochs().0, group.admins());
+        // Who runs the group tells whose request it is only as it is entered.
+        let (epoch, admins) = (group.open_epochs().0, &[][..]);
         let bytes = self.cx.config.unaccepted.unwrap_or_default().bytes;
         let may_examine = !is_proven && self.blocks.may_examine(adder, bytes);
         let may_be_contact =

@@ -109,10 +109,6 @@ impl Group {
         (first, epochs.last().unwrap_or(first))
     }
 
-    pub(crate) fn admins(&self) -> &[AccountId] {
-        self.roster().map_or(&[], |it| &it.policy().admins)
-    }
-
     /// Whether it is a request whose Entry may show more than the offer did.
     pub(crate) fn awaits_examination(&self) -> bool {
         self.roster().is_none()

@@ -243,3 +243,17 @@ fn a_new_phone_that_is_seated_with_another_device_keeps_its_owners_groups() {
 fn a_new_phone_that_is_seated_after_a_month_keeps_its_owners_groups() {
     assert_recovery_keeps_the_group(false, 32 * DAY_MS);
 }
+
+/// Bug SP1.
+#[test]
+fn a_request_outlasts_a_blocked_persons_becoming_its_only_admin() {
+    let (mut world, _) = scene(2);
+    block(&mut world, VICTIM, "stranger0");
+    let group = create(&mut world, 3, Policy::default());
+    world.grant(3, group, Intent::Add(vec![world.id(PEST)]));
+    add_victim(&mut world, 3, group);
+    world.grant(3, group, Intent::Leave);
+    world.run(10_000);
+    assert_eq!(world.view(PEST, group).admins(), ["stranger0"]);
+    assert!(lists(&world, VICTIM, group), "it was erased unasked");
+}
