@@ -249,6 +249,17 @@ pub(crate) fn attend(world: &mut World) {
     }
 }
 
+/// Has users stop waiting for their departures. A member for whom the group is a paused request commits none.
+pub(crate) fn walk_out(world: &mut World) {
+    for phone in Vec::from_iter(valid_phones(world)) {
+        let device = &world.phones[phone].device;
+        let departing = device.groups().filter(|it| it.is_departing(device.id()));
+        for group in Vec::from_iter(departing.map(|it| it.id())) {
+            _ = world.with_device(phone, |it, now_ms| it.device.decline(group, now_ms));
+        }
+    }
+}
+
 /// A group's only admin, who is off-boarded, and the member who is named to succeed her.
 pub(crate) struct Succession {
     group: GroupId,

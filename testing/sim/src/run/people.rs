@@ -4,7 +4,7 @@ use super::{DRAIN, PONDERING, ROUND, is_quiet, nothing_is_lost, storm_with};
 use crate::dice::{DAY_MS, ms};
 use crate::faults::Faults;
 use crate::operator::Operator;
-use crate::people::{People, Succession, attend};
+use crate::people::{People, Succession, attend, walk_out};
 use crate::users::confirm_groups;
 use crate::violation::Verdict;
 use crate::world::{End, World};
@@ -75,6 +75,7 @@ fn settle(
         attend(world);
         if world.now() > began + PONDERING {
             confirm_groups(world);
+            walk_out(world);
         }
         match check(world, operator) {
             Err(violation) if world.now() >= began + DRAIN => return Err(violation),
