@@ -16,7 +16,7 @@ test("a device that is linked on a slow link that drops gets the groups", async 
   await ada.visit("You and your devices");
   await ada.tap("Link a device");
   await ada.tap("Copy the link instead");
-  await ada.glimpses("Copied");
+  await ada.sees("Copied");
   const link = await ada.readPasscode(
     await ada.page.evaluate(() => navigator.clipboard.readText()),
   );

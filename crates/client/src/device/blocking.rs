@@ -112,7 +112,7 @@ impl Device {
         let (since, adder) = (group.place_since(self.account()), pending.adder.account);
         let is_proven =
             pending.is_proven || pending.paused.is_some() || self.was_shown_as(adder, id, since);
-        // Who runs the group tells whose request it is only as it is entered.
+        // Who runs the group tells whose request it is only when the place begins.
         let (epoch, admins) = (group.open_epochs().0, &[][..]);
         let bytes = self.cx.config.unaccepted.unwrap_or_default().bytes;
         let may_examine = !is_proven && self.blocks.may_examine(adder, bytes);
@@ -186,7 +186,9 @@ impl Device {
     pub(super) fn admit(&mut self, entry: &Entry, roster: &Roster) -> bool {
         let id = entry.group;
         let Some((request, since, is_proven)) = self.as_request(entry, roster) else { return true };
-        let (epoch, adder, admins) = (entry.epoch, request.account, &roster.policy().admins[..]);
+        let (epoch, adder) = (entry.epoch, request.account);
+        let is_new = self.blocks.asker(id, since).is_none();
+        let admins = if is_new || since == epoch { &roster.policy().admins[..] } else { &[] };
         let may_be_contact = self.inbox.provisional.contains(&id);
         let verdict = self.judge(&Evidence {
             group: id,

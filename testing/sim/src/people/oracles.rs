@@ -105,8 +105,14 @@ impl People {
     fn may_refuse(&self, world: &World, phone: usize, group: GroupId) -> bool {
         let owner = world.phones[phone].device.account();
         let mut blocked = self.wishes.blocks.iter().filter(|it| it.0 == owner);
+        // A request is shown as its committer's, who need not have asked for it.
+        let was_shown_as = |person| {
+            let hers = world.phones.iter().filter(|it| it.device.account() == owner);
+            let mut events = hers.flat_map(|it| it.diary.seen_in(group));
+            events.any(|it| matches!(it.1, GroupEvent::Requested(it) if it.adder.account == person))
+        };
         self.wishes.exits.contains(&(group, owner))
-            || blocked.any(|it| self.wishes.adders.contains(&(group, it.1)))
+            || blocked.any(|it| self.wishes.adders.contains(&(group, it.1)) || was_shown_as(it.1))
     }
 
     /// The pushes that [`Self::all_talk`] should cause: one to each sleeping phone for each of its

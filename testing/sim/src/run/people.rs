@@ -51,9 +51,12 @@ pub(super) fn play(world: &mut World) -> Verdict {
     settle(world, &mut operator, |world, _| People::check_pushes(world, &due))?;
 
     // Requests that nobody answers must be read before they expire.
-    wake_all(world);
     for days in [0, 10, 10] {
+        (0..world.phones.len()).for_each(|it| world.set_online(it, false));
         world.skipped_ms += days * DAY_MS;
+        // The nodes take a moment to agree on the new time.
+        world.run_until(world.now() + ms(5000))?;
+        wake_all(world);
         settle(world, &mut operator, |world, operator| is_quiet(world, operator))?;
     }
     settle(world, &mut operator, |world, _| people.check_messages(world))?;

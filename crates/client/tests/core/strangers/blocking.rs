@@ -256,4 +256,8 @@ fn a_request_outlasts_a_blocked_persons_becoming_its_only_admin() {
     world.run(10_000);
     assert_eq!(world.view(PEST, group).admins(), ["stranger0"]);
     assert!(lists(&world, VICTIM, group), "it was erased unasked");
+    let tablet = world.enrol_sibling(VICTIM);
+    world.grant(VICTIM, group, Intent::Add(vec![world.id(tablet)]));
+    world.run(10_000);
+    assert_eq!([VICTIM, tablet].map(|it| lists(&world, it, group)), [true; 2]);
 }
