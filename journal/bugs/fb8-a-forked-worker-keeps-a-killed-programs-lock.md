@@ -4,12 +4,12 @@ Bug: FB8
 
 Found by: the independent test of the fixes at `5cf4e5b8`.
 
-Open: If a program is killed while a child that it made by `fork` lives on, the device stays locked until that child ends.
-
 **How it showed.** A Python bot with a forked `ProcessPoolExecutor` got SIGTERM. Every command then exited with 6.
 
 **Cause.** O8's fix unlocks in `Drop`, which a killed process never runs, and the child shares the `flock`.
 
-**Not reached.** No fix has been tried. A child does not inherit `fcntl` locks, but those neither exclude a second client in one process nor the released programs, which use `flock`. Closing the files in a `pthread_atfork` handler would keep both.
+**Fix.** The lock files are in one table, which a `pthread_atfork` handler closes in the child. A child does not inherit `fcntl` locks, but those exclude neither a second client in one process nor the released programs, which use `flock`.
 
-**Test.** [`fb8_a_forked_worker_keeps_a_killed_programs_lock.py`](../../audit/bugs/signal/fb8_a_forked_worker_keeps_a_killed_programs_lock.py), expected to fail.
+**Cost.** The product's only `unsafe` block, to install the handler.
+
+**Test.** `test_a_forked_child_does_not_keep_a_killed_parents_folder`.

@@ -4,10 +4,11 @@ Bug: VA12
 
 Found by: the independent test of the clients at `414cbc76`.
 
-Open: A cancelled `open` in Kotlin can leave a client that nothing can stop.
+**How it showed.** In Kotlin, a `Client.open` that was cancelled as it ended left a running client that nothing could stop. Python had the same fault.
 
-**How it showed.** In Kotlin, `Client.open` that is cancelled as it ends leaves a running client that nothing can stop. It needs Kotlin where `scripts/setup kotlin` puts it, or in KOTLIN_HOME.
+**Cause.** UniFFI 0.33 turns a call's result into a raw handle as soon as it is ready. If the caller is cancelled before it takes that, nothing frees it.
 
-**Not reached.** No fix has been tried.
+**Fix.** `scripts/build-bindings` amends the one generated function in each language that awaits a call, so that it takes the result of a cancelled call and drops it. The script fails if that code has changed.
+The library cannot do this itself, as it is not told whether a result was taken.
 
-**Test.** [`va12_a_cancelled_kotlin_open_leaves_a_client.py`](../../audit/bugs/clients/va12_a_cancelled_kotlin_open_leaves_a_client.py), expected to fail.
+**Tests.** `cancelledOpensLeaveNoClient` in `crates/ffi/tests/BindingsTest.kt`, and `test_an_open_that_is_cancelled_as_it_ends_leaves_no_client`.

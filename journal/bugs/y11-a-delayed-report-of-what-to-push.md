@@ -9,7 +9,7 @@ Found by: the independent test of push and the bindings at `414cbc76`.
 **Cause.** Reports had no order, and the leader took whichever came last.
 
 **Fix.** A report has the time at which it was made, and for ten minutes the leader refuses an earlier one. A new leader does not know what the last one was sent, so it also refuses any report that was made before it took over,
-and the device makes another. Logging the times would not have done, as a report that changes nothing is not logged. This is exact to within the difference between the relays' clocks.
+and tells the device what time to give the next. Logging the times would not have done, as a report that changes nothing is not logged. This is exact to within the difference between the relays' clocks.
 
 **Cost.** A report that is on its way during a failover is lost if its device has gone by then, as it may be anyway.
 

@@ -105,6 +105,13 @@ before the device entered a later seat, and one that the device was offered is e
 - **A returning device took 12 s for each seat** (818300700 on `c43c1a5`). Its node fetched one small run at a time, in one queue, and
   most were not needed. [Three changes](streams-are-trees-in-the-archive.md#when-fetches-have-to-queue) took that drain from 100 s to 11.
 
+## People
+
+The usual checks assume two fixed phones for each person, and that every intent is a user's. Links, recoveries and blocks break both, so `--people` has [its own deeds](../../testing/sim/src/people.rs) and
+[checks](../../testing/sim/src/people/oracles.rs), under the same faults. They excuse a whole group for a person who has ever left it, or blocked anybody who added people to it.
+
+Its first 1,500 seeds found [SP1](../bugs/sp1-a-request-is-erased-when-its-group-passes-to-a-blocked-person.md), and that the first fix of Y11 across a failover refused a device's reports for ten minutes if its idea of the log's time was behind.
+
 ## Wrong guesses
 - I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.
 - Capping an idle device's wait between dials at 6 s doubled its dials in a long outage, 58 against a limit of 30.
