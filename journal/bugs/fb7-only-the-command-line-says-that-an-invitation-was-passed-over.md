@@ -10,4 +10,4 @@ Found by: the independent test of the fixes at `5cf4e5b8`.
 
 **Fix.** It is `Device::is_passed_over`. The web app shows a banner until that is dismissed, and the bindings have `is_passed_over`.
 
-**Tests.** "a device whose invitation was passed over says so", in `web/tests/linking.spec.ts`, and `test_a_device_whose_invitation_was_passed_over_says_so`.
+**Tests.** "a device whose invitation was passed over says so", in `web/tests/linking.spec.ts`, and its like in `crates/ffi/tests/test_bindings.py`.

@@ -12,4 +12,4 @@ Found by: the independent test of the fixes at `5cf4e5b8`.
 
 **Cost.** The product's only `unsafe` block, to install the handler.
 
-**Test.** `test_a_forked_child_does_not_keep_a_killed_parents_folder`.
+**Test.** The one with a killed parent, in `crates/ffi/tests/test_processes.py`.

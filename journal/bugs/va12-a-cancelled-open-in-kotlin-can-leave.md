@@ -11,4 +11,4 @@ Found by: the independent test of the clients at `414cbc76`.
 **Fix.** `scripts/build-bindings` amends the one generated function in each language that awaits a call, so that it takes the result of a cancelled call and drops it. The script fails if that code has changed.
 The library cannot do this itself, as it is not told whether a result was taken.
 
-**Tests.** `cancelledOpensLeaveNoClient` in `crates/ffi/tests/BindingsTest.kt`, and `test_an_open_that_is_cancelled_as_it_ends_leaves_no_client`.
+**Tests.** `cancelledOpensLeaveNoClient` in `crates/ffi/tests/BindingsTest.kt`, and the one with a cancelled open in `crates/ffi/tests/test_processes.py`.
