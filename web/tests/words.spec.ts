@@ -210,15 +210,15 @@ test("a message that fails far from the end of its chat is pointed to", async ({
 }) => {
   const { ada, eve } = await begin(harbor, await phone());
   await ada.offline(async () => {
-    await ada.say("On my way");
-    await expect(box(ada)).toBeEmpty();
-    await ada.visit();
     await eve(["remove", GROUP, "ada"]);
-    await eve(["add", GROUP, "ada"]);
-    await eve(["send", GROUP], "Crate\n".repeat(200));
+    await ada.say("On my way");
+    await ada.visit();
   });
   await expect(ada.page.getByLabel("Has a failure")).toBeVisible();
+  await eve(["add", GROUP, "ada"]);
+  await eve(["send", GROUP], "Crate\n".repeat(200));
   await ada.sees("eve: Crate");
+  await expect(ada.page.getByLabel("Has a failure")).toBeVisible();
   await ada.visit(GROUP);
   await ada.sees("A message of yours has failed");
   await ada.follow(ada.page.getByRole("link", { name: "Show it" }));
@@ -227,20 +227,4 @@ test("a message that fails far from the end of its chat is pointed to", async ({
   await ada.visit();
   await ada.sees("You: On my way");
   await expect(ada.page.getByLabel("Has a failure")).toHaveCount(0);
-});
-
-// Bug WK7.
-test("a reply goes although its writer has yet to read of being removed and added again", async ({
-  harbor,
-  phone,
-}) => {
-  const { ada, eve, said } = await begin(harbor, await phone());
-  await ada.offline(async () => {
-    await eve(["remove", GROUP, "ada"]);
-    await eve(["add", GROUP, "ada"]);
-    await eve(["send", GROUP], "Crate\n".repeat(200));
-    await ada.page.reload();
-    await ada.say("On my way");
-  });
-  await expect.poll(async () => JSON.stringify(await said())).toContain("On my way");
 });

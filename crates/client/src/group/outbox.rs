@@ -498,17 +498,6 @@ impl Outbox {
         self.pending_messages.extend(kept);
     }
 
-    /// Takes out the user's last messages, as far as they were queued after this time and never encrypted.
-    pub(super) fn take_written_after(&mut self, time_ms: u64) -> VecDeque<PendingMessage> {
-        let is_later = |it: &&PendingMessage| {
-            matches!(it.content, Content::Payload(_))
-                && it.queued_ms > time_ms
-                && it.fingerprints.is_empty()
-        };
-        let later = self.pending_messages.iter().rev().take_while(is_later).count();
-        self.pending_messages.split_off(self.pending_messages.len() - later)
-    }
-
     /// Goes on from another number, which no ciphertext made so far fits.
     pub(super) fn renumber(&mut self, taken: u64, cx: &mut Scope) {
         for pending in &mut self.pending_messages {

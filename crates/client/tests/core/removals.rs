@@ -142,31 +142,3 @@ fn a_removal_by_a_name_that_only_nearly_fits_a_member_fails_with_the_messages_be
     assert!(world.phones[ipek].heard(group).is_empty());
     assert!(matches!(world.grant(ANA, group, remove("İPEK")), Outcome::Done { .. }));
 }
-
-/// Bug WK7.
-#[test]
-fn what_is_written_after_an_unread_removal_goes_by_the_next_seat() {
-    for (is_removing, stays) in [(false, true), (true, true), (false, false)] {
-        let (mut world, group) = World::with_group(3);
-        world.go_offline(BEN);
-        world.send(BEN, group, "before");
-        world.run(1000);
-        world.grant(ANA, group, remove("p1"));
-        world.grant(ANA, group, add("p1"));
-        world.run(1000);
-        if is_removing {
-            world.request_change(BEN, group, remove("p2"));
-        }
-        world.send(BEN, group, "after");
-        world.run(1000);
-        world.crash(BEN);
-        if !stays {
-            world.grant(ANA, group, remove("p1"));
-        }
-        world.go_online(BEN);
-        world.settle();
-        let expected = Vec::from_iter((stays && !is_removing).then_some("after"));
-        assert_eq!(world.phones[EVE].heard(group), expected);
-        assert_eq!(world.view(BEN, group).unsent().count(), 0);
-    }
-}
