@@ -35,7 +35,7 @@ use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
-use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, UnpackedBatch};
+use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Sequencer, UnpackedBatch};
 
 use self::admission::BaseDelay;
 use self::balance::Balance;
@@ -61,6 +61,7 @@ use crate::clock::LocalClock;
 use crate::consensus::{Fences, Handle};
 use crate::latency::{RecentWorst, Stage};
 use crate::link::{Command, Publication, Update};
+pub use hawser_sequencer::{Push, PushOutcome};
 
 const TICK: Duration = Duration::from_millis(250);
 
@@ -381,12 +382,15 @@ impl Node {
 
     /// The next push to send. Each must be answered with [`Self::handle_push_outcome`].
     pub fn poll_push(&mut self) -> Option<Push> {
-        self.sequencer.poll_push().inspect(|_| self.stats.pushes.in_flight += 1)
+        let push = self.sequencer.poll_push().inspect(|_| self.stats.pushes.in_flight += 1);
+        push.or_else(|| self.sequencer.poll_push_check())
     }
 
     /// Takes the end of a try at a push.
     pub fn handle_push_outcome(&mut self, push: &Push, outcome: PushOutcome) {
-        self.stats.pushes.count(outcome);
+        if !push.is_check() {
+            self.stats.pushes.count(outcome);
+        }
         self.sequencer.handle_push_outcome(self.now, push, outcome);
         self.drain_sequencer();
     }
