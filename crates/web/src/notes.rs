@@ -22,6 +22,8 @@ pub(crate) struct Notes {
     pub(crate) region: u32,
     /// Whether a relay has ever accepted the device, and holds its key packages.
     pub(crate) enrolled: bool,
+    /// Whether the user has dismissed the news that this device's invitation was passed over.
+    pub(crate) knows_passed_over: bool,
     /// Why a new display name was refused, until the user has dismissed that.
     pub(crate) name_refusal: Option<String>,
     #[serde(skip_serializing)]
@@ -44,6 +46,8 @@ pub(crate) struct Notes {
     pub(crate) lacks_push_key: bool,
     /// And the hosts to which it limited them, if any.
     pub(crate) push_hosts: Vec<String>,
+    /// Whether the relays last said that they may not contact the browser's push service.
+    pub(crate) is_push_forbidden: bool,
     /// Whether the user wants notifications, once they have said.
     pub(crate) notifying: Option<bool>,
     /// How much the history and the copies of files may take.
