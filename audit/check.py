@@ -171,7 +171,9 @@ class Checker:
         if n <= seat.heard.get(sender, 0):
             self.fail("P10", f"after number {seat.heard[sender]} came {event}")
         seat.heard[sender] = n
-        first, now = seat.tenures[-1] if seat.inside else (inf, -inf)
+        # A victim of poison may get its gap, and what waited behind that, after its removal.
+        is_late = seat.tenures and (epoch in seat.kept_out or sender in seat.recovered_in)
+        first, now = seat.tenures[-1] if seat.inside or is_late else (inf, -inf)
         seat.last_read_in = now
         if seat.kept_out and epoch < first == seat.kept_out.stop:
             # A newcomer's seat begins at the poisoned commit, which `check_poison` holds it to.

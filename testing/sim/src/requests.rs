@@ -16,6 +16,9 @@ const ACCEPTED: usize = 3;
 /// What may still arrive once requests have paused: the credit that a phone has given, what it gives
 /// before the relay hears of the pause, and a record that overdraws that.
 const IN_FLIGHT_CREDITS: usize = 3;
+/// A phone joins so many times as many requests once some have waited this long for a place.
+const AFTER_WAITING: usize = 8;
+const WAITING_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// Has a user accept one of the attackers' requests, unless they have accepted enough.
 pub(crate) fn accept_one(world: &mut World, phone: usize) {
@@ -75,8 +78,10 @@ pub(crate) fn check_share(world: &World) -> Verdict {
         let is_joined =
             |id: &&GroupId| phone.device.group(**id).is_some_and(|it| it.epoch().is_some());
         let joined = requests.iter().filter(is_joined).count();
+        let waited_ms = world.latest_ms() + DEFAULT_RETENTION_MS - WAITING_MS;
+        let has_waited = requests.iter().any(|id| world.ledger.may_have_expired(*id, 0, waited_ms));
         ensure!(
-            joined <= quota.requests.total,
+            joined <= quota.requests.total * if has_waited { AFTER_WAITING } else { 1 },
             Unstoppable,
             "phone {index} is in {joined} requests"
         );

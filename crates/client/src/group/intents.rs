@@ -522,7 +522,7 @@ impl Pending {
                             .iter()
                             .any(|it| !policy.sparing_admins().may_remove(me, *it))) =>
             {
-                refused(policy.removal_rule())
+                refused(policy.sparing_admins().removal_rule())
             }
             Aim::Add(_) | Aim::Remove(_) => None,
             aim if aim.is_rename() && !roster.may_rename(cx.device.id) => {

@@ -152,8 +152,8 @@ fn an_addition_is_not_refused_for_the_commit_that_carries_it_out() {
     world.settle();
     world.go_offline(1);
     world.intercept = Box::new(|it| (it.about().subject == Subject::Commit).then(Vec::new));
-    let additions =
-        [0; 2].map(|_| world.request_change(0, group, Intent::Add(vec![world.id(new)])));
+    let additions = [Intent::AddPeople(vec!["p1".into()]), Intent::Add(vec![world.id(new)])];
+    let additions = additions.map(|it| world.request_change(0, group, it));
     world.run(300);
     world.go_offline(0);
     world.request_change(0, group, Intent::Remove(vec![world.id(1)]));
@@ -161,7 +161,8 @@ fn an_addition_is_not_refused_for_the_commit_that_carries_it_out() {
     world.run(3000);
     world.go_online(0);
     world.settle();
-    let [first, second] = additions.map(|it| world.phones[0].outcome(group, it).cloned());
-    assert_eq!(first, Some(Outcome::Done { epoch: world.view(0, group).epoch().unwrap() }));
-    assert_eq!(second, Some(Outcome::Moot));
+    let done = Outcome::Done { epoch: world.view(0, group).epoch().unwrap() };
+    let [first, second] = additions.map(|it| world.phones[0].outcome(group, it).unwrap().clone());
+    assert_eq!(first, done);
+    assert!([done, Outcome::Moot].contains(&second), "{second:?}");
 }

@@ -203,7 +203,8 @@ fn a_group_stops_counting_against_its_maker_once_retention_has_passed_since_they
         dock.refusal(0, creation(&group))
     };
     assert!((1..PERSON_GROUPS).all(|_| found(&mut dock).is_none()));
-    dock.ask_to_remove(1, 0);
+    dock.node.online = vec![dock.id(1)];
+    dock.ask_to_remove(0, 0);
     let turn = dock.only_turn();
     dock.take(turn);
     dock.node.skip_days(29.9);

@@ -58,12 +58,12 @@ fn a_removal_needs_the_askers_signature_and_the_policys_leave() {
 
 #[test]
 fn of_two_that_name_each_other_the_first_stays() {
-    let mut dock = Dock::open(2);
-    dock.ask_to_remove(1, 0);
-    dock.ask_to_remove(0, 1);
+    let mut dock = Dock::open(3);
+    dock.ask_to_remove(2, 1);
+    dock.ask_to_remove(1, 2);
     let turn = dock.only_turn();
     dock.take(turn);
-    assert_eq!(dock.members(), [1]);
+    assert_eq!(dock.members(), [0, 2]);
 }
 
 #[test]

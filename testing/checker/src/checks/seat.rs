@@ -33,6 +33,8 @@ pub(super) struct Seat<'a> {
 struct Cursor {
     /// Its unbroken run of epochs as a member, up to the present one. Empty while it is no member.
     epochs: Range<u64>,
+    /// Those of its last seat that has ended. Their late messages may still come.
+    ended: Range<u64>,
     /// The last epoch that it knows to have removed someone.
     fence: u64,
     /// Whose messages it has read from epochs that it was kept out of, since it last entered one.
@@ -139,7 +141,7 @@ impl<'a> Seat<'a> {
                 format_args!("{device} was removed at epoch {epoch} when its next was {next}");
             scope.flag(Promise::SameSequence, what);
         }
-        (cursor.epochs, cursor.fence) = (epoch..epoch, epoch);
+        (cursor.ended, cursor.fence) = (std::mem::replace(&mut cursor.epochs, epoch..epoch), epoch);
         self.removals.push((t, epoch));
     }
 
@@ -211,7 +213,8 @@ impl<'a> Seat<'a> {
         if epoch < fence && !cursor.late_senders.contains(&sender) {
             scope.flag(Promise::Immediately, format_args!("{read} after the removal at {fence}"));
         }
-        if !cursor.epochs.contains(&epoch) {
+        let is_late = cursor.late_senders.contains(&sender) && cursor.ended.contains(&epoch);
+        if !cursor.epochs.contains(&epoch) && !is_late {
             let removed = self.removals.last().is_some_and(|&(_, removal)| epoch >= removal);
             let promise = match (removed, sender == device) {
                 (true, true) => Promise::Immediately,

@@ -195,7 +195,7 @@ fn is_just(
                 (
                     Reason::Forbidden,
                     Intent::Add(_) | Intent::Remove(_) | Intent::RemovePeople(_),
-                ) => is_restricted(epochs),
+                ) => is_restricted(epochs) || removes_founder(epochs, diaries, phone, intent),
                 (_, Intent::Add(devices)) => devices.iter().copied().any(revoked),
                 _ => false,
             }
@@ -216,6 +216,16 @@ fn would_strand(epochs: &Epochs, diaries: &[&Diary], phone: usize, life: Life) -
             && record.time_ms <= life.ended_ms
             && staying.eq([&diaries[phone].device])
     })
+}
+
+/// Whether somebody else asks to remove a device of the group's founder, who is its first admin.
+fn removes_founder(epochs: &Epochs, diaries: &[&Diary], phone: usize, intent: &Intent) -> bool {
+    let has_founded =
+        |it: &&Diary| it.told_in(epochs.group).any(|it| matches!(it.order, Order::Create));
+    let founder =
+        diaries.iter().position(has_founded).map(|at| at / 2).filter(|it| *it != phone / 2);
+    let mut phones = diaries.iter().enumerate();
+    phones.any(|(at, it)| Some(at / 2) == founder && removes(diaries, intent, it.device))
 }
 
 /// Phones are owned in pairs.

@@ -158,6 +158,8 @@ pub(super) fn letters<'a>(epochs: &Epochs, diary: &'a Diary) -> Verdict<Vec<Lett
     let (mut unended, mut seated) = (letters.iter_mut(), true);
     // In a gap, the record from which the log has its next message.
     let mut next = None;
+    // A device that ends behind its lead is told of what that has passed, with no gap.
+    let mut after_last = 0;
     for (_, event) in diary.seen_in(group) {
         let (id, fate) = match event {
             &GroupEvent::Gap { from, .. } => {
@@ -171,11 +173,12 @@ pub(super) fn letters<'a>(epochs: &Epochs, diary: &'a Diary) -> Verdict<Vec<Lett
                 continue;
             }
             &GroupEvent::Saved { id, epoch: Some(epoch), record: Some(record), .. } => {
-                next = next.and(Some(record + 1));
+                (next, after_last) = (next.and(Some(record + 1)), record + 1);
                 (id, Fate::Saved { epoch, record })
             }
             &GroupEvent::Saved { id, epoch: told, record, .. } => {
-                let logged = next.and_then(|from| epochs.ledger.next_message(group, device, from));
+                let from = next.or(diary.revoked.then_some(after_last));
+                let logged = from.and_then(|from| epochs.ledger.next_message(group, device, from));
                 let fits = |(_, epoch): &_| record.is_none() && told.is_none_or(|it| it == *epoch);
                 let Some((record, epoch)) = logged.filter(fits) else {
                     broken!(OneLog, "in {group}, {device} saw {event:?} of {logged:?} in the log");
