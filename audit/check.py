@@ -337,7 +337,7 @@ class Checker:
             for lapse in seat.lapses:
                 added = (epoch for epoch, (added, _) in group.changes.items() if device in added)
                 first = lapse.after_epoch + 1 or min(added, default=0)
-                if first >= lapse.before_epoch or group.known_at.get(first, inf) < seat.kept_from:
+                if first >= lapse.before_epoch:
                     continue
                 if not (seat.restored and self.needs_the_original(group, device, first)):
                     self.fail("P11", f"{device} never entered epoch {first}, whose commit had not expired")

@@ -85,8 +85,8 @@ def expiry(it, history):
     held = it.find("ack", lambda event: seat(event) == seat(gap) and event["record"] > back["record"])
 
     yield "a gap at 29.9 days", "P11", [dict(e, days=29.9) if e["event"] == "absent" else e for e in history]
-    nothing_expired = [dict(e, kept_from=-inf) if e["event"] == "absent" else e for e in history]
-    yield "keys are given up while the next commit is kept", "P11", nothing_expired
+    between = [e for e in history[history.index(gap) : history.index(back)] if seat(e) == seat(gap) and e["event"] != "gap"]
+    yield "keys are given up while the next commit is kept", "P11", it.without(lambda event: event in between and event.get("epoch") != back.get("epoch"))
     yield "a gap is not announced", "P4", it.without(lambda event: event["event"] == "gap")
     later = history[history.index(gap) + 1 :]
     yield "a device never rejoins", "P11", it.without(lambda event: seat(event) == seat(gap) and event in later)

@@ -84,7 +84,6 @@ def play(port, relays, draw):
     late.send(shed)
     late.send(quay, timeout="30s")
     stranger.catch_up(shed)
-    late.note(shed, since=since)
     port.settle(port.people)
     for person in port.people:
         person.send(quay)
