@@ -12,6 +12,7 @@ mod client;
 mod config;
 mod congestion;
 mod framing;
+mod goodput;
 mod listener;
 mod reorder;
 mod resets;

@@ -16,7 +16,7 @@ use hawser_net::{Route, explain};
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::{Federation, Reason, Relay};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_tungstenite::tungstenite::{self, Message, http::uri::Authority};
@@ -138,7 +138,8 @@ impl Links {
                 let inbound = Inbound { dial: &mut dial, report: &report, room, challenged: false };
                 match opened {
                     Opened::Quic(quic, first, end) => {
-                        let ended = carry_quic(&quic, first, end, outgoing, inbound).await;
+                        let leaving = race.give_up_quic();
+                        let ended = carry_quic(&quic, first, end, outgoing, inbound, leaving).await;
                         transports.judge(&quic);
                         ended
                     }
@@ -191,13 +192,16 @@ impl Inbound<'_> {
     }
 }
 
+/// `leaving` is run once the connection is throttled, and ends the link if it returns.
 async fn carry_quic(
     quic: &Quic,
     mut frames: Vec<Bytes>,
     mut outcome: io::Result<()>,
     mut outgoing: mpsc::UnboundedReceiver<Bytes>,
     mut inbound: Inbound<'_>,
+    leaving: impl Future<Output = Broken>,
 ) -> Result<(), Broken> {
+    let throttled = Notify::new();
     let certificate = quic.certificate().ok_or("no certificate")?;
     let writing = async {
         while let Some(frame) = outgoing.recv().await {
@@ -212,9 +216,17 @@ async fn carry_quic(
             }
             outcome?;
             outcome = quic.receive(&mut frames).await;
+            if quic.is_throttled() {
+                throttled.notify_one();
+            }
         }
     };
-    tokio::select! { biased; ended = writing => ended, ended = reading => ended }
+    tokio::select! {
+        biased;
+        ended = writing => ended,
+        ended = reading => ended,
+        reason = async { throttled.notified().await; leaving.await } => Err(reason),
+    }
 }
 
 async fn carry_websocket(

@@ -18,6 +18,7 @@ use rustls::pki_types::CertificateDer;
 use super::acks::{Ack, Held};
 use super::config::{self, FROM_RELAY_BYTES, MOST_TRANSMITS, PACKET_BYTES};
 use super::framing::{self, Reassembler};
+use super::goodput::Goodput;
 use super::socket::Socket;
 use super::stream::Stream;
 use super::waiting::{Clock, QUEUED};
@@ -65,6 +66,7 @@ impl Dialer {
             progress,
             failure,
             owes_ack: false,
+            goodput: Goodput::default(),
         };
         let mut client = Client { socket, state };
         client.transmit(now);
@@ -90,6 +92,7 @@ struct State {
     held: Option<Held>,
     heard: Option<Instant>,
     progress: u64,
+    goodput: Goodput,
     /// A packet has come that must not wait, so no later one in its batch may begin a delay.
     owes_ack: bool,
     failure: Option<io::Error>,
@@ -151,6 +154,11 @@ impl Client {
     /// Whether all that it has sent has been acknowledged.
     pub fn is_acknowledged(&mut self) -> bool {
         self.state.held.is_some() || self.state.stream.connection.poll_timeout().is_none()
+    }
+
+    /// Whether its path has dropped packets while carrying little, although there was more to carry.
+    pub fn is_throttled(&self) -> bool {
+        self.state.goodput.is_throttled
     }
 
     /// Has a queued handshake send again, which will show if its relay has gone.
@@ -221,12 +229,21 @@ impl State {
         let (from, len) = (connection.remote_address(), packet.len());
         let event = self.endpoint.handle(now, from, None, None, packet, &mut Vec::new());
         let Some(DatagramEvent::ConnectionEvent(_, event)) = event else { return };
+        let lost = connection.stats().path.lost_packets;
         connection.handle_event(event);
+        let lost = connection.stats().path.lost_packets - lost;
         let is_first = self.heard.replace(Instant::now()).is_none();
         let has_advanced =
             self.stream.handle_events(&mut self.endpoint) && self.read(limit, arrived);
         self.progress += u64::from(is_first || has_advanced);
         // Any other packet follows a gap, or is a probe.
+        let follows_gap = !has_advanced && len > PACKET_BYTES / 2;
+        if !self.stream.connection.is_handshaking() {
+            let is_sending =
+                held.is_none() && !has_advanced && self.stream.connection.poll_timeout().is_some();
+            let is_busy = follows_gap || is_sending || self.reassembler.held_bytes() > 0;
+            self.goodput.note_packet(now, lost + u64::from(follows_gap), is_busy);
+        }
         let may_wait = has_advanced && self.reassembler.ack() == Ack::Delayed;
         self.held = held.filter(|_| may_wait && !self.owes_ack).and_then(|held| held.and(len));
         self.owes_ack = self.held.is_none();

@@ -26,7 +26,7 @@ pub(super) struct Quic {
     /// A send may have moved the deadline.
     sent: Notify,
     moved: Arc<AtomicBool>,
-    dialled: Instant,
+    pub(super) dialled: Instant,
 }
 
 struct State {
@@ -91,6 +91,10 @@ impl Quic {
 
     pub(super) fn is_answered(&self) -> bool {
         self.lock().client.heard().is_some()
+    }
+
+    pub(super) fn is_throttled(&self) -> bool {
+        self.lock().client.is_throttled()
     }
 
     pub(super) fn certificate(&self) -> Option<CertificateDer<'static>> {

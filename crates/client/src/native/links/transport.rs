@@ -3,8 +3,11 @@
 //! QUIC usually has the head start. WebSocket has it while QUIC is in disfavour, and while another of
 //! the device's QUIC handshakes is under way, as several at once can fill a thin uplink. Neither is
 //! ever left out of the race, since the other may be blocked.
+//!
+//! QUIC is there to save packets on a good path. It falls into disfavour if it is slow to be answered,
+//! falls silent early, or is throttled.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
@@ -13,7 +16,7 @@ use hawser_net::Route;
 use hawser_net::quic::{Dialer, is_refusal};
 use hawser_protocol::wire::Federation;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::quic::Quic;
@@ -27,7 +30,11 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const ANSWERED_HEAD_START: Duration = Duration::from_secs(2);
 /// That of a WebSocket, when it goes first.
 const WEBSOCKET_HEAD_START: Duration = Duration::from_secs(3);
-/// How long QUIC is in disfavour after a connection has fallen silent early.
+/// It has this much more if TCP has connected, as a QUIC handshake would then only be in its way.
+const CONNECTED_HEAD_START: Duration = Duration::from_secs(5);
+/// A first answer that takes longer shows a thin uplink, as QUIC's first packets are full ones.
+const SLOW_ANSWER: Duration = Duration::from_millis(400);
+/// How long QUIC stays in disfavour.
 const DISFAVOUR: Duration = Duration::from_secs(600);
 
 /// A connection on which the relay has spoken, or is about to.
@@ -69,7 +76,7 @@ pub(super) struct Race<'a> {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("another QUIC handshake is under way")]
+#[error("this QUIC handshake is slow, or another is under way")]
 struct Outrun;
 
 impl Transports {
@@ -93,8 +100,12 @@ impl Transports {
     /// Puts QUIC in disfavour if this connection has fallen silent early.
     pub(super) fn judge(&self, quic: &Quic) {
         if quic.fell_silent_early() {
-            *lock(&self.quic_disfavoured_until) = Some(Instant::now() + DISFAVOUR);
+            self.disfavour_quic();
         }
+    }
+
+    fn disfavour_quic(&self) {
+        *lock(&self.quic_disfavoured_until) = Some(Instant::now() + DISFAVOUR);
     }
 }
 
@@ -110,7 +121,7 @@ impl Race<'_> {
         }
         let is_favoured = *lock(quic_disfavoured_until) <= Some(Instant::now());
         if is_favoured && handshake.available_permits() > 0 {
-            match self.quic_first(dialer, handshake).await {
+            match self.quic_first(dialer, Some(handshake)).await {
                 Err(error) if error.is::<Outrun>() => {}
                 opened => return opened,
             }
@@ -118,13 +129,30 @@ impl Race<'_> {
         self.websocket_first(dialer).await
     }
 
-    /// QUIC gives way if its handshake is answered while `handshake` is taken.
-    async fn quic_first(&self, dialer: &Dialer, handshake: &Semaphore) -> Result<Opened, Broken> {
+    /// Returns why a throttled QUIC connection is to end, once a WebSocket has proved possible.
+    pub(super) async fn give_up_quic(&self) -> Broken {
+        if !matches!(timeout(WEBSOCKET_HEAD_START, self.websocket()).await, Ok(Ok(_))) {
+            return std::future::pending().await;
+        }
+        self.transports.disfavour_quic();
+        "UDP is throttled".into()
+    }
+
+    /// With `handshake`, QUIC gives way if it is answered slowly, or while that is taken.
+    async fn quic_first(
+        &self,
+        dialer: &Dialer,
+        handshake: Option<&Semaphore>,
+    ) -> Result<Opened, Broken> {
         let (answered, failed) = (Notify::new(), Notify::new());
         let quic = async {
             let mut permit = None;
             let on_answer = || {
-                if permit.is_none() {
+                if let Some(handshake) = handshake.filter(|_| permit.is_none()) {
+                    if self.attempt.age() > SLOW_ANSWER {
+                        self.transports.disfavour_quic();
+                        return Err(Outrun);
+                    }
                     permit = Some(handshake.try_acquire().map_err(|_| Outrun)?);
                 }
                 answered.notify_one();
@@ -162,8 +190,12 @@ impl Race<'_> {
     }
 
     async fn websocket_first(&self, dialer: &Dialer) -> Result<Opened, Broken> {
+        let is_connected = AtomicBool::new(false);
         let late_quic = async {
             sleep(WEBSOCKET_HEAD_START).await;
+            if is_connected.load(Ordering::Relaxed) {
+                sleep(CONNECTED_HEAD_START).await;
+            }
             // It waits its turn, and a dead relay's dial keeps the next one waiting only a while.
             let permit = self.transports.handshake.acquire().await;
             let turn = async {
@@ -173,7 +205,7 @@ impl Race<'_> {
             };
             tokio::select! { opened = self.quic(dialer, || Ok(())) => opened, never = turn => never }
         };
-        let websocket = self.websocket();
+        let websocket = self.watched_websocket(|| is_connected.store(true, Ordering::Relaxed));
         tokio::pin!(websocket);
         let opened = tokio::select! {
             biased;
@@ -182,15 +214,21 @@ impl Race<'_> {
         };
         match opened {
             // Only the usual race tells a relay that is down from a network that refuses TCP.
-            Err(_) => self.quic_first(dialer, &Semaphore::new(1)).await,
+            Err(_) => self.quic_first(dialer, None).await,
             opened => opened,
         }
     }
 
     async fn websocket(&self) -> Result<Opened, Broken> {
+        self.watched_websocket(|| ()).await
+    }
+
+    async fn watched_websocket(&self, on_connect: impl FnOnce()) -> Result<Opened, Broken> {
         let tls = self.transports.tls.as_ref();
         let tls = tls.ok_or("HAWSER_TRANSPORT=quic cannot go through a proxy")?;
-        let opening = websocket::open(self.address, self.route, tls, self.moved.clone());
+        let tcp = self.route.connect().await?;
+        on_connect();
+        let opening = websocket::open(self.address, self.route, tcp, tls, self.moved.clone());
         Ok(Opened::WebSocket(opening.await?.into()))
     }
 
@@ -228,6 +266,10 @@ impl Race<'_> {
 }
 
 impl Attempt {
+    fn age(&self) -> Duration {
+        lock(&self.0).upgrade().map_or(Duration::ZERO, |quic| quic.dialled.elapsed())
+    }
+
     /// Returns whether its relay has answered QUIC. That one may have died since.
     fn end_waiting(&self) -> bool {
         let quic = lock(&self.0).upgrade().filter(|quic| quic.is_answered());
