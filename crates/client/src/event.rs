@@ -367,16 +367,6 @@ pub enum Failure {
     Unknown,
 }
 
-impl Failure {
-    /// What an intent is refused with, where a message would be [`Self::Moot`].
-    pub(crate) const MOOT_INTENT: &str = "this device was out of the group by then";
-
-    /// Whether this reason, from a timeline or an error, says that the device lost its seat first.
-    pub fn is_moot(reason: &str) -> bool {
-        reason.starts_with(&Self::Moot.to_string()) || reason.starts_with(Self::MOOT_INTENT)
-    }
-}
-
 /// Why a device has to rejoin.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum GapCause {

@@ -30,11 +30,8 @@ pub(super) async fn add(which: Which, people: Vec<String>, session: &Session) ->
 
 /// Makes a change, and waits until it has ended well.
 async fn change(group: GroupId, intent: Intent, session: &Session) -> Result<Ticket> {
-    let making = async || {
-        let ticket = session.client.request_change(group, intent.clone()).await?;
-        session.finish(session.outcome(ticket)).await.map(|_| ticket)
-    };
-    session.in_seat(group, making).await
+    let ticket = session.client.request_change(group, intent).await?;
+    session.finish(session.outcome(ticket)).await.map(|_| ticket)
 }
 
 pub(super) async fn remove(which: Which, people: Vec<String>, session: &Session) -> Result<()> {

@@ -51,12 +51,8 @@ pub(super) async fn attach(args: Attach, session: &Session) -> Result<()> {
     let (body, file) = (args.caption.join(" "), Some(describe_file(path, &bytes)));
     let text = Text { body, file, ..args.manner.blank(group, session).await? };
     let key = args.manner.once.as_ref().map(|key| format!("{key}/1"));
-    let sending = async || {
-        let queueing =
-            session.client.send_file(group, key.as_deref(), text.clone(), bytes.clone().into());
-        args.manner.see_off(queueing.await?, session).await
-    };
-    session.in_seat(group, sending).await
+    let ticket = session.client.send_file(group, key.as_deref(), text, bytes.into()).await?;
+    args.manner.see_off(ticket, session).await
 }
 
 /// Fetch the file in a message, check it, and save it

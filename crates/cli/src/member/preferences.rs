@@ -55,8 +55,8 @@ pub(super) async fn notify(session: &Session) -> Result<()> {
     let mut alerts = client.alerts(client.mark(Mark::Notified).await?).await?;
     let mut state = client.state();
     loop {
-        let (group, alert) = tokio::select! {
-            next = alerts.next() => next?,
+        let (group, alert, is_early) = tokio::select! {
+            next = alerts.next_or_early() => next?,
             true = async { state.wait_for(|it| it.announcements > 0).await.is_ok() } => {
                 devices::announce(client, devices::warn).await?;
                 ring();
@@ -72,9 +72,17 @@ pub(super) async fn notify(session: &Session) -> Result<()> {
             "text": alert.text,
             "mention": alert.mention,
         });
-        session.say(object, line(&name, &alert))?;
-        ring();
-        client.set_mark(Mark::Notified, alert.position).await?;
+        let told_early = format!("hawser notify {group}");
+        if alert.position > client.bookmark(&told_early).await? {
+            session.say(object, line(&name, &alert))?;
+            ring();
+            if is_early {
+                client.set_bookmark(&told_early, alert.position).await?;
+            }
+        }
+        if !is_early {
+            client.set_mark(Mark::Notified, alert.position).await?;
+        }
     }
 }
 

@@ -6,13 +6,13 @@ use anyhow::Result;
 use hawser_client::native::{Error, Ticket};
 use hawser_client::timeline::Kind;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, Text};
+use hawser_protocol::wire::Text;
 use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::naming::Which;
 use super::preferences::lifetime_s;
-use super::session::{Session, lacks_seat};
+use super::session::Session;
 use super::text::{count, line};
 use crate::exit::{Stop, if_unsaved, is_queued, usage};
 
@@ -90,7 +90,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (mut lines, mut tickets) = (lines(args.text, args.manner.once.is_some()), Vec::new());
     let blank = args.manner.blank(group, session).await?;
     let payload = |body| Text { body, ..blank.clone() }.into();
-    let (mut batch, mut failure, mut queued) = (Vec::new(), None, Vec::new());
+    let (mut batch, mut failure) = (Vec::new(), None);
     while failure.is_none() && lines.recv_many(&mut batch, BATCH).await > 0 {
         let key = |number| args.manner.once.as_ref().map(|key| format!("{key}/{number}"));
         let numbered = (tickets.len() + 1..).zip(batch.drain(..));
@@ -99,17 +99,9 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             let reading = numbered.into_iter().try_for_each(|(number, body)| {
                 body.map(|body| messages.push((key(number), payload(body))))
             });
-            let mut queuing = queue(group, &messages, &mut tickets, session).await;
-            // A later line must not go ahead of one that was lost with the old seat.
-            if queued.is_empty()
-                && queuing.as_ref().is_err_and(lacks_seat)
-                && session.is_reseated(group).await?
-            {
-                tickets.clear();
-                queuing = queue(group, &messages, &mut tickets, session).await;
+            for ticket in session.client.send_all(group, messages).await? {
+                tickets.push(ticket?);
             }
-            queued.extend(messages);
-            queuing?;
             anyhow::Ok(reading?)
         };
         failure = queueing.await.err().map(|error| match tickets.len() {
@@ -126,21 +118,9 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         tickets.iter().try_for_each(|_| say_queued())?;
     }
     // Each message has its own fate: one may be refused, and the next saved.
-    let (several, mut may_repeat, mut number) = (tickets.len() > 1, true, 0);
-    while let Some(&ticket) = tickets.get(number) {
-        number += 1;
+    let (several, total) = (tickets.len() > 1, tickets.len());
+    for (number, ticket) in (1..).zip(tickets) {
         let Err(error) = args.manner.see_off(ticket, session).await else { continue };
-        let total = tickets.len();
-        if lacks_seat(&error)
-            && std::mem::take(&mut may_repeat)
-            && session.can_repeat(&tickets[number - 1..]).await?
-        {
-            number -= 1;
-            tickets.truncate(number);
-            let queuing = queue(group, &queued[number..total], &mut tickets, session).await;
-            failure = queuing.err().or(failure);
-            continue;
-        }
         let Some(Error::Refused(reason)) = error.downcast_ref() else {
             // Exit code 4 would say that every line is queued.
             let Some(failure) = failure.filter(|_| is_queued(&error)) else { return Err(error) };
@@ -154,19 +134,6 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         failure.get_or_insert(error);
     }
     failure.map_or(Ok(()), Err)
-}
-
-/// Adds a ticket for each message, up to the first that is turned down.
-async fn queue(
-    group: GroupId,
-    messages: &[(Option<String>, Payload)],
-    tickets: &mut Vec<Ticket>,
-    session: &Session,
-) -> Result<()> {
-    for ticket in session.client.send_all(group, messages.to_vec()).await? {
-        tickets.push(ticket?);
-    }
-    Ok(())
 }
 
 /// Standard input is read on a thread, so that earlier lines go out while it waits.

@@ -1,7 +1,6 @@
 //! An open device, and waiting for the relays on a person's behalf.
 
 mod leftovers;
-mod reseating;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashSet};
@@ -16,7 +15,6 @@ use indicatif::{HumanBytes, ProgressBar};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-pub(super) use self::reseating::lacks_seat;
 use super::options::{Options, passphrase};
 use crate::exit::{Stop, is_queued};
 
@@ -36,8 +34,6 @@ pub(super) struct Session {
     pub(super) options: Options,
     /// The requests of this command's own that it has seen fail.
     failed: RefCell<HashSet<Ticket>>,
-    /// Those of them that it has made again, in a later seat.
-    repeated: RefCell<HashSet<Ticket>>,
     /// The group that the command names, which is the only one that it waits for.
     pub(super) named: Cell<Option<GroupId>>,
     /// The groups in which the command may have done its work ahead of a backlog.
@@ -58,13 +54,11 @@ impl Session {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
-        let (failed, repeated, named, ahead, has_flushed_all, waited, has_given_up) =
-            Default::default();
+        let (failed, named, ahead, has_flushed_all, waited, has_given_up) = Default::default();
         let session = Self {
             client: client?,
             options,
             failed,
-            repeated,
             named,
             ahead,
             has_flushed_all,
@@ -320,13 +314,11 @@ impl Session {
             let what = if let Some(Operation::Message(_)) = ends { "message" } else { "change" };
             let name = self.view(group, |it| it.name().to_owned()).await.unwrap_or_default();
             let notice = format!("a {what} that was queued for \"{name}\" {fate}: {reason}");
-            let is_among = |tickets: &RefCell<HashSet<Ticket>>| {
-                ends.is_some_and(|operation| {
-                    tickets.borrow().contains(&Ticket { group, operation })
-                })
-            };
+            let is_own = ends.is_some_and(|operation| {
+                self.failed.borrow().contains(&Ticket { group, operation })
+            });
             let is_given = matches!(gives, Some(Error::Refused(it) | Error::Partial(it) | Error::Unknown(it)) if *it == reason);
-            if !(is_among(&self.repeated) || is_among(&self.failed) && is_given) {
+            if !(is_own && is_given) {
                 eprintln!("hawser: {}", super::text::line(&notice));
             }
             if let Some(Operation::Intent(_)) = ends {

@@ -126,9 +126,8 @@ fn a_repeat_sends_what_was_lost_with_a_seat() {
     assert_eq!(texts(&ada), ["hello"]);
 }
 
-/// What is left of bug JB2.
+/// Bug JB2.
 #[test]
-#[should_panic(expected = "it failed with the old seat")]
 fn what_an_earlier_command_queued_goes_out_in_a_later_seat() {
     let (_fleet, ada, _) = queued_in_an_old_seat();
     assert_eq!(texts(&ada), ["hello"], "it failed with the old seat");

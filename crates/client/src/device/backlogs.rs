@@ -4,6 +4,9 @@
 //! group, every group's missing commits are fetched before the suspended ones are followed again.
 //! The commits that are nearest to expiring go first, since the connection may end at any moment.
 //! Long backlogs also wait while a group's newest messages are read ahead, or a reply is sent.
+//!
+//! The relays keep commits for years, so none of that is worth a user's wait. While something is queued
+//! behind a backlog, other groups fetch commits only for a lookahead.
 
 use hawser_protocol::GroupId;
 
@@ -61,14 +64,20 @@ impl Device {
         let mut fetching = 0;
         let mut groups = self.unsettled.iter().filter_map(|id| self.groups.get(id));
         let is_lead_urgent = groups.any(|it| it.is_lead_urgent());
+        let is_awaited = |id: &GroupId| self.groups.get(id).is_some_and(|it| it.may_have_backlog());
+        let is_user_waiting = self.operations.iter().any(is_awaited);
         for is_accepted in [true, false] {
             let is_due = |id: &_| {
                 self.groups.get(id).is_some_and(|it| it.consent.request().is_none() == is_accepted)
             };
             let mut due = Vec::from_iter(self.unsettled.iter().copied().filter(is_due));
             due.sort_by_cached_key(|id| self.groups[id].commits_kept_until_ms());
-            fetching += due.iter().filter(|id| self.groups[id].is_prefetching()).count();
-            for id in &due {
+            let mut fetchers = due.clone();
+            if is_user_waiting {
+                fetchers.retain(|id| !self.groups.get_mut(id).is_some_and(|it| it.stop_prefetch()));
+            }
+            fetching += fetchers.iter().filter(|id| self.groups[id].is_prefetching()).count();
+            for id in &fetchers {
                 if fetching < FETCHES_AT_ONCE
                     && self.groups.get_mut(id).is_some_and(|it| it.begin_prefetch())
                 {

@@ -16,25 +16,37 @@ const IN_REACH_MS: u64 = 3000;
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Asked {
     position: u64,
-    /// How many links had been dialled at asking, until the position is final.
+    /// How many links had been dialled at asking.
     #[serde(skip)]
     links_made: Option<u32>,
     #[serde(skip)]
     asked_ms: u64,
+    #[serde(skip)]
+    is_final: bool,
 }
 
 impl Asked {
     /// A request whose position is final.
     pub(crate) fn at(position: u64) -> Self {
-        Self { position, links_made: None, asked_ms: 0 }
+        Self { position, links_made: None, asked_ms: 0, is_final: true }
     }
 
     /// A request that is live on the links that are open or being dialled.
     pub(crate) fn on_present_links(position: u64, cx: &Context) -> Self {
-        Self { position, links_made: Some(cx.reach.links_made), asked_ms: cx.now_ms }
+        Self {
+            position,
+            links_made: Some(cx.reach.links_made),
+            asked_ms: cx.now_ms,
+            is_final: false,
+        }
     }
 
     pub(super) fn is_live(self, cx: &Context) -> bool {
+        !self.is_final && self.is_on_same_link(cx)
+    }
+
+    /// Whether it was made with the present link in reach.
+    pub(super) fn is_on_same_link(self, cx: &Context) -> bool {
         cx.reach.link.zip(self.links_made).is_some_and(|(link, made)| link < made)
             && cx.reach.challenged_ms <= self.asked_ms + IN_REACH_MS
     }
@@ -48,7 +60,7 @@ impl Asked {
 
     /// Makes the position final.
     pub(crate) fn fix(&mut self) {
-        self.links_made = None;
+        self.is_final = true;
     }
 
     /// Whether this record counts as later than the request.

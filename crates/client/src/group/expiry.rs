@@ -11,7 +11,7 @@
 use hawser_protocol::limits::CURRENT_EPOCH;
 use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Refusal, Retention};
 
-use super::lookahead::Lookahead;
+use super::lookahead::{LaterSeat, Lookahead};
 use super::{Group, Membership};
 use crate::consent::Consent;
 use crate::context::Scope;
@@ -23,6 +23,8 @@ use crate::store::Part;
 impl Group {
     /// Asks for the next page of a long backlog's commits, if one is needed.
     pub(super) fn fetch_commits(&mut self, cx: &mut Scope) {
+        self.begin_lookahead();
+        self.prefetch.later_seat.iter_mut().for_each(|it| it.advance(cx));
         if let Some(epoch) = self.roster().map(Roster::epoch) {
             let has_quota = matches!(self.consent, Consent::Pending(_));
             self.prefetch.advance(epoch, has_quota, &self.feed, cx);
@@ -43,6 +45,11 @@ impl Group {
     pub(crate) fn begin_prefetch(&mut self) -> bool {
         let epoch = self.roster().map(Roster::epoch).filter(|_| !self.is_paused());
         epoch.is_some_and(|epoch| self.prefetch.begin(epoch, &self.feed))
+    }
+
+    /// Fetches no more commits, unless something needs them now. Returns whether it has stopped.
+    pub(crate) fn stop_prefetch(&mut self) -> bool {
+        !self.has_operations() && !self.lead.is_preview_wanted && self.prefetch.stop()
     }
 
     /// Whether commits are being fetched, and backlogs should wait for them.
@@ -66,21 +73,37 @@ impl Group {
             // The last connection's Head says nothing of the backlog.
             self.feed.restart();
         }
-        if let Membership::Member(member) = &self.membership
-            && self.may_have_backlog()
-            && self.prefetch.lookahead.is_none()
+        self.prefetch.wants_lookahead |= self.roster().is_some() && self.may_have_backlog();
+        self.begin_lookahead();
+    }
+
+    fn begin_lookahead(&mut self) {
+        let (Membership::Member(member), true) = (&self.membership, self.prefetch.wants_lookahead)
+        else {
+            return;
+        };
+        if let Some((&record, &epoch)) = self.seats.last_key_value()
+            && self.consent.request().is_none()
+            && self.prefetch.later_seat.as_ref().is_none_or(|it| it.record != record)
         {
+            self.prefetch.later_seat = Some(LaterSeat::new(record, epoch).into());
+        }
+        if self.prefetch.lookahead.is_none() {
             let (keys, roster) = (Some(member.keys.clone()), member.roster.clone());
             self.prefetch.look_ahead(Lookahead { keys, roster, name: self.name.clone() });
         }
     }
 
     pub(crate) fn is_looking_ahead(&self) -> bool {
-        self.prefetch.is_looking_ahead(&self.feed) && self.may_have_backlog()
+        let is_in_later_seat = self.prefetch.later_seat.as_ref().is_some_and(|it| !it.is_done);
+        (is_in_later_seat || self.prefetch.is_looking_ahead(&self.feed)) && self.may_have_backlog()
     }
 
     /// Whether no commit that the relay has told of can still change the latest name.
     pub(super) fn has_latest_name(&self) -> bool {
+        if let Some(seat) = &self.prefetch.later_seat {
+            return seat.is_done && seat.lookahead.as_ref().is_some_and(|it| it.keys.is_some());
+        }
         let ahead = self.prefetch.lookahead.as_ref().and_then(|it| it.epoch());
         let has_commits = |it: &Roster| self.feed.may_hold_commit_after(it.epoch());
         self.feed.has_head()
@@ -103,8 +126,16 @@ impl Group {
         if !range.commits {
             self.lead.handle_range(range);
         } else if let Some(epoch) = self.roster().map(Roster::epoch) {
+            if self
+                .prefetch
+                .later_seat
+                .as_mut()
+                .is_some_and(|it| it.handle_range(&range, shelf, cx))
+            {
+                return;
+            }
             if let Some(lookahead) = &mut self.prefetch.lookahead {
-                lookahead.follow(&range.records, &self.pending_commits, cx);
+                lookahead.follow(&range.records, &self.pending_commits, shelf, cx);
             }
             self.prefetch.handle_range(range, epoch, &self.feed, cx);
             self.replay(shelf, cx);

@@ -77,7 +77,7 @@ pub(super) struct Pending {
     /// Whether the relay has not been asked how far the log reaches since the intent was made.
     #[serde(skip)]
     is_unchecked: bool,
-    /// For a leave or a removal: the seat that is ending may have ended before the intent was made.
+    /// Whether it goes on after the seat that is ending, in case there is a later one.
     #[serde(skip)]
     outlasts_seat: bool,
 }

@@ -9,7 +9,7 @@ use hawser_protocol::limits::RANGE_BYTES;
 use hawser_protocol::wire::{Range, ReadRange, Reason, Refusal, Stamp};
 
 use super::feed::Feed;
-use super::lookahead::Lookahead;
+use super::lookahead::{LaterSeat, Lookahead};
 use super::saved_commits::SavedCommits;
 use crate::context::Scope;
 use crate::retry_timer::RetryTimer;
@@ -30,6 +30,9 @@ pub(crate) struct Prefetch {
     /// Whether the relay has given all that it has, since the Gap that began that.
     is_exhausted: bool,
     pub(super) lookahead: Option<Box<Lookahead>>,
+    pub(super) later_seat: Option<Box<LaterSeat>>,
+    /// Whether each seat is to have a lookahead, until the device has caught up.
+    pub(super) wants_lookahead: bool,
     is_fetching: bool,
     /// Whether the relay has answered on this connection, which it does only if it has the saved commits.
     is_answered: bool,
@@ -53,6 +56,13 @@ impl Prefetch {
         begins
     }
 
+    /// Asks for no further page, unless one is needed now. Returns whether it has stopped.
+    pub(super) fn stop(&mut self) -> bool {
+        let stops = self.replays_until.is_none() && self.lookahead_epoch().is_none();
+        self.is_fetching &= !stops;
+        stops
+    }
+
     /// The records before this one have expired.
     pub(super) fn replay_until(&mut self, first_kept: u64) {
         self.is_exhausted &= self.replays_until.replace(first_kept) == Some(first_kept);
@@ -66,6 +76,14 @@ impl Prefetch {
 
     pub(super) fn look_ahead(&mut self, lookahead: Lookahead) {
         (self.lookahead, self.finished_head) = (Some(lookahead.into()), 0);
+    }
+
+    pub(super) fn end_lookahead(&mut self) {
+        (self.lookahead, self.later_seat, self.wants_lookahead) = (None, None, false);
+    }
+
+    pub(super) fn later_seat_deadline(&self) -> Option<u64> {
+        self.later_seat.as_ref()?.repeat.deadline()
     }
 
     /// Whether commits for the lookahead may still come.
@@ -186,15 +204,18 @@ impl Prefetch {
     /// Forgets what the relay has been asked and has said, so that it is asked again.
     pub(super) fn rewind(&mut self) {
         (self.asked, self.full_pages, self.finished_head) = (None, 0, 0);
+        self.later_seat.iter_mut().for_each(|it| it.is_asked = false);
     }
 
     /// The membership has ended, or the device has lost its place in the log.
     pub(super) fn clear(&mut self, cx: &mut Scope) {
-        std::mem::take(self).saved.clear(cx);
+        let fresh = Self { wants_lookahead: self.wants_lookahead, ..Self::default() };
+        std::mem::replace(self, fresh).saved.clear(cx);
     }
 
     /// Forgets a request that has waited too long.
     pub(super) fn expire(&mut self, now_ms: u64) {
+        self.later_seat.iter_mut().for_each(|it| it.is_asked &= !it.repeat.expire(now_ms));
         if self.repeat.expire(now_ms) {
             self.asked = None;
             self.failures += 1;

@@ -135,6 +135,9 @@ impl Group {
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
+        if self.prefetch.later_seat.as_mut().is_some_and(|it| it.handle_refusal(refusal, cx)) {
+            return;
+        }
         if refusal.subject() == Subject::ReadRange {
             if !self.lead.handle_refusal(refusal, cx) {
                 self.commits_refused(refusal, cx);
@@ -146,7 +149,7 @@ impl Group {
         if (refusal.subject(), denial.reason) == (Subject::Ask, Reason::NotAMember)
             && self.is_over()
         {
-            return self.intents.end_leaves(cx);
+            return self.handle_no_seat(cx);
         }
         if !matches!(denial.reason, Reason::Queued | Reason::WrongEpoch | Reason::Full) {
             self.note_refusal(refusal);
@@ -180,6 +183,12 @@ impl Group {
                 let carried =
                     Agenda::new(cx.device.id, &self.intents, &self.claims, false).removals;
                 self.strike(&carried, &denial, cx);
+            }
+            (Subject::Ask, true) if !self.is_caught_up() => {
+                if let Some(roster) = self.roster().cloned() {
+                    self.intents.refuse_early(&roster, cx);
+                }
+                cx.device.put_off(refusal, &mut self.turns.repeat);
             }
             // The seat may have been forgotten since it was followed, which only a Follow shows.
             (Subject::Ask, _)

@@ -8,7 +8,7 @@ use hawser_protocol::wire::{Payload, payload};
 use super::handle::Handle;
 use super::store::preferences;
 use super::store::{Amendments, End, Messages, Store};
-use super::{Error, reader};
+use super::{Error, catch_up, reader};
 use crate::conversation::{Conversation, amended_record, mentions};
 use crate::preferences::{Alert, GroupPreferences};
 use crate::timeline::{Entry, Position};
@@ -19,34 +19,86 @@ use crate::timeline::{Entry, Position};
 pub struct Alerts {
     handle: Handle,
     me: String,
+    in_order: Pass,
+    /// Goes on from there while any backlog is under way, without those groups.
+    early: Pass,
+}
+
+#[derive(Default)]
+struct Pass {
     /// Alerts have been made up to `after`, of the entries from just after `began` up to `end`.
     after: Position,
     began: Position,
     end: Position,
+    skipped: BTreeSet<GroupId>,
     due: VecDeque<(GroupId, Alert)>,
 }
 
 impl Alerts {
     pub(super) fn new(handle: Handle, me: String, after: Position) -> Self {
-        Self { handle, me, after, end: after, began: after, due: VecDeque::new() }
+        Self { handle, me, in_order: Pass::at(after), early: Pass::at(after) }
     }
 
     /// The next alert. Dropping the future loses none, so it can be used in `select!`.
     pub async fn next(&mut self) -> Result<(GroupId, Alert), Error> {
         loop {
-            if let Some(alert) = self.due.pop_front() {
+            if let Some(alert) = self.in_order.next(&self.handle, &self.me).await? {
                 return Ok(alert);
-            } else if self.after < self.end {
-                self.alert_page().await?;
+            }
+            let end = reader::caught_up_past(&self.handle, None, self.in_order.end).await?;
+            self.catch_up(end);
+        }
+    }
+
+    /// The same, but no group waits for another's backlog. An alert that overtakes one comes with
+    /// `true`, and comes again in its turn. Each group's alerts are in order both times.
+    pub async fn next_or_early(&mut self) -> Result<(GroupId, Alert, bool), Error> {
+        loop {
+            for (pass, is_early) in [(&mut self.in_order, false), (&mut self.early, true)] {
+                if let Some((group, alert)) = pass.next(&self.handle, &self.me).await? {
+                    return Ok((group, alert, is_early));
+                }
+            }
+            let (in_order, early) = (self.in_order.end, self.early.end);
+            let news = self.handle.read_until(move |store| {
+                let (end, behind) = catch_up::newest(store)?;
+                Ok((end > if behind.is_empty() { in_order } else { early })
+                    .then_some((end, behind)))
+            });
+            let (end, behind) = news.await?;
+            if behind.is_empty() {
+                self.catch_up(end);
             } else {
-                self.began = self.end;
-                self.end = reader::caught_up_past(&self.handle, None, self.end).await?;
+                self.early.extend_to(end);
+                self.early.skipped.extend(behind);
             }
         }
     }
 
-    async fn alert_page(&mut self) -> Result<(), Error> {
-        let (me, began, after, end) = (self.me.clone(), self.began, self.after, self.end);
+    fn catch_up(&mut self, end: Position) {
+        self.in_order.extend_to(end);
+        self.early = Pass::at(end);
+    }
+}
+
+impl Pass {
+    fn at(after: Position) -> Self {
+        Self { after, began: after, end: after, ..Self::default() }
+    }
+
+    fn extend_to(&mut self, end: Position) {
+        (self.began, self.end) = (self.end, end);
+    }
+
+    async fn next(&mut self, handle: &Handle, me: &str) -> Result<Option<(GroupId, Alert)>, Error> {
+        while self.due.is_empty() && self.after < self.end {
+            self.alert_page(handle, me.into()).await?;
+        }
+        Ok(self.due.pop_front())
+    }
+
+    async fn alert_page(&mut self, handle: &Handle, me: String) -> Result<(), Error> {
+        let (skipped, began, after, end) = (self.skipped.clone(), self.began, self.after, self.end);
         let read = move |store: &Store| {
             store.messages(|messages| {
                 let page = store.entries(None, after + 1..end + 1, End::Oldest, reader::PAGE)?;
@@ -58,7 +110,7 @@ impl Alerts {
                 for (position, entry) in page {
                     let (group, preferences) = (entry.group, preferences[&entry.group]);
                     let alert = match mentioning_edit(&entry, &me) {
-                        _ if position <= preferences.read => None,
+                        _ if position <= preferences.read || skipped.contains(&group) => None,
                         Some(record) => {
                             // A later message that is unread is told of by itself, with its edits.
                             let told = began.max(preferences.read);
@@ -73,7 +125,7 @@ impl Alerts {
                 Ok((last, alerts.into()))
             })
         };
-        (self.after, self.due) = self.handle.read(read).await?;
+        (self.after, self.due) = handle.read(read).await?;
         Ok(())
     }
 }

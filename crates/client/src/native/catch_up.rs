@@ -202,6 +202,14 @@ pub(super) fn backlogs(store: &Store) -> Result<usize, Error> {
     Ok(store.flags(BACKLOG)?.len())
 }
 
+/// The timeline's last position, and the groups in the middle of whose backlogs that is.
+pub(super) fn newest(store: &Store) -> Result<(Position, Vec<GroupId>), Error> {
+    store.snapshot(|| {
+        let groups = store.flags(BACKLOG)?.into_iter().filter_map(|id| id.parse().ok());
+        Ok((store.newest()?, groups.collect()))
+    })
+}
+
 /// The timeline's last position, unless that is in the middle of this group's backlog, or of any.
 pub(super) fn caught_up_to(
     store: &Store,

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod bystanders;
+mod next_seat;
 mod no_signal;
 mod ordering;
 mod partial;

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::ASK_REMOVALS;
-use hawser_protocol::wire::{Ask, HeldSeat, Removal, SeatList, SeatQuery};
+use hawser_protocol::wire::{Ask, HeldSeat, Reason, Removal, SeatList, SeatQuery};
 use hawser_protocol::{DeviceId, handle};
 
 use super::{Aim, Intents, Pending};
@@ -16,7 +16,7 @@ use crate::context::Scope;
 use crate::event::{MessageId, Peer};
 use crate::group::targets::sign_removal;
 use crate::handle_set::HandleSet;
-use crate::intent::IntentId;
+use crate::intent::{IntentId, Outcome};
 use crate::roster::Roster;
 use crate::store::Part;
 
@@ -144,6 +144,22 @@ impl Intents {
         }
         let query = Some(SeatQuery::new(id, roster.epoch(), &partitions).into());
         cx.device.output.request(Ask { group: cx.group, removals, query, ..Ask::default() }.into());
+    }
+
+    /// The relay has forbidden an Ask. If that can only be for one removal, and the policy before the
+    /// backlog forbids it too, it need not wait for the backlog to be refused.
+    pub(in crate::group) fn refuse_early(&mut self, roster: &Roster, cx: &mut Scope) {
+        let (me, policy) = (cx.device.identity.account(), roster.policy());
+        let mut sent = self.pending.iter().enumerate().filter(|(_, it)| it.may_be_sent);
+        if let (Some((at, intent)), None) = (sent.next(), sent.next())
+            && let Aim::Remove(leavers) = &intent.aim
+            && intent.early.had_targets
+            && intent.early.confirmed.is_none()
+            && !policy.may_remove_others(me)
+            && roster.peers().any(|it| leavers.is_about(&it) && !policy.may_remove(me, it.account))
+        {
+            self.end(at, Outcome::Refused(Reason::Forbidden.because(policy.removal_rule())), cx);
+        }
     }
 
     pub(in crate::group) fn has_unconfirmed_removal(&self) -> bool {

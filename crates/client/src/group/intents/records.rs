@@ -374,12 +374,50 @@ impl Intents {
         self.pending.iter_mut().for_each(|it| it.outlasts_seat = matches!(it.aim, Aim::Leave));
     }
 
-    /// This record gave the device a seat. An earlier leave was not about that one.
+    /// The seat is ending, at this record if that has been read. A rotation suits any later seat. So
+    /// does an addition or an edit that has only just been asked for, when this one was over.
+    pub(in crate::group) fn carry(&mut self, record: Option<u64>, cx: &mut Scope) {
+        for intent in &mut self.pending {
+            cx.touch(Part::Intent(intent.id));
+            match intent.aim {
+                Aim::Rotate => (intent.outlasts_seat, intent.begun) = (true, None),
+                Aim::Leave | Aim::Remove(_) | Aim::Policy(Edit::Whole(_)) => {}
+                Aim::Add(_) | Aim::Policy(_) => {
+                    intent.outlasts_seat = !intent.may_be_sent
+                        && intent.aim.is_users()
+                        && intent.asked.is_on_same_link(cx.device)
+                        && record.is_none_or(|it| !intent.asked.precedes(it));
+                }
+            }
+        }
+    }
+
+    /// The first removal that has just failed, or fails with the seat that is ending.
+    pub(in crate::group) fn first_failing_removal(&self) -> Option<IntentId> {
+        let fails = |it: &&Pending| matches!(it.aim, Aim::Remove(_)) && !it.outlasts_seat;
+        let failed = self.failed_removal.iter().map(|(id, _)| *id);
+        self.pending.iter().filter(fails).map(|it| it.id).chain(failed).min()
+    }
+
+    /// This record gave the device a seat. An earlier leave was not about that one. An addition or an
+    /// edit that has waited for it could undo a change from between the seats, which it cannot read.
     pub(in crate::group) fn note_seat(&mut self, record: u64, cx: &mut Scope) {
-        let is_older = |it: &&Pending| matches!(it.aim, Aim::Leave) && it.precedes(record, cx);
+        let is_older = |it: &&Pending| {
+            it.precedes(record, cx)
+                && match it.aim {
+                    Aim::Leave => true,
+                    Aim::Add(_) | Aim::Policy(_) => !it.asked.is_on_same_link(cx.device),
+                    Aim::Remove(_) | Aim::Rotate => false,
+                }
+        };
         let older = Vec::from_iter(self.pending.iter().filter(is_older).map(|it| it.id));
         self.end_if(
-            |intent, _| older.contains(&intent.id).then(|| Outcome::Refused(overtaken())),
+            |intent, _| {
+                older.contains(&intent.id).then(|| match intent.aim {
+                    Aim::Leave => Outcome::Refused(overtaken()),
+                    _ => intent.cut_short(overtaken()),
+                })
+            },
             cx,
         );
     }
@@ -400,7 +438,7 @@ impl Intents {
 
     /// The device lost its seat in `epoch`. If it is `blind`, it has not read the log up to there.
     pub(in crate::group) fn end_all(&mut self, epoch: u64, blind: bool, cx: &mut Scope) {
-        let denial = Reason::NotAMember.because(crate::Failure::MOOT_INTENT);
+        let denial = Reason::NotAMember.because("this device was out of the group by then");
         let judge = |intent: &mut Pending, _: &[Pending]| match intent.aim {
             _ if std::mem::take(&mut intent.outlasts_seat) => None,
             Aim::Leave => Some(Outcome::Done { epoch }),

@@ -22,7 +22,9 @@ pub(super) fn holds_key(
 ) -> Result<bool, Error> {
     let first = match store.ending(group, Operation::Message(id))?.map(|entry| entry.kind) {
         Some(Kind::Message(message)) => unless_deleted(&message),
-        Some(Kind::Failed { reason, .. }) if Failure::is_moot(&reason) => return Ok(false),
+        Some(Kind::Failed { reason, .. }) if reason.starts_with(&Failure::Moot.to_string()) => {
+            return Ok(false);
+        }
         Some(_) => None,
         None => {
             device.group(group).and_then(|it| Payload::parse(it.pending().find(|it| it.0 == id)?.1))

@@ -320,9 +320,7 @@ fn a_name_from_the_backlog_is_learnt_ahead_of_its_messages() {
     }
 }
 
-/// Bug N241. The copy of the keys that looks ahead takes no Welcome.
 #[test]
-#[should_panic(expected = "bug N241")]
 fn a_name_is_learnt_ahead_by_a_device_that_was_added_again() {
     let (mut world, group) = far_behind(|world, group| {
         add_again(world, group, "p1");
@@ -332,4 +330,49 @@ fn a_name_is_learnt_ahead_by_a_device_that_was_added_again() {
     world.phones[1].device.look_ahead(world.now_ms);
     world.run(6000);
     assert_eq!(world.view(1, group).latest_name(), "north quay", "bug N241");
+}
+
+/// Bug K25.
+#[test]
+fn a_forbidden_removal_is_refused_ahead_of_the_backlog_unless_that_allows_it() {
+    for is_allowed_since in [false, true] {
+        let (mut world, group) = scene();
+        world.grant(0, group, super::demote("p1"));
+        world.go_offline(1);
+        (0..200).for_each(|_| _ = world.send(0, group, &"old ".repeat(500)));
+        world.settle();
+        if is_allowed_since {
+            world.grant(0, group, super::promote("p1"));
+        }
+        world.transfer_ms = |it| hawser_protocol::wire::Message::encoded_len(it) as u64 / 32;
+        let id = ask_live(&mut world, group, remove("p3"));
+        world.run(3000);
+        assert!(!world.view(1, group).is_caught_up());
+        assert_eq!(world.view(1, group).intents().count(), usize::from(is_allowed_since));
+        assert_eq!(is_done(&come_back(&mut world, group, id)), is_allowed_since);
+    }
+}
+
+/// Bug F11.
+#[test]
+fn a_message_waits_for_no_commits_of_another_group() {
+    let (mut world, churning) = scene();
+    let policy = hawser_protocol::wire::Policy::open();
+    let group = world.phones[0].device.create_group("long", policy, world.now_ms).unwrap();
+    world.grant(0, group, add("p1"));
+    world.send(1, group, "hello");
+    world.settle();
+    world.go_offline(1);
+    (0..300).for_each(|_| _ = world.grant(0, churning, Intent::Rotate));
+    (0..70).for_each(|_| _ = world.send(0, group, &"x".repeat(900)));
+    world.settle();
+    // Only commits take any time.
+    world.transfer_ms = |it| match &it.kind {
+        Some(notice::Kind::Range(range)) => 100 * range.records.len() as u64,
+        _ => 0,
+    };
+    world.send(1, group, "back");
+    world.go_online(1);
+    world.run(15_000);
+    assert_eq!(world.phones[0].heard(group), ["hello", "back"]);
 }
