@@ -388,6 +388,14 @@ impl Intents {
         }
     }
 
+    /// Returns why what was waiting for it fails.
+    fn note_failed_removal(&mut self, id: IntentId, reason: Reason) -> Denial {
+        let first = self.failed_removal.take().map_or(id, |(first, _)| first.min(id));
+        let denial = reason.because("the removal that it was waiting for has failed");
+        self.failed_removal = Some((first, denial.clone()));
+        denial
+    }
+
     fn end(&mut self, index: usize, outcome: Outcome, cx: &mut Scope) {
         let Pending { id, aim, is_awaited, done, .. } = self.pending.remove(index);
         let is_partial = done.is_some() && matches!(aim, Aim::Add(_) | Aim::Remove(_));
@@ -401,10 +409,8 @@ impl Intents {
             Outcome::Done { .. } | Outcome::Moot => None,
         };
         if let (Aim::Remove(_), Some(reason)) = (&aim, reason) {
-            let first = self.failed_removal.take().map_or(id, |(first, _)| first.min(id));
-            let denial = reason.because("the removal that it was waiting for has failed");
+            let denial = self.note_failed_removal(id, reason);
             self.refuse_renames(|later, _| later > id, &denial, cx);
-            self.failed_removal = Some((first, denial));
             self.is_failure_untold |= !is_awaited;
             cx.touch(Part::Header);
         }

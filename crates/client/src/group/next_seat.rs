@@ -4,10 +4,7 @@
 //! not to have done stays queued, until it enters the next seat or the group's leader says that there
 //! is none.
 
-use std::collections::VecDeque;
-
 use super::Group;
-use super::content::Content;
 use super::outbox::{AHEAD, PendingMessage};
 use crate::context::Scope;
 use crate::event::Failure;
@@ -24,28 +21,18 @@ impl Group {
         cx: &mut Scope,
     ) {
         self.intents.carry(is_read.then_some(self.feed.cursor), cx);
-        let failing = self.intents.first_failing_removal();
-        let goes_on = |it: &PendingMessage| {
-            let is_unsent = *sent == Failure::Moot
-                || (it.fingerprints.is_empty() && !self.outbox.is_shared(it.id));
-            is_unsent
-                && it.id != AHEAD
-                && it.refused.is_none()
-                && matches!(it.content, Content::Payload(_))
-                && failing.is_none_or(|removal| it.after < removal)
+        self.intents.fail_removals_of_seat();
+        self.fail_held(cx);
+        // Messages end in order, so none goes on that is before one which may have been sent.
+        let ends = |it: &PendingMessage| {
+            let may_be_sent = !it.fingerprints.is_empty() || self.outbox.is_shared(it.id);
+            it.id == AHEAD || (may_be_sent && *sent != Failure::Moot)
         };
-        let goes_on = Vec::from_iter(self.outbox.pending_messages.iter().map(goes_on));
-        let mut kept = VecDeque::new();
-        for (mut pending, goes_on) in
-            std::mem::take(&mut self.outbox.pending_messages).into_iter().zip(goes_on)
-        {
-            if goes_on {
-                pending.fingerprints.clear();
-                cx.touch(Part::PendingMessage(pending.id));
-                kept.push_back(pending);
-            } else {
-                self.outbox.pending_messages.push_back(pending);
-            }
+        let ending = self.outbox.pending_messages.iter().rposition(ends).map_or(0, |at| at + 1);
+        let mut kept = self.outbox.pending_messages.split_off(ending);
+        for pending in &mut kept {
+            pending.fingerprints.clear();
+            cx.touch(Part::PendingMessage(pending.id));
         }
         self.may_have_next_seat = is_read && !self.feed.is_caught_up() && self.seats.is_empty();
         self.close(epoch, sent, cx);

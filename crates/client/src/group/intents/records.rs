@@ -392,11 +392,12 @@ impl Intents {
         }
     }
 
-    /// The first removal that has just failed, or fails with the seat that is ending.
-    pub(in crate::group) fn first_failing_removal(&self) -> Option<IntentId> {
+    /// Has the messages fail that wait for a removal which fails with the seat that is ending.
+    pub(in crate::group) fn fail_removals_of_seat(&mut self) {
         let fails = |it: &&Pending| matches!(it.aim, Aim::Remove(_)) && !it.outlasts_seat;
-        let failed = self.failed_removal.iter().map(|(id, _)| *id);
-        self.pending.iter().filter(fails).map(|it| it.id).chain(failed).min()
+        if let Some(id) = self.pending.iter().find(fails).map(|it| it.id) {
+            self.note_failed_removal(id, Reason::NotAMember);
+        }
     }
 
     /// This record gave the device a seat. An earlier leave was not about that one. An addition or an
