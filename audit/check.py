@@ -90,8 +90,8 @@ class Seat:
             if message.epoch >= self.last_epoch() if message.record is None else message.record > self.last_record:
                 return True
         covers = (lapse for lapse in self.lapses if lapse.from_record <= message.record < lapse.to_record)
-        # It has the keys of every epoch that it entered, so only age excuses a message of those.
-        return message.sent_at < self.kept_from and any(message.epoch < lapse.before_epoch for lapse in covers)
+        # Only age excuses a message. The device enters its epoch even so, as commits are kept for longer.
+        return message.sent_at < self.kept_from and any(covers)
 
 
 class Group:

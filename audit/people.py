@@ -84,7 +84,7 @@ class Person:
     def send(self, group, *options, sizes=(4, 40, 900), timeout="4s"):
         count = self.draw.choice([1, 1, 1, 3, 12])
         numbers, texts = zip(*(self.compose(group, self.draw.choice(sizes)) for _ in range(count)))
-        self.post(group, numbers, ["send", group, *options], "\n".join(texts), timeout)
+        self.post(group, numbers, ["send", group, *options], "".join(f"{it}\n" for it in texts), timeout)
 
     def attach(self, group, size):
         blocks = (MARK.encode() + self.draw.randbytes(1000) for _ in range(size // 1000 + 1))

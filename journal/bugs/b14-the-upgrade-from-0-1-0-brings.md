@@ -10,4 +10,7 @@ Open: The upgrade from 0.1.0 takes a disappearing message that only `search` had
 
 **Tried.** All that 0.1.0 had received kept the deadline that it had given, and left a gap. The script then held, but messages that nobody had seen were erased by the upgrade, and `a_released_federation_opens_whole_and_goes_on_talking` failed. That loss is the worse, so it was undone.
 
+**Proof.** Take two runs of 0.1.0 that differ only in one `search`. The store, the key file and what the relays were sent are the same in both, so any later release treats the message alike in both.
+If it erases the message by the old deadline, one user loses words that she never saw. If not, the other sees them again.
+
 **Test.** [`b14_disappeared_message_returns.py`](../../audit/bugs/upgrade/b14_disappeared_message_returns.py), expected to fail.

@@ -12,4 +12,8 @@ After 33 days with its clock on day 0, it raised the alarm "the relay says that 
 
 **Fix.** It names both causes. It is still raised, as without it a relay could drop messages unnoticed by claiming a later time.
 
+**Proof.** In one run the device's clock stands still for 33 days, in which one message is sent and expires. In another its clock is right, a minute has passed, and the relays drop that message and give the later time.
+No member and not the authority signs anything else in either, so the device is sent the same bytes at the same readings of its clock. It raises the alarm in both or in neither, and the second must raise it.
+Asking a majority of relays would help only where most are honest, which this alarm does not assume.
+
 **Test.** `the_alarm_for_an_early_gap_names_the_devices_clock_too`.

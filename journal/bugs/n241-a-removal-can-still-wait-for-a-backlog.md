@@ -4,7 +4,7 @@ Bug: N241
 
 Found by: an independent check of [early removals](../decisions/wishes-have-positions.md), with `audit/promises/backlogs.py removals`.
 
-Open: A removal can take over 2 s if its target joined within your backlog and your link is slower than about 256 kbit/s, or is full of live messages. If you call the group by a name that it was given in the backlog, the removal waits for the backlog's key changes, and for its messages too if you were removed or reseated before that rename, or release 0.1.0 made it.
+Open: On a link that is very slow or full, a removal can take over 2 s if its target joined, or the group was renamed, within your backlog.
 
 **Fixed.** Each has a test in `requests::backlogs::` that failed before.
 
@@ -23,6 +23,8 @@ On a simulated link of 256 kbit/s the window settled at 23 KB, and 27 KB arrived
 follows the commits as they are fetched. That is only on request, as it applies each commit twice. In one run of `backlogs.py removals`, in a debug build on a busy machine, every line held.
 The removal by a new name, 100,000 messages behind, was in force within 2 s.
 
+If the device was reseated or added again in the backlog, the copy goes on from that Welcome.
+
 | Rejected, and not built | Why |
 |---|---|
 | The relay halts the group on an unsigned word that a removal is coming | Whoever may remove could halt it again and again, and leave nothing in the log. |
@@ -34,7 +36,7 @@ The removal by a new name, 100,000 messages behind, was in force within 2 s.
 **What is left, and why.**
 
 - Only the keys that the commits give tell a member that is behind from one that was removed. So no design that hides a name from the second can show it to the first sooner.
-  The copy stops where its device was removed or reseated, as it takes no Welcome. The group's id or its old name works at once.
+  The group's id or its old name works at once.
 - Release 0.1.0 sent a name as a message, so no commit has it. In three runs each, a removal by such a name followed all 30 MiB of the backlog, and by a newer one 4, 4 and 16 MiB.
   So with `RELEASED`, that line of `backlogs.py removals` holds only if the backlog is read in 2 s.
 - Credit cannot be taken back. The first 32 KiB take a second at 256 kbit/s. A device with no backlog has given its full credit, so live messages that outrun its link can fill that.
@@ -42,4 +44,5 @@ The removal by a new name, 100,000 messages behind, was in force within 2 s.
 A leave also waits for what was queued before it, even a removal that the relay has confirmed. That is as documented: a device that has left can send nothing.
 
 **Tests.** `a_removal_of_a_newcomer_waits_for_no_backlog_on_a_slow_link` and the renamed group's line in `backlogs.py removals` were expected failures. `a_removal_of_a_newcomer_is_as_quick_in_the_middle_of_a_slow_backlog`
-and `a_name_from_the_backlog_is_learnt_ahead_of_its_messages` are new. `a_name_is_learnt_ahead_by_a_device_that_was_added_again` is expected to fail.
+and `a_name_from_the_backlog_is_learnt_ahead_of_its_messages` are new. `a_name_is_learnt_ahead_by_a_device_that_was_added_again` was an expected failure, and
+`a_removal_of_a_newcomer_waits_for_no_live_messages_that_fill_the_link` is one.

@@ -376,3 +376,22 @@ fn a_message_waits_for_no_commits_of_another_group() {
     world.run(15_000);
     assert_eq!(world.phones[0].heard(group), ["hello", "back"]);
 }
+
+/// What is left of bug N241. Credit that was given for live records cannot be taken back.
+#[test]
+#[should_panic(expected = "bug N241")]
+fn a_removal_of_a_newcomer_waits_for_no_live_messages_that_fill_the_link() {
+    let (mut world, group) = scene();
+    [2, 3].into_iter().for_each(|phone| world.go_offline(phone));
+    world.transfer_ms = |it| hawser_protocol::wire::Message::encoded_len(it) as u64 / 32;
+    (0..200).for_each(|_| _ = world.send(0, group, &"old ".repeat(500)));
+    world.run(500);
+    world.transfer_ms = |_| 0;
+    world.go_online(2);
+    world.request_change(2, group, add("p4"));
+    world.run(1000);
+    assert!(world.view(2, group).member(world.id(4)).is_some());
+    world.request_change(1, group, remove("p4"));
+    world.run(2000);
+    assert!(world.view(2, group).member(world.id(4)).is_none(), "bug N241");
+}
