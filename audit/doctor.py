@@ -87,7 +87,7 @@ def expiry(it, history):
     yield "a gap at 29.9 days", "P11", [dict(e, days=29.9) if e["event"] == "absent" else e for e in history]
     between = [e for e in history[history.index(gap) : history.index(back)] if seat(e) == seat(gap) and e["event"] != "gap"]
     yield "keys are given up while the next commit is kept", "P11", it.without(lambda event: event in between and event.get("epoch") != back.get("epoch"))
-    yield "a gap is not announced", "P4", it.without(lambda event: event["event"] == "gap")
+    yield "a gap is not announced", "P9", it.without(lambda event: event["event"] == "gap")
     later = history[history.index(gap) + 1 :]
     yield "a device never rejoins", "P11", it.without(lambda event: seat(event) == seat(gap) and event in later)
     yield "a message before the gap is missed", "P9", it.swap(before)

@@ -184,6 +184,10 @@ impl Client {
 
     /// Tells the relay that the connection is over, in one packet that is not sent again.
     pub fn close(&mut self) {
+        // A relay keeps nothing of a handshake before its Retry has been answered.
+        if self.state.heard.is_none() {
+            return;
+        }
         let now = self.state.clock.now();
         self.state.held = None;
         self.state.stream.connection.close(now, 0u8.into(), Bytes::new());

@@ -26,7 +26,7 @@ pub(super) struct Quic {
     /// A send may have moved the deadline.
     sent: Notify,
     moved: Arc<AtomicBool>,
-    pub(super) dialled: Instant,
+    dialled: Instant,
 }
 
 struct State {

@@ -4,8 +4,8 @@
 //! the device's QUIC handshakes is under way, as several at once can fill a thin uplink. Neither is
 //! ever left out of the race, since the other may be blocked.
 //!
-//! QUIC is there to save packets on a good path. It falls into disfavour if it is slow to be answered,
-//! falls silent early, or is throttled.
+//! QUIC is there to save packets on a good path. It gives up its head start if it is slow to be
+//! answered, and falls into disfavour if it falls silent early or is throttled.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -32,7 +32,7 @@ const ANSWERED_HEAD_START: Duration = Duration::from_secs(2);
 const WEBSOCKET_HEAD_START: Duration = Duration::from_secs(3);
 /// It has this much more if TCP has connected, as a QUIC handshake would then only be in its way.
 const CONNECTED_HEAD_START: Duration = Duration::from_secs(5);
-/// A first answer that takes longer shows a thin uplink, as QUIC's first packets are full ones.
+/// QUIC stops if it has had no answer in this time. Its packets are full ones, and may be filling a thin uplink.
 const SLOW_ANSWER: Duration = Duration::from_millis(400);
 /// How long QUIC stays in disfavour.
 const DISFAVOUR: Duration = Duration::from_secs(600);
@@ -145,24 +145,33 @@ impl Race<'_> {
         handshake: Option<&Semaphore>,
     ) -> Result<Opened, Broken> {
         let (answered, failed) = (Notify::new(), Notify::new());
+        let (has_yielded, is_connected) = (AtomicBool::new(false), AtomicBool::new(false));
         let quic = async {
             let mut permit = None;
             let on_answer = || {
                 if let Some(handshake) = handshake.filter(|_| permit.is_none()) {
-                    if self.attempt.age() > SLOW_ANSWER {
-                        self.transports.disfavour_quic();
-                        return Err(Outrun);
-                    }
                     permit = Some(handshake.try_acquire().map_err(|_| Outrun)?);
                 }
                 answered.notify_one();
                 Ok(())
             };
-            self.quic(dialer, on_answer).await.inspect_err(|_| failed.notify_one())
+            let slow = async {
+                sleep(SLOW_ANSWER).await;
+                handshake.is_some() && self.attempt.answered().is_none()
+            };
+            tokio::select! {
+                biased;
+                opened = self.quic(dialer, on_answer) => return opened.inspect_err(|_| failed.notify_one()),
+                true = slow => has_yielded.store(true, Ordering::Relaxed),
+            }
+            self.late_quic(dialer, &is_connected).await
         };
         let after = async |head_start| {
             tokio::select! { () = sleep(head_start) => {}, () = failed.notified() => {} }
-            self.websocket().await
+            match self.watched_websocket(&is_connected).await {
+                Err(_) if has_yielded.load(Ordering::Relaxed) => Err(Outrun.into()),
+                opened => opened,
+            }
         };
         let fallback = async {
             tokio::select! {
@@ -191,26 +200,12 @@ impl Race<'_> {
 
     async fn websocket_first(&self, dialer: &Dialer) -> Result<Opened, Broken> {
         let is_connected = AtomicBool::new(false);
-        let late_quic = async {
-            sleep(WEBSOCKET_HEAD_START).await;
-            if is_connected.load(Ordering::Relaxed) {
-                sleep(CONNECTED_HEAD_START).await;
-            }
-            // It waits its turn, and a dead relay's dial keeps the next one waiting only a while.
-            let permit = self.transports.handshake.acquire().await;
-            let turn = async {
-                sleep(WEBSOCKET_HEAD_START).await;
-                drop(permit);
-                std::future::pending().await
-            };
-            tokio::select! { opened = self.quic(dialer, || Ok(())) => opened, never = turn => never }
-        };
-        let websocket = self.watched_websocket(|| is_connected.store(true, Ordering::Relaxed));
+        let websocket = self.watched_websocket(&is_connected);
         tokio::pin!(websocket);
         let opened = tokio::select! {
             biased;
             opened = &mut websocket => opened,
-            opened = late_quic => if opened.is_ok() { opened } else { websocket.await },
+            opened = self.late_quic(dialer, &is_connected) => if opened.is_ok() { opened } else { websocket.await },
         };
         match opened {
             // Only the usual race tells a relay that is down from a network that refuses TCP.
@@ -219,15 +214,35 @@ impl Race<'_> {
         }
     }
 
-    async fn websocket(&self) -> Result<Opened, Broken> {
-        self.watched_websocket(|| ()).await
+    /// Dials QUIC once a WebSocket has had its head start.
+    async fn late_quic(
+        &self,
+        dialer: &Dialer,
+        is_connected: &AtomicBool,
+    ) -> Result<Opened, Broken> {
+        sleep(WEBSOCKET_HEAD_START).await;
+        if is_connected.load(Ordering::Relaxed) {
+            sleep(CONNECTED_HEAD_START).await;
+        }
+        // It waits its turn, and a dead relay's dial keeps the next one waiting only a while.
+        let permit = self.transports.handshake.acquire().await;
+        let turn = async {
+            sleep(WEBSOCKET_HEAD_START).await;
+            drop(permit);
+            std::future::pending().await
+        };
+        tokio::select! { opened = self.quic(dialer, || Ok(())) => opened, never = turn => never }
     }
 
-    async fn watched_websocket(&self, on_connect: impl FnOnce()) -> Result<Opened, Broken> {
+    async fn websocket(&self) -> Result<Opened, Broken> {
+        self.watched_websocket(&AtomicBool::new(false)).await
+    }
+
+    async fn watched_websocket(&self, is_connected: &AtomicBool) -> Result<Opened, Broken> {
         let tls = self.transports.tls.as_ref();
         let tls = tls.ok_or("HAWSER_TRANSPORT=quic cannot go through a proxy")?;
         let tcp = self.route.connect().await?;
-        on_connect();
+        is_connected.store(true, Ordering::Relaxed);
         let opening = websocket::open(self.address, self.route, tcp, tls, self.moved.clone());
         Ok(Opened::WebSocket(opening.await?.into()))
     }
@@ -266,14 +281,13 @@ impl Race<'_> {
 }
 
 impl Attempt {
-    fn age(&self) -> Duration {
-        lock(&self.0).upgrade().map_or(Duration::ZERO, |quic| quic.dialled.elapsed())
-    }
-
     /// Returns whether its relay has answered QUIC. That one may have died since.
     fn end_waiting(&self) -> bool {
-        let quic = lock(&self.0).upgrade().filter(|quic| quic.is_answered());
-        quic.inspect(|quic| quic.end_waiting()).is_some()
+        self.answered().inspect(|quic| quic.end_waiting()).is_some()
+    }
+
+    fn answered(&self) -> Option<Arc<Quic>> {
+        lock(&self.0).upgrade().filter(|quic| quic.is_answered())
     }
 }
 
