@@ -7,7 +7,9 @@ const SAMPLE: Duration = Duration::from_millis(1500);
 /// So many packets in a sample, which is about 1 Mbit/s, show a path that will do.
 const ENOUGH_PACKETS: u64 = 160;
 /// With fewer signs of loss than this, the path is only long or the other end is only slow.
-const LOSSES: u64 = 3;
+const LOSSES: u64 = 2;
+/// A silence this long is one such sign. The end of a burst was lost, and its sender has had to probe.
+const STALL: Duration = Duration::from_millis(700);
 
 #[derive(Default)]
 pub(super) struct Goodput {
@@ -25,8 +27,10 @@ impl Goodput {
         let Some(since) = std::mem::replace(&mut self.busy_since, is_busy.then_some(now)) else {
             return;
         };
-        self.busy += now.saturating_duration_since(since);
-        (self.packets, self.losses) = (self.packets + 1, self.losses + losses);
+        let silence = now.saturating_duration_since(since);
+        self.busy += silence;
+        self.packets += 1;
+        self.losses += losses + u64::from(silence > STALL);
         if self.busy >= SAMPLE {
             self.is_throttled |= self.packets < ENOUGH_PACKETS && self.losses >= LOSSES;
             (self.busy, self.packets, self.losses) = Default::default();
@@ -49,6 +53,7 @@ mod tests {
             goodput.is_throttled
         };
         assert!(is_throttled(40, true, true));
+        assert!(is_throttled(1000, false, true));
         assert!(!is_throttled(4, true, true));
         assert!(!is_throttled(40, false, true));
         assert!(!is_throttled(40, true, false));
