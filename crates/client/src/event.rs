@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Certificate, Policy};
+use hawser_protocol::wire::{Certificate, Policy, Reason};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -365,6 +365,13 @@ pub enum Failure {
     /// another copy of this device spoke. Or the device was revoked before it could find out.
     #[error("this device was away too long to tell whether the message was sent")]
     Unknown,
+}
+
+impl Failure {
+    /// That of a message in whose place a blank was sent, for this reason.
+    pub(crate) fn of_withdrawal(denial: Denial) -> Self {
+        if denial.reason == Reason::NotAMember { Self::Moot } else { Self::Refused(denial) }
+    }
 }
 
 /// Why a device has to rejoin.

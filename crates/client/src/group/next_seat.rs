@@ -40,21 +40,19 @@ impl Group {
         self.outbox.renumber(0, cx);
     }
 
-    /// Whether the leader is to be asked if the device has a seat. That settles nothing once a later
-    /// seat, in which another copy of the device did what is queued, may have been forgotten.
-    pub(super) fn asks_for_next_seat(&self, cx: &Scope) -> bool {
-        self.intents.has_leave()
-            || self.may_have_next_seat
-            || (self.has_operations() && !cx.device.may_have_expired(self.read_ms))
+    /// Whether the leader is to be asked if the device has a seat.
+    pub(super) fn asks_for_next_seat(&self) -> bool {
+        self.may_have_next_seat || self.has_operations()
     }
 
     /// The leader says that the device has no seat.
     pub(super) fn handle_no_seat(&mut self, cx: &mut Scope) {
+        // Another copy of the device may have done what is queued, in a seat that is forgotten by now.
+        let is_blind = cx.device.may_have_expired(self.read_ms);
+        let sent = if is_blind { Failure::Unknown } else { Failure::Moot };
+        self.outbox.fail_all(&sent, &Failure::Moot, cx);
         self.intents.end_leaves(cx);
-        if self.asks_for_next_seat(cx) {
-            self.outbox.fail_all(&Failure::Moot, &Failure::Moot, cx);
-            self.intents.end_all(self.past.ended.unwrap_or(0), false, cx);
-        }
+        self.intents.end_all(self.past.ended.unwrap_or(0), is_blind, cx);
         (self.may_have_next_seat, self.knocked) = (false, false);
     }
 }

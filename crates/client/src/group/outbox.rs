@@ -317,7 +317,7 @@ impl Outbox {
         let refused = || pending.refused.unwrap_or(elsewhere);
         let (event, content) = match (tag != Some(pending.tag)).then(refused) {
             Some(denial) => {
-                (GroupEvent::Failed { id, failure: Failure::Refused(denial) }, Content::Blank)
+                (GroupEvent::Failed { id, failure: Failure::of_withdrawal(denial) }, Content::Blank)
             }
             None => {
                 let Record { number, time_ms, .. } = *record;
@@ -349,7 +349,9 @@ impl Outbox {
             (Some(Acknowledgement { epoch, record, time_ms, .. }), _) => {
                 GroupEvent::Saved { id, epoch: Some(epoch), record: Some(record), time_ms }
             }
-            (None, Some(denial)) => GroupEvent::Failed { id, failure: Failure::Refused(denial) },
+            (None, Some(denial)) => {
+                GroupEvent::Failed { id, failure: Failure::of_withdrawal(denial) }
+            }
             _ if is_copied => GroupEvent::Failed { id, failure: Failure::Unknown },
             _ => GroupEvent::Saved { id, epoch: None, record: None, time_ms: cx.device.log_ms() },
         };
@@ -390,7 +392,7 @@ impl Outbox {
             let (id, epoch) =
                 (pending.id, pending.epoch().filter(|_| pending.fingerprints.len() == 1));
             let event = match pending.refused {
-                Some(denial) => GroupEvent::Failed { id, failure: Failure::Refused(denial) },
+                Some(denial) => GroupEvent::Failed { id, failure: Failure::of_withdrawal(denial) },
                 None => GroupEvent::Saved { id, epoch, record: None, time_ms },
             };
             report(id, event, cx);

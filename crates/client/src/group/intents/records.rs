@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hawser_protocol::roll::Place;
 use hawser_protocol::wire::{Reason, Warrants};
-use hawser_protocol::{AccountId, DeviceId};
+use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::{Aim, Intents, Pending, overtaken};
 use crate::absence::add_failure_of;
@@ -416,7 +416,7 @@ impl Intents {
             |intent, _| {
                 older.contains(&intent.id).then(|| match intent.aim {
                     Aim::Leave => Outcome::Refused(overtaken()),
-                    _ => intent.cut_short(overtaken()),
+                    _ => intent.cut_short(unseated()),
                 })
             },
             cx,
@@ -439,7 +439,7 @@ impl Intents {
 
     /// The device lost its seat in `epoch`. If it is `blind`, it has not read the log up to there.
     pub(in crate::group) fn end_all(&mut self, epoch: u64, blind: bool, cx: &mut Scope) {
-        let denial = Reason::NotAMember.because("this device was out of the group by then");
+        let denial = unseated();
         let judge = |intent: &mut Pending, _: &[Pending]| match intent.aim {
             _ if std::mem::take(&mut intent.outlasts_seat) => None,
             Aim::Leave => Some(Outcome::Done { epoch }),
@@ -469,6 +469,10 @@ impl Pending {
         let is_waiting = self.aim.takes_access() && self.asked.is_live(cx.device);
         self.begun.is_some() || (self.asked.precedes(record) && !is_waiting)
     }
+}
+
+fn unseated() -> Denial {
+    Reason::NotAMember.because("this device was out of the group by then")
 }
 
 /// An account's place, if it has no device or all of them are departing.
