@@ -32,6 +32,8 @@ export interface Overview {
   displayName: string;
   /** Why a new one was refused, until the user has dismissed that. */
   nameRefusal: string | null;
+  /** Whether a later invitation was used before this device’s, until the user has dismissed that. */
+  passedOver: boolean;
   /** The person's valid devices, each with the invitation that it used. */
   devices: OwnDevice[];
   /** Each is a device that has joined the account, or null if the relays rewrote its list. */
@@ -56,6 +58,8 @@ export interface Push {
   lacksKey: boolean;
   /** If there are any, that relay pushes only to these hosts and their subdomains. */
   hosts: string[];
+  /** Whether the relays have found that they may not contact the subscription’s service. */
+  forbidden: boolean;
   status: "off" | "pending" | "on" | "dropped";
   /** Why the relays dropped the subscription. */
   why: string | null;
@@ -382,6 +386,7 @@ export interface Commands {
   link(_: object): { code: string; passcode: string; invitation: string };
   dismiss(_: { device: string | null }): void;
   dismissName(_: object): void;
+  dismissPassedOver(_: object): void;
   name(_: { name: string }): void;
   nameDevice(_: { device: string; name: string }): void;
   share(_: { device: string }): void;

@@ -74,7 +74,7 @@ pub(crate) fn push(device: &Device, notes: &Notes) -> Value {
         PushStatus::On => ("on", None),
         PushStatus::Dropped(denial) => ("dropped", Some(denial.detail)),
     };
-    json!({ "key": device.push_key(), "lacksKey": notes.lacks_push_key, "hosts": notes.push_hosts, "status": status, "why": why })
+    json!({ "key": device.push_key(), "lacksKey": notes.lacks_push_key, "hosts": notes.push_hosts, "forbidden": notes.is_push_forbidden, "status": status, "why": why })
 }
 
 pub(crate) fn announcement(announcement: &Announcement) -> Value {
@@ -122,10 +122,10 @@ fn notice(kind: &Kind) -> Value {
             ..
         } => json!({
             "kind": "change",
-            "joined": people(added, |person| !staying.contains(person)),
+            "joined": people(added, |person| !staying.contains(person) || roll.first_seated.contains(person)),
             "left": people(removed, |person| !staying.contains(person)),
             "linked": people(added, |person| staying.contains(person) && !roll.seated.contains(person)),
-            "seated": names(&roll.seated),
+            "seated": names(&roll.on_new_devices()),
             "reserved": names(&roll.reserved),
             "struck": names(&roll.struck),
             "unlinked": people(removed, |person| staying.contains(person)),
