@@ -90,8 +90,8 @@ class Seat:
             if message.epoch >= self.last_epoch() if message.record is None else message.record > self.last_record:
                 return True
         covers = (lapse for lapse in self.lapses if lapse.from_record <= message.record < lapse.to_record)
-        # It has the keys of every epoch that it entered, so only age excuses a message of those.
-        return message.sent_at < self.kept_from and any(message.epoch < lapse.before_epoch for lapse in covers)
+        # Only age excuses a message. The device enters its epoch even so, as commits are kept for longer.
+        return message.sent_at < self.kept_from and any(covers)
 
 
 class Group:
@@ -339,7 +339,7 @@ class Checker:
             for lapse in seat.lapses:
                 added = (epoch for epoch, (added, _) in group.changes.items() if device in added)
                 first = lapse.after_epoch + 1 or min(added, default=0)
-                if first >= lapse.before_epoch or group.known_at.get(first, inf) < seat.kept_from:
+                if first >= lapse.before_epoch:
                     continue
                 if not (seat.restored and self.needs_the_original(group, device, first)):
                     self.fail("P11", f"{device} never entered epoch {first}, whose commit had not expired")
