@@ -329,7 +329,7 @@ impl Group {
         if let Some(seat) = self.seats.first_entry().filter(|seat| *seat.get() == epoch) {
             let (from, _) = seat.remove_entry();
             self.outbox.renumber(0, cx);
-            self.intents.note_seat(from, cx);
+            self.intents.note_seat(from, self.past.ended.is_none(), cx);
             self.senders.seat(cx.device.id, epoch, 0, cx);
             self.stand_lost(epoch, from.saturating_add(1), cx);
             cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });

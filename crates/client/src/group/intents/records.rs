@@ -380,7 +380,10 @@ impl Intents {
         for intent in &mut self.pending {
             cx.touch(Part::Intent(intent.id));
             match intent.aim {
-                Aim::Rotate => (intent.outlasts_seat, intent.begun) = (true, None),
+                Aim::Rotate => {
+                    (intent.outlasts_seat, intent.begun) = (true, None);
+                    intent.may_be_sent &= record.is_none();
+                }
                 Aim::Leave | Aim::Remove(_) | Aim::Policy(Edit::Whole(_)) => {}
                 Aim::Add(_) | Aim::Policy(_) => {
                     intent.outlasts_seat = !intent.may_be_sent
@@ -402,12 +405,14 @@ impl Intents {
 
     /// This record gave the device a seat. An earlier leave was not about that one. An addition or an
     /// edit that has waited for it could undo a change from between the seats, which it cannot read.
-    pub(in crate::group) fn note_seat(&mut self, record: u64, cx: &mut Scope) {
+    pub(in crate::group) fn note_seat(&mut self, record: u64, is_first: bool, cx: &mut Scope) {
         let is_older = |it: &&Pending| {
             it.precedes(record, cx)
                 && match it.aim {
                     Aim::Leave => true,
-                    Aim::Add(_) | Aim::Policy(_) => !it.asked.is_on_same_link(cx.device),
+                    Aim::Add(_) | Aim::Policy(_) => {
+                        !is_first && !it.asked.is_on_same_link(cx.device)
+                    }
                     Aim::Remove(_) | Aim::Rotate => false,
                 }
         };
