@@ -91,7 +91,7 @@ pub use ids::{NodeId, ShardId};
 pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 pub use node_list::{Change, ChangeError, Node, NodeState};
 pub use recovered::Recovered;
-pub use replica::{MAX_ENTRY_BYTES, ProposeError};
+pub use replica::{MAX_ENTRY_BYTES, ProposeError, Round};
 pub use status::{ColdStart, NodeStatus, ShardStatus, Status};
 pub use storage::{DiskError, Done, Job, LogReader, Read, Write};
 pub use traffic::{PeerTraffic, Sent};

@@ -63,6 +63,9 @@ pub(crate) enum ShardItem {
         founding: bool,
     },
     Fetch(Leader, FetchItem),
+    /// Asks a follower whether it is still in the sender's term, in the round with this number.
+    Confirm(Envelope, u64),
+    Confirmed(Envelope, u64),
 }
 
 /// Sent to every peer on every heartbeat.
@@ -170,7 +173,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 /// Tags from here on are Raft messages, in the order above.
-const FIRST_RAFT_TAG: u8 = 16;
+const FIRST_RAFT_TAG: u8 = 18;
 
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -284,6 +287,8 @@ impl ShardItem {
             Self::PayloadProbe(_) => 12,
             Self::PayloadPending(_) => 13,
             Self::Diverged => 14,
+            Self::Confirm(..) => 16,
+            Self::Confirmed(..) => 17,
             Self::Raft(message) => {
                 let position = RAFT_TYPES.iter().position(|kind| *kind == message.msg_type);
                 FIRST_RAFT_TAG + position.expect("we provoke no other kind of message") as u8
@@ -296,6 +301,10 @@ impl ShardItem {
             Self::Commit(position) => position.encode(out),
             Self::Report(report) => report.encode(out),
             Self::Diverged => {}
+            Self::Confirm(envelope, round) | Self::Confirmed(envelope, round) => {
+                envelope.encode(out);
+                out.varint(*round);
+            }
             Self::RecoveryVoteRequest { envelope, founding } => {
                 envelope.encode(out);
                 out.byte((*founding).into());
@@ -340,6 +349,8 @@ impl ShardItem {
             12 => Self::PayloadProbe(PayloadId::decode(input)?),
             13 => Self::PayloadPending(PayloadId::decode(input)?),
             14 => Self::Diverged,
+            16 => Self::Confirm(Envelope::decode(input, route)?, input.varint()?),
+            17 => Self::Confirmed(Envelope::decode(input, route)?, input.varint()?),
             _ => {
                 let kind = RAFT_TYPES.get(usize::from(tag - FIRST_RAFT_TAG));
                 Self::Raft(decode_raft(*kind.ok_or(Malformed("tag"))?, input, route)?)

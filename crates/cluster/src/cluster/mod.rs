@@ -26,7 +26,7 @@ use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::recovered::{Recovered, StoredShard};
-use crate::replica::{ProposeError, Replica};
+use crate::replica::{ProposeError, Replica, Round};
 use crate::status::{NodeStatus, Status};
 use crate::storage::DiskError;
 use crate::traffic::{PeerTraffic, TrafficMeter};
@@ -162,6 +162,16 @@ impl Cluster {
     /// goes on failing until the next [`Event::Leading`] has been polled.
     pub fn propose(&mut self, shard: ShardId, data: Bytes) -> Result<u64, ProposeError> {
         self.shards[usize::from(shard.0)].propose(data, &mut self.context)
+    }
+
+    /// Begins to ask a shard's voters whether this node still leads it, which takes a round trip.
+    pub fn confirm_leadership(&mut self, shard: ShardId) -> Round {
+        self.shards[usize::from(shard.0)].begin_round(&mut self.context)
+    }
+
+    /// Whether a quorum has answered that round, so that no successor had been elected when it began.
+    pub fn is_confirmed(&self, shard: ShardId, round: Round) -> bool {
+        self.shards[usize::from(shard.0)].is_confirmed(round)
     }
 
     /// Whether this node leads a shard, and its lease has reached `at`. If so, no successor had

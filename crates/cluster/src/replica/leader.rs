@@ -40,6 +40,8 @@ pub(super) struct Leadership {
     term: u64,
     pub(super) phase: Phase,
     pub(super) lease: Lease,
+    /// How many rounds of confirmation it has begun.
+    pub(super) rounds: u64,
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
     pub(super) dissemination: Dissemination,
@@ -148,7 +150,7 @@ impl Replica {
         let lease = Lease::new(context);
         let (followers, dissemination) = Default::default();
         let ends = [self.node.committed(); LAG_BEATS];
-        self.leadership = Some(Leadership { term, phase, lease, followers, dissemination, ends });
+        self.leadership = Some(Leadership { term, phase, lease, rounds: 0, followers, dissemination, ends });
         self.enlist_voters(context);
         self.skip_probes(context);
     }
@@ -192,6 +194,7 @@ impl Replica {
             return self.step_down(context);
         }
         self.node.ping();
+        self.ask_for_confirmation(context);
         self.dirty = true;
         self.review_followers(context);
         self.drop_lost_learners();

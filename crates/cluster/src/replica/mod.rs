@@ -20,6 +20,7 @@
 mod adapter;
 mod catch_up;
 mod cold_start;
+mod confirmation;
 mod delayed_ack;
 mod dissemination;
 mod divergence;
@@ -46,6 +47,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use self::adapter::{HeartbeatFields, HeartbeatResponseFields, RaftNode};
 use self::cold_start::Ballot;
+pub use self::confirmation::Round;
 use self::delayed_ack::DelayedAck;
 use self::divergence::Divergences;
 use self::election::Election;
@@ -196,6 +198,8 @@ impl Replica {
             ShardItem::RecoveryVoteRequest { envelope, founding } => {
                 self.handle_recovery_vote_request(envelope, founding, context)
             }
+            ShardItem::Confirm(envelope, round) => self.answer_round(envelope, round, context),
+            ShardItem::Confirmed(envelope, round) => self.note_confirmation(envelope, round),
             ShardItem::Fetch(leader, item) => self.handle_fetch(from, leader, item, context),
         }
         self.step_feed(context);

@@ -38,6 +38,8 @@ pub(super) struct Follower {
     is_far_behind: bool,
     /// The stamp of the latest heartbeat that it has answered.
     pub(super) echo: u64,
+    /// The latest round of confirmation that it has answered.
+    pub(super) round: u64,
     /// Where the log ended when the follower last caught up, and when that was.
     goal: (u64, Duration),
     /// Whether it reached its last goal promptly, and still answers. The first goal is the end of
@@ -61,6 +63,7 @@ impl Follower {
             is_lagging: false,
             is_far_behind: false,
             echo: 0,
+            round: 0,
             goal,
             keeping_up: false,
             caught_up: false,
@@ -116,6 +119,10 @@ impl Replica {
         self.leadership.as_ref()?.followers.get(&id.node()).filter(|follower| follower.id == id)
     }
 
+    pub(super) fn follower_mut(&mut self, id: ReplicaId) -> Option<&mut Follower> {
+        self.leadership.as_mut()?.followers.get_mut(&id.node()).filter(|follower| follower.id == id)
+    }
+
     /// Whether a replica is this one, or a follower that has answered lately.
     pub(super) fn is_present(&self, id: ReplicaId, context: &Context) -> bool {
         id == self.id() || self.follower(id).is_some_and(|follower| follower.is_present(context))
@@ -138,8 +145,7 @@ impl Replica {
     }
 
     pub(super) fn note_answer(&mut self, id: ReplicaId, answer: HeartbeatResponseFields) {
-        let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&id.node()));
-        if let Some(follower) = follower.filter(|follower| follower.id == id) {
+        if let Some(follower) = self.follower_mut(id) {
             follower.complete |= answer.complete;
             follower.is_lagging = answer.lagging;
             follower.echo = follower.echo.max(answer.lease_stamp);

@@ -7,10 +7,9 @@
 //! Both are asked of the cluster itself, just before the append, and never of the node's view of it.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use bytes::Bytes;
-use hawser_cluster::{Cluster, ShardId};
+use hawser_cluster::{Cluster, Round, ShardId};
 use hawser_sequencer::Fence;
 
 /// What the entries of one batch must wait for.
@@ -30,18 +29,18 @@ impl Fences {
 
 /// One leadership's batches, each with the time at which it came.
 #[derive(Default)]
-pub(super) struct Fenced(VecDeque<(Bytes, Fences, Instant)>);
+pub(super) struct Fenced(VecDeque<(Bytes, Fences, Option<Round>)>);
 
 impl Fenced {
     /// The clock must have been read after the batch came.
-    pub(super) fn push(&mut self, batch: Bytes, fences: Fences, now: Instant) {
-        self.0.push_back((batch, fences, now));
+    pub(super) fn push(&mut self, batch: Bytes, fences: Fences, cluster: &mut Cluster, shard: ShardId) {
+        self.0.push_back((batch, fences, fences.message.then(|| cluster.confirm_leadership(shard))));
     }
 
     /// The oldest batch, if it may be appended.
     pub(super) fn pop(&mut self, cluster: &Cluster, shard: ShardId) -> Option<Bytes> {
-        let (batch, ..) = self.0.pop_front_if(|(_, fences, at)| {
-            (!fences.message || cluster.was_leased_at(shard, *at))
+        let (batch, ..) = self.0.pop_front_if(|(_, fences, round)| {
+            round.is_none_or(|it| cluster.is_confirmed(shard, it))
                 && (!fences.removal || cluster.has_outlasted_predecessors(shard))
         })?;
         Some(batch)

@@ -148,7 +148,7 @@ impl Consensus {
         // Commands are judged by counts of events, and credit by their sizes.
         self.take_events();
         self.pass_on_progress();
-        commands.into_iter().flatten().for_each(|command| self.obey(command, now.instant));
+        commands.into_iter().flatten().for_each(|command| self.obey(command));
         self.cluster.shards().for_each(|shard| self.release(shard));
         Ok(self.report(now))
     }
@@ -189,13 +189,13 @@ impl Consensus {
         }
     }
 
-    fn obey(&mut self, command: Command, now: Instant) {
+    fn obey(&mut self, command: Command) {
         match command {
             Command::Propose(leadership, ..) if !self.is_open(leadership) => {}
             Command::Propose(Leadership { shard, .. }, entry, None) => self.append(shard, entry),
             Command::Propose(Leadership { shard, .. }, batch, Some(fences)) => {
                 if let Some(fenced) = &mut self.shards[usize::from(shard.0)].fenced {
-                    fenced.push(batch, fences, now);
+                    fenced.push(batch, fences, &mut self.cluster, shard);
                 }
                 self.release(shard);
             }

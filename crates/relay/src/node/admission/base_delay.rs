@@ -21,7 +21,7 @@ pub(in crate::node) struct BaseDelay {
 
 impl BaseDelay {
     pub(in crate::node) fn get(&self) -> Duration {
-        self.majority + SYNCS * self.sync_time
+        2 * self.majority + SYNCS * self.sync_time
     }
 
     /// How much longer than this a commit may take before a window shrinks. Writes to devices
