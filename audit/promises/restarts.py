@@ -120,7 +120,8 @@ def deposed(make):
         wait_until(lambda: ana.texts(group) == ["first"], "the sender is connected")
         before, text = logged(leader), os.urandom(25_000).hex()
         leader.process.send_signal(signal.SIGSTOP)
-        world.cut()
+        if not is_control:
+            world.cut()
         print(text, file=sender.stdin, flush=True)
         time.sleep(0.2)
         sender.send_signal(signal.SIGSTOP)
@@ -130,7 +131,7 @@ def deposed(make):
         time.sleep(3)
         grown = logged(leader) - before
         if is_control:
-            expect("D93", "a leader that is cut off within its lease writes the message, so this case can see one", grown > 25_000, f"{grown} bytes")
+            expect("D93", "a leader that is only paused writes the message, so this case can see one", grown > 25_000, f"{grown} bytes")
             continue
         expect("D93", "a deposed leader writes no message after its successor's removal", grown < 25_000, f"{grown} bytes")
         world.heal()

@@ -22,7 +22,7 @@ use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::request::Request;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 14;
+pub(crate) const VERSION: u8 = 15;
 
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),

@@ -15,8 +15,6 @@ const SETBACK_MAX: Duration = Duration::from_secs(1);
 const STEP_MAX: Duration = Duration::from_millis(500);
 /// A wall clock that is further than this behind the logs is wrong.
 const SKEW_MAX: Duration = Duration::from_secs(1);
-/// If the wall clock gains this much in one step, the machine may have been suspended.
-const GAIN_MAX: Duration = Duration::from_millis(50);
 
 /// No timer of this process would fire until the clock had caught up again.
 #[derive(Debug, Clone, Copy, thiserror::Error)]
@@ -40,12 +38,6 @@ impl LocalClock {
     pub(crate) fn new(instant: Instant) -> Self {
         let (awake, logged, estimate) = Default::default();
         Self { instant, went_back: None, awake, wall_ms: 0, logged, estimate }
-    }
-
-    /// Whether the monotonic clock may have lost time between the last reading and this one.
-    pub(crate) fn has_slipped(&self, now: Now) -> bool {
-        let wall_step = Duration::from_millis(now.wall_ms.saturating_sub(self.wall_ms));
-        now.instant.checked_duration_since(self.instant).is_none_or(|it| wall_step > it + GAIN_MAX)
     }
 
     /// Takes the machine's clocks, and returns an instant that never decreases.

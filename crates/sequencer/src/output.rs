@@ -14,14 +14,13 @@ use crate::origin::Origin;
 use crate::trees::Tree;
 
 /// What an entry must wait for, so that a deposed leader writes no message after its successor's removal.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fence {
     /// Nothing.
+    #[default]
     None,
-    /// It is a message, so this leader's lease must cover the time at which it came.
-    Lease,
-    /// It ends some device's access or sets a suspension, so every earlier leader's lease must have ended.
-    Predecessors,
+    /// It is a message, so a majority must confirm that this leader had no successor when it came.
+    Confirmation,
 }
 
 /// Something for the node to do. Outputs must be acted on in order.

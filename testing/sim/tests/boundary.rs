@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hawser_cluster::sim::Hardware;
 use hawser_cluster::{Completeness, Config, Event, Lane, NodeId, ShardId, Timing};
 use hawser_relay::Now;
-use hawser_relay::consensus::{Consensus, Fence, Fences, Handle};
+use hawser_relay::consensus::{Consensus, Fence, Handle};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -106,7 +106,7 @@ fn entries(events: impl IntoIterator<Item = Event>) -> Vec<Bytes> {
 fn a_proposal_is_void_in_a_later_leadership_of_the_same_node() {
     let mut rig = Rig::new();
     let first = rig.handle().leadership(SHARD).unwrap();
-    rig.handle().propose_fenced(SHARD, "stale".into(), Fences::default()).unwrap();
+    rig.handle().propose_fenced(SHARD, "stale".into(), Fence::None).unwrap();
     rig.handle().propose(SHARD, "stale".into()).unwrap();
     let now = rig.hardware.now();
     let mut late = Some(rig.handle().take_commands(now));
@@ -124,21 +124,18 @@ fn a_proposal_is_void_in_a_later_leadership_of_the_same_node() {
     rig.handle().handle_report(report);
     assert_eq!(rig.run_polling(1), ["fresh"]);
     assert_eq!(rig.handle().uncommitted_bytes(SHARD), 0);
-    assert!(!rig.nodes[0].0.holds_lease(first));
+    assert!(rig.nodes[0].0.confirm(first).is_none());
 }
 
 #[test]
-fn a_message_that_reaches_consensus_after_the_lease_has_ended_reaches_no_log() {
-    let mut message = Fences::default();
-    message.note(Fence::Lease);
-    for (fences, appended) in [(Fences::default(), 2), (message, 0)] {
+fn a_message_that_reaches_consensus_after_its_leader_was_cut_off_reaches_no_log() {
+    for (fence, appended) in [(Fence::None, 2), (Fence::Confirmation, 0)] {
         let mut rig = Rig::new();
         let before = rig.last_index();
         rig.isolate();
-        rig.run(510);
         // What follows it in the same leadership must not pass it.
-        rig.handle().propose_fenced(SHARD, "first".into(), fences).unwrap();
-        rig.handle().propose_fenced(SHARD, "second".into(), Fences::default()).unwrap();
+        rig.handle().propose_fenced(SHARD, "first".into(), fence).unwrap();
+        rig.handle().propose_fenced(SHARD, "second".into(), Fence::None).unwrap();
         rig.run(3000);
         assert_eq!(rig.last_index() - before, appended);
     }

@@ -147,6 +147,7 @@ impl Cluster {
         }
         for shard in &mut self.shards {
             shard.request_overdue_payloads(&mut self.context);
+            shard.ask_if_due(&mut self.context);
             shard.resume();
         }
         if self.is_beat_due(now) {
@@ -179,8 +180,9 @@ impl Cluster {
         }
         let peers = self.context.peers.values();
         let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| self.frame_due(peer, lane, now)));
-        let payloads = self.shards.iter().map(|shard| shard.payload_due(&self.context));
-        frames.chain(payloads).chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
+        let timers = |it: &Replica| [it.payload_due(&self.context), it.round_due(&self.context)];
+        let shards = self.shards.iter().flat_map(timers);
+        frames.chain(shards).chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
     }
 
     /// Whether [`handle_timeout`](Self::handle_timeout) would send node heartbeats.

@@ -174,25 +174,6 @@ impl Cluster {
         self.shards[usize::from(shard.0)].is_confirmed(round)
     }
 
-    /// Whether this node leads a shard, and its lease has reached `at`. If so, no successor had
-    /// [outlasted](Self::has_outlasted_predecessors) it by then, unless this node's clock has lost time.
-    /// A later heartbeat can still make it so.
-    pub fn was_leased_at(&self, shard: ShardId, at: Instant) -> bool {
-        self.shards[usize::from(shard.0)].was_leased_at(at)
-    }
-
-    /// Says that the monotonic clock may have lost time before `now`. This node's leases then end,
-    /// until later heartbeats have been answered.
-    pub fn void_leases(&mut self, now: Instant) {
-        self.context.set_time(now);
-        self.shards.iter_mut().for_each(|shard| shard.void_lease(self.context.now));
-    }
-
-    /// Whether this node has led a shard for so long that every earlier leader's lease has ended.
-    pub fn has_outlasted_predecessors(&self, shard: ShardId) -> bool {
-        self.shards[usize::from(shard.0)].has_outlasted_predecessors(&self.context)
-    }
-
     /// Says how many more bytes of a shard's entries the application can take, in place of any
     /// earlier figure. At first there is no limit. The rest wait in the log, and the node goes on
     /// voting, but falls behind as far as serving goes.

@@ -354,22 +354,17 @@ pub(super) struct HeartbeatFields {
     pub(super) leader_commit: u64,
     /// Whether the follower has caught up.
     pub(super) caught_up: bool,
-    pub(super) lease_stamp: u64,
 }
 
 impl HeartbeatFields {
     pub(super) fn read(message: &Message) -> Option<Self> {
-        (message.msg_type == MessageType::MsgHeartbeat).then_some(Self {
-            leader_commit: message.index,
-            caught_up: message.log_term > 0,
-            lease_stamp: message.commit_term,
-        })
+        (message.msg_type == MessageType::MsgHeartbeat)
+            .then_some(Self { leader_commit: message.index, caught_up: message.log_term > 0 })
     }
 
     pub(super) fn write(self, message: &mut Message) {
         message.index = self.leader_commit;
         message.log_term = self.caught_up.into();
-        message.commit_term = self.lease_stamp;
     }
 }
 
@@ -380,21 +375,16 @@ pub(super) struct HeartbeatResponseFields {
     pub(super) complete: bool,
     /// Whether it would rather fetch than be sent more.
     pub(super) lagging: bool,
-    pub(super) lease_stamp: u64,
 }
 
 impl HeartbeatResponseFields {
     pub(super) fn read(message: &Message) -> Option<Self> {
-        (message.msg_type == MessageType::MsgHeartbeatResponse).then_some(Self {
-            complete: message.index > 0,
-            lagging: message.log_term > 0,
-            lease_stamp: message.commit_term,
-        })
+        (message.msg_type == MessageType::MsgHeartbeatResponse)
+            .then_some(Self { complete: message.index > 0, lagging: message.log_term > 0 })
     }
 
     pub(super) fn write(self, message: &mut Message) {
         message.index = self.complete.into();
         message.log_term = self.lagging.into();
-        message.commit_term = self.lease_stamp;
     }
 }

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use super::Replica;
+use super::confirmation::Rounds;
 use super::dissemination::Dissemination;
-use super::lease::Lease;
 use super::replication::{Follower, LAG_BEATS};
 use crate::context::Context;
 use crate::event::Event;
@@ -39,9 +39,9 @@ pub enum ProposeError {
 pub(super) struct Leadership {
     term: u64,
     pub(super) phase: Phase,
-    pub(super) lease: Lease,
-    /// How many rounds of confirmation it has begun.
-    pub(super) rounds: u64,
+    /// On the context's waking clock.
+    pub(super) elected: Duration,
+    pub(super) rounds: Rounds,
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
     pub(super) dissemination: Dissemination,
@@ -119,12 +119,6 @@ impl Replica {
         self.leadership.as_ref().map(|leadership| leadership.phase)
     }
 
-    /// The lease of a leader that is open. A quorum has then answered it since its election.
-    pub(super) fn lease(&self) -> Option<&Lease> {
-        let leadership = self.leadership.as_ref();
-        leadership.filter(|it| matches!(it.phase, Phase::Open { .. })).map(|it| &it.lease)
-    }
-
     /// Tells the application if this opens or closes the leader.
     pub(super) fn set_phase(&mut self, phase: Phase, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
@@ -147,10 +141,11 @@ impl Replica {
     pub(super) fn begin_leadership(&mut self, context: &mut Context) {
         let (term, phase) = (self.node.term(), Phase::Opening(self.end().index));
         tracing::info!(shard = self.shard.0, term, "elected");
-        let lease = Lease::new(context);
-        let (followers, dissemination) = Default::default();
+        let elected = context.awake;
+        let (rounds, followers, dissemination) = Default::default();
         let ends = [self.node.committed(); LAG_BEATS];
-        self.leadership = Some(Leadership { term, phase, lease, rounds: 0, followers, dissemination, ends });
+        self.leadership =
+            Some(Leadership { term, phase, elected, rounds, followers, dissemination, ends });
         self.enlist_voters(context);
         self.skip_probes(context);
     }
@@ -194,7 +189,7 @@ impl Replica {
             return self.step_down(context);
         }
         self.node.ping();
-        self.ask_for_confirmation(context);
+        self.repeat_round(context);
         self.dirty = true;
         self.review_followers(context);
         self.drop_lost_learners();

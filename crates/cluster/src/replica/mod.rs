@@ -12,7 +12,7 @@
 //!   and who leads;
 //! - `dissemination`: how large entries reach a region through one of its nodes;
 //! - `following`, `feed`: taking in a leader's log from any node, and fetching what does not come;
-//! - `lease`: for how long a leader can rule out a successor;
+//! - `confirmation`: how a leader rules out a successor;
 //! - `snapshot`, `snapshot_transfer`: saving, sending and installing snapshots, and trimming;
 //! - `health`: how up to date this replica is;
 //! - `adapter`: all that touches the `raft` crate's state.
@@ -29,7 +29,6 @@ mod feed;
 mod following;
 mod health;
 mod leader;
-mod lease;
 mod overdue;
 mod read_ahead;
 mod ready;
@@ -101,8 +100,6 @@ pub(crate) struct Replica {
     /// The leader that the application was last told of.
     leader: Option<NodeId>,
     freshness: Freshness,
-    /// The term and the stamp of the last heartbeat, for the answer to repeat.
-    echo: (u64, u64),
 }
 
 impl Replica {
@@ -152,7 +149,6 @@ impl Replica {
             unpolled_leadings: 0,
             leader: None,
             freshness: Freshness::default(),
-            echo: (0, 0),
         };
         if kept.is_some() {
             // It may have voted in this term, and votes are not written down.
@@ -265,7 +261,6 @@ impl Replica {
             if self.node.leader() == Some(from) {
                 self.election.hear_leader(context);
                 if let Some(heartbeat) = heartbeat {
-                    self.echo = (term, heartbeat.lease_stamp);
                     self.freshness.hear_commit(from.node(), heartbeat.leader_commit, context);
                     self.feed
                         .iter_mut()

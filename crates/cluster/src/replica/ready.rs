@@ -276,19 +276,16 @@ impl Replica {
         let (kind, accepted) = (message.msg_type, !message.reject);
         let (now, due) = (context.now, self.ack_deadline(context));
         let complete = context.is_complete() && self.writes.durable.whole;
-        let stamp = self.leadership.as_ref().filter(|it| it.term() == message.term);
-        let stamp = stamp.map_or(0, |it| it.lease.stamp(context));
         let Some(outbox) = context.outbox(ReplicaId(message.to).node(), Lane::Log) else { return };
         if kind == MessageType::MsgHeartbeat {
             let leader_commit =
                 if self.node.has_committed_in_term() { self.node.committed() } else { 0 };
             let caught_up = self.follower(ReplicaId(message.to)).is_some_and(|it| it.caught_up);
-            HeartbeatFields { leader_commit, caught_up, lease_stamp: stamp }.write(&mut message);
+            HeartbeatFields { leader_commit, caught_up }.write(&mut message);
         } else if kind == MessageType::MsgHeartbeatResponse {
-            let lease_stamp = if self.echo.0 == message.term { self.echo.1 } else { 0 };
             let feed = self.feed().filter(|it| it.leader.term == message.term);
             let lagging = feed.is_some_and(|it| it.lags_by(LAG_BEATS, &self.node));
-            HeartbeatResponseFields { complete, lagging, lease_stamp }.write(&mut message);
+            HeartbeatResponseFields { complete, lagging }.write(&mut message);
         }
         let item = match self.leadership.as_mut().filter(|it| it.term() == message.term) {
             Some(it) if kind == MessageType::MsgAppend => it.dissemination.abridge(message, now),

@@ -149,7 +149,7 @@ impl Replica {
         if self.election.is_backing_off(context) {
             return None;
         }
-        let Leadership { followers, lease, .. } = self.leadership.as_ref()?;
+        let Leadership { followers, elected, .. } = self.leadership.as_ref()?;
         let (now, timing) = (context.now, &context.config.timing);
         let outgoing = !self.membership.voters.contains(&self.id());
         // A leader that does not hear another shard's cannot act on what that shard has logged.
@@ -159,7 +159,7 @@ impl Replica {
             || context.connectivity.is_poor();
         let should_go = must_go || context.slowness.is_slow();
         // A new leader has a backlog, which its senders would all have to send again.
-        let is_new = lease.age(context) < 2 * timing.settle;
+        let is_new = context.awake - *elected < 2 * timing.settle;
         if !must_go && context.is_quorum_slow() || !should_go && is_new {
             return None;
         }

@@ -36,8 +36,6 @@ pub(super) struct Follower {
     /// Its own word, since its acknowledgements may be late only for a slow disk or a full way out.
     is_lagging: bool,
     is_far_behind: bool,
-    /// The stamp of the latest heartbeat that it has answered.
-    pub(super) echo: u64,
     /// The latest round of confirmation that it has answered.
     pub(super) round: u64,
     /// Where the log ended when the follower last caught up, and when that was.
@@ -62,7 +60,6 @@ impl Follower {
             told_end: 0,
             is_lagging: false,
             is_far_behind: false,
-            echo: 0,
             round: 0,
             goal,
             keeping_up: false,
@@ -148,7 +145,6 @@ impl Replica {
         if let Some(follower) = self.follower_mut(id) {
             follower.complete |= answer.complete;
             follower.is_lagging = answer.lagging;
-            follower.echo = follower.echo.max(answer.lease_stamp);
         }
     }
 

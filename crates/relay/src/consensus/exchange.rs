@@ -11,7 +11,7 @@ use hawser_cluster::{
 };
 use hawser_sequencer::Now;
 
-use super::fenced::Fences;
+use hawser_sequencer::Fence;
 
 /// A batch that can take in a later one.
 pub trait Merge: Sized {
@@ -105,8 +105,6 @@ impl Health {
 
 #[derive(Clone, Copy)]
 pub(super) struct ShardView {
-    /// The number of the present leadership, if every earlier leader's lease has ended.
-    pub(super) outlasted: Option<u64>,
     /// How many snapshots the node has handed over, unless one is waiting for the disk.
     pub(super) saved_snapshots: Option<u64>,
     /// Whether its entries are being left in the log until the node has room.
@@ -198,8 +196,8 @@ impl Merge for Commands {
 
 /// One that rests on something that the node believed names that, and is void if it no longer holds.
 pub(super) enum Command {
-    /// An entry with fences keeps its order among those. Any other is appended at once.
-    Propose(Leadership, Bytes, Option<Fences>),
+    /// An entry with a fence keeps its order among those. Any other is appended at once.
+    Propose(Leadership, Bytes, Option<Fence>),
     Send(NodeId, Lane, Bytes),
     SaveSnapshot(ShardId, u64, Bytes),
     /// Both with the number of `NodesChanged` events that the node had acted on.

@@ -13,7 +13,7 @@ use hawser_sequencer::Now;
 use super::exchange::{
     Command, Commands, Figures, Health, Leadership, Progress, Report, View, weight,
 };
-use super::fenced::Fences;
+use hawser_sequencer::Fence;
 
 /// A view that is older than this, by either of the machine's clocks, may predate a leap of time.
 const TIME_TIMEOUT: Duration = Duration::from_secs(1);
@@ -147,27 +147,27 @@ impl Handle {
     }
 
     /// Has an entry appended, unless the leadership has ended by then. It may pass batches that
-    /// [wait for a lease](Self::propose_fenced).
+    /// [wait for a majority](Self::propose_fenced).
     pub fn propose(&mut self, shard: ShardId, entry: Bytes) -> Result<(), ProposeError> {
         self.queue_proposal(shard, entry, None)
     }
 
-    /// Has a batch appended once its fences allow. Of those that one leadership proposes in this
+    /// Has a batch appended once its fence allows. Of those that one leadership proposes in this
     /// way, the log gets a prefix.
     pub fn propose_fenced(
         &mut self,
         shard: ShardId,
         batch: Bytes,
-        fences: Fences,
+        fence: Fence,
     ) -> Result<(), ProposeError> {
-        self.queue_proposal(shard, batch, Some(fences))
+        self.queue_proposal(shard, batch, Some(fence))
     }
 
     fn queue_proposal(
         &mut self,
         shard: ShardId,
         entry: Bytes,
-        fences: Option<Fences>,
+        fence: Option<Fence>,
     ) -> Result<(), ProposeError> {
         let leadership = self.leadership(shard).ok_or(ProposeError::NotLeading)?;
         let uncommitted_bytes = match entry.len() {
@@ -176,7 +176,7 @@ impl Handle {
             _ => return Err(ProposeError::TooLarge),
         };
         self.shards[usize::from(shard.0)].uncommitted_bytes = Some(uncommitted_bytes);
-        self.commands.push(Command::Propose(leadership, entry, fences));
+        self.commands.push(Command::Propose(leadership, entry, fence));
         Ok(())
     }
 
@@ -189,12 +189,6 @@ impl Handle {
     /// The size of that leadership's proposals that have not been polled as applied, wherever they are.
     pub fn uncommitted_bytes(&self, shard: ShardId) -> usize {
         self.shards[usize::from(shard.0)].uncommitted_bytes.unwrap_or(0)
-    }
-
-    /// Whether a removal that is proposed now is known not to have to wait.
-    pub fn has_outlasted_predecessors(&self, ShardId(shard): ShardId) -> bool {
-        let number = self.shards[usize::from(shard)].leaderships;
-        self.view.shards[usize::from(shard)].outlasted == Some(number)
     }
 
     /// Says how many bytes of a shard's entries the node can take beyond those that it has polled.

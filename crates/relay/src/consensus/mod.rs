@@ -9,9 +9,9 @@
 //!
 //! - A proposal names the [`Leadership`] for which it was gated, and is void in any other. That is the
 //!   only refusal, so what a leadership appends is always a prefix of what the node proposed.
-//! - Leases are judged here, just before the append.
+//! - A majority confirms the leadership here, before each batch of messages is appended.
 //! - A change of the votes names the list of nodes that was judged safe.
-//! - This half reads the clocks itself, so a slow node changes neither the leases nor the agreed time.
+//! - This half reads the clocks itself, so a slow node does not change the agreed time.
 //!
 //! Each half watches the other. A node that is far behind loses its shards and its devices, and one
 //! that hears nothing from this half takes itself to be cut off.
@@ -26,14 +26,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_cluster::{Cluster, Event, Lane, NodeId, ShardId, Stall};
+use hawser_cluster::{Cluster, Event, Lane, NodeId, Round, ShardId, Stall};
 pub use hawser_sequencer::Fence;
 use hawser_sequencer::Now;
 
 use self::exchange::{Command, Health, LinkView, Peers, ShardView, View};
 pub use self::exchange::{Commands, Figures, Leadership, Merge, Report};
 use self::fenced::Fenced;
-pub use self::fenced::Fences;
 pub use self::handle::Handle;
 use self::window::Window;
 pub use crate::clock::ClockWentBack;
@@ -128,13 +127,7 @@ impl Consensus {
     }
 
     /// Carries out the node's commands, and reports what has happened since the last call.
-    ///
-    /// `now` must have been read after the commands were collected. Leases are judged by it, so a
-    /// pause must not let in batches that are later.
     pub fn run(&mut self, now: Now, commands: Option<Commands>) -> Result<Report, ClockWentBack> {
-        if self.clock.has_slipped(now) {
-            self.cluster.void_leases(now.instant);
-        }
         let now = Now { instant: self.clock.read(now), ..now };
         self.clock.check()?;
         let commands = commands.map(|Commands { commands, progress, urgent_since }| {
@@ -168,10 +161,10 @@ impl Consensus {
         is_due
     }
 
-    /// Whether no successor to this leadership can have acted, as of the last [`run`](Self::run).
-    pub fn holds_lease(&self, leadership: Leadership) -> bool {
-        self.is_open(leadership)
-            && self.cluster.was_leased_at(leadership.shard, self.clock.instant())
+    /// Begins a [round](Cluster::confirm_leadership) for a leadership, unless that has ended.
+    pub fn confirm(&mut self, leadership: Leadership) -> Option<(ShardId, Round)> {
+        let shard = leadership.shard;
+        self.is_open(leadership).then(|| (shard, self.cluster.confirm_leadership(shard)))
     }
 
     fn is_open(&self, Leadership { shard, number }: Leadership) -> bool {
@@ -193,9 +186,9 @@ impl Consensus {
         match command {
             Command::Propose(leadership, ..) if !self.is_open(leadership) => {}
             Command::Propose(Leadership { shard, .. }, entry, None) => self.append(shard, entry),
-            Command::Propose(Leadership { shard, .. }, batch, Some(fences)) => {
+            Command::Propose(Leadership { shard, .. }, batch, Some(fence)) => {
                 if let Some(fenced) = &mut self.shards[usize::from(shard.0)].fenced {
-                    fenced.push(batch, fences, &mut self.cluster, shard);
+                    fenced.push(batch, fence, &mut self.cluster, shard);
                 }
                 self.release(shard);
             }
@@ -286,7 +279,6 @@ impl Consensus {
         self.peers.take_if(|(at, _)| *at + PEERS_INTERVAL <= now.instant);
         let (_, peers) = self.peers.get_or_insert_with(|| (now.instant, Peers::of(cluster).into()));
         let shards = cluster.shards().zip(&self.shards).map(|(shard, state)| ShardView {
-            outlasted: cluster.has_outlasted_predecessors(shard).then_some(state.leaderships),
             saved_snapshots: (!cluster.is_saving_snapshot(shard)).then_some(state.snapshots),
             lacks_credit: self.window.credit(shard) == 0,
             is_stale: cluster.is_stale(shard),

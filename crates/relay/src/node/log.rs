@@ -218,10 +218,7 @@ impl Node {
 
     /// Keeps the sequencer's entry for the next pulse.
     fn sequence(&mut self, shard: u16, entry: &[u8], fence: Fence) {
-        // What came before a removal does not wait with it. A leadership's first entry must not.
-        let must_wait = fence == Fence::Predecessors
-            && !self.cluster.has_outlasted_predecessors(ShardId(shard));
-        if must_wait || self.shards[usize::from(shard)].batch.len() + entry.len() > BATCH_BYTES {
+        if self.shards[usize::from(shard)].batch.len() + entry.len() > BATCH_BYTES {
             self.append(shard);
         }
         let state = &mut self.shards[usize::from(shard)];
@@ -230,7 +227,7 @@ impl Node {
                 state.batched_at = Some(self.now.instant);
             }
             state.batch.push(SEQUENCER, entry);
-            state.fences.note(fence);
+            state.fence = state.fence.max(fence);
         }
     }
 
@@ -250,8 +247,8 @@ impl Node {
             return;
         }
         state.appended_at.push_back(self.now.instant);
-        let (batch, fences) = (state.batch.take(), std::mem::take(&mut state.fences));
-        if let Err(error) = self.cluster.propose_fenced(ShardId(shard), batch, fences) {
+        let (batch, fence) = (state.batch.take(), std::mem::take(&mut state.fence));
+        if let Err(error) = self.cluster.propose_fenced(ShardId(shard), batch, fence) {
             tracing::info!(shard, %error, "a proposal was not taken");
             (state.leading, state.interrupted) = (false, true);
             self.sequencer.resign(shard);

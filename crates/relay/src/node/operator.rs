@@ -50,8 +50,8 @@ impl Node {
     }
 
     /// Bars a member's owner from committing in a group. Once that is saved, it returns the
-    /// leadership that says so. Believe it only if that then [holds its
-    /// lease](crate::consensus::Consensus::holds_lease), or a successor may have saved the opposite.
+    /// leadership that says so. Believe it only once a majority has
+    /// [confirmed](crate::consensus::Consensus::confirm) that, or a successor may have saved the opposite.
     pub fn suspend(
         &mut self,
         group: GroupId,

@@ -23,7 +23,7 @@ use crate::history::Stream;
 use crate::job::{DeviceRequest, ListRequest, Payer, Work};
 use crate::layout::ShardId;
 use crate::origin::{Now, Origin};
-use crate::output::{Fence, Output, Purpose, Ticket};
+use crate::output::{Output, Purpose, Ticket};
 use crate::owner::Owner;
 use crate::state::{Appended, ClaimId, Device};
 
@@ -193,7 +193,7 @@ impl Sequencer {
         let marks = self.state.unacknowledged_endings(shard);
         if !marks.is_empty() {
             leadership.is_acknowledging = true;
-            self.propose_behind(Fence::Predecessors, shard, Action::AcknowledgeEndings(marks));
+            self.propose(shard, Action::AcknowledgeEndings(marks));
         }
     }
 

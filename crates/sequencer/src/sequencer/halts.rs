@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use super::Sequencer;
 use crate::entry::Action;
 use crate::origin::Now;
-use crate::output::Fence;
 use crate::owner::Owner;
 use crate::reseats::Reseats;
 use crate::scheduler::CommitScheduler;
@@ -159,7 +158,7 @@ impl Sequencer {
         let changes = lifted.into_iter().map(|other| (other, 0)).chain([(device, until_ms)]);
         let until = Vec::from_iter(changes);
         scheduler.suspend(owner, &until, now.wall_ms);
-        self.propose_behind(Fence::Predecessors, shard, Action::Suspend { group, until });
+        self.propose(shard, Action::Suspend { group, until });
         let leadership = self.leadership(shard)?;
         leadership.last_suspension = leadership.proposed;
         self.schedule(group);

@@ -174,9 +174,8 @@ impl Sequencer {
         let time_ms = self.log_time_ms(shard);
         let time_tag = self.time_tag(shard, time_ms);
         let fence = match &body {
-            Body::Message(_) => Fence::Lease,
-            Body::Commit(commit) if commit.removed.is_empty() => Fence::None,
-            _ => Fence::Predecessors,
+            Body::Message(_) => Fence::Confirmation,
+            _ => Fence::None,
         };
         let tip = &mut self.scheduler(group)?.tip;
         let record = Record { group, number: tip.next_record, time_ms, time_tag, body: Some(body) };

@@ -373,9 +373,8 @@ fn a_deposed_leader_that_was_suspended_writes_no_message_that_a_removed_device_c
     assert_nothing_is_written_after_a_removal(true, false);
 }
 
-/// Bug A24. A lease is only as good as the clocks.
+/// Bug A24.
 #[test]
-#[should_panic(expected = "with a message written after the removal")]
 fn a_deposed_leader_whose_clocks_stood_still_writes_no_message_that_a_removed_device_could_read() {
     assert_nothing_is_written_after_a_removal(true, true);
 }
@@ -386,13 +385,15 @@ fn a_deposed_leader_does_not_say_that_a_suspension_is_lifted() {
     let says_so = |seed: u64, pause_ms: u64| {
         let world = &mut started(shape(3, 4), seed);
         let (group, device) = (found(world, Who::Admins, &[]), world.phones[2].device.id());
-        let is_saved = |world: &mut World, server: usize, until_ms| {
-            let (mut answer, mut is_leased) = (Ok(None), false);
+        let mut rounds = [(); 3].map(|()| Vec::new());
+        let mut is_saved = |world: &mut World, server: usize, until_ms| {
+            let (mut answer, rounds) = (Ok(None), &mut rounds[server]);
             world.with_node(server, |node| answer = node.suspend(group, device, until_ms));
             if let Some(leadership) = answer.unwrap() {
-                world.with_consensus(server, |it| is_leased = it.holds_lease(leadership));
+                world.with_consensus(server, |it| rounds.extend(it.confirm(leadership)));
             }
-            is_leased
+            let cluster = world.servers[server].cluster().unwrap();
+            rounds.iter().any(|(shard, round)| cluster.is_confirmed(*shard, *round))
         };
         let leader = world.servers[0].cluster().unwrap().leader(ShardId(0)).unwrap();
         let old = usize::from(leader.0);
@@ -416,31 +417,7 @@ fn a_deposed_leader_does_not_say_that_a_suspension_is_lifted() {
     assert_eq!(Vec::from_iter(pauses.filter(|(seed, pause_ms)| says_so(*seed, *pause_ms))), []);
 }
 
-/// The old leader may be running yet, for all that its successor can tell from a closed connection.
-#[test]
-fn a_new_leader_takes_messages_at_once_but_no_removal_until_the_old_lease_has_ended() {
-    let world = &mut started(shape(3, 4), 1);
-    let group = found(world, Who::Admins, &[]);
-    let leader = |world: &World| {
-        let mut nodes = world.servers.iter().filter_map(|it| it.cluster());
-        nodes.find(|it| it.leader(ShardId(0)) == Some(it.id())).map(|it| it.id())
-    };
-    let old = leader(world).unwrap();
-    world.with_consensus(old.0.into(), |node| node.cluster_mut().hand_over());
-    while leader(world).is_none_or(|new| new == old) {
-        run_for(world, 1);
-    }
-    let elected = world.now();
-    assert!(say(world, 0, group, "hello", 300));
-    request_change(world, 0, group, Intent::Remove(ids(world, 2..4)));
-    while world.phones[0].device.group(group).unwrap().member_count() > 2 {
-        assert!(world.now() < elected + ms(5000), "the removal was never made");
-        run_for(world, 1);
-    }
-    assert!(world.now() >= elected + ms(500), "removed after {:?}", world.now() - elected);
-}
-
-/// The backup has a revocation that its shard has yet to acknowledge, which must wait for the lease.
+/// The backup has a revocation that its shard has yet to acknowledge.
 #[test]
 fn a_rollback_is_noticed_at_once_though_the_new_leader_has_a_revocation_to_acknowledge() {
     let world = &mut started(shape(1, 4), 1);

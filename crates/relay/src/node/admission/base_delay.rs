@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use hawser_cluster::NodeId;
 
+/// One confirms the leadership, and one commits the batch.
+const ROUND_TRIPS: u32 = 2;
 /// A commit waits for up to two syncs of a slow disk. As many again let a window grow.
 const SYNCS: u32 = 4;
 
@@ -21,7 +23,7 @@ pub(in crate::node) struct BaseDelay {
 
 impl BaseDelay {
     pub(in crate::node) fn get(&self) -> Duration {
-        2 * self.majority + SYNCS * self.sync_time
+        ROUND_TRIPS * self.majority + SYNCS * self.sync_time
     }
 
     /// How much longer than this a commit may take before a window shrinks. Writes to devices
@@ -61,7 +63,7 @@ mod tests {
     fn review(base: &mut BaseDelay, peers_ms: [Option<u64>; 2]) -> u128 {
         let round_trips = peers_ms.map(|it| it.map(Duration::from_millis));
         base.review((1..).map(NodeId).zip(round_trips));
-        base.get().as_millis()
+        (base.get() / ROUND_TRIPS).as_millis()
     }
 
     #[test]

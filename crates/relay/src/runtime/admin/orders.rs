@@ -10,6 +10,7 @@ use super::http::Response;
 use super::report::Report;
 use crate::admin::{Order, Withdrawn};
 use crate::config::Config;
+use crate::consensus::Leadership;
 use crate::federation::{Federation, Member, Uid};
 use crate::runtime::shared::Shared;
 
@@ -70,9 +71,7 @@ pub(super) fn obey(
         Order::Suspend { group, device, until_ms } => {
             tracing::info!(%group, %device, until_ms, "an operator asked for a suspension");
             let saved = shared.visit(move |node| node.suspend(group, device, until_ms))?;
-            let saved = shared.visit_consensus(|consensus| {
-                saved.map(|by| by.is_some_and(|leadership| consensus.holds_lease(leadership)))
-            })?;
+            let saved = saved.map(|by| by.and_then(|it| confirm(it, shared)).is_some());
             Some(Response::json(&saved.map_err(|denial| denial.detail)))
         }
         Order::Accounts(query) => {
@@ -103,6 +102,18 @@ pub(super) fn obey(
             submit(Event::Amended(amendment.clone()), amendment.into())
         }
     }
+}
+
+/// Waits for a majority to confirm a leadership. None if it has not in two seconds.
+fn confirm(leadership: Leadership, shared: &Shared) -> Option<()> {
+    let (shard, round) = shared.visit_consensus(move |it| it.confirm(leadership))??;
+    for _ in 0..100 {
+        if shared.visit_consensus(move |it| it.cluster().is_confirmed(shard, round))? {
+            return Some(());
+        }
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    None
 }
 
 fn withdrawn(change: &Change) -> Withdrawn {
