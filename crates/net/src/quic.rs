@@ -13,6 +13,7 @@ mod config;
 mod congestion;
 mod framing;
 mod listener;
+mod live_ids;
 mod reorder;
 mod resets;
 mod socket;

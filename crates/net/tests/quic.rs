@@ -260,6 +260,19 @@ fn a_restarted_relay_resets_its_predecessors_connections() {
     assert_eq!(pair.failure.unwrap().kind(), io::ErrorKind::ConnectionReset);
 }
 
+/// Bug O11.
+#[test]
+fn no_listener_resets_a_connection_that_another_has_open() {
+    let mut pair = Pair::new();
+    let other = Listener::bind("127.0.0.1:0".parse().unwrap(), tls().0, b"secret").unwrap();
+    let (mut own, key) = (std::mem::replace(&mut pair.listener, other), pair.key.take().unwrap());
+    pair.client.send(&[0; 100]);
+    pair.until(|it| it.listener.counts().received > 1 || it.failure.is_some());
+    assert_eq!(pair.listener.counts().sent, 0);
+    own.close(key);
+    pair.until(|it| it.failure.is_some());
+}
+
 #[test]
 fn the_table_is_enough_to_reset_a_device_that_says_nothing() {
     let mut pair = Pair::new();

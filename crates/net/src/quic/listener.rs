@@ -15,6 +15,7 @@ use quinn_udp::RecvMeta;
 use super::acks::{Ack, Probe, WriteRate};
 use super::config::{self, FROM_DEVICE_BYTES, FROM_RELAY_BYTES, MOST_TRANSMITS};
 use super::congestion;
+use super::live_ids::{self, Claim};
 use super::resets::{ResetTable, Resets, Row};
 use super::socket::{self, SendQueue, Socket};
 use super::stream::Stream;
@@ -108,6 +109,7 @@ struct Peer {
     probe: Option<Probe>,
     /// When it is given up, if it says nothing more. A write sets this, and any packet clears it.
     answer_by: Option<Instant>,
+    ids: Claim,
     _reset: Option<Row>,
 }
 
@@ -176,6 +178,7 @@ impl Listener {
     /// Answers a handshake. What is written at once goes out with the answer.
     pub fn accept(&mut self, incoming: Incoming, token: usize) -> io::Result<Key> {
         let (peers, now, mut accepted) = (&mut self.peers, Instant::now(), None);
+        let mut ids = self.resets.begin_claim();
         peers.queue.push(&self.socket, |_, out| {
             let outcome = peers.endpoint.accept(*incoming.0, now, out, None);
             outcome.map(|it| accepted = Some(it)).err()?.response
@@ -184,15 +187,23 @@ impl Listener {
         let local =
             (stream.connection.local_ip().unwrap_or(self.address.ip()), self.address.port());
         let _reset = self.resets.add_row(local.into(), stream.connection.remote_address());
-        if stream.handle_events(&mut peers.endpoint) {
+        ids.extend();
+        if ids.during(|| stream.handle_events(&mut peers.endpoint)) {
             peers.events.push_back(Event::Readable(token));
         }
         let index = stream.handle.0;
         if peers.all.len() <= index {
             peers.all.resize_with(index + 1, || None);
         }
-        let peer =
-            Peer { token, stream, rate: WriteRate::new(now), probe: None, answer_by: None, _reset };
+        let peer = Peer {
+            token,
+            stream,
+            rate: WriteRate::new(now),
+            probe: None,
+            answer_by: None,
+            ids,
+            _reset,
+        };
         peers.all[index] = Some(peer.into());
         peers.timers.set(now, index, now);
         Ok(Key(index))
@@ -292,7 +303,7 @@ impl Peers {
 
     fn handle_packet(&mut self, socket: &Socket, now: Instant, meta: &RecvMeta, packet: BytesMut) {
         self.counts.received += 1;
-        let mut routed = None;
+        let (mut routed, addressee) = (None, live_ids::addressee(&packet));
         self.queue.push(socket, |_, out| {
             match self.endpoint.handle(now, meta.addr, meta.dst_ip, None, packet, out)? {
                 DatagramEvent::ConnectionEvent(handle, event) => routed = Some((handle.0, event)),
@@ -302,6 +313,9 @@ impl Peers {
                 // As with a SYN cookie, a forged address gets no state. The Retry also shows the
                 // device that this process is running, however long its handshake must then wait.
                 DatagramEvent::NewConnection(it) => return self.endpoint.retry(it, out).ok(),
+                DatagramEvent::Response(_) if addressee.is_some_and(live_ids::is_live) => {
+                    out.clear()
+                }
                 DatagramEvent::Response(response) => return Some(response),
             }
             None
@@ -338,12 +352,12 @@ impl Peers {
     }
 
     fn report(&mut self, index: usize) {
-        let Some(Peer { stream, token, .. }) = self.all[index].as_deref_mut() else { return };
+        let Some(Peer { stream, token, ids, .. }) = self.all[index].as_deref_mut() else { return };
         let was_blocked = stream.is_blocked();
         if was_blocked {
             fit_send_window(&mut stream.connection);
         }
-        if stream.handle_events(&mut self.endpoint) {
+        if ids.during(|| stream.handle_events(&mut self.endpoint)) {
             self.events.push_back(Event::Readable(*token));
         }
         if was_blocked && !stream.is_blocked() {

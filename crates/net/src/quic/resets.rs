@@ -9,8 +9,6 @@ use std::fs::File;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -19,6 +17,7 @@ use quinn_proto::{
     ConnectionId, ConnectionIdGenerator, EndpointConfig, RandomConnectionIdGenerator,
 };
 
+use super::live_ids::{Claim, Issued};
 use super::socket;
 
 /// A row is the relay's address, the device's and the token, as text with spaces to fill this.
@@ -61,7 +60,7 @@ impl Drop for Row {
 /// Works out the reset token of each connection that one endpoint accepts.
 pub(super) struct Resets {
     key: hmac::Key,
-    latest_id: Arc<AtomicU64>,
+    issued: Issued,
     pub(super) table: Option<Arc<ResetTable>>,
 }
 
@@ -69,19 +68,23 @@ impl Resets {
     /// Also returns the config that the endpoint must have.
     pub(super) fn new(secret: &[u8]) -> (Self, EndpointConfig) {
         let key = hmac::sign(&hmac::Key::new(HMAC_SHA256, b"hawser stateless reset"), secret);
-        let (key, latest_id) = (hmac::Key::new(HMAC_SHA256, key.as_ref()), Arc::default());
-        let (mut config, shared) =
-            (EndpointConfig::new(Arc::new(key.clone())), Arc::clone(&latest_id));
-        config.cid_generator(move || Box::new(Ids(Arc::clone(&shared))));
+        let (key, issued) = (hmac::Key::new(HMAC_SHA256, key.as_ref()), Issued::default());
+        let (mut config, shared) = (EndpointConfig::new(Arc::new(key.clone())), issued.clone());
+        config.cid_generator(move || Box::new(Ids(shared.clone())));
         // Every device of a restarted relay needs one, and each is smaller than what it answers.
         config.min_reset_interval(Duration::ZERO);
-        (Self { key, latest_id, table: None }, config)
+        (Self { key, issued, table: None }, config)
+    }
+
+    /// Must directly precede the endpoint's `accept`.
+    pub(super) fn begin_claim(&self) -> Claim {
+        Claim::new(self.issued.clone())
     }
 
     /// Must directly follow the endpoint's `accept`. A device goes on using its first connection ID.
     pub(super) fn add_row(&self, local: SocketAddr, remote: SocketAddr) -> Option<Row> {
         let table = self.table.clone()?;
-        let tag = hmac::sign(&self.key, &self.latest_id.load(Relaxed).to_be_bytes());
+        let tag = hmac::sign(&self.key, &self.issued.latest()?);
         let token = u128::from_be_bytes(*tag.as_ref().first_chunk()?);
         let row = {
             let (free, count) = &mut *table.rows.lock().unwrap_or_else(PoisonError::into_inner);
@@ -94,17 +97,17 @@ impl Resets {
 
 /// Connection IDs of 64 random bits. The library's default has 24, and it does not check that a
 /// Retry's is free. A dial that draws one in use is never answered again.
-struct Ids(Arc<AtomicU64>);
+struct Ids(Issued);
 
 impl ConnectionIdGenerator for Ids {
     fn generate_cid(&mut self) -> ConnectionId {
         let id = RandomConnectionIdGenerator::new(self.cid_len()).generate_cid();
-        self.0.store(id.first_chunk().copied().map_or(0, u64::from_be_bytes), Relaxed);
+        self.0.push(id);
         id
     }
 
     fn cid_len(&self) -> usize {
-        size_of::<u64>()
+        super::live_ids::ID_BYTES
     }
 
     fn cid_lifetime(&self) -> Option<Duration> {
@@ -151,7 +154,7 @@ mod tests {
 
     #[test]
     fn a_full_relays_connection_ids_do_not_repeat() {
-        let mut ids = Ids(Arc::default());
+        let mut ids = Ids(Issued::default());
         assert_eq!((0..100_000).map(|_| ids.generate_cid()).collect::<HashSet<_>>().len(), 100_000);
     }
 }
