@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::qdiscs;
 use crate::flow::PacketCounters;
 
 /// An interface that has sent no more than one in this many of the packets carries few of the relay's.
@@ -17,12 +18,28 @@ pub(super) fn packet_counters() -> PacketCounters {
 pub(super) struct Drops {
     /// The packets that each interface had sent and dropped, at the last reading.
     last: BTreeMap<String, [u64; 2]>,
+    /// The same for their queueing disciplines, by the interface's index.
+    last_queued: BTreeMap<u32, [u32; 2]>,
+    /// What all interfaces sent between the last two readings.
+    sent: u64,
     total: u64,
 }
 
 impl Drops {
     pub(super) fn read(&mut self) -> u64 {
-        self.count(&std::fs::read_to_string("/proc/net/dev").unwrap_or_default())
+        self.count(&std::fs::read_to_string("/proc/net/dev").unwrap_or_default());
+        self.count_queued(qdiscs::read().unwrap_or_default())
+    }
+
+    fn count_queued(&mut self, queues: BTreeMap<u32, [u32; 2]>) -> u64 {
+        for (index, [was_sent, was_dropped]) in std::mem::replace(&mut self.last_queued, queues) {
+            if let Some([sent, dropped]) = self.last_queued.get(&index)
+                && u64::from(sent.saturating_sub(was_sent)) * LEAST_SHARE > self.sent
+            {
+                self.total += u64::from(dropped.saturating_sub(was_dropped));
+            }
+        }
+        self.total
     }
 
     /// Each interface has a line, whose tenth and twelfth figures are those.
@@ -40,6 +57,7 @@ impl Drops {
         });
         let all: u64 = news.clone().map(|(sent, _)| sent).sum();
         let busy = news.filter(|(sent, _)| sent * LEAST_SHARE > all);
+        self.sent = all;
         self.total += busy.map(|(_, dropped)| dropped).sum::<u64>();
         self.total
     }
@@ -81,6 +99,14 @@ mod tests {
         );
         let lull = table([("lo", 901, 2), ("eth0", 2000, 5), ("vpn0", 90_000, 64)]);
         assert_eq!(drops.count(&lull), 7);
+    }
+
+    /// Bug O9.
+    #[test]
+    fn so_do_the_drops_of_their_queueing_disciplines() {
+        let mut drops = Drops { sent: 1000, ..Drops::default() };
+        assert_eq!(drops.count_queued([(2, [50, 9]), (3, [70_000, 4])].into()), 0);
+        assert_eq!(drops.count_queued([(2, [950, 20]), (3, [70_100, 304])].into()), 11);
     }
 
     #[test]

@@ -23,6 +23,7 @@ mod mailbox;
 mod members;
 mod ordering;
 mod push;
+mod qdiscs;
 mod rest;
 mod shared;
 mod space;
