@@ -58,6 +58,14 @@ impl Archive {
         annexes.map(|annex| self.context.catalog(annex).stored_bytes()).sum()
     }
 
+    /// Whether the latest blob of some shard has yet to be stored, by the logs.
+    pub fn is_blob_waiting(&self) -> bool {
+        self.context.shard_ids().filter(|shard| shard.is_annex()).any(|annex| {
+            let catalog = self.context.catalog(annex);
+            catalog.retained().next_back().is_some_and(|last| catalog.is_unstored(last))
+        })
+    }
+
     pub(super) fn blob_fetched(&mut self, extent: &Extent, bytes: Option<&Bytes>) {
         let Some(name) = self.blob_reads.remove(extent) else { return };
         if let Some(bytes) = bytes {

@@ -83,7 +83,7 @@ impl Node {
     }
 
     /// Calls off a change that is about to stop writes. It may have taken hours so far, so it is
-    /// given until some shard's backlog is half full.
+    /// given until a file is waiting, or some shard's backlog is half full.
     pub(super) fn abort_blocking_changes(&mut self) {
         let cluster = &self.cluster;
         let standings = || cluster.members().map(|it| (it.id, cluster.standing(it.id)));
@@ -97,7 +97,8 @@ impl Node {
         let is_half_full =
             |shard| 2 * self.archive.unstored_bytes(ShardId(shard)) > self.settings.backlog_bytes;
         if self.change_timeout.has_expired(self.now.instant, is_blocked)
-            && (0..self.settings.layout.shards()).any(is_half_full)
+            && (self.archive.is_blob_waiting()
+                || (0..self.settings.layout.shards()).any(is_half_full))
         {
             self.cluster.abort_changes();
         }
