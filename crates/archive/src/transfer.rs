@@ -5,10 +5,13 @@
 //!
 //! A node answers roughly in the order asked. So a transfer counts no time while pieces of earlier ones
 //! are arriving from its node: it is queued behind them, and asking again would lengthen the queue.
+//!
+//! Background transfers also share one delay-based congestion window, whatever their nodes. So they
+//! take what a link has to spare, and keep no long queue in front of reads or of each other.
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Range,
+    ops::{Range, RangeInclusive},
     time::Duration,
 };
 
@@ -26,6 +29,9 @@ pub(crate) const PIECE_BYTES: u32 = 128 << 10;
 /// Pieces asked for and not yet received.
 const WINDOW: usize = 4;
 
+/// The same for all background transfers together.
+const BACKGROUND_WINDOW: RangeInclusive<usize> = 1..=1024;
+
 /// How many times as long bulk waits.
 const BULK_WAIT: u32 = 8;
 
@@ -39,6 +45,8 @@ pub(crate) struct Request {
     /// Bulk may fill a link, where asking again would only lengthen the queue. So it waits longer,
     /// and counts no time while other bulk is arriving from the same node.
     pub bulk: bool,
+    /// Whether nobody is waiting for it. Such transfers take turns, the earliest first.
+    pub background: bool,
 }
 
 /// Why a transfer failed.
@@ -54,6 +62,8 @@ struct Transfer {
     request: Request,
     /// One for each piece asked for so far.
     pieces: Vec<Option<Bytes>>,
+    /// When each was first asked for.
+    asked: Vec<Duration>,
     timeouts: u32,
     /// Set at the first tick after any progress, because only a tick knows the time.
     deadline: Option<Duration>,
@@ -61,6 +71,10 @@ struct Transfer {
 
 pub(crate) struct Transfers {
     timeout: Duration,
+    /// As of the last tick.
+    now: Duration,
+    /// It grows by one for each piece that comes within the timeout, and shrinks for any other.
+    background_window: usize,
     next_id: u64,
     active: BTreeMap<u64, Transfer>,
     /// The earliest transfer, active or not, for which each node has sent a piece since the last tick.
@@ -86,11 +100,19 @@ impl Transfer {
         (awaited && self.piece(piece.transfer, index) == *piece).then_some(index)
     }
 
-    fn ask_next(&mut self, id: u64, outbox: &mut Outbox) {
-        if self.pieces.len() < self.piece_count() {
+    fn in_flight(&self) -> usize {
+        self.pieces.iter().filter(|it| it.is_none()).count()
+    }
+
+    /// Says whether there was a piece to ask for, and room.
+    fn ask_next(&mut self, id: u64, now: Duration, outbox: &mut Outbox) -> bool {
+        let may_ask = self.pieces.len() < self.piece_count() && self.in_flight() < WINDOW;
+        if may_ask {
             outbox.send(self.request.node, &Message::Get(self.piece(id, self.pieces.len())));
             self.pieces.push(None);
+            self.asked.push(now);
         }
+        may_ask
     }
 }
 
@@ -99,6 +121,8 @@ impl Transfers {
         let next_id = u64::from(seed as u32);
         Self {
             timeout,
+            now: Duration::ZERO,
+            background_window: WINDOW,
             next_id,
             active: BTreeMap::new(),
             arriving: BTreeMap::new(),
@@ -109,10 +133,29 @@ impl Transfers {
     /// Begins a transfer of a range that is not empty, and returns its id.
     pub(crate) fn start(&mut self, request: Request, outbox: &mut Outbox) -> u64 {
         self.next_id += 1;
-        let mut transfer = Transfer { request, pieces: Vec::new(), timeouts: 0, deadline: None };
-        (0..WINDOW).for_each(|_| transfer.ask_next(self.next_id, outbox));
+        let (pieces, asked) = Default::default();
+        let mut transfer = Transfer { request, pieces, asked, timeouts: 0, deadline: None };
+        let background = transfer.request.background;
+        while !background && transfer.ask_next(self.next_id, self.now, outbox) {}
         self.active.insert(self.next_id, transfer);
+        if background {
+            self.fill_background_window(outbox);
+        }
         self.next_id
+    }
+
+    /// Says whether it is then full. A transfer that has timed out takes no room, or a silent node
+    /// would hold up the others.
+    fn fill_background_window(&mut self, outbox: &mut Outbox) -> bool {
+        let counts = |it: &Transfer| it.request.background && it.timeouts == 0;
+        let mut used: usize =
+            self.active.values().filter(|it| counts(it)).map(Transfer::in_flight).sum();
+        for (&id, transfer) in self.active.iter_mut().filter(|(_, it)| counts(it)) {
+            while used < self.background_window && transfer.ask_next(id, self.now, outbox) {
+                used += 1;
+            }
+        }
+        used >= self.background_window
     }
 
     pub(crate) fn cancel(&mut self, id: u64) {
@@ -130,11 +173,22 @@ impl Transfers {
         let Some(index) = transfer.awaited(piece).filter(|_| whole) else { return };
         transfer.pieces[index] = Some(payload);
         (transfer.timeouts, transfer.deadline) = (0, None);
-        transfer.ask_next(id, outbox);
-        let Request { node, bulk, .. } = transfer.request;
+        let Request { node, bulk, background, .. } = transfer.request;
+        let is_prompt = self.now <= transfer.asked[index] + self.timeout;
+        if !background {
+            transfer.ask_next(id, self.now, outbox);
+        }
         if transfer.pieces.iter().all(Option::is_some) {
             self.ended.push_back((id, Ok(transfer.pieces.drain(..).flatten().collect())));
             self.cancel(id);
+        }
+        if background {
+            let (least, most) = BACKGROUND_WINDOW.into_inner();
+            self.background_window = least.max(self.background_window - usize::from(!is_prompt));
+            if self.fill_background_window(outbox) && is_prompt && self.background_window < most {
+                self.background_window += 1;
+                self.fill_background_window(outbox);
+            }
         }
         if bulk {
             let behind =
@@ -152,7 +206,11 @@ impl Transfers {
 
     pub(crate) fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
         let arriving = std::mem::take(&mut self.arriving);
+        self.now = now;
         self.active.retain(|&id, transfer| {
+            if transfer.in_flight() == 0 {
+                return true;
+            }
             if arriving.get(&transfer.request.node).is_some_and(|earliest| *earliest < id) {
                 transfer.deadline = None;
             }
@@ -171,6 +229,7 @@ impl Transfers {
             }
             true
         });
+        self.fill_background_window(outbox);
     }
 
     /// A transfer that has ended, with its pieces in order if it succeeded.
@@ -193,7 +252,14 @@ mod tests {
         let (mut transfers, mut outbox) = (Transfers::new(timeout, 0), Outbox::new(NodeId(0)));
         let segment = SegmentId { shard: ShardId(0), number: 0 };
         let fragment = Fragment::kept(segment, Content { length: 1, checksum: 0 });
-        let request = || Request { node, fragment, range: 0..1, time_limit: 2, bulk: false };
+        let request = || Request {
+            node,
+            fragment,
+            range: 0..1,
+            time_limit: 2,
+            bulk: false,
+            background: false,
+        };
         let ids = Vec::from_iter((0..100).map(|_| transfers.start(request(), &mut outbox)));
 
         // One answer comes every 100 ms, for ten seconds, and the first is lost.

@@ -379,7 +379,7 @@ impl SegmentCoordinator {
             self.rate_limiter.spend(content.length.into(), context.now);
             match context.segment(segment).map(|(_, bytes)| bytes.clone()) {
                 Some(bytes) => placement.fetched(bytes, context),
-                None => fetches.want(content.whole(segment), Operation::Long),
+                None => fetches.want(content.whole(segment), Operation::Background),
             }
             self.placements.insert(segment, placement);
         }

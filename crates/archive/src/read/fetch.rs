@@ -47,7 +47,7 @@ pub(crate) enum Failure {
 pub(crate) struct Fetches {
     fetches: BTreeMap<Extent, Fetch>,
     /// By [`Operation`], and which of them gave the last fetch.
-    queued: [VecDeque<Extent>; 2],
+    queued: [VecDeque<Extent>; 3],
     turn: usize,
     admitted: usize,
     admitted_bytes: usize,
@@ -65,10 +65,13 @@ pub(crate) enum Operation {
     /// A read that is urgent, or needs only a few.
     Short,
     Long,
+    /// A rebuild or a refill. Those bound their own bytes, and take no room from reads.
+    Background,
 }
 
 #[derive(Default)]
 struct Fetch {
+    background: bool,
     asked_keepers: bool,
     failures: u32,
     /// How many of those were [`Failure::Lost`].
@@ -99,7 +102,7 @@ impl Fetches {
         self.fetches.entry(extent).or_insert_with(|| {
             self.queued[operation as usize].push_back(extent);
             self.wanted_bytes += extent.length as usize;
-            Fetch::default()
+            Fetch { background: matches!(operation, Operation::Background), ..Fetch::default() }
         });
     }
 
@@ -125,11 +128,15 @@ impl Fetches {
             self.admitted_bytes += extent.length as usize;
             self.begin(extent, context);
         }
+        while let Some(extent) = self.queued[Operation::Background as usize].pop_front() {
+            self.begin(extent, context);
+        }
         let (extent, bytes) = self.ended.pop_front()?;
-        self.fetches.remove(&extent);
         self.wanted_bytes -= extent.length as usize;
-        self.admitted -= 1;
-        self.admitted_bytes -= extent.length as usize;
+        if self.fetches.remove(&extent).is_some_and(|it| !it.background) {
+            self.admitted -= 1;
+            self.admitted_bytes -= extent.length as usize;
+        }
         Some((extent, bytes))
     }
 
@@ -226,11 +233,14 @@ impl Fetches {
             while band.rows.len() + search.transfers.len() < search.target
                 && let Some((position, node)) = search.next_holder(context)
             {
+                // A node that is down is not waited for as a full link is.
+                let background = fetch.background && context.node_list.is_live(node);
                 let request = Request {
                     node,
                     fragment: gathered.template.at(position),
                     range: band.columns.clone(),
-                    bulk: false,
+                    bulk: background,
+                    background,
                     time_limit: 2 + fetch.failures / 2,
                 };
                 let id = context.transfers.start(request, &mut context.outbox);

@@ -106,7 +106,7 @@ impl Refill {
             if is_built && !cache.has(segment) {
                 self.limiter.spend(extent.length.into(), context.now);
                 self.fetching = Some(extent);
-                fetches.want(extent, Operation::Long);
+                fetches.want(extent, Operation::Background);
             }
         }
     }

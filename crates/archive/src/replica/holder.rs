@@ -78,7 +78,8 @@ impl Holder {
             // A leader may be storing any number of blobs, so even small ones can fill its link.
             let bulk = is_deposit || range.end > PIECE_BYTES;
             let time_limit = if bulk { BULK_TIME_LIMIT } else { TIME_LIMIT };
-            let request = Request { node: leader.0, fragment, range, time_limit, bulk };
+            let request =
+                Request { node: leader.0, fragment, range, time_limit, bulk, background: false };
             self.pulls.insert(context.transfers.start(request, &mut context.outbox), fragment);
             self.busy.insert(fragment, Some(leader));
         } else if self.early.len() < MAX_QUEUED {
