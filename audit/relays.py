@@ -63,9 +63,9 @@ class Relay:
         config.write_text(edit(config.read_text()))
 
     def start(self):
-        # These checks restart every relay with no operator at hand, which off loopback takes this setting.
-        if not self.host.startswith("127.") and has_list_lifetimes(self.hawser):
-            unaided = "\n[cluster]\nlist_lifetime_s = 86400\n"
+        # These checks restart and restore every relay with no operator at hand, which takes this setting.
+        if has_list_lifetimes(self.hawser):
+            unaided = f"\n[cluster]\nlist_lifetime_s = {0 if self.host.startswith('127.') else 86400}\n"
             self.configure(lambda text: text if "\nlist_lifetime_s" in text else text.replace("\n[cluster]\n", unaided))
         command = [self.hawser, "relay", "--config", self.folder / "relay.toml"]
         with open(self.folder / "log", "a") as log:

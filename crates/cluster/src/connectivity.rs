@@ -2,8 +2,12 @@
 //!
 //! A node serves only while it hears every shard's leader. So a few leaders that each keep a majority,
 //! and lose different links, can leave no node serving. Such leaders give way to better connected nodes.
+//! If there are none, all shards *gather* on one leader, so that the majority which hears it can serve.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
+
+use crate::ids::NodeId;
 
 /// Nodes notice a death or a return at different times, and overload drops links for a while.
 const LASTING: Duration = Duration::from_secs(15);
@@ -16,6 +20,10 @@ pub(crate) struct Connectivity {
     /// On the waking clock.
     poor_since: Option<Duration>,
     is_poor: bool,
+    circle: u16,
+    /// Since when that has been unchanged, and unlike most peers', with most of them not serving.
+    split_since: Option<Duration>,
+    is_split: bool,
 }
 
 impl Connectivity {
@@ -30,6 +38,36 @@ impl Connectivity {
         let lasting = if others_serve { LASTING } else { LASTING_IN_OUTAGE };
         self.is_poor =
             self.poor_since.is_some_and(|since| self.is_poor || awake >= since + lasting);
+    }
+
+    /// Takes the voters that this node is in touch with, itself included, and each other one's
+    /// [checksum](Self::circle) of its own.
+    pub(crate) fn review_circles(
+        &mut self,
+        own: &BTreeSet<NodeId>,
+        others: &[u16],
+        others_serve: bool,
+        awake: Duration,
+    ) {
+        let bytes = Vec::from_iter(own.iter().flat_map(|node| node.0.to_le_bytes()));
+        let circle = crc32fast::hash(&bytes) as u16;
+        let is_steady = std::mem::replace(&mut self.circle, circle) == circle;
+        let unlike = others.iter().filter(|it| **it != circle).count();
+        let is_split = is_steady && !others_serve && 2 * unlike > others.len();
+        self.split_since = is_split.then(|| self.split_since.unwrap_or(awake));
+        // Giving way to better connected nodes comes first, as it leaves the shards spread out.
+        self.is_split =
+            self.split_since.is_some_and(|since| awake >= since + 2 * LASTING_IN_OUTAGE);
+    }
+
+    /// Equal on nodes that are in touch with the same voters.
+    pub(crate) fn circle(&self) -> u16 {
+        self.circle
+    }
+
+    /// Whether lost links have long kept most nodes from serving, so that the shards should gather.
+    pub(crate) fn is_split(&self) -> bool {
+        self.is_split
     }
 
     /// How many other voters this node is in touch with.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use crate::completeness::Completeness;
 use crate::config::Config;
 use crate::connectivity::Connectivity;
+use crate::escrow::Deposit;
 use crate::event::Event;
 use crate::expiry::ListExpiry;
 use crate::fetch_windows::FetchWindows;
@@ -67,6 +68,8 @@ pub(crate) struct Context {
     /// Whether this node has been stalled for so long that one that serves had better lead.
     pub(crate) is_forsaken: bool,
     pub(crate) connectivity: Connectivity,
+    /// While the cluster is split: shard 0's leader, or if this node has none, the peers that do.
+    pub(crate) towards_first_leader: Vec<NodeId>,
     pub(crate) slowness: Slowness,
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
@@ -117,6 +120,7 @@ impl Context {
             serving: false,
             is_forsaken: false,
             connectivity: Connectivity::default(),
+            towards_first_leader: Vec::new(),
             slowness: Slowness::default(),
             leaving: false,
             disk_is_slow: false,
@@ -189,6 +193,20 @@ impl Context {
     pub(crate) fn was_heard_lately(&self, node: NodeId) -> bool {
         let since = self.now.checked_sub(self.config.timing.election_timeout * 2 / 3);
         self.peers.get(&node).is_some_and(|peer| peer.was_heard_after(since))
+    }
+
+    /// Whether a heartbeat shows that this machine was suspended, and so may have been put back.
+    pub(crate) fn has_clock_stood(&mut self, from: NodeId, heartbeat: &NodeHeartbeat) -> bool {
+        let (echoed, now) = (self.stamped(heartbeat.echo), self.now);
+        let peer = self.peers.get_mut(&from);
+        peer.is_some_and(|it| it.rewind.has_own_clock_stood(heartbeat.awake, echoed, now))
+    }
+
+    pub(crate) fn hold_deposit(&mut self, from: NodeId, deposit: Deposit, echo: u64) {
+        let echoed = self.stamped(echo);
+        if let Some(peer) = self.peers.get_mut(&from) {
+            peer.escrow.hold(deposit, echoed);
+        }
     }
 
     pub(crate) fn hear_node_heartbeat(&mut self, from: NodeId, node_heartbeat: NodeHeartbeat) {

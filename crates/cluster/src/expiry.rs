@@ -9,7 +9,8 @@
 //!
 //! An image that does not know a majority of today's voters is therefore a lifetime old. That rests on
 //! clocks, so unless they may [resume unaided](crate::Timing::resumes_unaided), nodes that have all
-//! restarted wait for an operator however new their list is.
+//! restarted wait for an operator however new their list is. Nodes that share a machine have no
+//! lifetime. An image of that holds them all, so they wait only if their files are copies.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub(crate) struct ListExpiry {
     pub(crate) founded_at: Duration,
     /// Whether an operator has let the present list resume. An image must not hold this.
     pub(crate) is_waived: bool,
+    /// Whether this node started on a copy of the files that it had written.
+    pub(crate) has_copied_files: bool,
 }
 
 impl ListExpiry {
@@ -76,9 +79,15 @@ impl ListExpiry {
     }
 
     /// Whether a cold start on this committed list must wait for an operator.
-    pub(crate) fn needs_operator(&self, node_list: &NodeList, may_be_images: bool) -> bool {
+    pub(crate) fn needs_operator(
+        &self,
+        node_list: &NodeList,
+        may_be_images: bool,
+        are_copies: bool,
+    ) -> bool {
         let has_expired = self.term(node_list).is_some_and(|term| self.now() >= term.end);
-        self.is_on() && !self.is_waived && (has_expired || may_be_images && !self.resumes_unaided)
+        let is_suspect = may_be_images && (self.is_on() || are_copies);
+        !self.is_waived && (has_expired || is_suspect && !self.resumes_unaided)
     }
 
     /// How much longer this list's changes must wait, until new nodes would be no majority.

@@ -291,17 +291,27 @@ pub(crate) struct Inbox {
     partial: Option<(u64, BytesMut)>,
     /// The session and number of the last frame, if it had come before, and how many in a row had.
     repeats: Option<(u64, u64, u32)>,
+    /// The session of the last frame that was taken.
+    pub(crate) session: u64,
+    /// Whether that has changed, or many frames were missed, since the caller last cleared this.
+    pub(crate) was_interrupted: bool,
 }
 
 impl Inbox {
     const REMEMBERED_SESSIONS: usize = 8;
     /// No network repeats this many frames in order, and delivers nothing else meanwhile.
     const REPEATS: u32 = 16;
+    const MANY_MISSED: u64 = 8;
 
     /// The session of a sender that is numbering its frames all over again, as a process does that
     /// has been put back with its memory. Nothing more is taken from it.
     pub(crate) fn rewound_session(&self) -> Option<u64> {
         self.repeats.filter(|(.., count)| *count >= Self::REPEATS).map(|(session, ..)| session)
+    }
+
+    /// Takes nothing more from the present session, which soon counts as rewound.
+    pub(crate) fn shun(&mut self) {
+        *self.last_number(self.session) = u64::MAX;
     }
 
     pub(crate) fn has_partial_batch(&self) -> bool {
@@ -325,9 +335,11 @@ impl Inbox {
             self.repeats = Some((session, number, count));
             return Ok(Vec::new());
         }
-        let follows = std::mem::replace(last, number) + 1 == number;
+        let missed = number - std::mem::replace(last, number) - 1;
+        self.was_interrupted |=
+            std::mem::replace(&mut self.session, session) != session || missed >= Self::MANY_MISSED;
 
-        let partial = self.partial.take().filter(|(of, _)| *of == session && follows);
+        let partial = self.partial.take().filter(|(of, _)| *of == session && missed == 0);
         let mut batch = Bytes::new();
         if flags == FIRST_PIECE | LAST_PIECE {
             batch = input.0;

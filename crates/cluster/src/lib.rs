@@ -51,6 +51,7 @@ mod connectivity;
 mod context;
 mod driver;
 mod egress;
+mod escrow;
 mod event;
 mod expiry;
 mod fetch_windows;
@@ -70,6 +71,7 @@ mod recovered;
 mod replica;
 mod request;
 mod restart_marker;
+mod rewind;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod slowness;

@@ -8,16 +8,23 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+
 use crate::clock::Reading;
+use crate::codec::Malformed;
 use crate::config::Timing;
 use crate::egress::Path;
+use crate::escrow::Escrow;
 use crate::lane::{Inbox, Lane, Outbox, SendQueue};
-use crate::wire::NodeHeartbeat;
+use crate::rewind::RewindCheck;
+use crate::wire::{Item, NodeHeartbeat, Route};
 
 #[derive(Default)]
 pub(crate) struct Peer {
     outboxes: [Outbox; 2],
     inboxes: [Inbox; 2],
+    pub(crate) rewind: RewindCheck,
+    pub(crate) escrow: Escrow,
     /// Its latest node heartbeat, and when that came.
     node_heartbeat: Option<(Instant, NodeHeartbeat)>,
     /// The same time, on the context's waking clock.
@@ -73,6 +80,42 @@ impl Peer {
 
     pub(crate) fn inbox(&mut self, lane: Lane) -> &mut Inbox {
         &mut self.inboxes[lane as usize]
+    }
+
+    /// The items of a frame that may be acted on. After an interruption its replicas are not heard
+    /// until a node heartbeat has shown whether either end has been [put back](crate::rewind).
+    pub(crate) fn open(
+        &mut self,
+        lane: Lane,
+        frame: Bytes,
+        route: Route,
+        now: Instant,
+    ) -> Result<Vec<Item>, Malformed> {
+        let inbox = &mut self.inboxes[lane as usize];
+        let (session, mut items) = (inbox.session, inbox.open(frame, route)?);
+        if lane != Lane::Log {
+            return Ok(items);
+        }
+        if inbox.session != session {
+            self.rewind.forget_clock();
+            self.escrow.note_new_process(now);
+            self.node_heartbeat.iter_mut().for_each(|(_, it)| it.sync_time = None);
+        }
+        for item in &items {
+            let Item::NodeHeartbeat(heartbeat) = item else { continue };
+            if self.rewind.has_peer_forgotten(heartbeat.tenure) {
+                inbox.shun();
+                return Ok(Vec::new());
+            }
+            inbox.was_interrupted = false;
+        }
+        items.retain(|item| !inbox.was_interrupted || !matches!(item, Item::Replica(..)));
+        Ok(items)
+    }
+
+    /// Whether its process has been told to stop.
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.node_heartbeat().is_some_and(|it| it.leaving)
     }
 
     /// Whether something large is on its way from it, on the log lane.

@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use crate::ids::{ReplicaId, ShardId};
+use crate::ids::ShardId;
 use crate::log::{FOLLOWER_CACHE_BYTES, Log};
+use crate::restart_marker::Votes;
 use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta};
 
 /// What a disk holds when a node starts.
 pub struct Recovered {
     pub(crate) shards: BTreeMap<ShardId, StoredShard>,
-    /// Each shard's replica id, if a [restart marker](crate::restart_marker) vouches for the log.
-    pub(crate) ids: Vec<ReplicaId>,
+    /// That of the log's last write, or zero.
+    pub(crate) stamp: u64,
+    /// Empty unless a [restart marker](crate::restart_marker) vouches for the log.
+    pub(crate) votes: Votes,
 }
 
 pub(crate) struct StoredShard {

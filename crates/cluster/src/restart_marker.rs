@@ -6,7 +6,7 @@
 //! log that ends with the restart marker's write, or with the one after it, holds all that its
 //! replicas ever acknowledged, and to Raft the restart is an ordinary one.
 
-use crate::ids::ReplicaId;
+use crate::ids::{NodeId, ReplicaId};
 
 /// The stamps of a log's last write and of the one before. Zero stands for none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,11 +15,30 @@ pub(crate) struct Stamps {
     pub(crate) previous: u64,
 }
 
-/// The last write that a process could have acted on, and each shard's replica id at that time.
+/// How far a line of processes has got, each of which took over the ids of the one before.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tenure {
+    /// Drawn by the first of them. Never zero.
+    pub(crate) id: u32,
+    /// How many writes they have synced.
+    pub(crate) writes: u64,
+}
+
+/// What a process leaves to the next, if that has lost nothing of the log.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Votes {
+    /// Each shard's replica id.
+    pub(crate) ids: Vec<ReplicaId>,
+    pub(crate) tenure: Tenure,
+    /// The peer that has been given [a copy](crate::escrow), if any.
+    pub(crate) trustee: Option<NodeId>,
+}
+
+/// The last write that a process could have acted on, and its votes at that time.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RestartMarker {
     pub(crate) stamp: u64,
-    pub(crate) ids: Vec<ReplicaId>,
+    pub(crate) votes: Votes,
 }
 
 impl Stamps {
@@ -34,6 +53,6 @@ impl RestartMarker {
     /// process may acknowledge without writing again.
     pub(crate) fn on_opening(self, log: Stamps) -> Self {
         let vouches = self.stamp != 0 && [log.last, log.previous].contains(&self.stamp);
-        if vouches { Self { stamp: log.last, ids: self.ids } } else { Self::default() }
+        if vouches { Self { stamp: log.last, ..self } } else { Self::default() }
     }
 }

@@ -11,9 +11,10 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use crate::codec::{Malformed, Reader, Writer};
-use crate::ids::{NodeId, ReplicaId, ShardId};
+use crate::ids::{NodeId, ShardId};
 use crate::membership::Membership;
 use crate::payload::Leader;
+use crate::restart_marker::Votes;
 
 /// Work for the disk.
 #[derive(Clone, Debug)]
@@ -91,7 +92,7 @@ pub enum DiskError {
     /// The files are sound, but are of another version, another node or another number of shards.
     #[error("the data directory cannot be used: {0}")]
     Unsuitable(String),
-    /// The hypervisor says that the machine has been loaded from saved state, which may be old.
+    /// The hypervisor or a peer shows that the machine has been loaded from saved state, which may be old.
     #[error("this machine has been resumed from a snapshot or migrated, so it must start afresh")]
     Resumed,
     /// A restore has made two logs of one, and most nodes have the other. This node can rejoin once
@@ -107,12 +108,13 @@ impl From<Malformed> for DiskError {
 }
 
 /// Changes to any number of shards, to be made all together or not at all.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Write {
     pub(crate) parts: Vec<(ShardId, ShardWrite)>,
-    /// Every shard's replica id. These are for the [restart marker](crate::restart_marker), and
-    /// never for the disk.
-    pub(crate) ids: Vec<ReplicaId>,
+    /// These are for the [restart marker](crate::restart_marker), and never for the disk.
+    pub(crate) votes: Votes,
+    /// Its stamp, unless the disk may draw one.
+    pub(crate) stamp: Option<u64>,
 }
 
 /// Changes to one shard, in the order of the fields.

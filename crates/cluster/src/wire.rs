@@ -15,11 +15,13 @@ use self::fetch::FetchItem;
 use crate::branch::Branch;
 use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
+use crate::escrow::Deposit;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
 use crate::node_list::NodeList;
 use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::request::Request;
+use crate::restart_marker::Tenure;
 
 /// Nodes refuse to link with any other version.
 pub(crate) const VERSION: u8 = 15;
@@ -35,6 +37,10 @@ pub(crate) enum Item {
     Leavers(Vec<NodeId>),
     /// The receiver is [repeating the frames](crate::lane::Inbox::rewound_session) of this session.
     Rewound(u64),
+    /// The sender's votes, to hold in [escrow](crate::escrow), and the last stamp that it had.
+    Deposit(Deposit, u64),
+    /// The votes that the receiver's last process left with the sender.
+    Returned(Deposit),
     Replica(ShardId, ShardItem),
 }
 
@@ -78,6 +84,13 @@ pub(crate) struct NodeHeartbeat {
     /// How many milliseconds before `stamp` that came.
     pub(crate) held_ms: u64,
     pub(crate) clock: Telling,
+    /// Its waking clock, to a tenth of a second.
+    pub(crate) awake: Duration,
+    pub(crate) tenure: Tenure,
+    /// Whether its process has been told to stop.
+    pub(crate) leaving: bool,
+    /// A checksum of the voters that it is in touch with, itself included.
+    pub(crate) circle: u16,
     /// Whether the sender votes in every shard, and is caught up.
     pub(crate) current: bool,
     /// Whether the sender is active and serving, on a disk that keeps up.
@@ -144,6 +157,8 @@ pub(crate) struct Report {
     pub(crate) used: bool,
     /// Whether its node has known a leader since it started, and so is no restored image.
     pub(crate) had_leader: bool,
+    /// Whether its files are known to be a copy.
+    pub(crate) copied: bool,
     /// Whether it means to stand in its turn.
     pub(crate) eager: bool,
     /// The replica for whose cold start, in this term, `id` was drawn. None until the term is durable.
@@ -173,7 +188,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 /// Tags from here on are Raft messages, in the order above.
-const FIRST_RAFT_TAG: u8 = 18;
+const FIRST_RAFT_TAG: u8 = 20;
 
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -199,9 +214,16 @@ impl Item {
                     out.varint(delay.as_millis().min(u16::MAX.into()) as u64);
                 }
                 out.byte(node_heartbeat.slow.into());
-                let NodeHeartbeat { catching_up, slow_reads, interval, .. } = *node_heartbeat;
+                out.varint(node_heartbeat.awake.as_millis() as u64 / 100);
+                out.varint(node_heartbeat.tenure.id.into());
+                out.varint(node_heartbeat.tenure.writes);
+                out.varint(node_heartbeat.circle.into());
+                let NodeHeartbeat { catching_up, slow_reads, leaving, interval, .. } =
+                    *node_heartbeat;
+                let flags =
+                    u64::from(catching_up) | u64::from(slow_reads) << 1 | u64::from(leaving) << 2;
                 let interval_cs = interval.as_millis().div_ceil(10) as u64;
-                out.varint(u64::from(catching_up) | u64::from(slow_reads) << 1 | interval_cs << 2);
+                out.varint(flags | interval_cs << 3);
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
@@ -219,6 +241,15 @@ impl Item {
             Self::Rewound(session) => {
                 out.byte(15);
                 out.varint(*session);
+            }
+            Self::Deposit(deposit, echo) => {
+                out.byte(18);
+                deposit.encode(out);
+                out.varint(*echo);
+            }
+            Self::Returned(deposit) => {
+                out.byte(19);
+                deposit.encode(out);
             }
             Self::Request(request) => {
                 out.byte(3);
@@ -240,6 +271,8 @@ impl Item {
             3 => Self::Request(Request::decode(input)?),
             8 => Self::Leavers(input.list(Reader::node)?),
             15 => Self::Rewound(input.varint()?),
+            18 => Self::Deposit(Deposit::decode(input, route.from)?, input.varint()?),
+            19 => Self::Returned(Deposit::decode(input, route.to)?),
             tag => Self::Replica(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
     }
@@ -266,11 +299,20 @@ impl NodeHeartbeat {
             link_delay: Duration::from_millis(input.short()?.into()),
             lag: Duration::from_millis(input.short()?.into()),
             slow: input.flag()?,
+            awake: Duration::from_millis(input.varint()?.saturating_mul(100)),
+            tenure: Tenure { id: input.varint()? as u32, writes: input.varint()? },
+            circle: input.short()?,
             ..Self::default()
         };
         let bits = input.varint()?;
-        let interval = Duration::from_millis((bits >> 2).saturating_mul(10));
-        Ok(Self { catching_up: bits & 1 != 0, slow_reads: bits & 2 != 0, interval, ..head })
+        let interval = Duration::from_millis((bits >> 3).saturating_mul(10));
+        Ok(Self {
+            catching_up: bits & 1 != 0,
+            slow_reads: bits & 2 != 0,
+            leaving: bits & 4 != 0,
+            interval,
+            ..head
+        })
     }
 }
 
@@ -401,6 +443,7 @@ impl Report {
         out.byte(self.lacking.into());
         out.byte(self.used.into());
         out.byte(self.had_leader.into());
+        out.byte(self.copied.into());
         out.byte(self.eager.into());
         out.varint(self.pledge.map_or(0, |id| id.0));
         for nodes in [&self.dead, &self.leavers] {
@@ -423,6 +466,7 @@ impl Report {
             lacking: input.flag()?,
             used: input.flag()?,
             had_leader: input.flag()?,
+            copied: input.flag()?,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,

@@ -95,6 +95,17 @@ impl Fleet {
         self
     }
 
+    /// Waits until a relay is ready, and lets the cluster resume if it asks for that.
+    pub(crate) fn await_resumed(&self, node: usize) {
+        eventually("the relay to be ready", || {
+            let (status, why) = self.get(node, "/readyz")?;
+            if why.contains("admin resume") {
+                self.admin(&["resume", "--keep-invitations"]);
+            }
+            (status == 200).then_some(())
+        });
+    }
+
     /// Certifies the next relay and starts it, but does not add it.
     pub(crate) fn spare(&mut self) {
         self.spare_at(self.processes.len());

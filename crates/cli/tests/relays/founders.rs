@@ -8,7 +8,7 @@ use hawser_relay::federation::Directory;
 
 use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, text};
-use crate::rollback::copy_folders;
+use crate::rollback::{copy_and_launch, copy_folders};
 
 /// Lists expire as they do off loopback, but a shorter outage ends unattended.
 const A_DAY: &str = "[cluster]\nlist_lifetime_s = 86400";
@@ -44,13 +44,47 @@ fn a_founder_that_is_put_back_with_its_old_configuration_rejoins() {
 
 #[test]
 fn status_fails_if_a_founder_was_put_back_out_of_the_others_reach() {
-    let mut fleet = grow_and_restore_the_founder();
+    let fleet = Fleet::start(1, "[cluster]\nlist_lifetime_s = 0");
+    let mut fleet = grow_and_restore(fleet, |fleet| _ = fleet.admin(&["add", "n1", "n2"]));
     let config = fs::read_to_string(fleet.path(0, "relay.toml")).unwrap();
     fs::write(fleet.path(0, "relay.toml"), config.replace(":7401", ":7409")).unwrap();
     fleet.launch(0);
     (0..3).for_each(|node| fleet.await_ready(node));
     fleet.admin_refuses(&["status"], "disagree on the list of nodes");
     fleet.admin_refuses(&["wait"], "disagree on the list of nodes");
+}
+
+/// Bug R3, with the default settings on loopback.
+#[test]
+fn a_founder_that_is_put_back_from_a_copy_does_not_resume_while_the_others_are_down() {
+    let mut fleet = grow_and_restore_the_founder();
+    (1..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    for _ in 0..2 {
+        fleet.launch(0);
+        await_expiry(&fleet);
+        fleet.admin_refuses(&["resume"], "this folder lists n1, n2");
+        fleet.end(0, "KILL");
+    }
+    (0..3).for_each(|node| fleet.launch(node));
+    (0..3).for_each(|node| fleet.await_ready(node));
+}
+
+/// Bug N161, likewise.
+#[test]
+fn a_relay_on_loopback_asks_about_invitations_after_a_restore_but_not_after_a_restart() {
+    let mut fleet = Fleet::start(1, "");
+    let (stolen, code) = (Member::at(&fleet, "stolen"), fleet.invite(&["ana"]).to_code());
+    copy_and_launch(&mut fleet, &[0], "data", "backup");
+    fleet.await_ready(0);
+    fleet.admin(&["revoke", text(&stolen.ok(&["enrol", &code])[0]["device"])]);
+    copy_and_launch(&mut fleet, &[0], "backup", "data");
+    await_expiry(&fleet);
+    fleet.admin_refuses(&["resume"], "--cancel-invitations");
+    fleet.admin(&["resume", "--cancel-invitations"]);
+    Member::at(&fleet, "again").fails(&["enrol", &code], 3, "");
+    fleet.end(0, "KILL");
+    fleet.launch(0);
+    fleet.await_ready(0);
 }
 
 #[test]

@@ -13,8 +13,14 @@ use crate::phone::{GROUP, Phone};
 
 const NODES: [usize; 3] = [0, 1, 2];
 
-/// Stops these nodes, replaces one folder of each with a copy of another, and starts them again.
+/// [Copies](copy_and_launch) and waits until they are ready, which may take the operator's word.
 pub(crate) fn copy_folders(fleet: &mut Fleet, nodes: &[usize], from: &str, to: &str) {
+    copy_and_launch(fleet, nodes, from, to);
+    nodes.iter().for_each(|node| fleet.await_resumed(*node));
+}
+
+/// Stops these nodes, replaces one folder of each with a copy of another, and starts them again.
+pub(crate) fn copy_and_launch(fleet: &mut Fleet, nodes: &[usize], from: &str, to: &str) {
     nodes.iter().for_each(|node| _ = fleet.end(*node, "KILL"));
     for &node in nodes {
         let [from, to] = [from, to].map(|name| fleet.path(node, name));
@@ -22,7 +28,6 @@ pub(crate) fn copy_folders(fleet: &mut Fleet, nodes: &[usize], from: &str, to: &
         assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
         fleet.launch(node);
     }
-    nodes.iter().for_each(|node| fleet.await_ready(*node));
 }
 
 fn alarms(member: &Member, group: &str) -> Vec<String> {

@@ -32,6 +32,7 @@ impl Cluster {
         self.review_introductions();
         self.choose_links();
         self.give_up_silent_quorum();
+        self.review_succession();
         let others_serve = self.others_serve();
         let context = &mut self.context;
         let timing = context.config.timing;
@@ -45,9 +46,16 @@ impl Cluster {
         context.fetch_windows.expire(&context.peers, context.now, &timing);
         let voters =
             context.peers.iter().filter(|(id, it)| it.live && context.node_list.votes(**id));
+        let circle = voters.clone().map(|(id, _)| *id).chain([context.config.id]).collect();
+        let circles =
+            Vec::from_iter(voters.clone().filter_map(|(_, it)| Some(it.node_heartbeat()?.circle)));
+        context.connectivity.review_circles(&circle, &circles, others_serve, context.awake);
         let degrees =
             Vec::from_iter(voters.filter_map(|(_, it)| Some(it.node_heartbeat()?.degree)));
         context.connectivity.review(&degrees, others_serve, context.awake);
+        if context.connectivity.is_split() {
+            context.towards_first_leader = self.shards[0].towards_leader(context);
+        }
         let writing_for = self.writing_since.map_or(Duration::ZERO, |since| context.awake - since);
         if writing_for > DISK_TIMEOUT {
             return self.halt(DiskError::Failed(format!("a write has taken {writing_for:.0?}")));
@@ -74,7 +82,7 @@ impl Cluster {
 
         self.forward_requests();
         for shard in &mut self.shards {
-            if self.context.failure.is_none() {
+            if self.context.failure.is_none() && self.succession.parting.is_none() {
                 shard.beat(&mut self.context);
             }
         }
@@ -322,6 +330,10 @@ impl Cluster {
             stamp: context.stamp(),
             echo: 0,
             held_ms: 0,
+            awake: context.awake,
+            tenure: self.succession.tenure,
+            leaving: context.leaving,
+            circle: context.connectivity.circle(),
             clock: self.clock.tell(context.now),
             current: self.current && !context.leaving,
             fit: context.serving
@@ -351,7 +363,10 @@ impl Cluster {
             let behind = peer.live
                 && theirs.is_some_and(|it| it.node_list_version < node_heartbeat.node_list_version);
             let rewound = peer.inbox(Lane::Log).rewound_session();
+            let has_votes = peer.votes();
+            let offer = peer.escrow.offer(has_votes);
             let outbox = peer.outbox(Lane::Log);
+            offer.into_iter().for_each(|it| outbox.push_express(&Item::Returned(it)));
             rewound.into_iter().for_each(|session| outbox.push_express(&Item::Rewound(session)));
             outbox.push_express(&Item::NodeHeartbeat(node_heartbeat));
             if behind {

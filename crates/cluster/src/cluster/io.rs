@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use super::succession::LastWrite;
 use super::{Cluster, Frame};
 use crate::codec::Malformed;
 use crate::context::Context;
@@ -55,12 +56,18 @@ impl Cluster {
         let context = &mut self.context;
         context.set_time(now);
         let Some(peer) = context.peers.get_mut(&from) else { return Ok(()) };
-        let mut news = false;
-        for item in peer.inbox(lane).open(frame, route)? {
+        let (mut news, mut items) = (false, peer.open(lane, frame, route, context.now)?);
+        // A heartbeat may show that this node must act on nothing more.
+        items.sort_by_key(|item| !matches!(item, Item::NodeHeartbeat(_)));
+        for item in items {
+            let context = &mut self.context;
             match item {
                 _ if context.failure.is_some() => break,
                 Item::NodeHeartbeat(node_heartbeat) => {
-                    context.hear_node_heartbeat(from, node_heartbeat);
+                    if context.has_clock_stood(from, &node_heartbeat) {
+                        self.halt(DiskError::Resumed);
+                    }
+                    self.context.hear_node_heartbeat(from, node_heartbeat);
                     news |= self.clock.is_news(&node_heartbeat.clock);
                 }
                 Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
@@ -71,6 +78,10 @@ impl Cluster {
                         self.shards.iter_mut().for_each(|it| it.halt(DiskError::Resumed, context));
                     }
                 }
+                Item::Deposit(deposit, echo) => context.hold_deposit(from, deposit, echo),
+                Item::Returned(_) | Item::Request(_) | Item::Replica(..)
+                    if self.succession.parting.is_some() => {}
+                Item::Returned(deposit) => self.inherit(deposit),
                 Item::Leavers(nodes) => context.leavers.extend(nodes),
                 Item::Request(request) => self.shards[0].change_node_list(&request, context),
                 // Raft allows any message to be lost. Taking these would only fill memory.
@@ -105,6 +116,7 @@ impl Cluster {
                     tracing::info!("the log has room again");
                 }
                 self.shards.iter_mut().for_each(|shard| shard.written(context));
+                self.end_write();
                 self.may_fetch = true;
             }
             Done::Full if self.writing_since.is_none() => {}
@@ -206,15 +218,15 @@ impl Cluster {
             let shards = self.shards.iter_mut().zip((0..).map(ShardId));
             let parts: Vec<_> =
                 shards.filter_map(|(it, id)| Some((id, it.take_write()?))).collect();
-            if !parts.is_empty() {
+            let stamp = self.succession.parting.map(|it| it.stamp);
+            if !parts.is_empty() || stamp.is_some() {
                 self.writing_since = Some(self.context.awake);
                 if let Some((_, grown_bytes)) = &mut self.saving_since {
                     let entries = parts.iter().flat_map(|(_, part)| &part.entries);
                     *grown_bytes += entries.map(|entry| entry.data.len()).sum::<usize>();
                 }
                 self.next_write = now + self.context.config.timing.sync_gap;
-                let ids = self.shards.iter().map(Replica::id).collect();
-                return Some(Job::Write(Write { parts, ids }));
+                return Some(Job::Write(Write { parts, votes: self.begin_write(), stamp }));
             }
         }
         let Context { jobs, read_times, awake, .. } = &mut self.context;
@@ -227,6 +239,10 @@ impl Cluster {
 
     fn write_due(&self) -> Option<Instant> {
         let due = self.shards.iter().filter_map(|shard| shard.write_due(&self.context)).min();
+        let due = match self.succession.parting {
+            Some(parting) => (parting.last_write == LastWrite::Due).then_some(self.context.now),
+            None => due,
+        };
         Some(due.filter(|_| self.writing_since.is_none())?.max(self.next_write))
     }
 
@@ -265,6 +281,15 @@ impl Cluster {
             self.shards.iter_mut().for_each(|shard| shard.fill(to, &mut self.context));
         }
         self.context.outbox(to, lane)?.frame(now)
+    }
+
+    /// Says that the log's files are a copy of those that this node last wrote.
+    pub(crate) fn note_copied_files(&mut self) {
+        self.context.expiry.has_copied_files = true;
+    }
+
+    pub(crate) fn has_had_leader(&self) -> bool {
+        self.context.had_leader
     }
 
     pub(crate) fn halt(&mut self, error: DiskError) {

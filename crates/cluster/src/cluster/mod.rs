@@ -7,6 +7,7 @@ mod beat;
 mod introductions;
 mod io;
 mod stall;
+mod succession;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use bytes::Bytes;
 
 use self::introductions::Introductions;
 pub use self::stall::Stall;
+use self::succession::Succession;
 use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::clock::Clock;
 use crate::completeness::Completeness;
@@ -75,6 +77,7 @@ pub struct Cluster {
     /// The nodes to keep links with.
     links: Vec<Node>,
     introductions: Introductions,
+    succession: Succession,
     clock: Clock,
     /// Its replicas' ids when it took the oldest death that still waits. A cold start changes one.
     ids_at_death: Vec<ReplicaId>,
@@ -113,9 +116,10 @@ impl Cluster {
         config.validate()?;
         let ids = (0..config.homes.len() as u16).map(ShardId);
         let mut context = Context::new(config, seed, now);
+        let succession = Succession::new(recovered.stamp, &mut recovered.votes, &context);
         let shards = ids.map(|id| {
             let stored = recovered.shards.remove(&id).unwrap_or_else(StoredShard::empty);
-            let former = recovered.ids.get(usize::from(id.0)).copied();
+            let former = recovered.votes.ids.get(usize::from(id.0)).copied();
             Replica::recover(id, stored, former, &mut context)
         });
         let mut cluster = Self {
@@ -137,6 +141,7 @@ impl Cluster {
             is_catching_up: false,
             links: Vec::new(),
             introductions: Introductions::default(),
+            succession,
             clock: Clock::default(),
             ids_at_death: Vec::new(),
         };
@@ -448,7 +453,7 @@ impl Cluster {
     /// every node. It holds until the node restarts or learns a later list.
     pub fn resume(&mut self) {
         let Context { expiry, node_list, had_leader, .. } = &mut self.context;
-        expiry.is_waived |= expiry.needs_operator(node_list, !*had_leader);
+        expiry.is_waived |= expiry.needs_operator(node_list, !*had_leader, true);
     }
 
     /// When a shard last started cold, which may have been from backups, since the Unix epoch. Zero

@@ -75,10 +75,10 @@ pub(super) fn recover(
             .inspect_err(forget)?;
         let renewed = found.on_opening(store.writer.stamps);
         set(&renewed)?;
-        if !renewed.ids.is_empty() {
+        if !renewed.votes.ids.is_empty() {
             tracing::info!("the log is as the last process left it, so this node keeps its votes");
         }
-        (store.restart_marker, recovered.ids) = (restart_marker.clone(), renewed.ids);
+        (store.restart_marker, recovered.votes) = (restart_marker.clone(), renewed.votes);
         // A node that has had a log knows that there has been a cluster.
         let config = Config { may_found: config.may_found && !damaged.exists(), ..config.clone() };
         match Cluster::new(config, recovered, seed, Instant::now()) {
@@ -147,7 +147,7 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
         Ok((shard, StoredShard::read(shard, state, snapshot, last_index, &*engine)?))
     });
     let shards = shards.into_iter().collect::<Result<BTreeMap<_, _>, DiskError>>()?;
-    let recovered = Recovered { shards, ids: Vec::new() };
+    let recovered = Recovered { shards, stamp: writer.stamps.last, votes: Default::default() };
     Ok((Store { writer, snapshots, restart_marker: None }, recovered))
 }
 
@@ -257,10 +257,10 @@ fn write_log(
                 write
             }
         };
-        let ids = std::mem::take(&mut write.ids);
+        let votes = std::mem::take(&mut write.votes);
         writer.write(write)?;
         if let Some(file) = restart_marker {
-            file.set(&RestartMarker { stamp: writer.stamps.last, ids }).map_err(failed)?;
+            file.set(&RestartMarker { stamp: writer.stamps.last, votes }).map_err(failed)?;
         }
         answer(Done::Written);
         if marked.elapsed() > MARK_INTERVAL {

@@ -209,6 +209,7 @@ impl Replica {
             whole: self.state.whole,
             lacking: context.completeness == Completeness::Lacking,
             had_leader: context.had_leader,
+            copied: context.expiry.has_copied_files,
             used: self.log().is_used(),
             eager: self.node.is_promotable() && hears_quorum && !context.is_reluctant(),
             pledge: self.pledge().filter(|_| self.is_term_durable()),

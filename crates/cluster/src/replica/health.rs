@@ -101,6 +101,14 @@ impl Replica {
             || self.is_left_out(context)
     }
 
+    /// Its leader, or else the live peers that have one.
+    pub(crate) fn towards_leader(&self, context: &Context) -> Vec<NodeId> {
+        let is_led =
+            |it: &NodeId| context.is_live(*it) && self.election.report(*it, context).is_none();
+        let led = || context.peers.keys().copied().filter(is_led).collect();
+        self.leader.map_or_else(led, |leader| vec![leader])
+    }
+
     pub(crate) fn is_voter(&self) -> bool {
         self.membership.contains(self.id())
     }

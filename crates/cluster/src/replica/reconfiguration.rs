@@ -152,6 +152,12 @@ impl Replica {
         let Leadership { followers, elected, .. } = self.leadership.as_ref()?;
         let (now, timing) = (context.now, &context.config.timing);
         let outgoing = !self.membership.voters.contains(&self.id());
+        if context.connectivity.is_split() && !outgoing && !context.should_hand_over() {
+            let is_able =
+                |id: &ReplicaId| self.is_keeping_up(*id) && self.membership.voters.contains(id);
+            let nearer = context.towards_first_leader.iter().filter_map(|it| followers.get(it));
+            return nearer.map(|follower| follower.id).find(is_able);
+        }
         // A leader that does not hear another shard's cannot act on what that shard has logged.
         let must_go = outgoing
             || context.should_hand_over()
@@ -188,8 +194,10 @@ impl Replica {
             let yields =
                 peer.node_heartbeat().is_some_and(|it| context.connectivity.yields_to(it.degree));
             // A node that has lost a link might be left out by another leader, and give way again.
-            let is_linked =
-                peer.node_heartbeat().is_some_and(|it| it.degree >= context.connectivity.degree());
+            let is_linked = peer.node_heartbeat().is_some_and(|it| {
+                it.degree > context.connectivity.degree()
+                    || it.circle == context.connectivity.circle()
+            });
             (able && (outgoing || settled && is_linked || yields || should_go && peer.is_fit()))
                 .then_some(follower.id)
         })

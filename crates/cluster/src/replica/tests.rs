@@ -115,3 +115,16 @@ fn a_leader_that_kept_its_vote_through_an_upgrade_logs_its_membership_in_the_pre
     shard.advance(&mut context);
     assert!(shard.log().membership_at(shard.end().index).last_cold_start.is_some());
 }
+
+/// Bug N44. It would otherwise give those indexes to other entries, in the same term.
+#[test]
+fn a_leader_halts_if_a_follower_has_more_of_its_entries_than_it_has() {
+    let (mut shard, mut context, _) = restarted(10);
+    shard.node.raft().become_candidate();
+    shard.node.raft().become_leader();
+    shard.observe_role(&mut context);
+    for (index, failure) in [(11, None), (12, Some(DiskError::Resumed))] {
+        shard.step(Message { index, ..message(MessageType::MsgAppendResponse, 2) }, &mut context);
+        assert_eq!(context.failure, failure);
+    }
+}

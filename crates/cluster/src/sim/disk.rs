@@ -168,7 +168,7 @@ impl Disk {
         let mut found = std::mem::take(&mut self.memory.0);
         self.check()?;
         let platter = self.platter.lock();
-        let image = &platter.0;
+        let (image, stamp) = (&platter.0, platter.0.stamps.last);
         if self.skips_stamps {
             found.stamp = image.stamps.last;
         }
@@ -185,7 +185,11 @@ impl Disk {
         let shards = stored.into_iter().map(|(id, state, snapshot, last_index)| {
             StoredShard::read(id, state, snapshot, last_index, &*self.platter).map(|it| (id, it))
         });
-        Ok(Recovered { shards: shards.collect::<Result<_, _>>()?, ids: self.memory.0.ids.clone() })
+        Ok(Recovered {
+            shards: shards.collect::<Result<_, _>>()?,
+            stamp,
+            votes: self.memory.0.votes.clone(),
+        })
     }
 
     fn check(&self) -> Result<(), DiskError> {
@@ -208,8 +212,9 @@ impl Disk {
         match job {
             Job::Write(write) => {
                 self.tally.writes += 1;
-                *stamps = stamps.then(NEXT_STAMP.fetch_add(1, Ordering::Relaxed));
-                self.unanswered = Some(RestartMarker { stamp: stamps.last, ids: write.ids });
+                *stamps =
+                    stamps.then(write.stamp.unwrap_or(NEXT_STAMP.fetch_add(1, Ordering::Relaxed)));
+                self.unanswered = Some(RestartMarker { stamp: stamps.last, votes: write.votes });
                 for (id, part) in write.parts {
                     let shard = shards.entry(id).or_default();
                     shard.write(part, &mut self.tally);

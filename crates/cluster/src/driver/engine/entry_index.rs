@@ -240,7 +240,7 @@ mod tests {
                     log.retain(|it| Some(it.index) > trim);
                     (shard, ShardWrite { clear, entries, trim, ..ShardWrite::default() })
                 });
-                writer.write(Write { parts: parts.collect(), ids: Vec::new() }).unwrap();
+                writer.write(Write { parts: parts.collect(), ..Write::default() }).unwrap();
                 for (shard, log) in (0..).map(ShardId).zip(&logs) {
                     let read =
                         |from| writer.engine.index.read(group(shard), from..u64::MAX, 1 << 20);
@@ -257,7 +257,7 @@ mod tests {
         let mut writer = Engine::open(dir.path()).unwrap();
         let entries = vec![Entry { index: 1, data: vec![7; 50].into(), ..Entry::default() }];
         let part = ShardWrite { entries: entries.clone(), ..ShardWrite::default() };
-        writer.write(Write { parts: vec![(ShardId(0), part)], ids: Vec::new() }).unwrap();
+        writer.write(Write { parts: vec![(ShardId(0), part)], ..Write::default() }).unwrap();
         let (index, group) = (&writer.engine.index, group(ShardId(0)));
         assert_eq!(index.read(group, 1..2, 1), Some(entries));
 

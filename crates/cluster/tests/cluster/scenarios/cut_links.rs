@@ -72,9 +72,8 @@ fn leaders_give_way_within_seconds_if_no_node_serves() {
     assert!(ids(3..9).into_iter().all(|id| world.cluster(id).serving()));
 }
 
-/// Bug N380. No node is better connected than another, so no leader gives way.
+/// Bug N380. No node is better connected than another.
 #[test]
-#[should_panic(expected = "bug N380")]
 fn some_node_serves_although_each_has_lost_half_of_its_links() {
     let mut world = World::serving(40, 9, 3);
     for one in 0..9 {
@@ -82,6 +81,14 @@ fn some_node_serves_although_each_has_lost_half_of_its_links() {
     }
     world.run(secs(40));
     assert!(ids(0..9).into_iter().any(|id| world.cluster(id).serving()), "bug N380");
+    for second in 40..100 {
+        let serving = ids(0..9).into_iter().filter(|id| world.cluster(*id).serving());
+        assert_eq!(serving.count(), 5, "after {second} s");
+        world.run(secs(1));
+    }
+    world.hardware.heal();
+    let at_home = |world: &World| (0..3).all(|it| world.leader(it.into()) == Some(NodeId(it)));
+    world.run_until("leaders are home", secs(30), |world| world.all_serve() && at_home(world));
 }
 
 /// Bug S18.

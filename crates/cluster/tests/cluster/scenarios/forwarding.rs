@@ -110,17 +110,20 @@ fn a_forwarder_that_dies_loses_its_region_nothing() {
 }
 
 #[test]
-fn a_late_payload_holds_up_neither_the_lease_nor_earlier_commits() {
+fn a_late_payload_holds_up_neither_a_confirmation_nor_earlier_commits() {
     let mut world = forwarding_world();
     // From now on each payload is lost, and has to be asked for twice.
     for from in ids(1..12) {
         ids(1..12).into_iter().for_each(|to| world.hardware.cut(from, to));
     }
+    let mut rounds = Vec::new();
     for _ in 0..12 {
         let (tip, _) = world.histories[0].tip();
+        rounds.push(world.cluster(NodeId(0)).confirm_leadership(ShardId(0)));
+        world.react(NodeId(0));
         world.run(ms(50));
-        let now = world.hardware.now();
-        assert!(world.cluster(NodeId(0)).was_leased_at(ShardId(0), now));
+        let mut due = rounds.iter().rev().skip(1);
+        assert!(due.all(|round| world.cluster(NodeId(0)).is_confirmed(ShardId(0), *round)));
         let level = world.processes.values().filter(|it| it.replicas[0].index >= tip).count();
         assert!(level >= 7, "some of the majority that had entry {tip} have not applied it");
     }
