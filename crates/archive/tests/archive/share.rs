@@ -188,6 +188,31 @@ fn an_emptied_node_is_repaired_over_a_link_too_slow_for_all_that_it_is_offered()
     await_share(&mut world, &[node], 1200, |_| {});
 }
 
+/// Bug C4.
+#[test]
+fn a_rebuild_over_thin_links_repeats_little_and_holds_up_no_read() {
+    let (mut world, nodes) = five(Config { fetch_bytes: 4 << 20, ..uncached() }, 0, 8);
+    for _ in 0..12 {
+        world.append(SHARD, &[(stream(0), 64 << 10); 80]);
+        world.append(SHARD, &[(stream(1), 100)]);
+        world.store_all();
+    }
+    world.cluster.run_for(seconds(30));
+    world.cluster.links.extend(nodes.map(|node| (node, (200_000, world.cluster.now))));
+    let before = world.cluster.sent_bytes;
+    world.swap_disk(nodes[1], SimDisk::default());
+    world.cluster.run_for(seconds(10));
+    for helper in [0, 2, 3, 4].map(|at| nodes[at]) {
+        let read = world.cluster.archive(helper).read(SHARD, stream(1), 0, 100);
+        let hawser_archive::Read::Pending(ticket) = read else { panic!("it was in memory") };
+        world.cluster.run_for(seconds(5));
+        assert!(matches!(world.cluster.process(helper).answers.get(&ticket), Some((_, Ok(_)))));
+    }
+    await_share(&mut world, &[nodes[1]], 300, |_| {});
+    let sent = world.cluster.sent_bytes - before;
+    assert!(sent < 2 * 12 * 80 * (64 << 10), "{sent} bytes");
+}
+
 #[test]
 fn being_asked_for_what_is_beyond_repair_does_not_keep_a_node_waiting() {
     let mut world = World::new(5, 32, Config { seal_bytes: 1, ..uncached() }, 9);

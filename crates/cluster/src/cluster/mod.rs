@@ -246,7 +246,8 @@ impl Cluster {
         self.egress.delay()
     }
 
-    pub(crate) fn is_egress_paced(&self, now: Instant) -> bool {
+    /// Whether it has lately been that crowded.
+    pub fn is_egress_paced(&self, now: Instant) -> bool {
         self.egress.is_paced(now)
     }
 

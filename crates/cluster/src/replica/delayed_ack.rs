@@ -41,6 +41,11 @@ impl DelayedAck {
         self.last = last;
     }
 
+    /// How long the entry that is being timed has been uncommitted.
+    pub(super) fn waited(&self, now: Instant) -> Duration {
+        self.timing.map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+
     fn spare(&self) -> Duration {
         MOST.min(self.commit_times[0] / 4)
     }

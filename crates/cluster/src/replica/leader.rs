@@ -56,6 +56,8 @@ pub(super) enum Phase {
     Open {
         uncommitted_bytes: usize,
     },
+    /// Closed while it commits its backlog, and then changes the voters.
+    Reconfiguring,
     /// Handing over, and giving up on that at this time.
     Transferring(Duration),
 }
@@ -197,6 +199,7 @@ impl Replica {
             self.freshness.aim(self.node.committed(), context.now);
         }
         self.change_voters(None, context);
+        self.make_way_for_votes(context);
         self.pass_on(context);
     }
 

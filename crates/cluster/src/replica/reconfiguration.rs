@@ -17,6 +17,9 @@ use crate::node_list::NodeList;
 use crate::peer::Peer;
 use crate::request::Request;
 
+/// A backlog holds up a change of voters if it is this large, and this many election timeouts old.
+const BACKLOG: (usize, u32) = (256 << 10, 2);
+
 impl Replica {
     /// Records a request in the list of nodes, unless it is void. For shard 0 only.
     pub(crate) fn change_node_list(&mut self, request: &Request, context: &mut Context) {
@@ -88,6 +91,36 @@ impl Replica {
         }
     }
 
+    /// A change of voters takes two commits, and each waits behind the application's backlog. If that
+    /// is long while a replica lacks its vote, the leader takes no proposals until the change is made.
+    pub(super) fn make_way_for_votes(&mut self, context: &mut Context) {
+        let Some(Leadership { phase, followers, .. }) = &self.leadership else { return };
+        let (bytes, timeouts) = BACKLOG;
+        match *phase {
+            Phase::Open { uncommitted_bytes } if uncommitted_bytes >= bytes => {
+                let is_late = self.delayed_ack.waited(context.now)
+                    > timeouts * context.config.timing.election_timeout;
+                let lacks_vote = followers.iter().any(|(node, it)| {
+                    context.node_list.votes(*node)
+                        && it.complete
+                        && it.is_present(context)
+                        && !self.membership.established().contains(&it.id)
+                });
+                if is_late && lacks_vote && !context.is_quorum_slow() {
+                    tracing::info!(
+                        shard = self.shard.0,
+                        "holding writes back for a change of voters"
+                    );
+                    self.set_phase(Phase::Reconfiguring, context);
+                }
+            }
+            Phase::Reconfiguring if self.applied == self.end().index => {
+                self.set_phase(Phase::Opening(self.applied), context);
+            }
+            _ => {}
+        }
+    }
+
     /// Goes by a committed list of nodes, since a proposed one may come to nothing. The nodes that
     /// vote now go on doing so until a majority of that list keeps up.
     fn rightful_voters(&self, context: &Context) -> BTreeSet<ReplicaId> {
@@ -122,9 +155,10 @@ impl Replica {
         self.follower(id).is_some_and(|follower| follower.keeping_up)
     }
 
-    /// Whether this leader is open, with no membership in its log still to be applied.
+    /// Whether this leader has opened, with no membership in its log still to be applied.
     fn is_steady(&self) -> bool {
-        matches!(self.phase(), Some(Phase::Open { .. })) && !self.node.has_pending_membership()
+        matches!(self.phase(), Some(Phase::Open { .. } | Phase::Reconfiguring))
+            && !self.node.has_pending_membership()
     }
 
     /// Hands leadership to a better node, if there is one.

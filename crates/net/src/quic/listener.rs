@@ -313,9 +313,7 @@ impl Peers {
                 // As with a SYN cookie, a forged address gets no state. The Retry also shows the
                 // device that this process is running, however long its handshake must then wait.
                 DatagramEvent::NewConnection(it) => return self.endpoint.retry(it, out).ok(),
-                DatagramEvent::Response(_) if addressee.is_some_and(live_ids::is_live) => {
-                    out.clear()
-                }
+                DatagramEvent::Response(_) if addressee.is_some_and(live_ids::is_live) => {}
                 DatagramEvent::Response(response) => return Some(response),
             }
             None

@@ -148,7 +148,9 @@ impl Consensus {
 
     /// When [`run`](Self::run) must next be called, the cluster's own timers apart.
     pub fn deadline(&self) -> Instant {
-        self.clock.instant() + TICK
+        let shards = self.cluster.shards().zip(&self.shards);
+        let batches = shards.filter_map(|(id, it)| it.fenced.as_ref()?.due(&self.cluster, id));
+        batches.fold(self.clock.instant() + TICK, Ord::min)
     }
 
     /// Whether the node has just been found stuck while others serve. It cannot tell its gateways
@@ -188,7 +190,9 @@ impl Consensus {
             Command::Propose(Leadership { shard, .. }, entry, None) => self.append(shard, entry),
             Command::Propose(Leadership { shard, .. }, batch, Some(fence)) => {
                 if let Some(fenced) = &mut self.shards[usize::from(shard.0)].fenced {
-                    fenced.push(batch, fence, &mut self.cluster, shard);
+                    let round = (fence == Fence::Confirmation)
+                        .then(|| self.cluster.confirm_leadership(shard));
+                    fenced.push(batch, round, self.clock.instant());
                 }
                 self.release(shard);
             }
@@ -211,7 +215,7 @@ impl Consensus {
     /// Appends the batches that need wait no longer.
     fn release(&mut self, shard: ShardId) {
         while let Some(fenced) = &mut self.shards[usize::from(shard.0)].fenced
-            && let Some(batch) = fenced.pop(&self.cluster, shard)
+            && let Some(batch) = fenced.pop(&self.cluster, shard, self.clock.instant())
         {
             self.append(shard, batch);
         }

@@ -39,11 +39,20 @@ fn narrow_the_way_in(world: &mut World, bytes_per_s: u32) {
     world.hardware.narrow(routes, bytes_per_s);
 }
 
-/// Bug N470.
+#[test]
+fn a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load() {
+    come_back_by_a_thin_way_in(81..82);
+}
+
+/// What is left of bug N470.
 #[test]
 #[should_panic(expected = "writes go on under the load")]
-fn a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load() {
-    for seed in 81..121 {
+fn a_region_with_a_thin_way_in_regains_its_votes_whatever_the_seed() {
+    come_back_by_a_thin_way_in(82..400);
+}
+
+fn come_back_by_a_thin_way_in(seeds: std::ops::Range<u64>) {
+    for seed in seeds {
         assert_votes_are_regained(
             seed,
             |world| narrow_the_way_in(world, 3 * OFFERED_BYTES_PER_S * 7 / 10),
@@ -80,13 +89,23 @@ fn narrow_the_ways_out(world: &mut World, bytes_per_s: u32) {
 
 /// Bug N511. No link carries two copies of a shard, so a commit takes about 15 s.
 #[test]
-#[should_panic(expected = "writes go on under the load")]
 fn a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_the_load() {
-    for seed in 81..87 {
+    assert_votes_are_regained(
+        81,
+        |world| narrow_the_ways_out(world, 2 * OFFERED_BYTES_PER_S * 7 / 10),
+        |cluster| assert!(!cluster.serving(), "the links are too wide"),
+    );
+}
+
+/// What is left of bug N511.
+#[test]
+#[should_panic(expected = "writes go on under the load")]
+fn a_region_with_thin_ways_out_regains_its_votes_whatever_the_seed() {
+    for seed in 82..120 {
         assert_votes_are_regained(
             seed,
             |world| narrow_the_ways_out(world, 2 * OFFERED_BYTES_PER_S * 7 / 10),
-            |cluster| assert!(!cluster.serving(), "the links are too wide"),
+            |_| {},
         );
     }
 }

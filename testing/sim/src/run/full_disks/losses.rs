@@ -162,3 +162,18 @@ fn a_change_is_called_off_before_the_loss_of_most_of_the_next_list_stops_writes(
     assert_eq!(first(world), (NodeState::Active, false));
     assert_eq!(read_back(world, 2, group), Ok(()));
 }
+
+/// Bug N166.
+#[test]
+fn a_change_that_keeps_a_file_waiting_is_called_off() {
+    let (mut world, group) = five_nodes_with_backlog(1 << 20);
+    let (world, changes) = (&mut world, [0, 1].map(|id| Change::Remove(NodeId(id))));
+    world.with_consensus(2, |it| _ = it.cluster_mut().request_changes(1, changes.into()).unwrap());
+    (3..5).for_each(|server| world.stop(server, End::Killed));
+    run_for(world, 40_000);
+    let standing = |world: &World| world.servers[2].cluster().unwrap().standing(NodeId(0));
+    assert_eq!(standing(world), Some(NodeState::Leaving));
+    crate::files::attach(world, 0, group, "plan".into());
+    run_for(world, 15_000);
+    assert_eq!((unsent(world, group), standing(world)), (0, Some(NodeState::Active)));
+}
