@@ -173,7 +173,13 @@ impl Context {
     pub(crate) fn note_fetched(&mut self, from: NodeId, number: u64, bytes: usize) {
         let distance = self.peers.get(&from).and_then(Peer::base_round_trip).unwrap_or_default();
         let arrived = self.now.checked_sub(distance).unwrap_or(self.now);
-        self.fetch_windows.note_answer((from, number), bytes, arrived, &self.config.timing);
+        let is_far = !self.is_neighbour(from);
+        self.fetch_windows.note_answer(
+            (from, number),
+            bytes,
+            (arrived, is_far),
+            &self.config.timing,
+        );
     }
 
     /// The members in this node's region, in order of id.

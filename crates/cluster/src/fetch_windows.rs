@@ -3,7 +3,8 @@
 //! A peer has one request at a time, whatever the shard. The request's size is a delay-based
 //! congestion window, as in LEDBAT (RFC 6817): it is sized to take one heartbeat longer than the
 //! distance. So fetching fills whichever link is narrowest, keeps no longer a queue than that in
-//! front of anything else, and takes most from the peers that have most room.
+//! front of anything else, and takes most from the peers that have most room. A request to another
+//! region takes two, or that link would idle for much of each round trip.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -14,6 +15,8 @@ use crate::peer::Peer;
 
 const MIN_BYTES: u32 = 8 << 10;
 pub(crate) const MAX_FETCH_BYTES: u32 = 8 << 20;
+/// Added at each answer from another region, so that importers come to equal shares of their link.
+const INCREASE_BYTES: u32 = 4000;
 /// After this many late answers of the least size, the delay is taken to have some other cause.
 const LATE_ANSWERS: u8 = 4;
 /// A window that has gone unused for this long says nothing of the link.
@@ -68,13 +71,13 @@ impl FetchWindows {
         &mut self,
         (node, number): (NodeId, u64),
         bytes: usize,
-        arrived: Instant,
+        (arrived, is_far): (Instant, bool),
         timing: &Timing,
     ) {
         if let Some(window) = self.windows.get_mut(&node)
             && window.awaited.take_if(|(_, it)| *it == number).is_some()
         {
-            window.resize(bytes, arrived.saturating_duration_since(window.asked), timing);
+            window.resize(bytes, arrived.saturating_duration_since(window.asked), is_far, timing);
         }
     }
 
@@ -90,8 +93,10 @@ impl FetchWindows {
 }
 
 impl Window {
-    fn resize(&mut self, bytes: usize, delay: Duration, timing: &Timing) {
-        let factor = (timing.heartbeat + self.other_delay).div_duration_f64(delay).clamp(0.5, 2.0);
+    fn resize(&mut self, bytes: usize, delay: Duration, is_far: bool, timing: &Timing) {
+        let (beats, increase) = if is_far { (2, INCREASE_BYTES) } else { (1, 0) };
+        let factor =
+            (beats * timing.heartbeat + self.other_delay).div_duration_f64(delay).clamp(0.5, 2.0);
         let is_late_anyway = factor < 1.0 && self.bytes == MIN_BYTES;
         self.late_answers = if is_late_anyway { self.late_answers + 1 } else { 0 };
         if self.late_answers == LATE_ANSWERS {
@@ -100,7 +105,7 @@ impl Window {
         // An answer that did not fill the window says nothing of a larger one.
         let (window, used) = (f64::from(self.bytes), bytes as f64);
         let next = if factor < 1.0 { window * factor } else { window.max(used * factor) };
-        self.bytes = (next as u32).clamp(MIN_BYTES, MAX_FETCH_BYTES);
+        self.bytes = (next as u32 + increase).clamp(MIN_BYTES, MAX_FETCH_BYTES);
     }
 }
 
@@ -118,7 +123,12 @@ mod tests {
             assert_eq!(windows.room(node), None);
             let took = Duration::from_secs(bytes.into()) / bytes_per_s;
             let arrived = now + took + Duration::from_millis(fixed_ms);
-            windows.note_answer((node, number), bytes as usize, arrived, &Timing::default());
+            windows.note_answer(
+                (node, number),
+                bytes as usize,
+                (arrived, false),
+                &Timing::default(),
+            );
         }
         windows.room(node).unwrap()
     }
@@ -136,7 +146,7 @@ mod tests {
         windows.expire(&BTreeMap::new(), now, &Timing::default());
         let next = windows.note_request(node, ShardId(0), now);
         let has_room = [late, next].map(|number| {
-            windows.note_answer((node, number), 1, now, &Timing::default());
+            windows.note_answer((node, number), 1, (now, false), &Timing::default());
             windows.room(node).is_some()
         });
         assert_eq!(has_room, [false, true]);
