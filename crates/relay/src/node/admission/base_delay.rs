@@ -29,7 +29,7 @@ impl BaseDelay {
     /// How much longer than this a commit may take before a window shrinks. Writes to devices
     /// keep queues of their own on every hop, and must give way before the log does.
     pub(in crate::node) fn queueing(&self, flight_time: Duration) -> Duration {
-        if self.is_shared { flight_time } else { flight_time * 2 / 5 }
+        if self.is_shared { flight_time } else { flight_time / 2 }
     }
 
     /// Takes the sync time of the slow disk that every majority needs, or zero.
