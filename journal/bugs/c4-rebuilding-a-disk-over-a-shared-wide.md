@@ -4,10 +4,12 @@ Bug: C4
 
 Found by: the independent test of the core at `414cbc76`.
 
-Open: Rebuilding a disk over a shared wide-area link gets nowhere, and holds up removals.
-
 **How it showed.** On a shared wide-area link, rebuilding a disk fills the link with repeats and gets nowhere. Every setting is the default. A case takes up to seven minutes, and 6 GB of disk.
 
-**Not reached.** No fix has been tried.
+**Cause.** Each helper asked for up to 64 MiB of segments at once, with the timeout of a small read. On a full link every piece was late, and was asked for again. Those bytes also used up the room for fetches, so a tree that a removal needed waited behind them.
 
-**Test.** [`c4_rebuild_collapses.py`](../../audit/bugs/core/c4_rebuild_collapses.py), expected to fail.
+**Fix.** Rebuilds and refills [share one delay-based window](../../crates/archive/src/transfer.rs) on each node, wait as long as other bulk does, and take no room from reads.
+
+**Cost.** A rebuild starts slowly, and goes no faster than keeps half of its pieces within 500 ms. A silent node that still seems live holds a segment up for longer. Reads may use their 64 MiB besides.
+
+**Test.** `a_rebuild_over_thin_links_repeats_little_and_holds_up_no_read`.

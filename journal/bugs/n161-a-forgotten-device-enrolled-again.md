@@ -4,7 +4,7 @@ Bug: N161
 
 Found by: an independent tester of the operator's tools.
 
-Open: On loopback, or with `cluster.list_lifetime_s` set, relays that are all restored from a backup resume unasked, and an invitation that was open in that backup works again, even if its device has since been revoked, until the operator cancels it.
+Open: If `cluster.list_lifetime_s` is set, or on loopback after a file system snapshot or an earlier release's backup is put back, relays resume unasked, and an invitation that was open then works again, even if its device has since been revoked, until the operator cancels it.
 
 **How it showed.** On real relays, a thief's device enrolled and was revoked after a backup, and every relay was then restored. The guide says to revoke again, but `revoke` answered that no such device had enrolled.
 At its next connection the device enrolled by itself, and it read its owner's next group. A person who had been invited and off-boarded in that period came back likewise. That breaks promises D35, D37 and P15.
@@ -19,6 +19,7 @@ Recording the revocation of a device that is not listed would not have been enou
 
 **Invitations that the backup has as open.** Restored relays now [wait for the operator](../decisions/a-full-restart-waits-for-the-operator.md), and `resume` makes her choose between `--cancel-invitations` and `--keep-invitations`.
 The first has every node refuse the earlier invitations before any resumes, as a revoked device would otherwise enrol in the moment before they are cancelled. The test is `a_voided_invitation_enrols_nobody_even_before_it_is_cancelled`.
+Relays on loopback ask too, [if their files are copies](r3-restored-founders-formed-a-second-cluster.md): see `a_relay_on_loopback_asks_about_invitations_after_a_restore_but_not_after_a_restart`.
 Cancelling without asking would void every recovery code at each power cut.
 
 **Cost.** An honest device that enrolled in the lost period, and is not back before the proof, needs a new invitation or link. It is told why, and erases nothing.

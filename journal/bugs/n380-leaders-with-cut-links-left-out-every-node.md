@@ -4,7 +4,7 @@ Bug: N380
 
 Found by: `audit/promises/regions.py cut_links`, on fifteen real relays. Six lost a third of their links, and a sender waited until they healed.
 
-Open: If several relays each lose some of their links to the others and keep a majority, sends can stall for up to about 20 s; if all relays lose about equally many, sends can stall until the links heal; nothing is lost.
+Open: If several relays each lose some of their links to the others and keep a majority, sends can stall for up to about 20 s; nothing is lost.
 
 **Cause.** A node serves only while it hears every shard's leader, and a leader stays while it has a majority. Several leaders that lose different links can so leave out most nodes, or all.
 [N36](n36-two-leaders-were-cut-from-each-other.md) has a stalled leader hand over after 15 s, but only to a node that serves, and there may be none. If there was one, the old leader caught up,
@@ -36,6 +36,9 @@ With their links to the other regions cut they have no majority, and no send wai
 
 In one run of `regions.py cut_links` on a shared machine (seed 456188139), the longest burst then took 10.9 s. Other seeds had taken 16 to 18 s before.
 
-**What is left.** The wait is still 15 s for a leader that sees most of its own peers serving. And if every node has the same degree, none gives way, though one leader for all shards would let a majority serve.
+**A third fix.** If every node had the same degree, none gave way, and sends stalled until the links healed. A heartbeat now has a checksum of the voters that its sender hears. If a leader's has been steady for 8 s, and is unlike most of its peers',
+and most of those do not serve, it passes its shards towards shard 0's leader. Any two majorities meet, so that takes two handovers at most. The majority that hears that one node then serves. The cost is that one node leads everything until the links heal.
 
-**Tests.** `scenarios::cut_links::`, of which one is expected to fail.
+**What is left.** The wait is still 15 s for a leader that sees most of its own peers serving.
+
+**Tests.** `scenarios::cut_links::`. `some_node_serves_although_each_has_lost_half_of_its_links` was an expected failure, and `a_leader_that_leaves_out_others_gives_way_within_five_seconds` is one.

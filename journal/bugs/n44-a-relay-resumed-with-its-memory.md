@@ -4,7 +4,7 @@ Bug: N44
 
 Found by: the simulator, during the fix of R21; by whom is not recorded.
 
-Open: If a relay's machine is resumed from a snapshot that includes its memory, the relay cannot read a `/dev/vmclock0` that reports this, and its vote is needed by relays that have not heard from that process since the snapshot, acknowledged messages can be lost and a group can fork; boot from the snapshot's disk instead.
+Open: If a relay's machine is resumed from a snapshot with its memory, neither `/dev/vmclock0` nor its clock shows that, and its vote is needed by relays that have not heard it since, acknowledged messages can be lost and a group can fork; boot from the snapshot's disk instead.
 
 **How it shows.** It was found in the simulator, while [making restarts safe](r21-a-restart-stops-a-bare-majority.md). Two nodes of three hold the latest entries. One goes down, and the other is put back
 with the disk and the memory that it had before them. It then elects the third node, which lacks them.
@@ -28,6 +28,15 @@ Two signs within the protocol were considered.
   Now a peer that gets 16 such frames in a row takes no more from that process, and tells it to halt. `a_running_process_that_is_put_back_is_stopped_by_any_peer_that_has_heard_it_since` shows that, in the simulator.
   It misses a snapshot of under two seconds ago, one that was taken while no relay ran, and a third node that has restarted or been cut off since the snapshot.
 
+**Three more signs** have since been built ([`rewind.rs`](../../crates/cluster/src/rewind.rs)). At each, the node halts and comes back under new ids.
+
+- Its heartbeats count the writes that it has synced under its ids, across restarts. A peer that has heard a higher count takes nothing from it.
+- Its peers' heartbeats say how long they have run. If that has grown by a second more than its own monotonic clock, the machine was suspended. A paused process shows no such thing.
+- As a leader, it is answered for entries beyond its own log.
+
+After a new process or a gap in the frames, no replica is heard until a heartbeat has passed those checks. The cost is about 12 bytes in a heartbeat, and that a machine which was only suspended for some seconds also loses its votes.
+Larger quorums for elections were not built: on three nodes, the loss of any leader would then stop the cluster.
+
 So the guide still forbids such snapshots. A node that a leader's heartbeat shows to have forgotten entries stops, and comes back under new ids.
 
 **Cost.** Where the device exists, there is one more system call for each frame and each write. A relay whose machine is saved and resumed with nothing lost restarts without its votes, as after a reboot.
@@ -37,6 +46,7 @@ With an older device, so does one that is migrated live. The systemd unit makes 
 `a_live_migration_costs_nothing_if_the_hypervisor_counts_generations` passes. They run the real driver, with an ordinary file in the device's layout.
 **Nothing was run under a hypervisor, on the real device or under systemd,** and no running process was really put back. What the hypervisors and the kernel do is taken from their sources.
 
-`a_machine_that_is_put_back_with_its_memory_does_not_vote` has no such device, and is an expected failure. `a_machine_that_is_put_back_with_its_memory_gives_up_its_ids_on_hearing_its_leader` passes.
+`a_machine_that_is_put_back_with_its_memory_does_not_vote`, `a_machine_whose_clock_stood_still_gives_up_its_ids` and `a_leader_halts_if_a_follower_has_more_of_its_entries_than_it_has` show the three signs.
+`a_machine_that_is_put_back_with_its_memory_does_not_vote_with_a_node_that_was_down` has none, and is an expected failure. `a_machine_that_is_put_back_with_its_memory_gives_up_its_ids_on_hearing_its_leader` passes.
 
 **Independent check.** The offsets and the flag agree with the device's published layout, and `systemd-analyze verify` finds no fault in the unit's settings. The kernel fails a read that an update holds up for too long, and the node then restarts without its votes, which is safe.

@@ -4,7 +4,7 @@ Bug: N470
 
 Found by: a test that had passed by its seed, when changes to elections altered what that seed does.
 
-Open: If a region returns over links that carry less than the log's own rate, one shard can be starved by the others and lack that region's votes for over a minute, so that losing a second region then stops writes; nothing is lost.
+Open: If a region returns over links that carry less than the log's own rate, losing a second region stops writes until the first has caught up, which can take over a minute; nothing is lost.
 
 **How it shows.** The scene fails with 3 of the seeds from 81 to 96. With the changes to elections switched off, an earlier build failed 2 of 6.
 
@@ -16,4 +16,16 @@ We infer that a shard which has caught up then takes part of the link for new en
 We had guessed that windows which are only multiplied never come to equal shares. Adding 2 KB at each answer failed 1 of 20 seeds before that fix, against 4, but 2 of 6 after it.
 Sending a new follower nothing until it has answered failed 4 of 40, and with 2 or 4 KB added as well, 4 of 23. No gain was clear, and none was kept.
 
-**Test.** `a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load` is expected to fail.
+**Narrowed.** A request to another region now takes two heartbeats, so that the link idles less, and its window gains 4 KB at each answer. The cost is up to 200 ms of queueing on that link, and not 100. Of seeds 81 to 120, these failed:
+
+| Added at each answer | One heartbeat | Two | Three |
+|---|---|---|---|
+| Nothing | 8 | 5 | |
+| 4 KB | 3 | 1 | 2 |
+| 8 KB | 3 | | |
+| 16 KB | 5 | | |
+
+Having a shard that is nearly level give way to the one that is furthest behind failed with all of 20 seeds, as it then starved in its turn.
+What is left is near the link's own limit. Only slowing all writes to the pace of the thin link would bound it.
+
+**Tests.** `a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load` passes again. `a_region_with_a_thin_way_in_regains_its_votes_whatever_the_seed` is expected to fail.

@@ -16,4 +16,7 @@ Five seeds of six failed. A relay's leader [admits far less](../decisions/one-li
 
 We guessed that a region's votes took two changes because one node was ready a moment sooner. Waiting up to 5 s for the others cured no seed, and was undone.
 
-**Test.** `a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_the_load` is expected to fail.
+**Narrowed.** While a replica lacks its vote, a leader with 256 KiB uncommitted for over two election timeouts takes no proposals until it has committed those and changed the voters. Senders then repeat what was not yet logged, as after a handover.
+Of seeds 81 to 90, four still stall. In the one that we traced, heartbeats queued behind large frames, and no leader lasted long enough.
+
+**Tests.** `a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_the_load` passes again. `a_region_with_thin_ways_out_regains_its_votes_whatever_the_seed` is expected to fail.

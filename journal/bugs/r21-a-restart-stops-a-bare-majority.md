@@ -4,7 +4,7 @@ Bug: R21
 
 Found by: the independent review of `48cb672` (consensus; the promises, checked from outside).
 
-Open: While the largest minority of relays is down, rebooting one more (or restarting it without its `run_dir`, as `systemctl stop` and containers do) stops reads and writes until the missing relays are back or are declared dead, and so does one relay that stays down after a power cut to all; nothing is lost.
+Open: With an odd number of relays and the largest minority down, a power cut to one more stops reads and writes until the missing relays are back or are declared dead, and so does one relay that stays down after a power cut to all (on an even number it takes two); nothing is lost.
 
 **How it showed.** With one relay of three down, `systemctl restart` of another left both waiting for the first.
 
@@ -33,7 +33,15 @@ up, and a [cold start](../decisions/cold-starts-are-unanimous.md) waits for ever
 So the systemd unit keeps the directory only through a restart, and `systemctl stop` empties it. A restart used to cure such a node. Now it halts and destroys its witness when a leader's heartbeat shows
 that it has forgotten entries. If its vote is asked for first, it can fork a shard, [as before](n44-a-relay-resumed-with-its-memory.md). The guide says to boot from such a snapshot's disk.
 
-**Why a reboot cannot be made safe.** Of nodes A, B and C, let an entry be on B and C alone. C dies, and B reboots. If B's disk was put back from
+**An orderly stop** now [leaves the votes with a peer](../decisions/a-clean-stop-leaves-its-votes.md), if the others have no majority without them. That covers `systemctl stop`, containers and reboots.
+A node that was stopped while it could be spared leaves none. The tests are `a_bare_majority_outlasts_orderly_reboots_and_restarts`, `votes_that_were_left_with_a_peer_never_come_back_to_an_old_disk`
+and, on real relays, `two_relays_of_three_outlast_orderly_reboots`.
+
+**An even list** starts cold without the missing nodes, after 7 s, if every majority must have a node that is present and has lost nothing. That is so if half of the nodes still have their ids, or if only one is missing, since at most a minority are damaged.
+It needs a majority present and no change of the nodes under way. The cost is that if *all* the others were restored from backups, the one that was missing can no longer save the later entries.
+The tests are `a_bare_majority_of_an_even_list_outlasts_a_reboot_even_onto_an_old_disk` and `an_even_list_resumes_after_a_power_cut_to_all_without_one_node_but_not_without_two`. The model has three nodes, and does not cover this.
+
+**Why a power cut on an odd list cannot be made safe.** Of nodes A, B and C, let an entry be on B and C alone. C is cut off, and B reboots. If B's disk was put back from
 before that entry, then A and B hold exactly what they would if the entry had never been written, and hear the same. Resuming in the one case means resuming in
 the other, which loses the entry and can accept a second commit for its epoch. Anything that B writes to prove its disk current goes back with the disk. Dropping
 C automatically is unsafe too, as it may only be cut off. `hawser relay --check` warns if the cluster has no node to spare, and so does a relay that is told to stop.
@@ -46,8 +54,8 @@ It finds no fork in 1,087,012 states (two terms, two faults) and 2,659,145 (thre
 **Tests.** `a_bare_majority_outlasts_the_restart_of_one_of_its_processes` now passes, and `two_relays_of_three_outlast_restarts_of_their_processes` shows it on real relays.
 The rest of `bare_majority.rs` tries the rows above in the simulator, and `witnesses.rs` tries them on real files, but for the reboot and the failed write, which is tried on a real relay.
 `every_fault_leaves_one_history_when_processes_keep_their_ids` mixes them with all other faults, and so does `every_promise_holds_when_killed_processes_keep_their_votes`, with `HAWSER_HARSH=witness`, in the whole system's simulator.
-`the_checker_catches_a_restart_marker_that_is_believed_of_any_disk` is a planted bug. `a_bare_majority_outlasts_the_reboot_of_one_of_its_machines`,
-`a_majority_resumes_after_a_power_cut_to_all_although_one_node_stays_down` and `a_machine_that_is_put_back_with_its_memory_does_not_vote` are expected failures. The unit has not been run under systemd.
+`the_checker_catches_a_restart_marker_that_is_believed_of_any_disk` is a planted bug. `a_bare_majority_outlasts_the_reboot_of_one_of_its_machines` and
+`a_majority_resumes_after_a_power_cut_to_all_although_one_node_stays_down` are expected failures. The unit has not been run under systemd.
 
 With `HAWSER_HARSH=witness,halves,pounce,members,strict`, which puts back the log or the archive alone with no reboot, 1,500 fresh seeds from 59424764438157 passed. Three real relays with a `run_dir` were killed or
 lost their unsynced writes 47 times in 100 s under load, 15 of them while the third was cut off, and every promise held.

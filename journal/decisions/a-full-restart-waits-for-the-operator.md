@@ -10,7 +10,7 @@ Setting `cluster.list_lifetime_s` brings back the unattended start within that t
 | Option | Verdict |
 |---|---|
 | Devices refuse a list that is older than one they have seen | Not built. The device that forks in K4 never saw the newer list, and one that has read a later record already stops. After a true rollback every device would be locked out, and none could prove it. |
-| Know a copy by its files' inodes and birth times | Not built. An image keeps those. |
+| Know a copy by its files' inodes and birth times | An image keeps those. It was later built, by the time of change, for loopback alone. |
 | Wait on loopback too | Not built. A cluster on one machine has no partitions, and stops with that machine every day. |
 | Wait unless a node has run throughout | Chosen. |
 

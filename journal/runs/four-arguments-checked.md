@@ -34,7 +34,7 @@ an odd list and an unclean stop, with no witness outside the disk. It does not c
 1. **An even list, such as 40.** A majority is 21. With 19 down and one more rebooted, 20 nodes have kept their ids, and 20 + 21 > 40. So they meet every majority, and the best of their logs
    has every committed entry, whatever is on the rebooted disk. They can pledge as in a cold start, with the rebooted node's new id as the 21st. The other 19 and its old id make only 20.
    The very example in `reliability.md` ("With 19 of 40 down, one more reboot stops the cluster") thus has a safe fix.
-   [A script](../../audit/bugs/releases/r21_an_even_list_has_enough_intact_nodes.py) shows six relays stopping in that state, while status says that the two that are down "may hold the best log". They can hold no committed entry that the three intact ones lack.
+   A script showed six relays stopping in that state, while status says that the two that are down "may hold the best log". They can hold no committed entry that the three intact ones lack.
 2. **A power cut to an even list.** 39 of 40 meet any majority in 20 nodes, and at most 19 are damaged. So "one relay that stays down" need not stop Harborline.
    In general a cold start needs `n - majority + 1 + min(restarted, minority)` nodes. That is all of them only if n is odd and at least a minority have restarted.
 3. **A clean stop, on any list.** "Anything that B writes goes back with the disk" forgets the peers' memory. As it stops, B can leave its last stamp and its ids with one running peer,

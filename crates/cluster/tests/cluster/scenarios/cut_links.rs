@@ -91,6 +91,16 @@ fn some_node_serves_although_each_has_lost_half_of_its_links() {
     world.run_until("leaders are home", secs(30), |world| world.all_serve() && at_home(world));
 }
 
+/// What is left of bug N380.
+#[test]
+#[should_panic(expected = "bug N380")]
+fn a_leader_that_leaves_out_others_gives_way_within_five_seconds() {
+    let mut world = World::serving(40, 9, 3);
+    [3, 6].into_iter().for_each(|other| cut(&mut world, 0, other));
+    world.run(secs(5));
+    assert!(ids(1..9).into_iter().all(|id| world.cluster(id).serving()), "bug N380");
+}
+
 /// Bug S18.
 #[test]
 fn one_lost_link_between_leaders_moves_their_shards_once_and_never_looks_like_a_lost_quorum() {

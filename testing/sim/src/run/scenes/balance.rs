@@ -128,7 +128,7 @@ fn a_relay_that_is_cut_off_frees_its_devices_at_once_though_every_link_is_full()
 fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() {
     for are_full in [true, false] {
         let mut port = if are_full { Port::with_full_links(3) } else { Port::new(3, 3, 1000) };
-        port.world.hardware.narrow([(NodeId(2), NodeId(1))], 2000);
+        port.world.hardware.narrow([(NodeId(2), NodeId(1))], 4000);
         let policy = open_policy(&port.world, 2);
         let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
         port.talk(2000);
