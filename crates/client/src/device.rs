@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hawser_mls::SigningKey;
-use hawser_protocol::wire::{Credit, Federation, Invitation, Retention, request};
+use hawser_protocol::wire::{Federation, Invitation, Retention, request};
 use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
 use self::chunks::ChunkReceiver;
@@ -442,13 +442,12 @@ impl Device {
             self.repeat_by(self.directory.repeat.deadline());
             // Credit waits for the disk like any request, so a slow disk slows the relay.
             let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+            let is_awaited = unsettled.clone().any(|it| it.has_message_behind_backlog());
             let has_backlog = || unsettled.any(|it| it.may_have_backlog());
-            if let Some(bytes) = self.window.take_credit(
-                self.cx.config.credit_bytes,
-                self.awaits_commits,
-                has_backlog,
-            ) {
-                self.cx.output.request(Credit { bytes }.into());
+            let full_bytes = self.cx.config.credit_bytes;
+            let bytes = self.window.take_credit(full_bytes, self.awaits_commits, has_backlog);
+            if let Some(credit) = self.window.announce(bytes, is_awaited) {
+                self.cx.output.request(credit.into());
             }
         }
         if self.relays_full && !self.is_waiting_for_room() {

@@ -4,6 +4,8 @@
 //! So while there is a backlog, the window is what the device has lately taken in [`HORIZON_MS`], as
 //! in TCP's receive-buffer autotuning. With no backlog it is at least [`LIVE_BYTES`], for bursts of live records.
 
+use hawser_protocol::wire::Credit;
+
 /// About the longest that an answer waits. Only one window arrives in a round trip, so on a longer
 /// link the horizon is two of those, or the window would shrink each time.
 const HORIZON_MS: u64 = 750;
@@ -25,6 +27,8 @@ pub(super) struct ReceiveWindow {
     active_ms: Option<u64>,
     sample_bytes: u64,
     sample_ms: u64,
+    /// As the relay was last told.
+    is_awaited: bool,
 }
 
 impl ReceiveWindow {
@@ -71,6 +75,12 @@ impl ReceiveWindow {
         }
         self.granted_bytes += bytes;
         Some(bytes)
+    }
+
+    /// What to tell the relay, if there is credit to give or a message has begun or ceased to wait.
+    pub(super) fn announce(&mut self, bytes: Option<u64>, is_awaited: bool) -> Option<Credit> {
+        let has_changed = std::mem::replace(&mut self.is_awaited, is_awaited) != is_awaited;
+        bytes.or(has_changed.then_some(0)).map(|bytes| Credit { bytes, is_awaited })
     }
 
     /// Credit leaves once the disk is done. A wait for that says nothing of the link's speed.

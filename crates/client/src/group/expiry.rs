@@ -61,6 +61,10 @@ impl Group {
         !self.is_caught_up() && !self.is_paused() && !self.feed.is_refused()
     }
 
+    pub(crate) fn has_message_behind_backlog(&self) -> bool {
+        self.outbox.first().is_some() && self.feed.is_far_behind()
+    }
+
     pub(crate) fn look_ahead(&mut self, is_connected: bool) {
         if !is_connected {
             // The last connection's Head says nothing of the backlog.

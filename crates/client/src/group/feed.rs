@@ -54,6 +54,11 @@ impl Feed {
             && !self.is_suspended
     }
 
+    /// Whether the backlog may take a busy relay more than a turn or two to send.
+    pub(super) fn is_far_behind(&self) -> bool {
+        self.known_end() - self.cursor > 32
+    }
+
     /// How far the log is known to reach.
     pub(super) fn known_end(&self) -> u64 {
         self.cursor.max(self.head.unwrap_or(0))

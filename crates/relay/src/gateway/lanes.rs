@@ -21,33 +21,49 @@ impl Lane {
     pub const ALL: [Self; 4] = [Self::Greeting, Self::Live, Self::Bulk, Self::Backlog];
 }
 
+/// The place of a second queue for [`Lane::Backlog`], of devices that cannot send until they have read
+/// theirs. Any device can claim that, so the others keep one turn in [`OTHERS_TURN`].
+const AWAITED: usize = Lane::ALL.len();
+const OTHERS_TURN: u8 = 4;
+
 /// A first-come queue of session slots for each lane. A slot keeps its place in one lane while it
 /// is served in another, so the caller checks that a slot it pops still belongs there.
 #[derive(Debug, Default)]
 pub(super) struct Lanes {
-    queues: [VecDeque<u32>; Lane::ALL.len()],
+    queues: [VecDeque<u32>; AWAITED + 1],
+    /// How many turns the backlog has had.
+    turns: u8,
     /// For each slot, a bit for each lane that it is in.
     queued: Vec<u8>,
 }
 
 impl Lanes {
-    pub(super) fn push(&mut self, lane: Lane, slot: usize) {
+    pub(super) fn push(&mut self, lane: Lane, is_awaited: bool, slot: usize) {
+        let queue = if lane == Lane::Backlog && is_awaited { AWAITED } else { lane as usize };
         if slot >= self.queued.len() {
             self.queued.resize(slot + 1, 0);
         }
-        if self.queued[slot] & 1 << lane as u8 == 0 {
-            self.queued[slot] |= 1 << lane as u8;
-            self.queues[lane as usize].push_back(slot as u32);
+        if self.queued[slot] & 1 << queue == 0 {
+            self.queued[slot] |= 1 << queue;
+            self.queues[queue].push_back(slot as u32);
         }
     }
 
     pub(super) fn pop(&mut self, lane: Lane) -> Option<usize> {
-        let slot = self.queues[lane as usize].pop_front()? as usize;
-        self.queued[slot] &= !(1 << lane as u8);
+        let mut queue = lane as usize;
+        if lane == Lane::Backlog && !self.queues[AWAITED].is_empty() {
+            self.turns = (self.turns + 1) % OTHERS_TURN;
+            if self.turns > 0 || self.queues[queue].is_empty() {
+                queue = AWAITED;
+            }
+        }
+        let slot = self.queues[queue].pop_front()? as usize;
+        self.queued[slot] &= !(1 << queue);
         Some(slot)
     }
 
     pub(super) fn len(&self, lane: Lane) -> usize {
-        self.queues[lane as usize].len()
+        let awaited = if lane == Lane::Backlog { self.queues[AWAITED].len() } else { 0 };
+        self.queues[lane as usize].len() + awaited
     }
 }

@@ -98,7 +98,10 @@ impl Gateway {
             ) => {
                 session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
                 match kind {
-                    Kind::Credit(credit) => session.grant(credit.bytes),
+                    Kind::Credit(credit) => {
+                        session.is_awaited = credit.is_awaited;
+                        session.grant(credit.bytes);
+                    }
                     Kind::ChunkCredit(credit) => session.outbox.chunker.grant(credit.bytes),
                     Kind::Unfollow(unfollow) => self.feed.unsubscribe(session, unfollow.group),
                     // Whatever a stranger has yet to read shows as well that the relay is running.

@@ -128,6 +128,8 @@ pub(super) struct Session {
     /// Its next write must not be held. That may have a Turn, whose lease is running, and whose group
     /// may be halted until it is used.
     is_urgent: bool,
+    /// Whether the device has said that a message waits for its backlog.
+    pub(super) is_awaited: bool,
     /// It has not been lent out since it was open, with every cursor located.
     new: bool,
 }
@@ -162,6 +164,7 @@ impl Session {
             fresh: false,
             gathered: 0,
             is_urgent: false,
+            is_awaited: false,
             new: true,
         }
     }
@@ -368,7 +371,7 @@ impl Session {
     /// Must follow whatever could change [`Session::lane`].
     pub(super) fn schedule(&self, lanes: &mut Lanes) {
         if let Some(lane) = self.lane() {
-            lanes.push(lane, self.id.slot());
+            lanes.push(lane, self.is_awaited, self.id.slot());
         }
     }
 }

@@ -101,7 +101,10 @@ impl Device {
             }
         }
         if self.ungranted_bytes > WINDOW_BYTES / 4 {
-            self.outbox.push(Credit { bytes: std::mem::take(&mut self.ungranted_bytes) }.into());
+            self.outbox.push(
+                Credit { bytes: std::mem::take(&mut self.ungranted_bytes), is_awaited: false }
+                    .into(),
+            );
         }
         Ok(())
     }
