@@ -173,7 +173,8 @@ impl Context {
     pub(crate) fn note_fetched(&mut self, from: NodeId, number: u64, bytes: usize) {
         let distance = self.peers.get(&from).and_then(Peer::base_round_trip).unwrap_or_default();
         let arrived = self.now.checked_sub(distance).unwrap_or(self.now);
-        let is_far = !self.is_neighbour(from);
+        // A node that serves lacks little, and its devices would feel a longer queue.
+        let is_far = !self.is_neighbour(from) && !self.serving;
         self.fetch_windows.note_answer(
             (from, number),
             bytes,

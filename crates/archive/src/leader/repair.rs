@@ -4,6 +4,9 @@
 //! to read all history. Instead it divides its segments among *helpers*, which the leader names in
 //! each round of its [survey](crate::leader::inventory_poll). All nodes divide them alike and start
 //! from the oldest, so that one helper's read of a segment serves every node that lacks it.
+//!
+//! A region that has no helper has missed the same segments on all its nodes. They ask each segment's
+//! keeper there instead, which wants the whole of it anyway. So it crosses the wide area once.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +32,9 @@ const REQUEST_LIFE: Duration = Duration::from_millis(1500);
 /// Segments are divided afresh this often, so that a helper that is slow or stuck holds up none.
 const RESHUFFLE: Duration = Duration::from_secs(30);
 
+/// A region's keepers are given up for the helpers if the oldest segment has been lacking for this long.
+const KEEPERS_TIME: Duration = Duration::from_secs(10);
+
 /// Draws from the node list for each segment, before it goes to the first helper.
 const DRAWS: u8 = 32;
 
@@ -40,6 +46,8 @@ pub(crate) struct Repairs {
 struct ShardRepairs {
     /// Where this node's next request goes on from, if it lacks more than fits in one.
     ask_from: u64,
+    /// The first segment of its last request, and since when that has been the first.
+    oldest: Option<(u64, Duration)>,
     /// What each node has asked of this one, and when.
     requests: BTreeMap<NodeId, (BTreeSet<u64>, Duration)>,
     /// Where the search among those goes on from.
@@ -62,9 +70,15 @@ impl Repairs {
     ) {
         let shuffle = called.at.as_secs() / RESHUFFLE.as_secs();
         let mut lists = BTreeMap::<_, Vec<_>>::new();
-        for number in
-            self.shards[shard.index()].next_lacking(shard, local_inventory, holder, context)
-        {
+        let state = &mut self.shards[shard.index()];
+        let lacking = state.next_lacking(shard, local_inventory, holder, context);
+        let is_near = |node: &NodeId| context.node_list.distance(context.me, *node) == Some(1);
+        let asks_keepers = state.time_oldest(lacking.first().copied(), context.now) < KEEPERS_TIME
+            && context.node_list.nodes().iter().any(|node| is_near(&node.id))
+            && !helpers.iter().any(is_near);
+        for number in lacking {
+            let keepers = || context.node_list.keepers(context.me, SegmentId { shard, number });
+            let keeper = asks_keepers.then(keepers).into_iter().flatten().find(|it| it.live);
             // Drawing from the whole list moves few segments when one helper comes or goes.
             let nodes = context.node_list.nodes();
             let draw = |attempt: u8| {
@@ -72,7 +86,7 @@ impl Repairs {
                 Some(nodes[hash.checked_rem(nodes.len() as u64)? as usize].id)
             };
             let drawn = (0..DRAWS).filter_map(draw).find(|node| helpers.contains(node));
-            if let Some(helper) = drawn.or(helpers.first().copied()) {
+            if let Some(helper) = keeper.map(|it| it.id).or(drawn).or(helpers.first().copied()) {
                 lists.entry(helper).or_default().push(number);
             }
         }
@@ -117,6 +131,12 @@ impl Repairs {
 }
 
 impl ShardRepairs {
+    fn time_oldest(&mut self, number: Option<u64>, now: Duration) -> Duration {
+        let same = self.oldest.filter(|(oldest, _)| Some(*oldest) == number);
+        self.oldest = same.or(number.map(|it| (it, now)));
+        same.map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+
     /// The oldest segments that this node lacks and is not already seeing to.
     fn next_lacking(
         &mut self,

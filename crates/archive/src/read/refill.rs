@@ -77,7 +77,18 @@ impl Refill {
         cache: &mut RegionCache,
         context: &mut Context,
     ) {
-        if self.fetching.take_if(|it| it == extent).is_some()
+        let was_wanted = self.fetching.take_if(|it| it == extent).is_some();
+        // A rebuild reads a whole segment too.
+        let Extent { segment, offset, .. } = *extent;
+        let is_missing = || {
+            let time_ms = context.catalog(segment.shard).time_ms(segment.number);
+            offset == 0
+                && !segment.shard.is_annex()
+                && time_ms >= Some(context.kept_since_ms)
+                && !cache.has(segment)
+                && self.is_own(segment, context)
+        };
+        if (was_wanted || is_missing())
             && let Some(bytes) = bytes
         {
             context.stats.refilled_bytes += bytes.len() as u64;

@@ -188,6 +188,24 @@ fn an_emptied_node_is_repaired_over_a_link_too_slow_for_all_that_it_is_offered()
     await_share(&mut world, &[node], 1200, |_| {});
 }
 
+/// Bug C9.
+#[test]
+fn a_region_that_has_missed_segments_rebuilds_its_own_fragments_from_one_copy() {
+    let mut world = World::new(9, 1, uncached(), 8);
+    let first = (world.cluster.leaders[0].unwrap().0 + 1) % 3;
+    let region = [0, 3, 6].map(|it| NodeId(first + it));
+    region.iter().for_each(|node| world.crash(*node));
+    for _ in 0..8 {
+        world.append(SHARD, &[(stream(0), 64 << 10); 16]);
+        world.store_all();
+    }
+    world.cluster.run_for(seconds(20));
+    region.iter().for_each(|node| world.cluster.start(*node));
+    await_share(&mut world, &region, 30, |_| {});
+    let here: u64 = region.iter().map(|node| world.cluster.process(*node).stats().repairs).sum();
+    assert!(here >= 8 && here == world.total(|it| it.repairs), "{here} were rebuilt in the region");
+}
+
 /// Bug C4.
 #[test]
 fn a_rebuild_over_thin_links_repeats_little_and_holds_up_no_read() {

@@ -381,7 +381,8 @@ fn shuffle(seed: u64) {
     for step in 0..6000 {
         // Starved of credit, readers live on history. Later they are let catch up now and then.
         if step >= 4000 && step % 250 == 0 {
-            let credit = Credit { bytes: if step == 4000 { 2 << 20, is_awaited: false } else { 10_000 } };
+            let credit =
+                Credit { bytes: if step == 4000 { 2 << 20 } else { 10_000 }, is_awaited: false };
             readers.iter().for_each(|reader| rig.send(reader.session, credit));
             rig.settle();
             readers.iter_mut().for_each(|reader| reader.read(&mut rig));
@@ -399,7 +400,9 @@ fn shuffle(seed: u64) {
             6..10 => stalled.drain(..).for_each(|id| rig.write_and_release(id)),
             10..12 => rig.publish(group, 40_000, &[], &[]),
             12..60 => rig.publish(group, few * 100, &[], &[]),
-            60..70 => rig.send(reader.session, Credit { bytes: few as u64 * 6000, is_awaited: false }),
+            60..70 => {
+                rig.send(reader.session, Credit { bytes: few as u64 * 6000, is_awaited: false })
+            }
             70..90 if !rig.reads.is_empty() => {
                 let (group, from) = rig.reads.swap_remove(few % rig.reads.len());
                 let failure = Update::Page(0, Page { group, from, content: Content::Unavailable });
@@ -416,7 +419,9 @@ fn shuffle(seed: u64) {
     }
 
     stalled.into_iter().for_each(|id| rig.write_and_release(id));
-    readers.iter().for_each(|reader| rig.send(reader.session, Credit { bytes: PLENTY, is_awaited: false }));
+    readers
+        .iter()
+        .for_each(|reader| rig.send(reader.session, Credit { bytes: PLENTY, is_awaited: false }));
     rig.settle();
     rig.wait(Duration::from_secs(11));
     rig.settle();

@@ -314,7 +314,9 @@ fn a_stale_shard_holds_up_its_own_devices_and_no_others() {
     rig.send(greeting, hello(&ana, &challenge));
     rig.send(stale, Lookup::default());
     assert_eq!(rig.refusals(stale), [(Subject::Lookup, Unavailable)]);
-    [stale, fresh].into_iter().for_each(|id| rig.send(id, Credit { bytes: PLENTY, is_awaited: false }));
+    [stale, fresh]
+        .into_iter()
+        .for_each(|id| rig.send(id, Credit { bytes: PLENTY, is_awaited: false }));
     rig.settle();
     assert_eq!([rig.take(stale), rig.take(greeting)], [[], []]);
     assert_eq!(rig.numbers(fresh), [0]);
