@@ -30,5 +30,6 @@ Each cell is thousands logged a second in the first 6 s, and the time until nine
 - No window. Only together with that did the start improve, and removals then took up to 13 s and not 2.
 - One message in flight, and not eight, while a record is overdue. One run showed no gain.
 - Counting the present second in the throughput. **Kept.** On `links 0.6 --seconds 5 --flooder` the median of eight seeds' p99 fell from 1.5 to 0.95 s, but one seed stayed at 2.4 s. It was not measured on real relays.
+- Three times the first window, until a commit is late. In three seeds of `links 3` the first two seconds had 65 to 68% either way, so it was removed. Those figures include [the round trip that confirms a leader](../decisions/a-majority-confirms-each-batch.md).
 
 **Test.** `a_surge_is_carried_at_nearly_the_full_rate_from_its_start` is expected to fail.

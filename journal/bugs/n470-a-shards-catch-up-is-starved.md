@@ -16,7 +16,7 @@ We infer that a shard which has caught up then takes part of the link for new en
 We had guessed that windows which are only multiplied never come to equal shares. Adding 2 KB at each answer failed 1 of 20 seeds before that fix, against 4, but 2 of 6 after it.
 Sending a new follower nothing until it has answered failed 4 of 40, and with 2 or 4 KB added as well, 4 of 23. No gain was clear, and none was kept.
 
-**Narrowed.** A request to another region now takes two heartbeats, so that the link idles less, and its window gains 4 KB at each answer. The cost is up to 200 ms of queueing on that link, and not 100. Of seeds 81 to 120, these failed:
+**Narrowed.** While a node does not serve, its request to another region now takes two heartbeats, so that the link idles less, and its window gains 4 KB at each answer. The cost is up to 200 ms of queueing on that link, and not 100. Of seeds 81 to 120, these failed:
 
 | Added at each answer | One heartbeat | Two | Three |
 |---|---|---|---|
