@@ -10,6 +10,6 @@ Found by: the independent test of the core at `414cbc76`.
 
 **Fix.** Rebuilds and refills [share one delay-based window](../../crates/archive/src/transfer.rs) on each node, wait as long as other bulk does, and take no room from reads.
 
-**Cost.** A rebuild starts slowly, and goes no faster than keeps half of its pieces within 500 ms. A silent node that still seems live holds a segment up for longer. Reads may use their 64 MiB besides.
+**Cost.** A rebuild starts slowly, and goes no faster than keeps most of its pieces within 500 ms. A silent node that still seems live holds a segment up for longer. Reads may use their 64 MiB besides.
 
 **Test.** `a_rebuild_over_thin_links_repeats_little_and_holds_up_no_read`.

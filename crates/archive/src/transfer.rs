@@ -73,7 +73,7 @@ pub(crate) struct Transfers {
     timeout: Duration,
     /// As of the last tick.
     now: Duration,
-    /// It grows by one for each piece that comes within the timeout, and shrinks for any other.
+    /// It grows by one for each piece that comes within the timeout, and loses a quarter for any other.
     background_window: usize,
     next_id: u64,
     active: BTreeMap<u64, Transfer>,
@@ -184,7 +184,9 @@ impl Transfers {
         }
         if background {
             let (least, most) = BACKGROUND_WINDOW.into_inner();
-            self.background_window = least.max(self.background_window - usize::from(!is_prompt));
+            if !is_prompt {
+                self.background_window = least.max(self.background_window * 3 / 4);
+            }
             if self.fill_background_window(outbox) && is_prompt && self.background_window < most {
                 self.background_window += 1;
                 self.fill_background_window(outbox);

@@ -71,7 +71,9 @@ impl ReceiveWindow {
         };
         let mut bytes = due(full_bytes.min(self.size_bytes.max(LIVE_BYTES)))?;
         if self.size_bytes < full_bytes && has_backlog() {
-            bytes = due(self.size_bytes / if is_fetching_commits { 8 } else { 1 })?;
+            // A device that ran out of credit would miss its turns at a busy relay.
+            let size_bytes = full_bytes.min(self.size_bytes * if self.is_awaited { 2 } else { 1 });
+            bytes = due(size_bytes / if is_fetching_commits { 8 } else { 1 })?;
         }
         self.granted_bytes += bytes;
         Some(bytes)

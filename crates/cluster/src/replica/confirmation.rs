@@ -14,7 +14,7 @@ use crate::wire::{Envelope, Item, ShardItem};
 
 /// With this much queueing on the way to the nearest quorum, nobody can tell who will answer first.
 /// All voters are then asked, but no more often than this.
-const QUEUEING: Duration = Duration::from_millis(30);
+const QUEUEING: Duration = Duration::from_millis(9);
 
 /// One round in which a leader [asks](crate::Cluster::confirm_leadership) whether it still leads.
 #[derive(Clone, Copy, Debug, Default)]

@@ -24,7 +24,7 @@ impl Lane {
 /// The place of a second queue for [`Lane::Backlog`], of devices that cannot send until they have read
 /// theirs. Any device can claim that, so the others keep one turn in [`OTHERS_TURN`].
 const AWAITED: usize = Lane::ALL.len();
-const OTHERS_TURN: u8 = 4;
+const OTHERS_TURN: u8 = 8;
 
 /// A first-come queue of session slots for each lane. A slot keeps its place in one lane while it
 /// is served in another, so the caller checks that a slot it pops still belongs there.

@@ -127,9 +127,7 @@ impl Window {
         let was_late = self.late_at.is_some_and(|at| now < at + CAUTION);
         let is_probing = (is_full && was_late || !lag.is_zero() && self.lag.has_grown())
             && self.lag.is_probing(lag * 3 / 4 + PROBE.max(queueing * 6 / 5));
-        // Without some queue, the link would idle while batches wait to be confirmed.
-        let probe = base + lag / 2 + queueing * 2 / 5;
-        let span = if is_probing { probe } else { self.target(base, queueing) };
+        let span = if is_probing { base + lag / 2 } else { self.target(base, queueing) };
         if was_late {
             self.rate = self.rate.min(CAUTIOUS_GAIN * self.recent_throughput(now));
         }

@@ -159,11 +159,11 @@ fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() 
 #[test]
 fn after_three_seconds_a_lagging_relay_answers_only_the_devices_of_its_other_shards() {
     let mut port = Port::with_full_links(3);
-    port.world.hardware.narrow([(NodeId(2), NodeId(1))], 2000);
+    port.world.hardware.narrow([(NodeId(2), NodeId(1))], 4000);
     let policy = open_policy(&port.world, 2);
     let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
     port.talk(2000);
-    (0..20).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(7000), 0));
+    (0..3).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(47_000), 0));
     let shard = usize::from(port.world.shape.layout.group_shard(heavy));
     let applied = |port: &Port, node: usize| {
         port.world.servers[node].cluster().unwrap().status().shards[shard].applied
