@@ -13,6 +13,7 @@ mod agenda;
 mod delivery;
 mod interest;
 mod presence;
+mod services;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::agenda::{Agenda, Task};
 pub use self::delivery::{Push, PushOutcome};
 use self::interest::Interest;
 use self::presence::Presence;
+use self::services::Services;
 use crate::entry::{PushAction, Wakefulness};
 use crate::layout::{Layout, ShardId};
 use crate::origin::{Now, Origin};
@@ -56,6 +58,7 @@ pub(crate) struct Dispatcher {
     disarmed: VecDeque<(GroupId, BTreeSet<DeviceId>)>,
     agenda: Agenda,
     reports: Buckets,
+    pub(crate) services: Services,
     pub(crate) proposals: VecDeque<(DeviceId, PushAction)>,
     pub(crate) pushes: VecDeque<Push>,
 }
@@ -80,17 +83,21 @@ struct Leader {
 }
 
 impl Leader {
-    /// Refuses a report that another node has held up until after a later one. An earlier leader may
-    /// have had one from any time before this term, and need not have logged it.
-    fn check_order(&mut self, device: DeviceId, time_ms: u64, now: Instant) -> Result<(), Denial> {
-        let is_later =
-            |&(latest_ms, at): &(u64, Instant)| latest_ms > time_ms && now < at + ORDERING;
-        if time_ms > 0 && self.reported.get(&device).or(self.began.as_ref()).is_some_and(is_later) {
-            return Err(Reason::Unavailable.because("a later report may have come"));
-        }
-        self.reported.insert(device, (time_ms, now));
-        Ok(())
+    /// The time that a report should have had, if another node may have held it up until after a later
+    /// one. An earlier leader may have had one from any time before this term, and need not have logged it.
+    fn overtaken_ms(&self, device: DeviceId, time_ms: u64, now: Instant) -> Option<u64> {
+        let &(latest_ms, at) = self.reported.get(&device).or(self.began.as_ref())?;
+        ((1..latest_ms).contains(&time_ms) && now < at + ORDERING).then_some(latest_ms)
     }
+}
+
+/// What has become of a report.
+pub(crate) enum Reported {
+    Saved,
+    /// [`Dispatcher::note_reported`] will say when it is saved.
+    Proposed,
+    /// A report of this time may have come before it.
+    Overtaken(u64),
 }
 
 struct Attempt {
@@ -103,8 +110,8 @@ struct Attempt {
 impl Dispatcher {
     pub(crate) fn new(layout: Layout) -> Self {
         let leaders = (0..layout.shards()).map(|_| None).collect();
-        let (armed, disarmed, agenda, reports, proposals, pushes) = Default::default();
-        Self { layout, leaders, armed, disarmed, agenda, reports, proposals, pushes }
+        let (armed, disarmed, agenda, reports, services, proposals, pushes) = Default::default();
+        Self { layout, leaders, armed, disarmed, agenda, reports, services, proposals, pushes }
     }
 
     pub(crate) fn lead(&mut self, shard: ShardId, state: &State, now: Now) {
@@ -123,14 +130,13 @@ impl Dispatcher {
         self.leaders.iter_mut().flatten().for_each(|it| it.unreviewed = Some(DeviceId::default()));
     }
 
-    /// Returns whether the report can be answered now. If not, [`Self::note_reported`] will say when.
     pub(crate) fn handle_report(
         &mut self,
         origin: Origin,
         report: PushReport,
         state: &State,
         now: Instant,
-    ) -> Result<bool, Denial> {
+    ) -> Result<Reported, Denial> {
         let PushReport { id, subscription, awake, cursors, time_ms } = report;
         let device = origin.device;
         if cursors.len() > GROUPS {
@@ -139,8 +145,11 @@ impl Dispatcher {
         subscription.iter().try_for_each(|it| it.check())?;
         self.charge_report(device, cursors.len(), state, now)?;
 
-        let Some(leader) = self.leader(device) else { return Ok(false) };
-        leader.check_order(device, time_ms, now)?;
+        let Some(leader) = self.leader(device) else { return Ok(Reported::Proposed) };
+        if let Some(latest_ms) = leader.overtaken_ms(device, time_ms, now) {
+            return Ok(Reported::Overtaken(latest_ms));
+        }
+        leader.reported.insert(device, (time_ms, now));
         leader.awake.remove(&device);
         leader.kept_until.remove(&device);
         leader.adders.remove(&device);
@@ -148,10 +157,10 @@ impl Dispatcher {
             (state.subscriber(device), !leader.unapplied.contains_key(&device));
         let Some(subscription) = subscription.map(Arc::from) else {
             if is_current && logged.is_none() {
-                return Ok(true);
+                return Ok(Reported::Saved);
             }
             self.log_report(device, PushAction::Unsubscribe, Some((origin, id)));
-            return Ok(false);
+            return Ok(Reported::Proposed);
         };
         let logged = logged.filter(|it| it.subscription == subscription);
         if logged.is_some_and(|it| it.is_dropped) {
@@ -159,6 +168,8 @@ impl Dispatcher {
                 "the push service no longer has this subscription, or the relay may not use it";
             return Err(Reason::Expired.because(why));
         }
+        let account = state.vouched(device)?.account;
+        let check = Push::check(device, account, Arc::clone(&subscription));
         let cursors = tidy(cursors, device, state);
         let levels = |it: &PushCursor| (it.group, it.level);
         let is_logged = |it: &Subscriber| match awake {
@@ -172,6 +183,7 @@ impl Dispatcher {
             leader.awake.insert(device, presence);
             self.agenda.add(until, Task::Presence(device));
         }
+        self.services.check(check, now);
         if is_logged {
             self.agenda.add(now, Task::Device(device));
         } else {
@@ -179,7 +191,7 @@ impl Dispatcher {
             let action = PushAction::Report { subscription, wakefulness, cursors };
             self.log_report(device, action, Some((origin, id)));
         }
-        Ok(is_logged)
+        Ok(if is_logged { Reported::Saved } else { Reported::Proposed })
     }
 
     pub(crate) fn handle_sleep(&mut self, origin: Origin, state: &State, now: Instant) {
@@ -191,6 +203,9 @@ impl Dispatcher {
     }
 
     pub(crate) fn handle_outcome(&mut self, push: &Push, outcome: PushOutcome, now: Instant) {
+        if push.is_check() {
+            return self.services.note(push, outcome);
+        }
         let Push { device, group, record, is_mention, serial, mut alert_ms, .. } = *push;
         let Some(leader) = self.leader(device) else { return };
         let attempt = leader.attempts.get_mut(&(device, group));

@@ -35,7 +35,7 @@ use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
-use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, UnpackedBatch};
+use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Sequencer, UnpackedBatch};
 
 use self::admission::BaseDelay;
 use self::balance::Balance;
@@ -61,6 +61,7 @@ use crate::clock::LocalClock;
 use crate::consensus::{Fence, Handle};
 use crate::latency::{RecentWorst, Stage};
 use crate::link::{Command, Publication, Update};
+pub use hawser_sequencer::{Push, PushOutcome};
 
 const TICK: Duration = Duration::from_millis(250);
 
@@ -248,6 +249,7 @@ impl Node {
         self.now = Now { wall_ms: agreed_ms.max(self.sequencer.logged_ms()), ..now };
         self.sequencer.doubt_time(self.now, self.cluster.time_may_leap());
         self.sequencer.set_clocks_agree(self.cluster.clocks_agree());
+        self.sequencer.set_clock_lag(self.cluster.clock_lag());
         self.batch_timer.handle_time(now);
         self.archive.tick(now.instant - self.started);
     }
@@ -256,6 +258,11 @@ impl Node {
     /// the Unix epoch. A majority of the nodes has voted for it. It is zero until one is known.
     pub fn time_ms(&self) -> u64 {
         self.now.wall_ms
+    }
+
+    /// The time of the latest entry that it has applied, likewise.
+    pub fn logged_ms(&self) -> u64 {
+        self.sequencer.logged_ms()
     }
 
     /// Once any log has a time, that is a floor under a slow clock. The first has none.
@@ -375,12 +382,15 @@ impl Node {
 
     /// The next push to send. Each must be answered with [`Self::handle_push_outcome`].
     pub fn poll_push(&mut self) -> Option<Push> {
-        self.sequencer.poll_push().inspect(|_| self.stats.pushes.in_flight += 1)
+        let push = self.sequencer.poll_push().inspect(|_| self.stats.pushes.in_flight += 1);
+        push.or_else(|| self.sequencer.poll_push_check())
     }
 
     /// Takes the end of a try at a push.
     pub fn handle_push_outcome(&mut self, push: &Push, outcome: PushOutcome) {
-        self.stats.pushes.count(outcome);
+        if !push.is_check() {
+            self.stats.pushes.count(outcome);
+        }
         self.sequencer.handle_push_outcome(self.now, push, outcome);
         self.drain_sequencer();
     }
