@@ -12,7 +12,7 @@
 //!   and who leads;
 //! - `dissemination`: how large entries reach a region through one of its nodes;
 //! - `following`, `feed`: taking in a leader's log from any node, and fetching what does not come;
-//! - `lease`: for how long a leader can rule out a successor;
+//! - `confirmation`: how a leader rules out a successor;
 //! - `snapshot`, `snapshot_transfer`: saving, sending and installing snapshots, and trimming;
 //! - `health`: how up to date this replica is;
 //! - `adapter`: all that touches the `raft` crate's state.
@@ -20,6 +20,7 @@
 mod adapter;
 mod catch_up;
 mod cold_start;
+mod confirmation;
 mod delayed_ack;
 mod dissemination;
 mod divergence;
@@ -28,7 +29,6 @@ mod feed;
 mod following;
 mod health;
 mod leader;
-mod lease;
 mod overdue;
 mod read_ahead;
 mod ready;
@@ -46,6 +46,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use self::adapter::{HeartbeatFields, HeartbeatResponseFields, RaftNode};
 use self::cold_start::Ballot;
+pub use self::confirmation::Round;
 use self::delayed_ack::DelayedAck;
 use self::divergence::Dissents;
 use self::election::Election;
@@ -71,6 +72,9 @@ pub(crate) struct Replica {
     node: RaftNode,
     /// The id that it took over from an earlier process, if any.
     kept: Option<ReplicaId>,
+    /// One that it has been given since it started, and will take when it is next at rest.
+    inherited: Option<ReplicaId>,
+    has_pledged: bool,
     /// As of the last `Ready`, so never ahead of the entries given to `writes`.
     state: ShardState,
     /// How far Raft has applied, which is never beyond what is durable here.
@@ -99,8 +103,6 @@ pub(crate) struct Replica {
     /// The leader that the application was last told of.
     leader: Option<NodeId>,
     freshness: Freshness,
-    /// The term and the stamp of the last heartbeat, for the answer to repeat.
-    echo: (u64, u64),
 }
 
 impl Replica {
@@ -131,6 +133,8 @@ impl Replica {
         let mut recovered = Self {
             shard,
             kept,
+            inherited: None,
+            has_pledged: false,
             node: RaftNode::start(id, log, state, applied, &membership),
             state,
             applied,
@@ -150,7 +154,6 @@ impl Replica {
             unpolled_leadings: 0,
             leader: None,
             freshness: Freshness::default(),
-            echo: (0, 0),
         };
         if kept.is_some() {
             // It may have voted in this term, and votes are not written down.
@@ -158,6 +161,27 @@ impl Replica {
             recovered.follow_membership(context);
         }
         recovered
+    }
+
+    /// Takes the id of an earlier process, whose log this replica began with.
+    pub(crate) fn inherit(&mut self, id: ReplicaId, context: &mut Context) {
+        self.inherited = Some(id);
+        self.advance(context);
+        self.take_inherited_id(context);
+    }
+
+    /// The present id has promised nothing, unless it has pledged or been made a voter.
+    fn take_inherited_id(&mut self, context: &mut Context) {
+        let is_at_rest = self.is_at_rest() && !self.is_installing_snapshot();
+        let Some(id) = self.inherited.take_if(|_| is_at_rest) else { return };
+        let votes = |id| self.log().memberships_from(self.state.commit).any(|it| it.contains(id));
+        if votes(id) && !votes(self.id()) && !self.has_pledged {
+            self.restart(id, self.log().membership_at(self.applied).clone());
+            (self.kept, self.feed) = (Some(id), None);
+            self.node.abstain();
+            self.observe_role(context);
+            self.follow_membership(context);
+        }
     }
 
     pub(crate) fn leader(&self) -> Option<NodeId> {
@@ -194,6 +218,8 @@ impl Replica {
             ShardItem::RecoveryVoteRequest { envelope, founding } => {
                 self.handle_recovery_vote_request(envelope, founding, context)
             }
+            ShardItem::Confirm(envelope, round) => self.answer_round(envelope, round, context),
+            ShardItem::Confirmed(envelope, round) => self.note_confirmation(envelope, round),
             ShardItem::Fetch(leader, item) => self.handle_fetch(from, leader, item, context),
         }
         self.step_feed(context);
@@ -206,6 +232,7 @@ impl Replica {
         }
         self.step_feed(context);
         self.advance(context);
+        self.take_inherited_id(context);
         self.trim(context);
         self.scrub_snapshot(context);
         if context.disk_is_full {
@@ -238,6 +265,13 @@ impl Replica {
         let forgot = kind == MessageType::MsgHeartbeat
             && message.term >= self.node.term()
             && message.commit > self.node.last_index();
+        let is_outrun = kind == MessageType::MsgAppendResponse
+            && (message.term, message.reject) == (self.node.term(), false)
+            && self.leadership.is_some()
+            && message.index > self.node.last_index();
+        if is_outrun {
+            return self.halt(DiskError::Resumed, context);
+        }
         if forgot && self.kept == Some(self.id()) {
             let error = format!("shard {} lacks entries that it acknowledged", self.shard);
             return self.halt(DiskError::Damaged(error), context);
@@ -259,7 +293,6 @@ impl Replica {
             if self.node.leader() == Some(from) {
                 self.election.hear_leader(context);
                 if let Some(heartbeat) = heartbeat {
-                    self.echo = (term, heartbeat.lease_stamp);
                     self.freshness.hear_commit(from.node(), heartbeat.leader_commit, context);
                     self.feed
                         .iter_mut()

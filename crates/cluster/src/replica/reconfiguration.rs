@@ -17,6 +17,9 @@ use crate::node_list::NodeList;
 use crate::peer::Peer;
 use crate::request::Request;
 
+/// A backlog holds up a change of voters if it is this large, and this many election timeouts old.
+const BACKLOG: (usize, u32) = (256 << 10, 2);
+
 impl Replica {
     /// Records a request in the list of nodes, unless it is void. For shard 0 only.
     pub(crate) fn change_node_list(&mut self, request: &Request, context: &mut Context) {
@@ -88,6 +91,36 @@ impl Replica {
         }
     }
 
+    /// A change of voters takes two commits, and each waits behind the application's backlog. If that
+    /// is long while a replica lacks its vote, the leader takes no proposals until the change is made.
+    pub(super) fn make_way_for_votes(&mut self, context: &mut Context) {
+        let Some(Leadership { phase, followers, .. }) = &self.leadership else { return };
+        let (bytes, timeouts) = BACKLOG;
+        match *phase {
+            Phase::Open { uncommitted_bytes } if uncommitted_bytes >= bytes => {
+                let is_late = self.delayed_ack.waited(context.now)
+                    > timeouts * context.config.timing.election_timeout;
+                let lacks_vote = followers.iter().any(|(node, it)| {
+                    context.node_list.votes(*node)
+                        && it.complete
+                        && it.is_present(context)
+                        && !self.membership.established().contains(&it.id)
+                });
+                if is_late && lacks_vote && !context.is_quorum_slow() {
+                    tracing::info!(
+                        shard = self.shard.0,
+                        "holding writes back for a change of voters"
+                    );
+                    self.set_phase(Phase::Reconfiguring, context);
+                }
+            }
+            Phase::Reconfiguring if self.applied == self.end().index => {
+                self.set_phase(Phase::Opening(self.applied), context);
+            }
+            _ => {}
+        }
+    }
+
     /// Goes by a committed list of nodes, since a proposed one may come to nothing. The nodes that
     /// vote now go on doing so until a majority of that list keeps up.
     fn rightful_voters(&self, context: &Context) -> BTreeSet<ReplicaId> {
@@ -122,9 +155,10 @@ impl Replica {
         self.follower(id).is_some_and(|follower| follower.keeping_up)
     }
 
-    /// Whether this leader is open, with no membership in its log still to be applied.
+    /// Whether this leader has opened, with no membership in its log still to be applied.
     fn is_steady(&self) -> bool {
-        matches!(self.phase(), Some(Phase::Open { .. })) && !self.node.has_pending_membership()
+        matches!(self.phase(), Some(Phase::Open { .. } | Phase::Reconfiguring))
+            && !self.node.has_pending_membership()
     }
 
     /// Hands leadership to a better node, if there is one.
@@ -149,9 +183,15 @@ impl Replica {
         if self.election.is_backing_off(context) {
             return None;
         }
-        let Leadership { followers, lease, .. } = self.leadership.as_ref()?;
+        let Leadership { followers, elected, .. } = self.leadership.as_ref()?;
         let (now, timing) = (context.now, &context.config.timing);
         let outgoing = !self.membership.voters.contains(&self.id());
+        if context.connectivity.is_split() && !outgoing && !context.should_hand_over() {
+            let is_able =
+                |id: &ReplicaId| self.is_keeping_up(*id) && self.membership.voters.contains(id);
+            let nearer = context.towards_first_leader.iter().filter_map(|it| followers.get(it));
+            return nearer.map(|follower| follower.id).find(is_able);
+        }
         // A leader that does not hear another shard's cannot act on what that shard has logged.
         let must_go = outgoing
             || context.should_hand_over()
@@ -159,7 +199,7 @@ impl Replica {
             || context.connectivity.is_poor();
         let should_go = must_go || context.slowness.is_slow();
         // A new leader has a backlog, which its senders would all have to send again.
-        let is_new = lease.age(context) < 2 * timing.settle;
+        let is_new = context.awake - *elected < 2 * timing.settle;
         if !must_go && context.is_quorum_slow() || !should_go && is_new {
             return None;
         }
@@ -188,8 +228,10 @@ impl Replica {
             let yields =
                 peer.node_heartbeat().is_some_and(|it| context.connectivity.yields_to(it.degree));
             // A node that has lost a link might be left out by another leader, and give way again.
-            let is_linked =
-                peer.node_heartbeat().is_some_and(|it| it.degree >= context.connectivity.degree());
+            let is_linked = peer.node_heartbeat().is_some_and(|it| {
+                it.degree > context.connectivity.degree()
+                    || it.circle == context.connectivity.circle()
+            });
             (able && (outgoing || settled && is_linked || yields || should_go && peer.is_fit()))
                 .then_some(follower.id)
         })

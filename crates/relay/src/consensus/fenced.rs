@@ -1,49 +1,45 @@
-//! Batches that wait for a lease, in memory, so that no disk gets a message after a removal.
+//! Batches that wait in memory for a majority's word, so that no disk gets a message after a removal.
 //!
 //! A leader that has been deposed gates messages on a tip that lacks its successor's removals. So a
-//! message is appended only if the leader's lease covers the time at which it came here, and a removal
-//! only once all earlier leases have ended. A leader that is in touch always has its lease.
-//!
-//! Both are asked of the cluster itself, just before the append, and never of the node's view of it.
+//! batch with a message is appended only once a majority has confirmed that no successor had been
+//! elected when it came here. See journal/decisions/a-majority-confirms-each-batch.md.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_cluster::{Cluster, ShardId};
-use hawser_sequencer::Fence;
+use hawser_cluster::{Cluster, Round, ShardId};
 
-/// What the entries of one batch must wait for.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Fences {
-    message: bool,
-    removal: bool,
-}
+/// Batches that came further apart than this are paced as if they had not.
+const LONGEST_GAP: Duration = Duration::from_millis(50);
 
-impl Fences {
-    /// Adds that of one more entry.
-    pub fn note(&mut self, fence: Fence) {
-        self.message |= fence == Fence::Lease;
-        self.removal |= fence == Fence::Predecessors;
-    }
-}
-
-/// One leadership's batches, each with the time at which it came.
+/// One leadership's batches.
 #[derive(Default)]
-pub(super) struct Fenced(VecDeque<(Bytes, Fences, Instant)>);
+pub(super) struct Fenced {
+    /// Each with the round that it waits for, and the time at which it came.
+    batches: VecDeque<(Bytes, Option<Round>, Instant)>,
+    /// When the last to leave had come, and when it left.
+    last: Option<(Instant, Instant)>,
+}
 
 impl Fenced {
-    /// The clock must have been read after the batch came.
-    pub(super) fn push(&mut self, batch: Bytes, fences: Fences, now: Instant) {
-        self.0.push_back((batch, fences, now));
+    pub(super) fn push(&mut self, batch: Bytes, round: Option<Round>, now: Instant) {
+        self.batches.push_back((batch, round, now));
     }
 
-    /// The oldest batch, if it may be appended.
-    pub(super) fn pop(&mut self, cluster: &Cluster, shard: ShardId) -> Option<Bytes> {
-        let (batch, ..) = self.0.pop_front_if(|(_, fences, at)| {
-            (!fences.message || cluster.was_leased_at(shard, *at))
-                && (!fences.removal || cluster.has_outlasted_predecessors(shard))
-        })?;
+    /// When the oldest batch may be appended, if it is confirmed. On a full link the answers come in
+    /// bursts, and if the batches left so too, the link would idle in between.
+    pub(super) fn due(&self, cluster: &Cluster, shard: ShardId) -> Option<Instant> {
+        let &(_, round, came) = self.batches.front()?;
+        let last = self.last.filter(|_| cluster.is_egress_paced(came));
+        let paced = last.map(|(before, left)| left + LONGEST_GAP.min(came - before) * 19 / 20);
+        round.is_none_or(|it| cluster.is_confirmed(shard, it)).then(|| paced.unwrap_or(came))
+    }
+
+    pub(super) fn pop(&mut self, cluster: &Cluster, shard: ShardId, now: Instant) -> Option<Bytes> {
+        self.due(cluster, shard).filter(|due| *due <= now)?;
+        let (batch, _, came) = self.batches.pop_front()?;
+        self.last = Some((came, now));
         Some(batch)
     }
 }
