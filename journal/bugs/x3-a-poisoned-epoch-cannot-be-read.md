@@ -143,6 +143,7 @@ Short of zero-knowledge proofs of path secrets, or of each sender encrypting to 
 In each of these, the device shows every message that it gives up as undecryptable.
 
 - A removed victim can be answered only by a member that can check its anchor: one that was in the epoch before the gap, or saw the commit that added it. A member that came later, or in the same commit, has only the asker's word for which keys those were, and a thief would name keys that he has.
+  The hostile simulator meets this in seed 156876022082297, where a stranger founded the group with its victims in it.
   For the same reason a device that was added by a package whose secret it had erased gets nothing once it is removed: it holds just what the thief of a phone that had joined by that package would.
 - All that waits in a group is limited to 128 MiB. Beyond that, the person who has most loses their oldest. That takes over 200,000 delayed messages, or 64 MiB or more of later ones that wait behind a delayed one,
   whose keys have been used and wiped. A ciphertext that was left with the relays is lost if it expires there first. Without a limit, one member could fill the device's memory and stop its other groups. The other [limits](../../SECURITY.md#limits) on escrow can lose messages too.

@@ -80,6 +80,8 @@ impl Group {
                 Some(it) if !it.change.reseated.contains(&cx.device.id) => {
                     exit.and_then(|exit| self.anchor_of_commit(&exit))
                 }
+                // No commit added a founding member, so nobody could check its anchor.
+                None if self.feed.cursor == 1 => None,
                 _ => roster.member(cx.device.id).and_then(|leaf| anchor_of_welcome(leaf, shelf)),
             };
             return anchor.into_iter().for_each(|it| self.delayed.anchor(roster.epoch(), it, cx));

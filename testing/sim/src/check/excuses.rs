@@ -85,10 +85,19 @@ impl<'a> Unread<'a> {
         })
     }
 
-    /// Whether an honest device that entered the message's epoch must still have it in escrow.
+    /// Whether an honest device that entered the message's epoch must still have it in escrow. For a
+    /// reader that has been removed, it must also have been there before the gap: see open bug X3.
     fn has_supplier(&self) -> bool {
+        let before_gap = self.epoch.checked_sub(self.missed_commits().len() as u64);
+        let can_answer = |it: &Diary| {
+            self.epochs.ledger.seat(self.epochs.group, self.diary.device, self.record).is_none()
+                || before_gap.is_some_and(|epoch| self.epochs.has(epoch, it.device))
+        };
         let supplies = |it: &&Diary| {
-            self.epochs.has(self.epoch, it.device) && !it.restored && self.has_stayed(it)
+            self.epochs.has(self.epoch, it.device)
+                && !it.restored
+                && self.has_stayed(it)
+                && can_answer(it)
         };
         self.diaries.iter().any(supplies)
     }

@@ -149,7 +149,7 @@ impl Intents {
     /// The relay has forbidden an Ask. If that can only be for one removal, and the policy before the
     /// backlog forbids it too, it need not wait for the backlog to be refused.
     pub(in crate::group) fn refuse_early(&mut self, roster: &Roster, cx: &mut Scope) {
-        let (me, policy) = (cx.device.identity.account(), roster.policy());
+        let (me, policy) = (cx.device.identity.account(), roster.policy().sparing_admins());
         let mut sent = self.pending.iter().enumerate().filter(|(_, it)| it.may_be_sent);
         if let (Some((at, intent)), None) = (sent.next(), sent.next())
             && let Aim::Remove(leavers) = &intent.aim
