@@ -236,7 +236,7 @@ impl OwnAccount {
             *sent = true;
             let lookup =
                 Lookup { id: *id, handle: cx.identity.handle().into(), ..Lookup::default() };
-            cx.request(lookup, &mut self.repeat);
+            cx.look_up(lookup);
         }
         if self.sent.is_none()
             && self.refresh.is_none()

@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hawser_mls::Unverified;
-use hawser_protocol::wire::{CommitBody, Entry, MessageBody, Refusal, Request, Retention};
+use hawser_mls::{KeyPackage, Unverified};
+use hawser_protocol::wire::{
+    Certificate, CommitBody, Entry, Lookup, MessageBody, Refusal, Request, Retention,
+};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, Identity, Trust};
 
+use crate::attested::{OpenLookups, Verdicts};
 use crate::checked::CheckedAhead;
 use crate::config::Config;
 use crate::event::{Event, GroupEvent, RelayMisbehaviour};
@@ -27,6 +30,8 @@ pub(crate) struct Context {
     pub(crate) rng: DeviceRng,
     pub(crate) output: DurableOutput,
     pub(crate) revoked: Revocations,
+    pub(crate) lookups: OpenLookups,
+    pub(crate) verdicts: Verdicts,
     /// The devices whose revocation has been asked for, and not answered.
     pub(crate) revoking: BTreeSet<DeviceId>,
     pub(crate) retention: KnownRetention,
@@ -111,6 +116,18 @@ impl Context {
     pub(crate) fn request(&mut self, request: impl Into<Request>, repeat: &mut RetryTimer) {
         self.output.request(request.into());
         self.arm(repeat);
+    }
+
+    /// Sends a Lookup, or repeats it. No other's answer is taken.
+    pub(crate) fn look_up(&mut self, lookup: Lookup) {
+        let lookup = self.lookups.ask(lookup, &mut self.rng, self.now_ms);
+        self.output.request(lookup.into());
+    }
+
+    /// Whether a majority of the nodes has lately shown this package's device as valid. `None` until
+    /// they have answered, which this asks them to.
+    pub(crate) fn is_valid(&mut self, package: &KeyPackage) -> Option<bool> {
+        self.verdicts.ask(&Certificate::in_leaf(&package.leaf_node), self.now_ms)
     }
 
     pub(crate) fn arm(&mut self, repeat: &mut RetryTimer) {

@@ -7,6 +7,7 @@ mod chunks;
 mod commands;
 mod files;
 mod frame_queue;
+mod lookups;
 mod notices;
 mod packing;
 mod push;
@@ -152,10 +153,13 @@ impl Device {
 
     fn assemble(
         identity: Identity,
-        federation: Arc<Federation>,
+        mut federation: Arc<Federation>,
         config: Config,
         rng: DeviceRng,
     ) -> Self {
+        if federation.node_count.is_none() {
+            Arc::make_mut(&mut federation).fix_node_count();
+        }
         Self {
             account: OwnAccount::new(identity.account()),
             connection: Connection::new(
@@ -171,6 +175,8 @@ impl Device {
                 config,
                 rng,
                 revoked: Revocations::default(),
+                lookups: Default::default(),
+                verdicts: Default::default(),
                 revoking: BTreeSet::new(),
                 retention: KnownRetention::default(),
                 now_ms: 0,
@@ -402,6 +408,9 @@ impl Device {
             != self.cx.revoked.latest()
         {
             self.stirred.extend(self.groups.keys());
+        }
+        if std::mem::take(&mut self.cx.verdicts.has_news) {
+            self.stirred.extend(&self.unsettled);
         }
         while !self.stirred.is_empty() {
             self.stirred.sort_unstable();

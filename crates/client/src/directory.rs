@@ -14,6 +14,9 @@ use crate::lists::Suspicion;
 use crate::retry_timer::RetryTimer;
 use crate::submissions::Submissions;
 
+/// The most Lookups for verdicts that are unanswered at once.
+const VALIDATIONS: usize = 128;
+
 #[derive(Debug, Default)]
 pub(crate) struct Directory {
     /// Each with whether it has been sent on this connection.
@@ -21,6 +24,9 @@ pub(crate) struct Directory {
     /// Those of them that no user asked for, each with the devices that its list should have, and
     /// the latest revocation that was known then.
     checks: BTreeMap<LookupId, (BTreeSet<DeviceId>, u64)>,
+    /// Those that are for [verdicts](crate::attested::Verdicts), by handle. Each has the devices that
+    /// were waiting when it was first sent, as its list may be too early for any other.
+    validations: BTreeMap<String, (LookupId, BTreeSet<DeviceId>)>,
     pub(crate) repeat: RetryTimer,
     pub(crate) submissions: Submissions,
 }
@@ -54,9 +60,16 @@ impl Directory {
                 self.checks.insert(id, (devices, cx.revoked.latest()));
             }
         }
+        // A group asks again for those that are dropped here, when the next answer comes.
+        for (handle, devices) in std::mem::take(&mut cx.verdicts.wanted) {
+            if self.validations.len() < VALIDATIONS && !self.validations.contains_key(&handle) {
+                let id = self.look_up(&handle, false, cx);
+                self.validations.insert(handle, (id, devices));
+            }
+        }
         for (lookup, sent) in self.lookups.values_mut().filter(|(_, sent)| !sent) {
             *sent = true;
-            cx.output.request(lookup.clone().into());
+            cx.look_up(lookup.clone());
         }
         if self.is_waiting() {
             cx.arm(&mut self.repeat);
@@ -65,6 +78,9 @@ impl Directory {
 
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Context) {
         let Some((lookup, _)) = self.lookups.remove(&found.id) else { return };
+        if self.end_validation(&lookup, cx) {
+            return drop(read(found, &lookup.handle, false, cx));
+        }
         let latest = cx.revoked.latest();
         let Answer { listing, is_false, .. } = read(found, &lookup.handle, lookup.prefix, cx);
         match self.checks.get(&found.id) {
@@ -88,9 +104,24 @@ impl Directory {
         let (id, denial) = (refusal.number, refusal.reason().because(&refusal.detail));
         if !denial.reason.is_final() {
             cx.put_off(refusal, &mut self.repeat);
-        } else if self.lookups.remove(&id).is_some() {
+        } else if let Some((lookup, _)) = self.lookups.remove(&id)
+            && !self.end_validation(&lookup, cx)
+        {
             self.answered(id, Err(denial), cx);
         }
+    }
+
+    /// If a Lookup was for verdicts, refuses its devices, of which [`read`] then clears those that are valid.
+    fn end_validation(&mut self, lookup: &Lookup, cx: &mut Context) -> bool {
+        if self.validations.get(&lookup.handle).is_none_or(|(id, _)| *id != lookup.id) {
+            return false;
+        }
+        for device in self.validations.remove(&lookup.handle).into_iter().flat_map(|it| it.1) {
+            cx.verdicts.give(device, &lookup.handle, false, cx.now_ms);
+        }
+        cx.verdicts.has_news = true;
+        self.repeat.progress();
+        true
     }
 
     fn answered(&mut self, id: LookupId, result: Result<Listing, Denial>, cx: &mut Context) {
@@ -136,6 +167,15 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
             true => cx.revoked.lists.judge(list),
             false => cx.revoked.learn_from(list, 0, &mut cx.output),
         };
+        for device in list.devices().iter().filter(|_| !prefix) {
+            let is_dead = fork.impostors.contains(&device.id) || cx.revoked.contains(&device.id);
+            cx.verdicts.give(
+                device.id,
+                list.handle(),
+                device.ended.is_none() && !is_dead,
+                cx.now_ms,
+            );
+        }
         is_false |= revives || list.valid_devices().any(|it| fork.impostors.contains(&it.id));
         impostors.extend(fork.impostors);
         !revives

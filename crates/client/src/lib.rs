@@ -17,6 +17,7 @@
 mod absence;
 mod account;
 mod agreement;
+mod attested;
 mod blocks;
 mod checked;
 mod config;

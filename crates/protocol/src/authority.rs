@@ -13,7 +13,8 @@ use crate::statement::{Statement, public_key};
 use crate::trust::Trust;
 use crate::wire::amendment::Action;
 use crate::wire::{
-    AccountId, Amendment, ClerkRevocation, Delegation, Federation, Grant, Invitation, Retention,
+    AccountId, Amendment, ClerkRevocation, Delegation, Federation, Grant, Invitation, NodeCount,
+    OperatorRevocation, Retention,
 };
 
 /// Whom an invitation is for, and for how long.
@@ -144,6 +145,18 @@ impl Authority {
     ) -> Retention {
         let retention = current.successor(days, shortening, now_ms);
         Retention { signature: Statement::retention(&retention).sign(&self.key), ..retention }
+    }
+
+    /// Says that so many nodes vote at this time.
+    pub fn count_nodes(&self, nodes: u32, issued_ms: u64) -> NodeCount {
+        let count = NodeCount { nodes, issued_ms, signature: Bytes::new() };
+        NodeCount { signature: Statement::node_count(&count).sign(&self.key), ..count }
+    }
+
+    /// Ends every operator's certificate whose validity starts before this time.
+    pub fn revoke_operators(&self, not_before_s: u64) -> OperatorRevocation {
+        let signature = Statement::operator_revocation(not_before_s).sign(&self.key);
+        OperatorRevocation { not_before_s, signature }
     }
 
     /// Makes this a relay's directory key.

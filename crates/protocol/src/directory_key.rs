@@ -1,14 +1,14 @@
-//! The key with which a relay countersigns revocations.
+//! The key with which a relay countersigns revocations, and attests device lists.
 
 use bytes::Bytes;
 use hawser_mls::SigningKey;
 
 use crate::certificate::BadCredential;
 use crate::statement::{Statement, public_key};
-use crate::wire::{Amendment, Countersignature};
+use crate::wire::{Amendment, Attestation, Countersignature, DeviceList, Lookup};
 
 /// A relay's signing key, endorsed by the authority. It can vouch that a device list took an
-/// amendment which a device signed, and nothing else.
+/// amendment which a device signed, or that a list is current, and nothing else.
 #[derive(Debug, Clone)]
 pub struct DirectoryKey {
     key: SigningKey,
@@ -33,6 +33,17 @@ impl DirectoryKey {
             return Err(BadCredential::Forged);
         }
         Ok(Self { key, endorsement: Bytes::copy_from_slice(endorsement) })
+    }
+
+    /// Vouches that these lists answer a Lookup. The node must have applied all that was committed
+    /// before it was asked.
+    pub fn attest(&self, lookup: &Lookup, lists: &[DeviceList]) -> Attestation {
+        Attestation {
+            id: lookup.id,
+            key: public_key(&self.key),
+            endorsement: self.endorsement.clone(),
+            signature: Statement::attestation(lookup, lists).sign(&self.key),
+        }
     }
 
     /// Vouches for an amendment. The result must be shown to nobody unless the list takes it.

@@ -13,6 +13,7 @@
 mod account;
 mod amendment;
 mod attachment;
+mod attestation;
 mod authority;
 mod block_list;
 mod certificate;

@@ -28,6 +28,7 @@ impl Federation {
         if self.relays.len() <= LINKED_RELAYS {
             return;
         }
+        self.fix_node_count();
         let fallback = self.relays.iter().find(|it| it.name == "fallback.invalid").cloned();
         self.relays.retain(|it| Some(it) != fallback.as_ref());
         self.relays

@@ -5,8 +5,8 @@ use hawser_mls::{Deferred, SignaturePublicKey, SigningKey, hash};
 
 use crate::wire::amendment::Action;
 use crate::wire::{
-    AccountId, Addition, Amendment, Certificate, Challenge, Delegation, DeviceId, Grant, GroupId,
-    GroupName, Link, ListHead, Removal, Retention,
+    AccountId, Addition, Amendment, Certificate, Challenge, Delegation, DeviceId, DeviceList,
+    Grant, GroupId, GroupName, Link, ListHead, Lookup, NodeCount, Removal, Retention,
 };
 
 /// The bytes under a signature.
@@ -67,6 +67,25 @@ impl Statement {
             .number(retention.from_ms)
             .number(retention.earlier_days.into())
             .number(retention.floor_ms)
+    }
+
+    pub(crate) fn node_count(count: &NodeCount) -> Self {
+        Self::new("hawser node count").number(count.nodes.into()).number(count.issued_ms)
+    }
+
+    pub(crate) fn operator_revocation(not_before_s: u64) -> Self {
+        Self::new("hawser operator revocation").number(not_before_s)
+    }
+
+    /// A list's last entry holds the hash of all before it.
+    pub(crate) fn attestation(lookup: &Lookup, lists: &[DeviceList]) -> Self {
+        let head =
+            Self::new("hawser attestation").number(lookup.nonce).sized(lookup.handle.as_bytes());
+        lists.iter().fold(head, |statement, list| {
+            let last = list.entries.last().map_or(&[][..], |it| it);
+            let statement = statement.fixed(&list.account.to_bytes());
+            statement.number(list.entries.len() as u64).fixed(&hash(&[last]))
+        })
     }
 
     pub(crate) fn hello(challenge: &Challenge) -> Self {

@@ -16,7 +16,7 @@ use crate::wire::amendment::Action;
 use crate::wire::list_entry::Event;
 use crate::wire::{
     Amendment, Certificate, ClerkRevocation, Countersignature, Delegation, Enrolment, Federation,
-    Grant, Message, Retention, Revocation,
+    Grant, Message, NodeCount, OperatorRevocation, Retention, Revocation,
 };
 
 /// A committer knows the log's time only roughly, so an expiry is accepted this much too early.
@@ -123,13 +123,29 @@ impl Trust {
         require(statement.is_signed_by(&self.authority_key, &retention.signature))
     }
 
+    /// Checks that the authority counted so many nodes.
+    pub fn verify_node_count(&self, count: &NodeCount) -> Result<(), BadCredential> {
+        require(Statement::node_count(count).is_signed_by(&self.authority_key, &count.signature))
+    }
+
+    /// Checks that the authority revoked these certificates.
+    pub fn verify_operator_revocation(&self, it: &OperatorRevocation) -> Result<(), BadCredential> {
+        let statement = Statement::operator_revocation(it.not_before_s);
+        require(statement.is_signed_by(&self.authority_key, &it.signature))
+    }
+
+    /// Whether the authority made this a node's directory key.
+    pub fn has_endorsed(&self, key: &[u8], endorsement: &[u8]) -> bool {
+        Statement::endorsement(key).is_signed_by(&self.authority_key, endorsement)
+    }
+
     pub(crate) fn verify_countersignature(
         &self,
         amendment: &Amendment,
         countersignature: Option<&Countersignature>,
     ) -> Result<(), BadCredential> {
         require(countersignature.is_some_and(|Countersignature { key, endorsement, signature }| {
-            Statement::endorsement(key).is_signed_by(&self.authority_key, endorsement)
+            self.has_endorsed(key, endorsement)
                 && Statement::countersignature(amendment).is_signed_by(key, signature)
         }))
     }

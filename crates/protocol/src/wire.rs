@@ -30,7 +30,7 @@ envelope!(Request, request: Post(Post), Hello(Hello), Ping(Ping), Credit(Credit)
 
 envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Pong(Pong),
     Head(Head), Gap(Gap), Seat(Seat), SeatList(SeatList), Offered(Offered), Entry(Entry), Collect(Collect), TreeWanted(TreeWanted), Turn(Turn), Shelf(Shelf),
-    Claimed(Claimed), Found(Found), Revoked(Revoked), BlockList(BlockList), Retry(Retry), Refusal(Refusal),
+    Claimed(Claimed), Found(Found), Attestation(Attestation), Revoked(Revoked), BlockList(BlockList), Retry(Retry), Refusal(Refusal),
     Relays(Relays), Stalled(Stalled), Resumed(Resumed), Queued(Queued), Receipt(Receipt), Slice(Slice),
     Referral(Referral), Busy(Busy), Retention(Retention), DeviceList(DeviceList), Range(Range),
     PushSaved(PushSaved), Chunk(Chunk), Recovery(Recovery));

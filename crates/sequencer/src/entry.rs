@@ -8,6 +8,7 @@ use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::continuity::StampKey;
+use crate::decree::Decree;
 use crate::ending_mark::EndingMark;
 use crate::layout::ShardId;
 use crate::places::PlaceUpdates;
@@ -104,6 +105,8 @@ pub(crate) enum Action {
     },
     /// Adds to an account's block list.
     MergeBlocks(AccountId, Arc<BlockList>),
+    /// Its signature has been checked.
+    Decree(Decree),
 }
 
 /// What is logged with such a message, but not sent to members.

@@ -13,6 +13,7 @@
 //! | `job` | Signature checks and other slow work | worker threads |
 
 mod continuity;
+mod decree;
 mod ending_mark;
 mod entry;
 mod format;
@@ -44,6 +45,7 @@ mod trees;
 mod turn_terms;
 
 pub use continuity::{Rollback, StampKey, StampVerdict};
+pub use decree::{Decree, Decrees};
 pub use format::{Unreadable, VERSION as FORMAT_VERSION};
 pub use history::Stream;
 pub use job::{DirectoryKeys, Done, Job};

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use hawser_archive::{Health, ShardId};
 use hawser_cluster::{Change, ColdStart, NodeId, NodeState, NodeStatus};
+use hawser_relay::admin::Decree;
 use hawser_relay::node::Node;
 
 use crate::world::{End, World, peer};
@@ -255,6 +256,7 @@ impl Operator {
         let survivors = self.survivors();
         let Some(&asked) = world.dice.pick(&survivors) else { return };
         let waiting = world.servers[asked].cluster().and_then(|it| it.status().cold_start);
+        survivors.iter().for_each(|server| count_nodes(world, *server));
         if let Some(ColdStart::Missing(missing)) = waiting
             && missing.iter().any(|node| self.lost.contains(&node.0.into()))
             && self.bury().is_some()
@@ -424,6 +426,19 @@ impl Operator {
             return 2 * damaged.len() < self.least;
         }
         2 * damaged.len() < self.members.len() - usize::from(changing)
+    }
+}
+
+/// Has the authority tell a server of the number of voters, if that has changed.
+fn count_nodes(world: &mut World, server: usize) {
+    let Some(node) = world.servers[server].node() else { return };
+    let cluster = node.cluster();
+    let votes = |id| cluster.standing(id).is_some_and(NodeState::votes);
+    let voters = cluster.members().filter(|it| votes(it.id)).count() as u32;
+    let last = node.decrees().node_count.as_ref();
+    if last.map_or(world.shape.nodes as u32, |it| it.nodes) != voters {
+        let count = world.authority.count_nodes(voters, world.true_ms());
+        world.with_node(server, |node| _ = node.decree(Decree::CountNodes(count)));
     }
 }
 

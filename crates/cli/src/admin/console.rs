@@ -1,10 +1,11 @@
 //! Reaching the nodes, and answering the operator.
 
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use hawser_relay::admin::{NodeState, Operator, Order, OrderError, Status};
+use hawser_relay::admin::{Decree, NodeState, Operator, Order, OrderError, Status};
 use hawser_relay::federation::{Directory, Federation, Member};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -73,6 +74,24 @@ impl Console {
         order: &Order,
     ) -> Result<T, OrderError> {
         self.operator.order(node, order)
+    }
+
+    /// Gives a decree to shard 0's leader until it is saved.
+    pub(super) fn decree(&self, decree: Decree) -> Result<()> {
+        let order = Order::Decree(decree);
+        loop {
+            let survey = self.survey(&[]);
+            let leaders = survey.statuses().filter_map(|it| it.shards.first()?.leader.as_ref());
+            let leaders = BTreeSet::from_iter(leaders);
+            for leader in leaders.into_iter().filter_map(|it| self.directory.federation.node(it)) {
+                match self.order(leader, &order) {
+                    Ok(true) => return Ok(()),
+                    Err(refusal @ OrderError::Refused(_)) => return Err(refusal.into()),
+                    Ok(false) | Err(OrderError::Unanswered(_)) => {}
+                }
+            }
+            self.pause()?;
+        }
     }
 
     /// Surveys the cluster, and brings the directory up to date with it.

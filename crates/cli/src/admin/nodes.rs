@@ -13,7 +13,7 @@ use serde_json::json;
 use super::console::{Console, Survey, member};
 use super::disks::remedy_for_absence;
 use super::forecast::Estimate;
-use super::{holdings, returning};
+use super::{holdings, node_count, returning};
 use crate::exit::usage;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -153,6 +153,9 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
         eprintln!(
             "Copy federation.toml to every node, which finds the others by it if it loses its disk."
         );
+    }
+    if goals.iter().any(|(_, goal)| *goal != Goal::Drained) {
+        node_count::publish(&console)?;
     }
     Ok(())
 }

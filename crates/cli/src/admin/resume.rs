@@ -85,6 +85,7 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         }
         console.pause()?;
     }
+    super::node_count::correct(&console)?;
     let text = if has_ordered { "The cluster has resumed." } else { "The cluster is running." };
     console.say(json!({ "resumed": has_ordered }), text)?;
     if args.cancel_invitations {

@@ -7,7 +7,7 @@ use hawser_relay::admin::{Impairment, NodeStatus, Status};
 use hawser_relay::federation::{Federation, Member};
 
 use super::console::{Console, Survey};
-use super::reconcile;
+use super::{node_count, reconcile};
 
 /// No relay can monitor the operator's certificate, so the command warns this long before it expires.
 const NOTICE: Duration = Duration::from_secs(30 * 86_400);
@@ -24,6 +24,7 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(view.impairments().into_iter().filter_map(impaired));
     warnings.extend(view.nodes.iter().filter_map(|node| waiting_death(survey, node)));
     warnings.extend(mixed_push_keys(answers().map(|(_, status)| status)));
+    warnings.extend(node_count::warning(view));
     warnings.extend(slow_disks(view));
     warnings.extend(clocks(view));
     warnings.extend(expiring_operator(console.operator_expires_s()));

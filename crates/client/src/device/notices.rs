@@ -129,13 +129,8 @@ impl Device {
             }
             Kind::BlockList(list) => self.handle_block_list(list),
             Kind::DeviceList(list) => self.account.handle_list(&list, &mut self.cx),
-            Kind::Found(found) if self.account.is_asking(found.id) => {
-                self.account.handle_found(&found, &mut self.cx);
-            }
-            Kind::Found(found) => match self.asker(found.id) {
-                Some(id) => self.tell(id, |group, cx| group.handle_found(&found, cx)),
-                None => self.directory.handle_found(&found, &mut self.cx),
-            },
+            Kind::Found(found) => self.handle_found(found),
+            Kind::Attestation(attestation) => self.handle_attestation(&attestation),
             Kind::Revoked(revoked) => {
                 if revoked.device == self.id() && self.is_revoking(revoked.device) {
                     self.abandon_work(&Reason::Revoked.because("this device has been revoked"));
@@ -269,6 +264,7 @@ impl Device {
             self.cx.output.event(Event::Connected { relay });
         }
         self.cx.learn_retention(ready.retention);
+        self.learn_node_count(ready.node_count.as_deref());
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.push.handle_ready(&ready.push_key);
         self.push.hosts.clone_from(&ready.push_hosts);
@@ -339,7 +335,7 @@ impl Device {
     }
 
     /// The group that sent the Claim or Lookup with this id.
-    fn asker(&self, id: u64) -> Option<GroupId> {
+    pub(super) fn asker(&self, id: u64) -> Option<GroupId> {
         let asked =
             |group: &GroupId| self.groups.get(group).is_some_and(|group| group.is_asking(id));
         self.operations.iter().copied().find(asked)

@@ -35,6 +35,8 @@ pub(super) struct Claims {
     /// By the id of its request.
     open: BTreeMap<u64, Question>,
     packages: BTreeMap<DeviceId, KeyPackage>,
+    /// Those of them whose devices the nodes have yet to [attest](crate::attested).
+    unattested: BTreeSet<DeviceId>,
     /// When each package that is held or awaited was first claimed, by the log's time.
     claimed_ms: BTreeMap<DeviceId, u64>,
     /// Devices of which an expired package has come.
@@ -164,6 +166,7 @@ impl Claims {
 
     pub(super) fn hold(&mut self, device: DeviceId, package: KeyPackage) {
         self.packages.insert(device, package);
+        self.unattested.insert(device);
     }
 
     /// Notes an expired package, and returns whether it is this device's first.
@@ -177,6 +180,7 @@ impl Claims {
         self.open.retain(|_, it| !matches!(it, Question::Package(of) if devices.contains(of)));
         for device in devices {
             self.packages.remove(device);
+            self.unattested.remove(device);
             self.claimed_ms.remove(device);
             self.membership.remove(device);
             self.denied.remove(device);
@@ -189,13 +193,25 @@ impl Claims {
         targets: &'a Entrants,
     ) -> Option<impl Iterator<Item = (DeviceId, &'a KeyPackage)>> {
         let held = |device: &DeviceId| Some((*device, self.packages.get(device)?));
-        let whole =
-            targets.people.is_empty() && targets.devices.iter().all(|it| self.is_settled(it));
+        let is_ready = |it| self.is_settled(it) && !self.unattested.contains(it);
+        let whole = targets.people.is_empty() && targets.devices.iter().all(is_ready);
         whole.then(|| targets.devices.iter().filter_map(held))
     }
 
     fn is_settled(&self, device: &DeviceId) -> bool {
         self.packages.contains_key(device) || self.is_denied(device)
+    }
+
+    /// Asks for the verdicts that are lacking, and returns the devices that turn out not to be valid.
+    pub(super) fn take_invalid(&mut self, cx: &mut Scope) -> Vec<DeviceId> {
+        let mut invalid = Vec::new();
+        self.unattested.retain(|device| {
+            let Some(package) = self.packages.get(device) else { return false };
+            let verdict = cx.device.is_valid(package);
+            invalid.extend((verdict == Some(false)).then_some(*device));
+            verdict.is_none()
+        });
+        invalid
     }
 }
 
@@ -204,10 +220,10 @@ pub(super) fn has_expired(package: &KeyPackage, cx: &Scope) -> bool {
 }
 
 fn put(id: u64, question: &Question, cx: &mut Scope) {
-    cx.device.output.request(match question {
-        Question::Package(device) => Claim { id, device: *device }.into(),
+    match question {
+        Question::Package(device) => cx.device.output.request(Claim { id, device: *device }.into()),
         Question::Devices(person) => {
-            Lookup { id, handle: person.clone(), ..Lookup::default() }.into()
+            cx.device.look_up(Lookup { id, handle: person.clone(), ..Lookup::default() });
         }
-    });
+    }
 }

@@ -109,3 +109,18 @@ pub(super) fn seatings(turn: &Turn, roster: &Roster, cx: &Scope) -> BTreeMap<Dev
     };
     turn.seat.iter().filter_map(fit).collect()
 }
+
+/// A Turn that adds only devices which a majority of the nodes has shown as valid, and whether each of
+/// the rest is known not to be.
+pub(super) fn keep_attested(turn: &Turn, cx: &mut Scope) -> (Box<Turn>, bool) {
+    let (mut turn, mut is_whole) = (Box::new(turn.clone()), true);
+    let mut is_valid = |package: &Bytes| {
+        let verdict =
+            KeyPackage::from_bytes(package).map_or(Some(false), |it| cx.device.is_valid(&it));
+        is_whole &= verdict.is_some();
+        verdict == Some(true)
+    };
+    turn.seat.retain(&mut is_valid);
+    turn.newcomers.retain(|it| is_valid(&it.key_package));
+    (turn, is_whole)
+}

@@ -55,6 +55,18 @@ impl Group {
         }
     }
 
+    /// Gives up adding the devices that a majority of the nodes does not show as valid.
+    pub(super) fn give_up_invalid(&mut self, cx: &mut Scope) {
+        for device in self.claims.take_invalid(cx) {
+            let denial = match cx.device.revoked.contains(&device) {
+                true => Ending::Revoked.denial(device),
+                false => Reason::BadCredential
+                    .because("its owner's device list does not show it as valid"),
+            };
+            self.give_up(device, denial, cx);
+        }
+    }
+
     /// Gives up adding a device, though not before any Addition for it has been taken back.
     pub(super) fn give_up(&mut self, device: DeviceId, denial: Denial, cx: &mut Scope) {
         let may_sign = |it: &Roster| it.policy().may_add_others(cx.device.identity.account());

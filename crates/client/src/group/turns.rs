@@ -9,6 +9,7 @@ use hawser_protocol::wire::{Addition, Ask, Need, Propose, SeatList, Turn};
 
 use super::agenda::Agenda;
 use super::draft::{Pass, external_commit};
+use super::newcomers::keep_attested;
 use super::targets::sign_removal;
 use super::{Group, Membership};
 use crate::context::Scope;
@@ -26,6 +27,8 @@ pub(super) struct Turns {
     /// Invitations, held until their epoch begins.
     collect: Option<u64>,
     turn: Option<Box<Turn>>,
+    /// Whether that turn is for this epoch, and waits for the nodes to attest whom it adds.
+    awaits_verdicts: bool,
     /// Whether such offers have come to nothing on this connection.
     pub(super) has_offered: bool,
     /// Set once the relay has asked for a committer, with the epoch in which this device has offered.
@@ -37,12 +40,13 @@ pub(super) struct Turns {
 
 impl Turns {
     pub(super) fn is_asking(&self) -> bool {
-        self.asked.is_some()
+        self.asked.is_some() || self.awaits_verdicts
     }
 
     /// A summons gets one offer, which ends with its epoch or goes unanswered.
     pub(super) fn review_summons(&mut self, epoch: u64) {
-        let is_in_vain = self.repeat.tries() > 0 || self.repeat.is_barred();
+        let is_in_vain =
+            (self.repeat.tries() > 0 || self.repeat.is_barred()) && !self.awaits_verdicts;
         self.summons.take_if(|offered_in| *offered_in.get_or_insert(epoch) < epoch || is_in_vain);
     }
 
@@ -93,6 +97,7 @@ impl Turns {
 
     /// Takes the invitations for this epoch, and drops those for earlier ones.
     pub(super) fn invitations(&mut self, epoch: u64) -> (bool, Option<Box<Turn>>) {
+        self.awaits_verdicts = false;
         let collect = self.collect.take_if(|invited| *invited <= epoch);
         let turn = self.turn.take_if(|turn| turn.epoch <= epoch);
         (collect == Some(epoch), turn.filter(|turn| turn.epoch == epoch))
@@ -152,7 +157,7 @@ impl Group {
     pub(super) fn take_turns(&mut self, cx: &mut Scope) {
         let Membership::Member(member) = &self.membership else { return self.rejoin(cx) };
         let epoch = member.roster.epoch();
-        let (collect, turn) = self.turns.invitations(epoch);
+        let (collect, mut turn) = self.turns.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
         let due = due || (member.metadata.copied && self.outbox.first().is_some());
         // Nobody has committed a departure from before this connection, and the relay may not look
@@ -190,6 +195,17 @@ impl Group {
             Need::Nothing if is_summoned => Need::Summoned,
             need => need,
         };
+        if let Some(offered) = turn.take() {
+            let (attested, is_whole) = keep_attested(&offered, cx);
+            // No removal waits for a verdict.
+            let is_urgent = !(offered.remove.is_empty()
+                && agenda.remove.is_empty()
+                && agenda.strike.is_empty());
+            match is_whole || is_urgent {
+                true => turn = Some(attested),
+                false => (self.turns.turn, self.turns.awaits_verdicts) = (Some(offered), true),
+            }
+        }
         if let Some(turn) = turn {
             // A lost phone's replacement is seated by the commit after its removal.
             if let Some(offered_in) =

@@ -13,7 +13,7 @@ pub use hawser_archive::{DiskSpace, Forecast, Obstacle, Readability, SpaceLevel}
 use hawser_protocol::wire::{Amendment, ClerkRevocation, Grant, Retention};
 use hawser_protocol::{DeviceId, GroupId};
 pub use hawser_sequencer::{
-    AccountQuery, AccountReport, DepartureReport, DeviceReport, FailedTurns, GroupReport,
+    AccountQuery, AccountReport, Decree, DepartureReport, DeviceReport, FailedTurns, GroupReport,
     HaltCause, HaltCounts, HaltReport, InvitationReport, NamedDevice, Rollback, TreeReport,
 };
 use serde::{Deserialize, Serialize};
@@ -96,4 +96,6 @@ pub enum Order {
     Retain(Retention),
     /// Revokes a clerk in the shards that the node leads. Answered with whether all shards have that.
     RevokeClerk(ClerkRevocation),
+    /// Logs a decree, if the node leads shard 0. Answered with whether the node has applied it.
+    Decree(Decree),
 }

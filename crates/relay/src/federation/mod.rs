@@ -185,7 +185,8 @@ impl Federation {
             address: address.clone(),
             retired: true,
         });
-        wire::Federation {
+        let mut federation = wire::Federation {
+            node_count: None,
             name: self.name.clone(),
             authority_key: self.authority_key.clone().into(),
             tls_root: self.root().to_vec().into(),
@@ -197,7 +198,9 @@ impl Federation {
                 .map(relay)
                 .chain(fallback)
                 .collect(),
-        }
+        };
+        federation.fix_node_count();
+        federation
     }
 
     /// Checks that the file could list just these nodes.

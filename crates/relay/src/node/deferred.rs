@@ -43,11 +43,9 @@ impl Node {
 
     /// Takes back one of those that [`take_deferred`](Self::take_deferred) gave.
     pub fn handle_deferred(&mut self, Deferred { origin, request, is_admitted }: Deferred) {
-        if is_admitted {
-            self.sequencer.handle_request(self.now, origin, request);
-            self.drain_sequencer();
-        } else {
-            self.route(origin, request);
+        match request.kind {
+            Some(Kind::Lookup(lookup)) if is_admitted => self.answer_lookup(origin, lookup),
+            _ => self.route(origin, request),
         }
     }
 

@@ -4,12 +4,15 @@
 //! offered all its groups too. So the node has a number of its own put in every log, and answers
 //! once it has applied them all. Lookups that come meanwhile
 //! share the next round, which bounds what they can add to the logs.
+//!
+//! A device does not take one node's word for the answer. So the node passes the Lookup to all the
+//! others, each of which waits for a round of its own, and then sends the device its signature.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use hawser_protocol::AccountId;
-use hawser_protocol::limits::HANDLE_BYTES;
+use hawser_protocol::limits::TYPED_HANDLE_BYTES;
 use hawser_protocol::wire::{Lookup, Request};
 use hawser_sequencer::Origin;
 
@@ -51,15 +54,39 @@ impl Lookups {
 impl Node {
     /// A search by prefix promises nothing of what is recent, so it does not wait.
     pub(super) fn look_up(&mut self, origin: Origin, lookup: Lookup) {
-        if lookup.prefix || lookup.handle.len() > HANDLE_BYTES {
-            return self.handle_deferred(admitted(origin, lookup));
+        if lookup.prefix || lookup.handle.len() > TYPED_HANDLE_BYTES {
+            return self.answer_lookup(origin, lookup);
         }
         let own = self.lookups.askers.entry(self.sequencer.person(origin.device)).or_default();
         if *own < WAITING - self.lookups.next.len() {
             *own += 1;
+            self.ask_for_attestations(origin, &lookup);
             self.lookups.next.push((origin, lookup));
         } else {
             self.turn_away(origin, Request::from(lookup).about(), Overload::Lookups);
+        }
+    }
+
+    fn ask_for_attestations(&mut self, origin: Origin, lookup: &Lookup) {
+        if !(lookup.wants_attestations() && self.is_local(origin)) {
+            return;
+        }
+        let peers = self.cluster.members().map(|it| it.id);
+        for peer in
+            Vec::from_iter(peers.filter(|it| *it != self.cluster.id() && self.cluster.is_live(*it)))
+        {
+            // The device asks again if too few answer.
+            _ = self.pass_on(peer, origin, lookup.clone().into());
+        }
+    }
+
+    pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: Lookup) {
+        if let Some(attestation) = self.sequencer.attest(&lookup) {
+            self.notify(origin, attestation.into());
+        }
+        if self.is_local(origin) {
+            self.sequencer.handle_request(self.now, origin, lookup.into());
+            self.drain_sequencer();
         }
     }
 

@@ -35,6 +35,7 @@ use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
+pub use hawser_sequencer::DirectoryKeys;
 use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Push, PushOutcome, Sequencer, UnpackedBatch};
 
 use self::admission::BaseDelay;

@@ -4,7 +4,8 @@ use hawser_cluster::ShardId;
 use hawser_protocol::wire::{ClerkRevocation, Request};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 use hawser_sequencer::{
-    AccountQuery, AccountReport, GroupReport, HaltCause, HaltCounts, HaltReport, Rollback,
+    AccountQuery, AccountReport, Decree, Decrees, GroupReport, HaltCause, HaltCounts, HaltReport,
+    Rollback,
 };
 
 use super::Node;
@@ -69,6 +70,20 @@ impl Node {
         let is_saved = self.sequencer.revoke_clerk(self.now, &revocation.key);
         self.drain_sequencer();
         is_saved
+    }
+
+    /// Logs a decree whose signature has been checked, if this node leads shard 0. Says whether this
+    /// node has applied it.
+    pub fn decree(&mut self, decree: Decree) -> bool {
+        let is_applied = self.decrees().include(&decree);
+        self.sequencer.decree(self.now, decree);
+        self.drain_sequencer();
+        is_applied
+    }
+
+    /// The decrees that this node has applied.
+    pub fn decrees(&self) -> &Decrees {
+        self.sequencer.decrees()
     }
 
     /// Describes accounts.

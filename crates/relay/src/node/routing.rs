@@ -87,17 +87,32 @@ impl Node {
 
     fn forward(&mut self, leader: NodeId, origin: Origin, request: Request) {
         self.stats.forwarded += 1;
-        let (about, payer) = (request.about(), self.payer(origin.device, &request));
-        let datagram = Datagram::Request(caller(origin), self.clock.latency_stamp(), request);
-        let outcome = self.links.forward(&mut self.cluster, leader, datagram.encode(), payer);
-        self.stats.unsent_datagrams += u64::from(outcome.is_err());
-        match outcome {
+        let about = request.about();
+        match self.pass_on(leader, origin, request) {
             Ok(()) | Err(SendError::Unreachable) => {}
             Err(SendError::Full) => self.turn_away(origin, about, Overload::PeerLink),
             Err(error @ SendError::TooLarge) => {
                 self.notify(origin, about.refuse(Reason::TooLarge.because(error)));
             }
         }
+    }
+
+    /// Sends another node the request of a device on this one, within its person's share of the link.
+    pub(super) fn pass_on(
+        &mut self,
+        to: NodeId,
+        origin: Origin,
+        request: Request,
+    ) -> Result<(), SendError> {
+        let payer = self.payer(origin.device, &request);
+        let datagram = Datagram::Request(caller(origin), self.clock.latency_stamp(), request);
+        let outcome = self.links.forward(&mut self.cluster, to, datagram.encode(), payer);
+        outcome.inspect_err(|_| self.stats.unsent_datagrams += 1)
+    }
+
+    /// Whether a device is connected to this node.
+    pub(super) fn is_local(&self, origin: Origin) -> bool {
+        origin.node == u32::from(self.cluster.id().0)
     }
 
     /// Lets a message into a log that this node leads, or has it wait its turn.
@@ -252,6 +267,10 @@ impl Node {
 
     pub(super) fn turn_away(&mut self, origin: Origin, about: About, why: Overload) {
         self.stats.overloads += 1;
+        // Other nodes may still attest it, so one that is busy must not make the device wait.
+        if about.subject == Subject::Lookup && !self.is_local(origin) {
+            return;
+        }
         // Each device has its own wait, so that they do not all come back together.
         let wait = Duration::from_millis(250 + origin.device.low % 750);
         let refusal = self.stats.refusals.refuse(about, why, wait);

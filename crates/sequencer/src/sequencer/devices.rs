@@ -58,6 +58,7 @@ impl Sequencer {
                 time_ms: now.wall_ms,
                 shelf: device.shelf(now.wall_ms),
                 list,
+                node_count: self.decrees().node_count.clone().map(Box::new),
                 push_subscribed: self.state.subscriber(id).is_some_and(|it| !it.is_dropped),
                 ..Ready::default()
             })

@@ -6,9 +6,11 @@ use std::collections::{BTreeSet, BinaryHeap};
 use bytes::Bytes;
 use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, TYPED_HANDLE_BYTES};
 use hawser_protocol::text::{fold_handle, search_key};
-use hawser_protocol::wire::{DeviceList, Found, Lookup, PlaceCursor, Reason};
+use hawser_protocol::wire::{Attestation, DeviceList, Found, Lookup, PlaceCursor, Reason};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
+use super::Sequencer;
+use crate::origin::Origin;
 use crate::state::handle_key::HandleKey;
 use crate::state::{Span, State};
 
@@ -19,7 +21,24 @@ const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
 /// How many of an account's places one answer covers.
 const PAGE_PLACES: usize = 128;
 
-pub(super) fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Denial> {
+impl Sequencer {
+    /// This node's signature on its answer to a Lookup, if that wants one. The node must have applied
+    /// all that was committed before it got the Lookup.
+    pub fn attest(&self, lookup: &Lookup) -> Option<Attestation> {
+        let find = || look_up(&self.state, DeviceId::default(), lookup);
+        let found = lookup.wants_attestations().then(find)?.ok()?;
+        Some(self.keys.key.attest(lookup, &found.lists))
+    }
+
+    pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {
+        let found = look_up(&self.state, origin.device, lookup)?;
+        let count = self.decrees().node_count.as_ref().filter(|_| lookup.wants_attestations());
+        self.notify(origin, Found { node_count: count.cloned().map(Box::new), ..found });
+        Ok(())
+    }
+}
+
+fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Denial> {
     let mut found = Found { id: lookup.id, ..Found::default() };
     if let Some(from) = &lookup.administered {
         return Ok(Found { id: lookup.id, ..administered(state, asker, from)? });

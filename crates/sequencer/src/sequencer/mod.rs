@@ -4,6 +4,7 @@ mod additions;
 mod blocks;
 mod clerks;
 mod commits;
+mod decrees;
 mod devices;
 mod entries;
 mod expulsions;
@@ -269,10 +270,7 @@ impl Sequencer {
                 self.report_rollback(&cursor);
                 Ok(())
             }
-            Some(Kind::Lookup(lookup)) => {
-                self.notify(origin, lookups::look_up(&self.state, origin.device, &lookup)?);
-                Ok(())
-            }
+            Some(Kind::Lookup(lookup)) => self.answer_lookup(origin, &lookup),
             Some(
                 Kind::PackedPost(_)
                 | Kind::ChunkCredit(_)
@@ -380,6 +378,7 @@ impl Sequencer {
             debts: self.quota.large_debts(),
             push: self.state.push(shard).clone(),
             blocks: self.state.block_lists(shard).clone(),
+            decrees: self.state.decrees(shard).clone(),
         }
     }
 
@@ -387,9 +386,10 @@ impl Sequencer {
     pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: Snapshot) {
         self.now = now;
         self.resign(shard);
-        let old = self.state.replace(shard, snapshot.shard, snapshot.push, snapshot.blocks);
+        let Snapshot { shard: state, debts, push, blocks, decrees } = snapshot;
+        let old = self.state.replace(shard, state, push, blocks, decrees);
         self.discard(old);
-        snapshot.debts.into_iter().for_each(|debt| self.quota.inherit(debt));
+        debts.into_iter().for_each(|debt| self.quota.inherit(debt));
         // The entries that the snapshot skips may have revoked members of any group.
         self.leaderships.iter_mut().flatten().for_each(LeaderState::restart_review);
         self.push.restart_reviews();

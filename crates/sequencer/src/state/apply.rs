@@ -165,6 +165,7 @@ impl StateMachine {
                 return Ok(Applied::EndingsAcknowledged);
             }
             Action::RevokeClerk(key) => state.revoked_clerks.insert(&key),
+            Action::Decree(decree) => self.decrees.apply(decree),
             Action::Barrier => {}
             Action::DoubtClocks(is_open) => state.clock_doubts.set_open(is_open, time_ms),
             Action::Lead(key) => state.continuity.note_leader(key, previous_ms, time_ms),

@@ -47,6 +47,7 @@ use self::roll_index::RollIndex;
 use self::sweep::Sweep;
 pub(crate) use self::sweep::Swept;
 use crate::continuity::Continuity;
+use crate::decree::Decrees;
 use crate::format::{self, Unreadable};
 use crate::layout::{Layout, ShardId};
 use crate::paged_map::PagedMap;
@@ -59,6 +60,7 @@ pub struct Snapshot {
     pub(crate) debts: Vec<Debt>,
     pub(crate) push: PushState,
     pub(crate) blocks: BlockLists,
+    pub(crate) decrees: Decrees,
 }
 
 impl Snapshot {
@@ -79,6 +81,13 @@ impl Snapshot {
         match bytes {
             [format::V9, ..] => format::decode::<v9::Snapshot>(bytes).map(Self::from),
             [format::V10, ..] => format::decode::<v10::Snapshot>(bytes).map(Self::from),
+            [format::V11, ..] => format::decode(bytes).map(|(shard, debts, push, blocks)| Self {
+                shard,
+                debts,
+                push,
+                blocks,
+                decrees: Decrees::default(),
+            }),
             _ => format::decode(bytes),
         }
     }
@@ -139,6 +148,7 @@ pub(crate) struct StateMachine {
     shard: Shard,
     push: PushState,
     blocks: BlockLists,
+    decrees: Decrees,
 }
 
 /// Every shard's state machine, for the questions whose answers may lie in any of them.
@@ -167,6 +177,10 @@ impl State {
 
     pub(crate) fn push(&self, shard: ShardId) -> &PushState {
         &self.machines[usize::from(shard)].push
+    }
+
+    pub(crate) fn decrees(&self, shard: ShardId) -> &Decrees {
+        &self.machines[usize::from(shard)].decrees
     }
 
     pub(crate) fn subscriber(&self, device: DeviceId) -> Option<&Subscriber> {
@@ -305,7 +319,8 @@ impl State {
         shard: Shard,
         push: PushState,
         blocks: BlockLists,
+        decrees: Decrees,
     ) -> StateMachine {
-        std::mem::replace(self.machine(id), StateMachine { id, shard, push, blocks })
+        std::mem::replace(self.machine(id), StateMachine { id, shard, push, blocks, decrees })
     }
 }

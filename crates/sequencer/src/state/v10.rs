@@ -49,6 +49,12 @@ impl From<Snapshot> for super::Snapshot {
             revoked_clerks: old.revoked_clerks,
             clock_doubts: <_>::default(),
         };
-        Self { shard, debts: old.debts, push: old.push, blocks: old.blocks }
+        Self {
+            shard,
+            debts: old.debts,
+            push: old.push,
+            blocks: old.blocks,
+            decrees: <_>::default(),
+        }
     }
 }

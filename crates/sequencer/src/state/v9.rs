@@ -84,7 +84,13 @@ impl From<Snapshot> for super::Snapshot {
             roll_index: <_>::default(),
             clock_doubts: <_>::default(),
         };
-        Self { shard, debts: old.debts, blocks: <_>::default(), push: <_>::default() }
+        Self {
+            shard,
+            debts: old.debts,
+            blocks: <_>::default(),
+            push: <_>::default(),
+            decrees: <_>::default(),
+        }
     }
 }
 

@@ -21,9 +21,9 @@ use hawser_cluster::NodeId;
 use hawser_cluster::sim::Hardware;
 use hawser_mls::SigningKey;
 use hawser_protocol::Authority;
-use hawser_protocol::wire::{Federation, Relay};
+use hawser_protocol::wire::{Federation, NodeCount, Relay};
 use hawser_relay::link::Page;
-use hawser_relay::node::{Done, Job};
+use hawser_relay::node::{DirectoryKeys, Done, Job};
 use xxhash_rust::xxh3::Xxh3;
 
 use self::attackers::Hostile;
@@ -115,6 +115,7 @@ impl World {
         let (authority_key, relays) =
             (authority.public_key(), machines.clone().map(relay).collect());
         let regions = (0..regions).map(|region| format!("region{region}")).collect();
+        let node_count = Some(NodeCount { nodes: shape.nodes as u32, ..NodeCount::default() });
         let mut world = Self {
             servers: machines.map(|_| Server::new(&shape, &mut dice)).collect(),
             phones: Vec::new(),
@@ -126,7 +127,13 @@ impl World {
             pages: Vec::new(),
             tripwire: None,
             authority,
-            federation: Federation { authority_key, regions, relays, ..Federation::default() },
+            federation: Federation {
+                authority_key,
+                regions,
+                relays,
+                node_count,
+                ..Federation::default()
+            },
             links: BTreeMap::new(),
             links_made: 0,
             agenda: Agenda::default(),
@@ -206,6 +213,11 @@ impl World {
     /// Tells the story of the run, when it is being replayed.
     pub(crate) fn narrate(&self, what: std::fmt::Arguments) {
         tracing::info!(target: "sim", "{:.3?} {what}", self.elapsed());
+    }
+
+    fn directory_keys(&self, server: usize) -> DirectoryKeys {
+        let key = self.authority.endorse(SigningKey::from_seed(&[server as u8; 32]));
+        DirectoryKeys { trust: self.authority.trust(), key }
     }
 
     fn on_server(&mut self, at: Instant, server: usize, step: ServerStep) {

@@ -226,7 +226,7 @@ impl World {
             pulse_ms: shape.pulse_ms..=40,
             layout: shape.layout,
             regions: (0..shape.layout.regions).map(|region| format!("region{region}")).collect(),
-            keys: (&self.authority).into(),
+            keys: self.directory_keys(server),
             backlog_bytes: shape.backlog_bytes,
             stamp_key: hawser_relay::StampKey([server as u8; 32]),
             daily_bytes: hawser_relay::DAILY_BYTES,
@@ -335,7 +335,6 @@ impl World {
     }
 
     /// Does something to a node, as its admin port would, unless it is down or frozen.
-    #[cfg(test)]
     pub(crate) fn with_node(&mut self, server: usize, act: impl FnOnce(&mut Node)) {
         let awake = !self.is_frozen(server);
         if let Some(process) = self.servers[server].process.as_mut().filter(|_| awake) {

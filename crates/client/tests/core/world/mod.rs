@@ -1,5 +1,6 @@
 //! Phones, nine nodes in three regions, and a clock that jumps to the next thing that happens.
 
+mod attesters;
 mod network;
 mod phone;
 mod promises;
@@ -33,6 +34,7 @@ type Intercept = Box<dyn FnMut(&mut Request) -> Option<Vec<Notice>>>;
 pub(crate) struct World {
     pub(crate) now_ms: u64,
     pub(crate) relay: Relay,
+    pub(crate) attesters: attesters::Attesters,
     pub(crate) phones: Vec<Phone>,
     /// For the phones that are made next.
     pub(crate) config: Config,
@@ -77,6 +79,7 @@ impl World {
         Self {
             now_ms,
             relay: Relay::new(&authority, now_ms),
+            attesters: attesters::Attesters::new(&authority),
             phones: Vec::new(),
             config: Config {
                 key_packages: Some(2),

@@ -192,6 +192,9 @@ impl World {
                 for request in DeviceFrame::decode(frame.clone()).unwrap().requests {
                     self.phones[index].pings +=
                         usize::from(matches!(request.kind, Some(Kind::Ping(_))));
+                    if let Some(Kind::Lookup(lookup)) = &request.kind {
+                        self.attesters.lookups.insert(lookup.id, lookup.clone());
+                    }
                     self.requests.push((index, request.unpacked().unwrap()));
                 }
                 self.after(delay_ms, Step::Up(session, self.links[&session].node, frame));
@@ -280,8 +283,8 @@ impl World {
             let due_ms = last_down_ms.max(self.now_ms + self.one_way_ms(phone, node) + late_ms);
             let due_ms = due_ms + notices.iter().map(self.transfer_ms).sum::<u64>();
             self.links.get_mut(&session).unwrap().last_down_ms = due_ms;
-            let notices: Vec<_> =
-                notices.into_iter().flat_map(|n| (self.tamper)(phone, n)).collect();
+            let notices = notices.into_iter().flat_map(|n| (self.tamper)(phone, n));
+            let notices = Vec::from_iter(notices.flat_map(|n| self.attesters.accompany(n)));
             for notices in notices.chunks(if phone == self.witness { 1 } else { 100 }) {
                 let frame = RelayFrame { notices: notices.into() }.encode_to_vec().into();
                 self.after(due_ms - self.now_ms, Step::Down(session, frame));

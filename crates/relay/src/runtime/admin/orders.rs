@@ -92,6 +92,10 @@ pub(super) fn obey(
             }
             Err(error) => Some(Response::text(409, error)),
         },
+        Order::Decree(decree) => match decree.verify(&config.federation.trust()) {
+            Ok(()) => Some(Response::json(&shared.visit(|node| node.decree(decree))?)),
+            Err(error) => Some(Response::text(409, error)),
+        },
         Order::Register(grant) => {
             let (account, key, recovery) = (grant.account, hex::encode(&grant.key), grant.recovery);
             tracing::info!(%account, key, recovery, "an operator asked to register an invitation");

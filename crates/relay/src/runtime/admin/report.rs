@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, Inventory, Share, SpaceLevel, Spreads};
 use hawser_cluster::{ColdStart, Driver, NodeId, PeerTraffic};
-use hawser_protocol::wire::Retention;
+use hawser_protocol::wire::{NodeCount, Retention};
 use rustls::pki_types::UnixTime;
 
 use crate::admin::{
@@ -48,6 +48,7 @@ struct Inside {
     share: Share,
     space: SpaceLevel,
     retention: Retention,
+    node_count: Option<NodeCount>,
     /// For each shard.
     retention_serials: Vec<u64>,
     archiving_stalled: Vec<bool>,
@@ -131,6 +132,7 @@ impl Report {
                 && is_indispensable(config.member().id, &inside.nodes),
             space: inside.space,
             retention: inside.retention.clone(),
+            node_count: inside.node_count.clone(),
             archive: ArchiveStatus {
                 inventory: inside.inventory.clone(),
                 short_of_space: inside.archive.short_of_space,
@@ -191,6 +193,7 @@ impl Inside {
             share: archive.share(),
             space: node.space_level(),
             retention: node.retention().clone(),
+            node_count: node.decrees().node_count.clone(),
             retention_serials: Vec::from_iter(
                 cluster.shards.iter().map(|it| node.shard_retention(it.shard.0).serial),
             ),

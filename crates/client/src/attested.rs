@@ -1,0 +1,126 @@
+//! What a majority of the nodes has said of device lists.
+//!
+//! A captured relay with a dead credential can sign a list in which that credential is alive. So the
+//! answer to a Lookup by handle is held back until a majority has signed it, together with a nonce
+//! of this device's. And the device adds no other to a group unless such a list has just shown it as valid.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use hawser_protocol::wire::{Attestation, Certificate, Found, Lookup};
+use hawser_protocol::{DeviceId, Trust};
+
+use crate::event::LookupId;
+use crate::rng::DeviceRng;
+
+/// How long a nonce is good for, and then a verdict that a device is valid. A relay can hold true
+/// answers back, so twice this bounds how old they are when they are acted on.
+const FRESH_MS: u64 = 5 * 60 * 1000;
+/// A device that is not valid may be later, if a restore of the relays has lost its enrolment.
+const REFUSED_MS: u64 = 5000;
+
+/// The Lookups that are unanswered. None of this is saved.
+#[derive(Debug, Default)]
+pub(crate) struct OpenLookups {
+    open: BTreeMap<LookupId, Open>,
+    /// The keys that are known to be nodes'.
+    endorsed: BTreeSet<Bytes>,
+}
+
+#[derive(Debug)]
+struct Open {
+    lookup: Lookup,
+    asked_ms: u64,
+    found: Option<Found>,
+    /// By key, each with whether it covers `found`, if that has been checked.
+    attestations: BTreeMap<Bytes, (Attestation, Option<bool>)>,
+}
+
+impl OpenLookups {
+    /// The Lookup as it is to be sent. A repeat keeps its nonce, so that slow answers still count.
+    pub(crate) fn ask(&mut self, lookup: Lookup, rng: &mut DeviceRng, now_ms: u64) -> Lookup {
+        self.open.retain(|_, it| it.is_fresh(now_ms));
+        let open = self.open.entry(lookup.id).or_insert_with(|| {
+            let nonce = if lookup.is_exact() { rng.number().max(1) } else { 0 };
+            let lookup = Lookup { nonce, ..lookup };
+            Open { lookup, asked_ms: now_ms, found: None, attestations: BTreeMap::new() }
+        });
+        open.lookup.clone()
+    }
+
+    /// It replaces an earlier answer, as the list may have changed between two nodes' signatures.
+    pub(crate) fn handle_found(&mut self, found: Found) {
+        if let Some(open) = self.open.get_mut(&found.id) {
+            open.attestations.values_mut().for_each(|(_, covers)| *covers = None);
+            open.found = Some(found);
+        }
+    }
+
+    pub(crate) fn handle_attestation(&mut self, attestation: &Attestation, trust: &Trust) {
+        let Some(open) = self.open.get_mut(&attestation.id) else { return };
+        // Copies, so that keeping them does not keep the whole frame.
+        let [key, signature] =
+            [&attestation.key, &attestation.signature].map(|it| Bytes::copy_from_slice(it));
+        if self.endorsed.contains(&key) || trust.has_endorsed(&key, &attestation.endorsement) {
+            self.endorsed.insert(key.clone());
+            let kept = Attestation { key: key.clone(), signature, ..Attestation::default() };
+            open.attestations.insert(key, (kept, None));
+        }
+    }
+
+    /// Takes a Lookup's answer, once it needs no further signature.
+    pub(crate) fn take(&mut self, id: LookupId, quorum: usize, now_ms: u64) -> Option<Found> {
+        let open = self.open.get_mut(&id).filter(|it| it.is_fresh(now_ms))?;
+        let needed = if open.lookup.is_exact() { quorum } else { 0 };
+        let lists = &open.found.as_ref()?.lists;
+        let checks = open.attestations.values_mut();
+        let checks = checks
+            .map(|(it, covers)| *covers.get_or_insert_with(|| it.covers(&open.lookup, lists)));
+        if checks.filter(|covers| *covers).take(needed).count() < needed {
+            return None;
+        }
+        self.open.remove(&id)?.found
+    }
+}
+
+impl Open {
+    fn is_fresh(&self, now_ms: u64) -> bool {
+        now_ms.abs_diff(self.asked_ms) < FRESH_MS
+    }
+}
+
+/// Whether devices are valid, by lists that were attested lately. None of this is saved.
+#[derive(Debug, Default)]
+pub(crate) struct Verdicts {
+    /// By device and handle, each with its time.
+    given: BTreeMap<(DeviceId, String), (bool, u64)>,
+    /// The handles to look up, each with the devices that wait for a verdict.
+    pub(crate) wanted: BTreeMap<String, BTreeSet<DeviceId>>,
+    /// Whether any has come that a group may be waiting for.
+    pub(crate) has_news: bool,
+    pruned_ms: u64,
+}
+
+impl Verdicts {
+    /// Whether a device may be added to a group. If that is not known, its account will be looked up.
+    pub(crate) fn ask(&mut self, certificate: &Certificate, now_ms: u64) -> Option<bool> {
+        let key = (certificate.device(), certificate.handle().to_owned());
+        let verdict = self.given.get(&key).filter(|it| is_fresh(**it, now_ms));
+        if verdict.is_none() {
+            self.wanted.entry(key.1).or_default().insert(key.0);
+        }
+        verdict.map(|(is_valid, _)| *is_valid)
+    }
+
+    pub(crate) fn give(&mut self, device: DeviceId, handle: &str, is_valid: bool, now_ms: u64) {
+        if now_ms.abs_diff(self.pruned_ms) >= FRESH_MS {
+            self.given.retain(|_, it| is_fresh(*it, now_ms));
+            self.pruned_ms = now_ms;
+        }
+        self.given.insert((device, handle.into()), (is_valid, now_ms));
+    }
+}
+
+fn is_fresh((is_valid, given_ms): (bool, u64), now_ms: u64) -> bool {
+    now_ms.abs_diff(given_ms) < if is_valid { FRESH_MS } else { REFUSED_MS }
+}
