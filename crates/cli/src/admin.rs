@@ -14,6 +14,7 @@ mod inspect;
 mod node_count;
 mod nodes;
 mod offboard;
+mod operators;
 mod reconcile;
 mod resume;
 mod retention;
@@ -129,6 +130,11 @@ enum Command {
     Renew {
         /// [default: every node of the cluster, and the operator]
         nodes: Vec<String>,
+        #[command(flatten)]
+        lifetime: Lifetime,
+    },
+    /// Give this directory a new operator's key, and end all earlier ones. It needs the authority's key
+    RevokeOperators {
         #[command(flatten)]
         lifetime: Lifetime,
     },
@@ -248,6 +254,9 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
             let joining =
                 Vec::from_iter(views.flat_map(|it| joiners(&directory.federation, it)).cloned());
             certificates::renew(&directory, &joining, &nodes, lifetime.valid_for, json)
+        }
+        Command::RevokeOperators { lifetime } => {
+            operators::revoke(directory, lifetime.valid_for, console)
         }
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::EnablePush => {

@@ -56,7 +56,7 @@ pub(crate) struct Wanted {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     expires_in: Option<Duration>,
     /// The device expires if it is unused for too long. It renews for this time whenever it connects with less than half left
-    #[arg(long, value_name = "TIME", default_value = "2years", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "730days", value_parser = humantime::parse_duration)]
     valid_for: Duration,
 }
 

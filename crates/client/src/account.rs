@@ -62,6 +62,8 @@ pub(crate) struct OwnAccount {
     is_renewal_refused: bool,
     /// The Lookup of the whole list, if it is in doubt, and whether that has been sent.
     refresh: Option<(LookupId, bool)>,
+    /// The list's length when that was asked for.
+    refreshed_from: u64,
     /// Revocations that have just been refused, until the groups are told.
     refused: Vec<(DeviceId, Denial)>,
     /// The revocations that have been confirmed on this connection. To repeat them here would gain nothing.
@@ -86,6 +88,7 @@ impl OwnAccount {
             list: Account::new(id),
             saved,
             name_asked: None,
+            refreshed_from: 0,
             recovering: None,
             sent,
             is_renewal_refused,
@@ -269,9 +272,12 @@ impl OwnAccount {
     pub(crate) fn handle_list(&mut self, list: &DeviceList, cx: &mut Context) {
         let known = self.list.head().length;
         if list.account == self.list.id() && !self.extend(list, cx) {
-            self.unverified_rejoin(cx);
+            self.ask_for_list(cx);
         }
-        self.learn(known, cx);
+        if cx.revoked.lists.has_new_revocation(&self.list) {
+            self.ask_for_list(cx);
+        }
+        self.learn(known, false, cx);
         self.review(known, cx);
     }
 
@@ -282,7 +288,7 @@ impl OwnAccount {
             asked.fix();
         }
         if list.from.saturating_add(list.entries.len() as u64) < self.list.head().length {
-            self.unverified_rejoin(cx);
+            self.ask_for_list(cx);
         }
         self.handle_list(list, cx);
     }
@@ -304,8 +310,11 @@ impl OwnAccount {
     }
 
     /// A node may only be behind, so the verdict waits for a Lookup, whose answer is up to date.
-    fn unverified_rejoin(&mut self, cx: &mut Context) {
-        self.refresh.get_or_insert_with(|| (cx.rng.number(), false));
+    fn ask_for_list(&mut self, cx: &mut Context) {
+        if self.refresh.is_none() {
+            self.refresh = Some((cx.rng.number(), false));
+            self.refreshed_from = self.list.head().length;
+        }
     }
 
     pub(crate) fn is_asking(&self, id: LookupId) -> bool {
@@ -318,6 +327,11 @@ impl OwnAccount {
         self.refresh = None;
         self.repeat.progress();
         let known = self.list.head().length;
+        // News may have overtaken a true answer while that waited for its signatures.
+        let is_behind = |it: &DeviceList| (it.entries.len() as u64) < known;
+        if self.refreshed_from < known && found.lists.iter().any(is_behind) {
+            return self.ask_for_list(cx);
+        }
         let own = found.lists.iter().find(|list| list.account == self.list.id());
         let list = own.and_then(|list| Account::verify(list, &cx.trust).ok());
         let is_whole = |list: &Account| {
@@ -329,9 +343,11 @@ impl OwnAccount {
         }
         if let Some(list) = list {
             // Other accounts' lists may have crowded out what the old one showed.
-            cx.revoked.lists.take(&self.list, &mut cx.output);
+            if !cx.revoked.lists.remembers(list.id()) {
+                cx.revoked.lists.take(&self.list, &mut cx.output);
+            }
             self.list = list;
-            self.learn(0, cx);
+            self.learn(0, true, cx);
         }
         cx.output.touch(Key::Account);
         self.review(known, cx);
@@ -341,8 +357,8 @@ impl OwnAccount {
     /// enrolled, what a recovery code has replaced, what an earlier list showed as revoked, and what its
     /// user has asked it to. An expiry is only the relay's word, and a revocation by a dead credential
     /// only the thief's, so neither is made again.
-    fn learn(&mut self, from: u64, cx: &mut Context) {
-        let impostors = cx.revoked.learn_from(&self.list, from, &mut cx.output).proved;
+    fn learn(&mut self, from: u64, is_attested: bool, cx: &mut Context) {
+        let impostors = cx.revoked.learn_from(&self.list, from, is_attested, &mut cx.output).proved;
         let was_revoked =
             |id| cx.revoked.lists.has_revoked(self.list.id(), id) || cx.revoked.was_asked_for(id);
         let valid = self.list.valid_devices().map(|it| it.id);
@@ -360,6 +376,7 @@ impl OwnAccount {
 
     /// Ends whatever the list now shows to be done, or overtaken. It is new from this position on.
     fn review(&mut self, from: u64, cx: &mut Context) {
+        self.shares.order_for_passed_over(&self.list, from, cx);
         if let Some(name) = self.saved.display_name.take_if(|it| it == self.list.display_name()) {
             cx.output.touch(Key::Account);
             cx.output.event(Event::Named { name, result: Ok(()) });
@@ -419,7 +436,7 @@ impl OwnAccount {
                 self.confirmed.insert(device);
                 cx.revoked.learn(device, None, &mut cx.output);
                 if self.list.device(device).is_none_or(|it| it.ended.is_none()) {
-                    self.unverified_rejoin(cx);
+                    self.ask_for_list(cx);
                 }
             }
             cx.output.event(Event::Revoked { device, result });

@@ -103,13 +103,25 @@ pub(crate) struct Verdicts {
 
 impl Verdicts {
     /// Whether a device may be added to a group. If that is not known, its account will be looked up.
-    pub(crate) fn ask(&mut self, certificate: &Certificate, now_ms: u64) -> Option<bool> {
+    /// So it will if the device has been found valid, and a revocation of it has been heard of since.
+    pub(crate) fn ask(
+        &mut self,
+        certificate: &Certificate,
+        is_accused: bool,
+        now_ms: u64,
+    ) -> Option<bool> {
         let key = (certificate.device(), certificate.handle().to_owned());
-        let verdict = self.given.get(&key).filter(|it| is_fresh(**it, now_ms));
+        let verdict =
+            self.given.get(&key).filter(|it| is_fresh(**it, now_ms) && !(it.0 && is_accused));
         if verdict.is_none() {
             self.wanted.entry(key.1).or_default().insert(key.0);
         }
         verdict.map(|(is_valid, _)| *is_valid)
+    }
+
+    /// Takes back any verdict that a device is valid.
+    pub(crate) fn withdraw(&mut self, device: DeviceId, handle: &str) {
+        self.given.entry((device, handle.into())).and_modify(|(is_valid, _)| *is_valid = false);
     }
 
     pub(crate) fn give(&mut self, device: DeviceId, handle: &str, is_valid: bool, now_ms: u64) {

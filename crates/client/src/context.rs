@@ -127,7 +127,9 @@ impl Context {
     /// Whether a majority of the nodes has lately shown this package's device as valid. `None` until
     /// they have answered, which this asks them to.
     pub(crate) fn is_valid(&mut self, package: &KeyPackage) -> Option<bool> {
-        self.verdicts.ask(&Certificate::in_leaf(&package.leaf_node), self.now_ms)
+        let certificate = Certificate::in_leaf(&package.leaf_node);
+        let is_accused = self.revoked.contains(&certificate.device());
+        self.verdicts.ask(&certificate, is_accused, self.now_ms)
     }
 
     pub(crate) fn arm(&mut self, repeat: &mut RetryTimer) {

@@ -436,7 +436,7 @@ impl Device {
             self.check_for_welcomes();
             // Key packages get it seated, and a device that it replaces could still remove it.
             if self.account.list().replaced_devices().next().is_none() {
-                self.shelf.advance(&mut self.cx);
+                self.shelf.advance(self.account.list(), &mut self.cx);
             }
             self.advance_account();
             self.blocks.advance(&mut self.cx);

@@ -161,20 +161,21 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
     });
     let (mut impostors, mut is_false) = (BTreeSet::new(), false);
     accounts.retain(|list| {
+        if !prefix {
+            cx.revoked.acquit(list, &mut cx.output);
+        }
         let revives = list.valid_devices().any(|device| cx.revoked.contains(&device.id));
         // A search shows many accounts that the user has nothing to do with.
         let fork = match prefix || revives {
             true => cx.revoked.lists.judge(list),
-            false => cx.revoked.learn_from(list, 0, &mut cx.output),
+            false => cx.revoked.learn_from(list, 0, true, &mut cx.output),
         };
         for device in list.devices().iter().filter(|_| !prefix) {
             let is_dead = fork.impostors.contains(&device.id) || cx.revoked.contains(&device.id);
-            cx.verdicts.give(
-                device.id,
-                list.handle(),
-                device.ended.is_none() && !is_dead,
-                cx.now_ms,
-            );
+            match device.ended.is_none() && !is_dead {
+                true => cx.verdicts.give(device.id, list.handle(), true, cx.now_ms),
+                false => cx.verdicts.withdraw(device.id, list.handle()),
+            }
         }
         is_false |= revives || list.valid_devices().any(|it| fork.impostors.contains(&it.id));
         impostors.extend(fork.impostors);

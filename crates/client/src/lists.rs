@@ -101,6 +101,17 @@ impl SeenLists {
         self.accounts.get(&account).is_some_and(|it| it.has_revoked(device))
     }
 
+    /// Whether a list has a revocation that no list which is remembered has.
+    pub(crate) fn has_new_revocation(&self, list: &Account) -> bool {
+        let mut revoked =
+            list.devices().iter().filter(|it| matches!(it.ended, Some((Ending::Revoked, _))));
+        revoked.any(|it| !self.has_revoked(list.id(), it.id))
+    }
+
+    pub(crate) fn remembers(&self, account: AccountId) -> bool {
+        self.accounts.contains_key(&account)
+    }
+
     /// Whether lists have shown this device as revoked or an impostor.
     pub(crate) fn is_dead(&self, certificate: &Certificate) -> bool {
         let device = certificate.device();

@@ -3,7 +3,7 @@
 //! The device encrypts nothing in a group while one of them is a member, adds none of them, and
 //! believes no device list that shows one as valid. So it does not rely on the relay to act on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::wire::Revocation;
 use hawser_protocol::{Account, DeviceId};
@@ -29,7 +29,9 @@ struct Known {
 #[derive(Debug, Default)]
 pub(crate) struct Revocations {
     known: BTreeMap<DeviceId, Known>,
-    /// The number of the latest. It changes whenever the set grows.
+    /// These are not saved, as no group holds its messages for them after a restart.
+    acquitted: BTreeSet<DeviceId>,
+    /// The number of the latest. It changes whenever the set does.
     latest: u64,
     pub(crate) lists: SeenLists,
 }
@@ -86,15 +88,44 @@ impl Revocations {
         }
     }
 
+    /// Forgets what only a thief has said: the revocation of a device that an attested list shows as
+    /// valid, and no list has shown as revoked, by a device that one has.
+    pub(crate) fn acquit(&mut self, list: &Account, output: &mut DurableOutput) {
+        for device in list.valid_devices().map(|it| it.id) {
+            let is_revoked = |id| {
+                self.lists.has_revoked(list.id(), id)
+                    || list.revocation(id).is_some_and(|it| it.amendment.is_some())
+            };
+            let revoker = self.evidence(device).and_then(|it| it.amendment.as_ref()?.signer());
+            if revoker.is_some_and(is_revoked) && !is_revoked(device) && !self.was_asked_for(device)
+            {
+                self.known.remove(&device);
+                self.acquitted.insert(device);
+                self.latest += 1;
+                output.touch(Key::Revocation(device));
+            }
+        }
+    }
+
+    /// Whether a device's revocation has been [forgotten](Self::acquit) so, and not only for its age.
+    pub(crate) fn is_acquitted(&self, device: &DeviceId) -> bool {
+        self.acquitted.contains(device) && !self.contains(device)
+    }
+
     /// Notes the revocations in a device list that has been checked, from this position on. An expiry
     /// is only the relay's word, so it is left to the relay. Nor is what a dead credential did believed.
     pub(crate) fn learn_from(
         &mut self,
         list: &Account,
         from: u64,
+        is_attested: bool,
         output: &mut DurableOutput,
     ) -> Fork {
-        let fork = self.lists.take(list, output);
+        // A list that was cut before a revocation would make honest devices look like a thief's.
+        let fork = match is_attested || !self.lists.has_new_revocation(list) {
+            true => self.lists.take(list, output),
+            false => self.lists.judge(list),
+        };
         let ended = list.devices().iter().filter(|it| it.ended.is_some_and(|(_, at)| at >= from));
         for revocation in ended.filter_map(|device| list.revocation(device.id)) {
             if revocation.amendment.is_some() && !fork.victims.contains(&revocation.device) {

@@ -1,9 +1,10 @@
 //! Standing orders to add the person's other devices to this one's groups.
 //!
 //! An order is carried out once in each group, and also in those that this device enters later: it
-//! may itself be waiting for its seats. Only the user makes one. A device list could be forked, and a
-//! device's absence from a group may be a removal.
+//! may itself be waiting for its seats. A device's absence from a group may be a removal, so only the user
+//! makes one, but for a device that groups would have seated if it had enrolled sooner.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -71,6 +72,23 @@ impl Shares {
         };
         self.orders.insert(device, order);
         cx.output.touch(Key::Shares);
+    }
+
+    /// Makes orders for the devices, from this position on, that are [passed over](Account::is_passed_over).
+    /// That falls to the first valid device of the latest invitation, so that it is done only once.
+    pub(crate) fn order_for_passed_over(&mut self, list: &Account, from: u64, cx: &mut Context) {
+        for device in list.valid_devices().filter(|it| it.position >= from) {
+            let grant = &device.certificate.grant;
+            let earlier = list.valid_devices().take_while(|it| it.id != device.id);
+            let sharer = || earlier.min_by_key(|it| Reverse(it.certificate.grant.serial));
+            if grant.serial > 0
+                && cx.log_ms() <= grant.seat_by_ms()
+                && list.is_passed_over(device)
+                && sharer().is_some_and(|it| it.id == cx.id)
+            {
+                self.order(device.id, cx);
+            }
+        }
     }
 
     /// The orders that no intent stands for yet.

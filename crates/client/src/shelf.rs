@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hawser_mls::{KeyPackageSecrets, Lifetime, SecretBytes};
+use hawser_protocol::Account;
 use hawser_protocol::limits::{CLAIM_USE_MS, KEY_PACKAGE_LIFETIME_S, STOCK_PACKAGES};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
 use hawser_protocol::wire::{self, Reason, Refusal, Stock};
@@ -29,7 +30,9 @@ const BACKDATE_MS: u64 = 30 * DAY_MS;
 /// The relay hands out a one-time package for up to 30 days, and its claimer may then be offline.
 const ONE_TIME_MS: u64 = 60 * DAY_MS;
 /// The last resort has to outlast the device's longest absence, so it lasts as long as any may.
-const LAST_RESORT_MS: u64 = 1000 * KEY_PACKAGE_LIFETIME_S - BACKDATE_MS;
+const LAST_RESORT_MS: u64 = 1000 * KEY_PACKAGE_LIFETIME_S;
+/// It is backdated by as little as this, if it then reaches the end of the device's term.
+const LEAST_BACKDATE_MS: u64 = 60 * 60 * 1000;
 /// Everything is replaced at this age, before the relay stops handing it out.
 const RESTOCK_MS: u64 = 20 * DAY_MS;
 /// How long after any Welcome the honest one for its package may still be made. Besides the
@@ -116,6 +119,8 @@ pub(crate) struct Shelf {
     refused: bool,
     /// The relay has said that it will not take the Stock soon.
     is_put_off: bool,
+    /// The end of the device's term.
+    valid_until_ms: u64,
     pub(crate) repeat: RetryTimer,
 }
 
@@ -171,8 +176,9 @@ impl Shelf {
         self.stock.iter_mut().for_each(|(_, sent)| *sent = false);
     }
 
-    /// Restocks if the relay is running low.
-    pub(crate) fn advance(&mut self, cx: &mut Context) {
+    /// Restocks if the relay is running low, or if the device would outlast its last resort.
+    pub(crate) fn advance(&mut self, list: &Account, cx: &mut Context) {
+        self.valid_until_ms = list.device(cx.id).map_or(0, |it| it.valid_until_ms);
         let Some(wanted) = cx.config.key_packages.filter(|_| !self.refused) else { return };
         if self.stock.is_none() {
             let wanted = wanted.min(STOCK_PACKAGES as u32);
@@ -184,6 +190,7 @@ impl Shelf {
             // An earlier one means a lost Stock, and may hold packages whose secrets are about to go.
             let renew = !self.stocked.last_resort
                 || self.stocked.batch != self.ledger.batch
+                || self.is_outlasted(cx)
                 || cx.log_ms().abs_diff(self.ledger.renewed_ms) > RESTOCK_MS;
             if renew || self.is_stale || self.stocked.one_time < wanted.div_ceil(2) {
                 self.stock = Some((Box::new(self.make_stock(wanted, renew, cx)), false));
@@ -193,6 +200,14 @@ impl Shelf {
             *sent = true;
             cx.request(Stock::clone(stock), &mut self.repeat);
         }
+    }
+
+    /// Whether the device has begun a new term since it made its last resort.
+    fn is_outlasted(&self, cx: &Context) -> bool {
+        let began_ms = self.valid_until_ms.saturating_sub(cx.identity.certificate().grant.term_ms);
+        (self.ledger.renewed_ms.saturating_add(LEAST_BACKDATE_MS)
+            ..cx.log_ms().saturating_add(LEAST_BACKDATE_MS))
+            .contains(&began_ms)
     }
 
     /// The secrets of every package that a Welcome could be for, the newest first.
@@ -319,8 +334,15 @@ impl Shelf {
     }
 
     fn make_package(&mut self, last_resort: bool, cx: &mut Context) -> Bytes {
-        let span_ms = if last_resort { LAST_RESORT_MS } else { ONE_TIME_MS };
-        let (from_ms, until_ms) = (cx.log_ms().saturating_sub(BACKDATE_MS), cx.log_ms() + span_ms);
+        let from_ms = cx.log_ms().saturating_sub(BACKDATE_MS);
+        let (from_ms, until_ms) = if last_resort {
+            let latest_ms = cx.log_ms().saturating_sub(LEAST_BACKDATE_MS);
+            let from_ms =
+                self.valid_until_ms.saturating_sub(LAST_RESORT_MS).clamp(from_ms, latest_ms);
+            (from_ms, from_ms + LAST_RESORT_MS)
+        } else {
+            (from_ms, cx.log_ms() + ONE_TIME_MS)
+        };
         let lifetime = Lifetime { not_before: unix_time(from_ms), not_after: unix_time(until_ms) };
         let secrets = KeyPackageSecrets::generate(&cx.identity.mls(), lifetime, cx.rng.rng());
         let public = secrets.key_package().to_bytes().into();

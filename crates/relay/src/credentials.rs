@@ -13,7 +13,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, Error, RootCertStore};
 
-use crate::federation::Federation;
+use crate::federation::{Federation, OPERATOR};
 use crate::file::{self, FileError};
 
 pub(crate) struct Credentials {
@@ -94,6 +94,12 @@ pub(crate) fn validity_s(federation: &Federation, leaf: &CertificateDer) -> Rang
         }
     };
     nearest(0)..=nearest(1 << 40)
+}
+
+/// When a chain's validity starts, if it is an operator's and is valid now. It may have been revoked.
+pub(crate) fn operator_since_s(federation: &Federation, chain: &[CertificateDer]) -> Option<u64> {
+    verify(federation, OPERATOR, chain, UnixTime::now()).ok()?;
+    Some(*validity_s(federation, &chain[0]).start())
 }
 
 /// The federation's root, alone.

@@ -58,6 +58,11 @@ impl Archive {
         annexes.map(|annex| self.context.catalog(annex).stored_bytes()).sum()
     }
 
+    /// How much of that is [charged](Blob::charged_to) to one payer.
+    pub fn blob_bytes_of(&self, payer: u64) -> u64 {
+        self.context.shards.iter().map(|shard| shard.register().bytes_of(payer)).sum()
+    }
+
     pub(super) fn blob_fetched(&mut self, extent: &Extent, bytes: Option<&Bytes>) {
         let Some(name) = self.blob_reads.remove(extent) else { return };
         if let Some(bytes) = bytes {

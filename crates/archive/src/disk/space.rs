@@ -61,6 +61,11 @@ impl DiskSpace {
         self.spare_bytes().saturating_sub(self.reserve_bytes)
     }
 
+    /// How much it may still grow before files are refused.
+    pub fn file_room_bytes(&self) -> u64 {
+        self.room_bytes().saturating_sub(self.margin_bytes())
+    }
+
     /// What this disk has no room for.
     pub fn level(&self) -> SpaceLevel {
         match self.room_bytes() {

@@ -4,7 +4,7 @@
 //! a catalogue of its own, so it is audited, repaired, recoded and expired as any segment is.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -20,8 +20,40 @@ pub struct Blob {
     pub name: BlobName,
     /// The time by which it expires.
     pub time_ms: u64,
-    /// A number of the host's. The archive gives it no meaning.
+    /// A [number](Self::number) of the host's, below any [charge](Self::charged_to).
     pub mark: u64,
+}
+
+/// From its lowest bit, a mark has the host's number, the blob's size in units less one, and its payer.
+const NUMBER_BITS: u32 = 38;
+const SIZE_BITS: u32 = 4;
+const PAYER_BITS: u32 = u64::BITS - SIZE_BITS - NUMBER_BITS;
+const UNIT_BYTES: u64 = 64 << 10;
+
+impl Blob {
+    /// The same blob, counted against a payer as so many bytes, up to a mebibyte. About one pair of
+    /// payers in four million is counted together.
+    #[must_use]
+    pub fn charged_to(self, payer: u64, bytes: u64) -> Self {
+        let units = bytes.div_ceil(UNIT_BYTES).clamp(1, 1 << SIZE_BITS);
+        let charge = (payer_tag(payer) << SIZE_BITS) | (units - 1);
+        Self { mark: (charge << NUMBER_BITS) | self.number(), ..self }
+    }
+
+    /// The host's number. The archive gives it no meaning.
+    pub fn number(&self) -> u64 {
+        self.mark % (1 << NUMBER_BITS)
+    }
+
+    /// Its payer's tag, which is 0 if it has none, and its bytes.
+    fn charge(&self) -> (u64, u64) {
+        let charge = self.mark >> NUMBER_BITS;
+        (charge >> SIZE_BITS, (charge % (1 << SIZE_BITS) + 1) * UNIT_BYTES)
+    }
+}
+
+fn payer_tag(payer: u64) -> u64 {
+    payer % ((1 << PAYER_BITS) - 1) + 1
 }
 
 /// How many blobs share one pointer in a snapshot.
@@ -72,6 +104,8 @@ pub(crate) struct Register {
     blobs: BlobQueue,
     /// The start of each name, with its segment.
     by_name: BTreeSet<(u64, u64)>,
+    /// The bytes that are charged to each payer's tag.
+    by_payer: BTreeMap<u64, u64>,
 }
 
 fn prefix(name: &BlobName) -> u64 {
@@ -87,7 +121,7 @@ impl Register {
 
     /// A quick copy that can only be encoded, as it lacks the index of names.
     pub(crate) fn capture(&self) -> Self {
-        Self { floor: self.floor, blobs: self.blobs.clone(), by_name: BTreeSet::new() }
+        Self { floor: self.floor, blobs: self.blobs.clone(), ..Self::default() }
     }
 
     pub(crate) fn blobs(&self) -> &BlobQueue {
@@ -114,7 +148,13 @@ impl Register {
         self.named(name).rfind(|(_, blob)| blob.time_ms >= since_ms).map(|(segment, _)| segment)
     }
 
+    pub(crate) fn bytes_of(&self, payer: u64) -> u64 {
+        self.by_payer.get(&payer_tag(payer)).copied().unwrap_or(0)
+    }
+
     pub(crate) fn push(&mut self, blob: Blob) {
+        let (tag, bytes) = blob.charge();
+        *self.by_payer.entry(tag).or_default() += bytes;
         self.by_name.insert((prefix(&blob.name), self.floor + self.blobs.len as u64));
         self.blobs.push(blob);
     }
@@ -124,6 +164,9 @@ impl Register {
             && let Some(blob) = self.blobs.pop()
         {
             self.by_name.remove(&(prefix(&blob.name), self.floor));
+            let (tag, bytes) = blob.charge();
+            let left = self.by_payer.remove(&tag).unwrap_or(0) - bytes;
+            self.by_payer.extend((left > 0).then_some((tag, left)));
             self.floor += 1;
         }
     }

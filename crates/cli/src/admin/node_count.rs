@@ -3,7 +3,7 @@
 //! Only the authority can say so. If the nodes could, one of them could say that it is the last.
 
 use anyhow::Result;
-use hawser_relay::admin::{Decree, Status};
+use hawser_relay::admin::{Decree, NodeState, Status};
 use hawser_relay::federation::load_authority;
 use jiff::Timestamp;
 
@@ -40,7 +40,10 @@ pub(super) fn warning(view: &Status) -> Option<String> {
 }
 
 fn voters(view: &Status) -> u32 {
-    view.nodes.iter().filter(|it| it.standing.votes()).count() as u32
+    view.nodes
+        .iter()
+        .filter(|it| it.standing.is_member() && it.standing != NodeState::Joining)
+        .count() as u32
 }
 
 /// [Publishes](publish) the count if it is out of date, as after an interrupted change or a restore.

@@ -70,8 +70,8 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     };
     if client.inspect(is_passed_over).await? {
         eprintln!(
-            "A later invitation of yours was used first, so this device does not join your present \
-             groups by itself. Run `hawser devices share {}` on your other device.",
+            "A later invitation of yours was used first, so this device joins your present groups when \
+             that invitation's device next connects, or you run `hawser devices share {}` on another.",
             short(&device)
         );
     }

@@ -204,10 +204,11 @@ impl Claims {
 
     /// Asks for the verdicts that are lacking, and returns the devices that turn out not to be valid.
     pub(super) fn take_invalid(&mut self, cx: &mut Scope) -> Vec<DeviceId> {
-        let mut invalid = Vec::new();
+        let (mut invalid, mut awaited) = (Vec::new(), 0);
         self.unattested.retain(|device| {
             let Some(package) = self.packages.get(device) else { return false };
-            let verdict = cx.device.is_valid(package);
+            let verdict = (awaited < OPEN).then(|| cx.device.is_valid(package)).flatten();
+            awaited += usize::from(verdict.is_none());
             invalid.extend((verdict == Some(false)).then_some(*device));
             verdict.is_none()
         });

@@ -105,9 +105,6 @@ impl Group {
             // The relay took it only while it was valid.
             cx.device.note_passed(lifetime.not_before.0.saturating_mul(1000));
         }
-        if cx.device.revoked.contains(&device) {
-            return Err(Ending::Revoked.denial(device));
-        }
         if has_expired(&package, cx) {
             return Err(Reason::Expired.because("its key packages have expired"));
         }

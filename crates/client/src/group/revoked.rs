@@ -54,7 +54,8 @@ impl RevokedMembers {
         if std::mem::replace(&mut self.as_of, as_of) == as_of {
             return;
         }
-        self.members.retain(|member, _| roster.contains(*member));
+        self.members
+            .retain(|member, _| roster.contains(*member) && !device.revoked.is_acquitted(member));
         for id in device.revoked.devices().filter(|it| *it != device.id) {
             let Some(peer) = roster.peer(id) else { continue };
             // A relay can confirm the revocation of any id that the user gives.

@@ -8,6 +8,7 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{Ending, GroupId};
 
+use crate::attestations::fix_truth;
 use crate::identity::rejection;
 use crate::intents::strict;
 use crate::world::{DAY_MS, World};
@@ -367,6 +368,8 @@ pub(crate) fn hidden_revocation() -> (World, GroupId, usize) {
             Some(vec![])
         }
         Some(request::Kind::Commit(_)) => Some(vec![]),
+        // Nor hear from the other nodes that its list lacks the revocation.
+        Some(request::Kind::Lookup(_)) => Some(vec![]),
         _ => None,
     });
     revoke(&mut world, 1, stolen);
@@ -493,7 +496,6 @@ fn a_device_list_that_has_lost_an_entry_is_announced() {
 
 /// Bug A25. The captured relay goes back to its state from before the revocation, of which no member has heard.
 #[test]
-#[should_panic(expected = "the thief reads")]
 fn a_captured_relay_with_a_revoked_phone_cannot_add_a_reader() {
     let (mut world, group) = World::with_group(2);
     let ana = world.enrol("ana");
@@ -510,8 +512,10 @@ fn a_captured_relay_with_a_revoked_phone_cannot_add_a_reader() {
     let host = &mut world.relay.host;
     host.sequencer.restore(host.now, 0, before);
     world.relay.fail_over();
+    fix_truth(&mut world, ana);
     world.go_online(stolen);
-    world.grant(0, group, Intent::AddPeople(vec!["ana".into()]));
+    world.request_change(0, group, Intent::AddPeople(vec!["ana".into()]));
+    world.run(10_000);
     world.send(0, group, "for Ana only");
     world.run(10_000);
     assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");

@@ -299,6 +299,10 @@ fn a_newcomer_that_is_revoked_while_it_waits_spoils_no_commit() {
 #[test]
 fn an_addition_that_spoils_commits_costs_a_revocation_one_turn() {
     let (mut world, group, outsider) = with_outsider(3, Policy::open());
+    // A commit that removes anybody adds only those that are already known to be valid.
+    let handle = world.phones[outsider].device.identity().handle().to_owned();
+    world.phones[1].device.lookup(&handle, false, world.now_ms);
+    world.run(1000);
     [1, 2].into_iter().for_each(|phone| world.go_offline(phone));
     ask_and_vanish(&mut world, 0, group, outsider);
     world.run(2000);

@@ -10,6 +10,7 @@ use hawser_protocol::wire::{
 use hawser_protocol::{Account, DeviceId, Ending, GroupId};
 use hawser_sequencer::Origin;
 
+use crate::attestations::{fix_truth, show_truth};
 use crate::world::{DAY_MS, World, account};
 
 /// Phone 0 has read of the revocation in another group, and phones 1 and 2 have not heard of it.
@@ -260,9 +261,9 @@ fn order(world: &mut World, amendment: Amendment) {
 }
 
 /// Ana's first phone linked a tablet and a second phone, and the operator has now revoked it. Each
-/// device was shown that revocation in a list from which the relay had cut the second phone. Then
-/// the relay turned honest. Returns the tablet and the second phone, which are both members.
-fn after_cut_list() -> (World, GroupId, [usize; 2]) {
+/// device was shown that revocation in a list from which so many nodes had cut the second phone. Then
+/// they turned honest. Returns the tablet and the second phone, which are both members.
+fn after_cut_list(captured: usize) -> (World, GroupId, [usize; 2]) {
     let mut world = World::new(1);
     let group = world.form_group(3, Policy::default());
     world.enrol("ana");
@@ -287,11 +288,15 @@ fn after_cut_list() -> (World, GroupId, [usize; 2]) {
         }
         vec![notice]
     });
+    let entries = world.phones[second].device.device_list().entries().to_vec();
+    world.attesters.true_lists = vec![DeviceList { account: account("ana"), from: 0, entries }];
+    world.attesters.captured = captured;
     revoke_as_operator(&mut world, first);
     world.go_online(tablet);
     world.run(5000);
     world.go_offline(tablet);
     world.tamper = Box::new(|_, notice| vec![notice]);
+    world.attesters.true_lists.clear();
     world.go_online(second);
     world.run(5000);
     (world, group, [tablet, second])
@@ -299,7 +304,7 @@ fn after_cut_list() -> (World, GroupId, [usize; 2]) {
 
 #[test]
 fn a_relay_alone_cannot_have_an_honest_phone_removed() {
-    let (mut world, group, [_, second]) = after_cut_list();
+    let (mut world, group, [_, second]) = after_cut_list(9);
     world.send(AWARE, group, "hello");
     world.run(60_000);
     let device = world.id(second);
@@ -309,7 +314,7 @@ fn a_relay_alone_cannot_have_an_honest_phone_removed() {
 
 #[test]
 fn a_relay_alone_cannot_have_an_honest_phone_revoked() {
-    let (mut world, _, [tablet, second]) = after_cut_list();
+    let (mut world, _, [tablet, second]) = after_cut_list(9);
     world.go_online(tablet);
     world.run(60_000);
     let list = world.phones[tablet].device.device_list();
@@ -319,12 +324,16 @@ fn a_relay_alone_cannot_have_an_honest_phone_revoked() {
 
 /// Bug N61. The same lists would show a phone that a thief had linked after the revocation.
 #[test]
-#[should_panic(expected = "the honest phone is still refused")]
 fn a_relay_alone_cannot_have_an_honest_phone_refused_for_good() {
-    let (mut world, group, [_, second]) = after_cut_list();
-    world.send(AWARE, group, "hello");
+    let (mut world, group, [tablet, second]) = after_cut_list(4);
+    world.go_online(tablet);
+    _ = [AWARE, tablet].map(|phone| world.send(phone, group, "hello"));
     world.run(600_000);
-    assert_eq!(world.phones[second].heard(group), ["hello"], "the honest phone is still refused");
+    assert_eq!(
+        world.phones[second].heard(group),
+        ["hello"; 2],
+        "the honest phone is still refused"
+    );
 }
 
 #[test]
@@ -425,9 +434,8 @@ fn a_revoked_phone_that_enrols_again_after_a_restore_of_the_relays_is_revoked_ag
     assert_eq!(ending(&world, stolen), Some(Ending::Revoked));
 }
 
-/// Bug N61. Had the thief struck first, the owner's revocation would look just like this one.
+/// Bug N61. The attested list shows Ana's phone as valid, and its revoker is known to be revoked.
 #[test]
-#[should_panic(expected = "the owner's phone is still refused")]
 fn a_revocation_that_the_thief_has_put_in_a_groups_log_is_not_believed_for_good() {
     let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
     let restore = back_up(&mut world);
@@ -448,7 +456,6 @@ fn a_revocation_that_the_thief_has_put_in_a_groups_log_is_not_believed_for_good(
 /// Bug A25. Phone 0 reads the revocation in a group's log, and is not shown the true list. The list
 /// that it is shown reaches the head which Ana signed, and ends with her very revocation.
 #[test]
-#[should_panic(expected = "the thief reads")]
 fn a_device_that_has_only_the_evidence_of_a_revocation_adds_no_phone_that_the_thief_has_enrolled() {
     let mut world = World::new(1);
     let group = world.form_group(3, Policy::default());
@@ -464,6 +471,7 @@ fn a_device_that_has_only_the_evidence_of_a_revocation_adds_no_phone_that_the_th
     assert_eq!(world.view(AWARE, other).member(world.id(STOLEN)), None);
     [AWARE, ANA].into_iter().for_each(|phone| world.go_offline(phone));
 
+    fix_truth(&mut world, ANA);
     restore(&mut world);
     world.intercept = Box::new(|_| None);
     let invitation = world.phones[STOLEN].device.sponsor(60_000, world.now_ms);
@@ -475,11 +483,12 @@ fn a_device_that_has_only_the_evidence_of_a_revocation_adds_no_phone_that_the_th
     world.request_change(AWARE, group, add_ana());
     world.send(AWARE, group, "for Ana only");
     world.run(10_000);
+    show_truth(&mut world);
     assert_eq!(world.phones[1].heard(group), ["for Ana only"]);
     assert_eq!(world.phones[impostor].heard(group), [""; 0], "the thief reads");
 }
 
-/// The same list comes about with an honest relay, so the test above cannot be mended by refusing it.
+/// The same list comes about with an honest relay, so only the other nodes' signatures tell the two apart.
 #[test]
 fn a_phone_that_was_linked_just_as_its_sponsor_was_revoked_is_written_to() {
     let mut world = World::new(1);
@@ -530,6 +539,9 @@ fn read_by_a_used_invitation(others: usize) -> usize {
     assert!(world.view(AWARE, other).member(world.id(ANA)).is_some());
     world.go_offline(ANA);
     meet_others(&mut world, others);
+    if others > 0 {
+        fix_truth(&mut world, ANA);
+    }
     world.crash(AWARE);
 
     restore(&mut world);
@@ -550,7 +562,6 @@ fn a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has
 
 /// Bug A25.
 #[test]
-#[should_panic(expected = "the thief reads")]
 fn a_device_refuses_a_used_invitation_however_many_lists_it_has_seen_since() {
     assert_eq!(read_by_a_used_invitation(1030), 0, "the thief reads");
 }

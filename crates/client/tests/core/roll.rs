@@ -6,13 +6,14 @@ mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_client::{Device, GroupEvent, Intent, Outcome, PolicyEdit, Quota, Status};
+use hawser_client::{GroupEvent, Intent, Outcome, PolicyEdit, Quota, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{
-    Ask, Close, Invitation, Policy, Request, Revocation, Who, amendment::Action, notice, request,
+    Ask, Close, Invitation, Policy, Request, Revocation, Who, amendment::Action, notice,
 };
 use hawser_sequencer::Origin;
 
+use crate::attestations::seats_thieves;
 use crate::recovery::numbered;
 use crate::world::{World, account};
 
@@ -275,20 +276,6 @@ fn a_closure_names_the_successor_of_an_admin_who_has_no_phone() {
     }
 }
 
-/// The last resort of a device that a thief makes with an invitation, on relays of his own.
-fn stolen_package(invitation: &Invitation) -> bytes::Bytes {
-    let mut world = World::new(1);
-    let device = Device::enrol(invitation, world.config.clone(), [7; 32]).unwrap();
-    let thief = world.add_phone(device, invitation.clone());
-    world.go_online(thief);
-    world.settle();
-    let stocked = world.requests.into_iter().find_map(|(_, request)| match request.kind {
-        Some(request::Kind::Stock(stock)) => Some(stock.last_resort),
-        _ => None,
-    });
-    stocked.unwrap()
-}
-
 #[test]
 fn a_relay_has_nobody_seated_by_a_spent_invitation_or_off_the_roll_even_by_a_new_admin() {
     let (mut world, group) = closed_group();
@@ -306,22 +293,7 @@ fn a_relay_has_nobody_seated_by_a_spent_invitation_or_off_the_roll_even_by_a_new
     for (invitations, is_due) in
         [(vec![used, struck, cancelled, stranger], false), (vec![open], true)]
     {
-        let packages = Vec::from_iter(invitations.iter().map(stolen_package));
-        world.tamper = Box::new(move |_, mut notice| {
-            if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
-                turn.seat.clone_from(&packages);
-            }
-            vec![notice]
-        });
-        world.requests.clear();
-        world.request_change(admin, group, Intent::Rotate);
-        world.run(1000);
-        // This relay is honest, and would refuse the commit.
-        let welcome = world.requests.iter().find_map(|(_, request)| match &request.kind {
-            Some(request::Kind::Commit(commit)) => Some(&commit.welcome),
-            _ => None,
-        });
-        assert_eq!(!welcome.unwrap().is_empty(), is_due);
+        assert_eq!(seats_thieves(&mut world, admin, group, &invitations), is_due);
     }
 }
 

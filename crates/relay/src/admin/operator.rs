@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::de::DeserializeOwned;
 
 use super::{Order, PATH, pass};
-use crate::credentials::{Credentials, roots};
+use crate::credentials::{Credentials, roots, validity_s};
 use crate::federation::{Directory, Member, OPERATOR};
 use crate::file::FileError;
 
@@ -27,7 +28,7 @@ const ANSWER_BYTES: u64 = 16 << 20;
 pub struct Operator {
     tls: Arc<ClientConfig>,
     pass: Vec<u8>,
-    expires_s: u64,
+    validity_s: RangeInclusive<u64>,
 }
 
 /// Why an order got no useful answer.
@@ -45,20 +46,26 @@ impl Operator {
     /// The operator whose certificate and key are in this directory.
     pub fn load(directory: &Directory) -> Result<Self, FileError> {
         let (federation, [certificate, key]) = (&directory.federation, directory.operator_files());
-        let Credentials { certified, expires_s, .. } =
+        let Credentials { certified, .. } =
             Credentials::load(federation, OPERATOR, &certificate, &key)?;
+        let validity_s = validity_s(federation, &certified.cert[0]);
         let pass = pass::encode(&certified.cert[0]);
         let tls = ClientConfig::builder_with_provider(default_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .with_root_certificates(roots(federation))
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified)));
-        Ok(Self { tls: tls.into(), pass, expires_s })
+        Ok(Self { tls: tls.into(), pass, validity_s })
     }
 
     /// When the operator's certificate expires, in seconds since 1970.
     pub fn expires_s(&self) -> u64 {
-        self.expires_s
+        *self.validity_s.end()
+    }
+
+    /// When its validity starts, which is later for each one that is made.
+    pub fn not_before_s(&self) -> u64 {
+        *self.validity_s.start()
     }
 
     /// Gives one node an order, and returns its answer.
@@ -128,7 +135,7 @@ mod tests {
             std::thread::scope(|scope| {
                 scope.spawn(|| operator.dial(&own.nodes[0]).is_ok());
                 let mut socket = port.accept().unwrap().0;
-                assert_eq!(pass::read(&mut socket, federation).unwrap(), is_taken);
+                assert_eq!(pass::read(&mut socket, federation).unwrap().is_some(), is_taken);
             });
         }
     }

@@ -5,10 +5,10 @@
 
 use std::io::{self, Read};
 
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::CertificateDer;
 
 use crate::credentials;
-use crate::federation::{Federation, OPERATOR};
+use crate::federation::Federation;
 
 /// A pass begins with this byte, as neither HTTP nor TLS does. Then come a length and the certificate.
 pub(crate) const FIRST_BYTE: u8 = 1;
@@ -18,8 +18,8 @@ pub(super) fn encode(certificate: &[u8]) -> Vec<u8> {
     [&[FIRST_BYTE], &(certificate.len() as u16).to_be_bytes()[..], certificate].concat()
 }
 
-/// Takes a pass from a stream, and says whether it is the operator's.
-pub(crate) fn read(stream: &mut impl Read, federation: &Federation) -> io::Result<bool> {
+/// Takes a pass from a stream, and says when its validity starts if it is an operator's.
+pub(crate) fn read(stream: &mut impl Read, federation: &Federation) -> io::Result<Option<u64>> {
     let mut head = [0; 3];
     stream.read_exact(&mut head)?;
     let length = usize::from(u16::from_be_bytes([head[1], head[2]]));
@@ -29,5 +29,5 @@ pub(crate) fn read(stream: &mut impl Read, federation: &Federation) -> io::Resul
     let mut certificate = vec![0; length];
     stream.read_exact(&mut certificate)?;
     let chain = [CertificateDer::from(certificate)];
-    Ok(credentials::verify(federation, OPERATOR, &chain, UnixTime::now()).is_ok())
+    Ok(credentials::operator_since_s(federation, &chain))
 }

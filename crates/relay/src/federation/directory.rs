@@ -140,6 +140,13 @@ impl Directory {
         self.publish()
     }
 
+    /// Notes which [operators' certificates](Federation::operators_from_s) are revoked.
+    pub fn set_operators_from(&mut self, time_s: u64) -> Result<(), DirectoryError> {
+        let _lock = self.lock_and_merge()?;
+        self.federation.operators_from_s = self.federation.operators_from_s.max(Some(time_s));
+        self.publish()
+    }
+
     /// Gives a node's folder a new key and certificate.
     pub fn renew(&self, node: &Member, lifetime: Duration) -> Result<(), DirectoryError> {
         let _lock = lock(&self.path)?;

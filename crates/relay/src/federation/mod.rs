@@ -57,6 +57,10 @@ pub struct Federation {
     /// devices to dial when all the relays that they know are gone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fallback_address: Option<String>,
+    /// An operator's certificate is revoked if its validity starts before this second. Nodes learn
+    /// that from the log too, so this is for one that has yet to catch up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operators_from_s: Option<u64>,
     /// Every node that was ever certified.
     #[serde(rename = "node")]
     pub nodes: Vec<Member>,

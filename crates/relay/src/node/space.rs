@@ -96,6 +96,16 @@ impl Node {
         self.archive.disk_space(archive_id(node))
     }
 
+    /// How many more bytes of files the disks surely take: no node stores more than a whole copy of
+    /// each, and a majority has this much room.
+    pub(super) fn file_room_bytes(&self) -> u64 {
+        let spaces = self.cluster.members().map(|node| self.disk_space(node.id));
+        let mut rooms =
+            Vec::from_iter(spaces.map(|it| it.map_or(u64::MAX, |it| it.file_room_bytes())));
+        rooms.sort_unstable();
+        rooms.iter().rev().nth(rooms.len() / 2).copied().unwrap_or(u64::MAX)
+    }
+
     /// What the cluster as a whole has no room for.
     pub fn space_level(&self) -> SpaceLevel {
         self.space.level

@@ -27,7 +27,11 @@ impl Sequencer {
     pub fn attest(&self, lookup: &Lookup) -> Option<Attestation> {
         let find = || look_up(&self.state, DeviceId::default(), lookup);
         let found = lookup.wants_attestations().then(find)?.ok()?;
-        Some(self.keys.key.attest(lookup, &found.lists))
+        let is_doubted = |list: &DeviceList| {
+            let shard = self.state.shard(self.state.layout.account_shard(list.account));
+            self.rewinds.cast_doubt_on(list, &shard.revoked_clerks)
+        };
+        (!found.lists.iter().any(is_doubted)).then(|| self.keys.key.attest(lookup, &found.lists))
     }
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {

@@ -23,6 +23,7 @@ mod push;
 mod queries;
 mod quota;
 mod reseats;
+mod restores;
 mod retention;
 mod review;
 mod rollbacks;
@@ -118,6 +119,7 @@ pub struct Sequencer {
     quota: Quota,
     group_rate: u64,
     revokers: Revokers,
+    rewinds: restores::Rewinds,
     shut_out: ShutOutChecks,
     push: Dispatcher,
     now: Now,
@@ -146,6 +148,7 @@ impl Sequencer {
             quota: Quota::new(),
             group_rate: GROUP_BYTES_PER_S,
             revokers: Revokers::default(),
+            rewinds: Default::default(),
             shut_out: ShutOutChecks::default(),
             push: Dispatcher::new(layout),
             now,
@@ -382,21 +385,6 @@ impl Sequencer {
         }
     }
 
-    /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node.
-    pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: Snapshot) {
-        self.now = now;
-        self.resign(shard);
-        let Snapshot { shard: state, debts, push, blocks, decrees } = snapshot;
-        let old = self.state.replace(shard, state, push, blocks, decrees);
-        self.discard(old);
-        debts.into_iter().for_each(|debt| self.quota.inherit(debt));
-        // The entries that the snapshot skips may have revoked members of any group.
-        self.leaderships.iter_mut().flatten().for_each(LeaderState::restart_review);
-        self.push.restart_reviews();
-        self.acknowledge_endings_everywhere();
-        self.answer_revokers();
-    }
-
     /// Takes the items that an [`Output::Read`] found, each with its number: as many as is
     /// convenient, but none only if they have expired or cannot be had.
     pub fn handle_read(&mut self, now: Now, ticket: Ticket, items: Vec<(u64, Bytes)>) {
@@ -429,6 +417,7 @@ impl Sequencer {
         self.job_quota.repay(done.1);
         match done.0 {
             Outcome::Nothing => {}
+            Outcome::Compared(undone) => self.rewinds.note(undone),
             Outcome::Notice(to, notice) => self.notify(to, *notice),
             Outcome::Checked { origin, about, request } => self.checked(origin, about, request),
             Outcome::Founded(origin, about, founded) => self.founded(origin, about, *founded),

@@ -18,6 +18,10 @@ impl RevokedClerks {
         self.0.insert(Bytes::copy_from_slice(key));
     }
 
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.0.iter()
+    }
+
     pub(crate) fn contains(&self, key: &[u8]) -> bool {
         self.0.contains(key)
     }

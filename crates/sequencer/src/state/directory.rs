@@ -103,6 +103,10 @@ impl Directory {
         self.lists.get(&id).map_or(&[], Arc::as_ref)
     }
 
+    pub(crate) fn lists(&self) -> impl Iterator<Item = (AccountId, &[Bytes])> {
+        self.lists.iter().map(|(id, entries)| (*id, &**entries))
+    }
+
     /// An account, in time proportional to its list.
     pub(crate) fn account(&self, id: AccountId) -> Account {
         crate::steps::count(self.entries(id).len());

@@ -31,7 +31,7 @@ pub(crate) use self::apply::Applied;
 use self::blocks::BlockLists;
 pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
-use self::clerks::RevokedClerks;
+pub(crate) use self::clerks::RevokedClerks;
 use self::clock_doubts::ClockDoubts;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};

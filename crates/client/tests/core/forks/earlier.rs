@@ -1,9 +1,13 @@
 //! What a device makes of the lists that it was shown before an account's first revocation.
 
-use hawser_client::RelayMisbehaviour;
+use hawser_client::{Intent, RelayMisbehaviour};
 use hawser_protocol::wire::Policy;
 
-use super::{ANA, AWARE, STOLEN, add_ana, back_up, lies, reconnect, revoke, revoke_as_operator};
+use super::{
+    ANA, AWARE, Rewind, STOLEN, add_ana, after_revocation, back_up, lies, reconnect, revoke,
+    revoke_as_operator,
+};
+use crate::attestations::fix_truth;
 use crate::world::World;
 
 /// Phone 0 is shown a list in which the stolen phone has linked another. Then it is
@@ -80,9 +84,8 @@ fn an_invitation_stays_used_when_the_list_with_the_first_revocation_lacks_its_ph
     assert_eq!(lies(&world, AWARE, group), [RelayMisbehaviour::FalseDeviceList]);
 }
 
-/// Bug A25. Of two phones that claim one invitation, a device believes the one that it was shown first.
+/// Bug A25. Only one node signs the false list, so the device never takes it.
 #[test]
-#[should_panic(expected = "the thief reads")]
 fn a_device_that_was_shown_a_false_list_first_adds_no_thief_once_it_has_seen_the_true_one() {
     let mut world = World::new(1);
     let group = world.form_group(3, Policy::default());
@@ -90,6 +93,7 @@ fn a_device_that_was_shown_a_false_list_first_adds_no_thief_once_it_has_seen_the
     let restore = back_up(&mut world);
     world.enrol("ana");
     world.settle();
+    fix_truth(&mut world, ANA);
     world.go_offline(ANA);
     let recover = back_up(&mut world);
     restore(&mut world);
@@ -148,6 +152,7 @@ fn read_after_a_false_list_and_a_true_revocation(thief_revokes: bool) -> usize {
     world.enrol_sibling(ANA);
     world.go_offline(STOLEN);
     revoke(&mut world, ANA, STOLEN);
+    fix_truth(&mut world, ANA);
     world.go_offline(ANA);
     let recover = back_up(&mut world);
 
@@ -167,23 +172,49 @@ fn read_after_a_false_list_and_a_true_revocation(thief_revokes: bool) -> usize {
         show_next(&mut world);
     }
     reconnect(&mut world, thief);
+    // For that member alone, every node lies.
+    world.attesters.captured = 9;
     world.grant(1, group, add_ana());
+    world.attesters.captured = 1;
     assert!(world.view(1, group).member(world.id(thief)).is_some());
     world.send(AWARE, group, "for Ana only");
     world.run(10_000);
     world.phones[thief].heard(group).len()
 }
 
-/// Bug A25. The true list looks like the fork, so its revocation is not believed either.
+/// Bug A25.
 #[test]
-#[should_panic(expected = "the thief reads")]
 fn a_true_revocation_is_believed_after_a_false_list_that_has_none() {
     assert_eq!(read_after_a_false_list_and_a_true_revocation(false), 0, "the thief reads");
 }
 
 /// Bug A25.
 #[test]
-#[should_panic(expected = "the thief reads")]
 fn a_true_revocation_is_believed_after_a_false_list_that_has_one_of_its_own() {
     assert_eq!(read_after_a_false_list_and_a_true_revocation(true), 0, "the thief reads");
+}
+
+/// Bug N61. A restore that lost an honest phone and its revocation of the thief's would look the same.
+#[test]
+#[should_panic(expected = "the owner's phone is still refused")]
+fn a_revocation_by_a_phone_that_the_thief_has_linked_is_not_believed_for_good() {
+    let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
+    let restore = back_up(&mut world);
+    let other = world.phones[1].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    world.request_change(1, other, Intent::Add(vec![world.id(AWARE), world.id(ANA)]));
+    reconnect(&mut world, STOLEN);
+    fix_truth(&mut world, ANA);
+    let invitation = world.phones[STOLEN].device.sponsor(60_000, world.now_ms);
+    let impostor = world.unbox(invitation);
+    reconnect(&mut world, impostor);
+    revoke(&mut world, impostor, ANA);
+
+    restore(&mut world);
+    world.attesters.true_lists.clear();
+    world.request_change(AWARE, group, Intent::Add(vec![world.id(ANA)]));
+    world.run(10_000);
+    assert!(
+        world.view(1, group).member(world.id(ANA)).is_some(),
+        "the owner's phone is still refused"
+    );
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use hawser_client::{Failure, GroupEvent, Intent, Outcome, Status};
 use hawser_protocol::GroupId;
+use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{Policy, Reason, Request, Subject, notice, request::Kind};
 
 use super::{add, ask_live, come_back, fill_disks, is_done, is_in, queue, remove, scene};
@@ -206,13 +207,13 @@ fn a_removal_fails_aloud_for_one_who_left_and_returned_in_a_gap_and_still_remove
     assert_eq!(world.phones[3].heard(group), [""; 0]);
 }
 
-/// Phone 4 has joined late, and takes an old Removal of phone 3 for a departure.
+/// Phone 4 has joined late. It alone has been shown a departure of phone 3, which the relay does not count.
 pub(super) fn with_misled_joiner() -> (World, GroupId) {
-    with_old_removal(|world, group| assert!(is_done(&world.grant(0, group, add("p3")))))
+    with_old_removal(true, |world, group| assert!(is_done(&world.grant(0, group, add("p3")))))
 }
 
-/// The same, whichever way phone 3 comes by its new seat.
-fn with_old_removal(add_again: fn(&mut World, GroupId)) -> (World, GroupId) {
+/// A departure has an old Removal of phone 3, which has come by a new seat in this way.
+fn with_old_removal(misleads: bool, add_again: fn(&mut World, GroupId)) -> (World, GroupId) {
     let (mut world, group) = scene();
     // Phone 1's request to remove phones 2 and 3 is held up until phone 3 has a new seat.
     let (asker, is_held) = (world.id(1), Rc::new(Cell::new(true)));
@@ -232,13 +233,23 @@ fn with_old_removal(add_again: fn(&mut World, GroupId)) -> (World, GroupId) {
     assert!(is_done(&world.grant(0, group, remove("p3"))));
     add_again(&mut world, group);
     assert!(is_done(&world.grant(0, group, add("p4"))));
+    let (admin, epoch) = (world.phones[0].device.identity(), world.view(0, group).epoch().unwrap());
+    let uncounted = misleads.then(|| admin.removal(group, epoch, vec![world.id(3)]));
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let (4, Some(notice::Kind::Record(record))) = (phone, &mut notice.kind)
+            && let Some(Body::Departure(warrants)) = &mut record.body
+        {
+            warrants.removals.extend(uncounted.clone());
+        }
+        vec![notice]
+    });
     is_held.set(false);
     world.go_online(1);
     world.run(5000);
     world.intercept = Box::new(|_| None);
     world.settle();
     assert!(!is_in(&world, group, 2) && is_in(&world, group, 3));
-    assert!(world.view(4, group).is_departing(world.id(3)), "the late joiner was not misled");
+    assert_eq!(world.view(4, group).is_departing(world.id(3)), misleads);
     (world, group)
 }
 
@@ -264,7 +275,7 @@ fn assert_still_sends(mut world: World, group: GroupId) {
 
 #[test]
 fn a_message_gets_in_within_ten_seconds_while_an_attacker_keeps_committing() {
-    let (world, group) = with_old_removal(|world, group| {
+    let (world, group) = with_old_removal(false, |world, group| {
         world.tamper = Box::new(|_, mut notice| {
             if let Some(notice::Kind::Entry(entry)) = &mut notice.kind {
                 entry.welcome = entry.welcome.slice(..entry.welcome.len() / 2);
@@ -279,12 +290,12 @@ fn a_message_gets_in_within_ten_seconds_while_an_attacker_keeps_committing() {
 
 #[test]
 fn a_device_that_has_lost_its_place_in_the_log_still_knows_when_its_seat_began() {
-    let welcome_expires = with_old_removal(|world, group| {
+    let welcome_expires = with_old_removal(false, |world, group| {
         world.go_offline(3);
         assert!(is_done(&world.grant(0, group, add("p3"))));
         sleep_through_a_commit(world, group);
     });
-    let commit_expires = with_old_removal(|world, group| {
+    let commit_expires = with_old_removal(false, |world, group| {
         assert!(is_done(&world.grant(0, group, add("p3"))));
         world.go_offline(3);
         sleep_through_a_commit(world, group);

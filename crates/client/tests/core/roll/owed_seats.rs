@@ -7,7 +7,7 @@ use super::changing_phones::{is_revoked, link, revoke, share};
 use crate::doubts::absence;
 use crate::recovery::numbered;
 use crate::roll::{add, closed_group, invite, is_in, lose, remove, replace, switch_on};
-use crate::world::{World, account};
+use crate::world::{DAY_MS, World, account};
 
 /// Bug G5.
 #[test]
@@ -34,12 +34,18 @@ fn sharing_covers_an_unconfirmed_group_once_it_is_confirmed() {
     assert!(is_in(&world, tablet, group));
 }
 
-fn is_added_after(days: u64) -> bool {
+/// A phone is away for each of these numbers of days, and connects between them.
+fn is_added_after(term_days: u64, absences: &[u64]) -> bool {
     let (mut world, group) = World::with_group(2);
+    world.term_ms = term_days * DAY_MS;
     let away = world.enrol("away");
-    world.settle();
-    world.go_offline(away);
-    world.skip_days(days);
+    for days in absences {
+        world.go_online(away);
+        world.settle();
+        world.go_offline(away);
+        // The others connect in time to renew.
+        [days / 2, days - days / 2].into_iter().for_each(|days| world.skip_days(days));
+    }
     let outcome = world.grant(0, group, add("away"));
     world.go_online(away);
     world.settle();
@@ -49,7 +55,7 @@ fn is_added_after(days: u64) -> bool {
 /// Bug Y4.
 #[test]
 fn a_device_that_has_been_off_for_over_a_year_can_be_added() {
-    assert!(is_added_after(370));
+    assert!(is_added_after(900, &[370]));
 }
 
 /// Bug K15.
@@ -133,7 +139,6 @@ fn a_recovery_brings_back_a_group_that_the_thief_has_left() {
 
 /// Bug J9. Seating a device spends every earlier invitation, which is what keeps a cancelled one out.
 #[test]
-#[should_panic(expected = "the earlier invitation's device is left out")]
 fn two_invitations_devices_both_join_whichever_is_used_first() {
     let (mut world, group) = closed_group();
     let [earlier, later] = [1, 2].map(|serial| invite(&mut world, "p1", serial));
@@ -142,10 +147,29 @@ fn two_invitations_devices_both_join_whichever_is_used_first() {
     assert!(is_in(&world, second, group), "the earlier invitation's device is left out");
 }
 
-/// Bug Y4. A package may last 730 days, of which 30 are for claimers whose clocks are behind.
+/// Bug J9. Only a device of her own may add that one, and she has none in the group.
+#[test]
+#[should_panic(expected = "the earlier invitation's device is left out")]
+fn an_earlier_invitations_device_joins_although_the_later_ones_is_lost() {
+    let (mut world, group) = closed_group();
+    let [earlier, later] = [1, 2].map(|serial| invite(&mut world, "p1", serial));
+    let first = switch_on(&mut world, later);
+    [1, first].into_iter().for_each(|it| lose(&mut world, it));
+    let second = switch_on(&mut world, earlier);
+    assert!(is_in(&world, second, group), "the earlier invitation's device is left out");
+}
+
+/// Bug Y4. The second phone renews on day 366, too soon after it has restocked to do so again for age.
+#[test]
+fn a_device_can_be_added_for_as_long_as_it_is_valid() {
+    assert!(is_added_after(730, &[729]));
+    assert!(is_added_after(730, &[360, 6, 729]));
+}
+
+/// Bug Y4. No package may last longer than 730 days.
 #[test]
 #[should_panic(expected = "a valid device cannot be added")]
-fn a_device_can_be_added_for_as_long_as_it_is_valid() {
-    assert!(is_added_after(690), "the control has failed");
-    assert!(is_added_after(710), "a valid device cannot be added");
+fn so_can_one_whose_term_is_longer_than_the_default() {
+    assert!(is_added_after(900, &[690]), "the control has failed");
+    assert!(is_added_after(900, &[740]), "a valid device cannot be added");
 }

@@ -21,7 +21,7 @@ impl Attesters {
     }
 
     /// A notice, followed by the signatures that go with it.
-    pub(super) fn accompany(&self, notice: Notice) -> Vec<Notice> {
+    pub(crate) fn accompany(&self, notice: Notice) -> Vec<Notice> {
         let mut attestations = Vec::new();
         if let Some(notice::Kind::Found(found)) = &notice.kind
             && let Some(lookup) = self.lookups.get(&found.id).filter(|it| it.wants_attestations())

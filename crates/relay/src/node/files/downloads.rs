@@ -77,7 +77,7 @@ impl Node {
             .seat_as_of(origin.device, fetch.group, u64::MAX)
             .ok_or_else(forbidden)?;
         let gone = || Reason::Expired.because("the relays no longer have this file");
-        let stored_at = self.archive.blobs(shard, name).next().ok_or_else(gone)?.mark;
+        let stored_at = self.archive.blobs(shard, name).next().ok_or_else(gone)?.number();
         if seat.last_record.is_some_and(|last| last < stored_at) {
             return Err(forbidden());
         }

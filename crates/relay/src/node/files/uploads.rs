@@ -139,10 +139,14 @@ impl Node {
 
     fn admit_upload(&mut self, person: AccountId, upload: &Upload) -> Result<(), Denial> {
         let (limits, now) = (&self.settings.files, self.now.instant);
-        if self.space_level() >= SpaceLevel::NoFiles
-            || self.archive.blob_bytes() >= u64::from(limits.total_gib) << 30
-        {
+        let left = (u64::from(limits.total_gib) << 30).saturating_sub(self.archive.blob_bytes());
+        if self.space_level() >= SpaceLevel::NoFiles || left == 0 {
             return Err(Reason::TooLarge.because("the relays have no room for more files"));
+        }
+        // So one person gets at most half of the room, and the next half of the rest.
+        if self.archive.blob_bytes_of(person.high) > left.min(self.file_room_bytes()) {
+            return Err(Reason::TooLarge
+                .because("your files take more of the relays' room than is left for others"));
         }
         if self.files.stored.debt(person, now) >= DAY {
             return Err(Reason::TooLarge.because("you have sent too many files today"));
@@ -175,7 +179,7 @@ impl Node {
     }
 
     fn deposit(&mut self, id @ (name, _): UploadId) {
-        let Some(Arrival { shard, upload, stage: Stage::Storing(part), .. }) =
+        let Some(Arrival { shard, person, upload, stage: Stage::Storing(part), .. }) =
             self.files.uploads.0.get(&id)
         else {
             return;
@@ -183,7 +187,8 @@ impl Node {
         // The mark is the group's next record, by which a removed member is refused.
         let (time_ms, mark) = (self.now.wall_ms, self.sequencer.head(upload.group).unwrap_or(0));
         let since_ms = time_ms.saturating_sub(FRESH_MS);
-        self.archive.put_blob(*shard, Blob { name, time_ms, mark }, since_ms, part.clone());
+        let blob = Blob { name, time_ms, mark }.charged_to(person.high, part.len() as u64);
+        self.archive.put_blob(*shard, blob, since_ms, part.clone());
     }
 
     pub(in crate::node) fn part_stored(&mut self, shard: ShardId, name: BlobName) {

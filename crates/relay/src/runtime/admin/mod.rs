@@ -14,26 +14,26 @@ pub(crate) mod http;
 mod metrics;
 mod orders;
 mod report;
+mod revoked_operators;
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::thread;
 
-use rustls::pki_types::UnixTime;
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
 
 use self::callers::{Caller, Callers};
 use self::http::{Hurried, Request, Response};
 use self::report::Report;
 pub(super) use self::report::nodes;
+use self::revoked_operators::RevokedOperators;
 use super::listener::Listener;
 use super::shared::Shared;
 use super::tls::Certificate;
 use crate::admin::{PATH, pass};
 use crate::config::Config;
 use crate::credentials;
-use crate::federation::OPERATOR;
 
 /// The first byte of a TLS handshake.
 const HANDSHAKE: u8 = 22;
@@ -42,7 +42,8 @@ const HANDSHAKE: u8 = 22;
 enum Rank {
     Stranger,
     Monitor,
-    Operator,
+    /// With the start of its certificate's validity. It may have been revoked.
+    Operator(u64),
 }
 
 pub(super) struct Port {
@@ -50,12 +51,14 @@ pub(super) struct Port {
     certificate: Arc<Certificate>,
     tls: Arc<ServerConfig>,
     push_key: Option<String>,
+    revoked: RevokedOperators,
 }
 
 impl Port {
     pub(super) fn new(config: Config, certificate: Arc<Certificate>, push_key: &[u8]) -> Self {
         let push_key = (!push_key.is_empty()).then(|| hex::encode(push_key));
-        Self { config, tls: certificate.for_operators(), certificate, push_key }
+        let revoked = RevokedOperators::load(&config);
+        Self { revoked, config, tls: certificate.for_operators(), certificate, push_key }
     }
 
     /// Answers each caller on a thread of its own, until the relay stops.
@@ -86,8 +89,12 @@ impl Port {
         let mut bytes = [0; pass::MOST_BYTES];
         let peeked = socket.set_nonblocking(true).and_then(|()| socket.peek(&mut bytes));
         let peeked = socket.set_nonblocking(false).and(peeked);
-        let federation = &self.config.federation;
-        peeked.and_then(|len| pass::read(&mut &bytes[..len], federation)).unwrap_or(false)
+        peeked.and_then(|len| self.read_pass(&mut &bytes[..len])).unwrap_or(false)
+    }
+
+    /// Whether it is that of an operator who is not known to be revoked.
+    fn read_pass(&self, stream: &mut impl Read) -> io::Result<bool> {
+        Ok(pass::read(stream, &self.config.federation)? >= Some(self.revoked.learn(0)))
     }
 
     fn attend(&self, socket: &TcpStream, caller: &Caller<'_>, shared: &Shared) -> io::Result<()> {
@@ -97,7 +104,7 @@ impl Port {
         let mut first = socket.peek()?;
         caller.note_first_byte();
         if first == pass::FIRST_BYTE {
-            if pass::read(&mut socket, &self.config.federation)? {
+            if self.read_pass(&mut socket)? {
                 caller.note_pass();
             }
             first = socket.peek()?;
@@ -108,9 +115,9 @@ impl Port {
         let mut tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
         tls.complete_io(&mut socket)?;
         let chain = tls.peer_certificates().unwrap_or_default();
-        let proof = credentials::verify(&self.config.federation, OPERATOR, chain, UnixTime::now());
+        let since_s = credentials::operator_since_s(&self.config.federation, chain);
         let mut stream = StreamOwned::new(tls, socket);
-        let rank = if proof.is_ok() { Rank::Operator } else { rank };
+        let rank = since_s.map_or(rank, Rank::Operator);
         self.converse(&mut stream, caller, rank, shared)?;
         stream.conn.send_close_notify();
         stream.flush()
@@ -130,6 +137,11 @@ impl Port {
     }
 
     fn answer(&self, request: &Request, rank: Rank, shared: &Shared) -> Option<Response> {
+        if let Rank::Operator(since_s) = rank
+            && since_s < self.revoked.learn(shared.visit(|node| node.decrees().operators_from_s)?)
+        {
+            return Some(Response::text(403, "this operator's certificate has been revoked"));
+        }
         let report =
             || Report::gather(&self.config, &self.certificate, self.push_key.clone(), shared);
         Some(match request.path.as_str() {
@@ -148,7 +160,7 @@ impl Port {
             ),
             "/status" => Response::json(&report()?.status),
             "/metrics" => Response::metrics(metrics::render(&report()?)),
-            PATH if rank < Rank::Operator => {
+            PATH if rank <= Rank::Monitor => {
                 Response::text(403, "orders need the operator's certificate")
             }
             PATH => orders::obey(&request.body, &self.config, report, shared)?,

@@ -1,0 +1,233 @@
+//! Fewer than half of the nodes, with a dead credential, get nobody added to a group.
+
+use bytes::Bytes;
+use hawser_client::{Device, Intent, Outcome};
+use hawser_mls::SigningKey;
+use hawser_protocol::wire::amendment::Action;
+use hawser_protocol::wire::{DeviceList, Invitation, NodeCount, Notice, Policy, notice, request};
+use hawser_protocol::{Authority, Clerk, GroupId, Terms};
+use hawser_sequencer::Decree;
+
+use crate::recovery::numbered;
+use crate::roll::{add, closed_group, inject, invite, is_in, lose, replace};
+use crate::world::{DAY_MS, World, account};
+
+fn list_of(world: &World, phone: usize) -> DeviceList {
+    let list = world.phones[phone].device.device_list();
+    DeviceList { account: list.id(), from: 0, entries: list.entries().to_vec() }
+}
+
+/// From now on, the honest nodes attest only the list that this phone has of its account.
+pub(crate) fn fix_truth(world: &mut World, phone: usize) {
+    world.attesters.true_lists = vec![list_of(world, phone)];
+}
+
+/// The relay gives up, and serves that list.
+pub(crate) fn show_truth(world: &mut World) {
+    let lists = world.attesters.true_lists.clone();
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Found(found)) = &mut notice.kind {
+            found.lists.clone_from(&lists);
+        }
+        vec![notice]
+    });
+    world.run(20_000);
+}
+
+/// The key package of a device that has enrolled with this invitation at a relay of its own, and its list there.
+fn forge(invitation: &Invitation) -> (Bytes, DeviceList) {
+    let mut world = World::new(1);
+    let device = Device::enrol(invitation, world.config.clone(), [7; 32]).unwrap();
+    let thief = world.add_phone(device, invitation.clone());
+    world.go_online(thief);
+    world.settle();
+    let stocked = world.requests.iter().find_map(|(_, request)| match &request.kind {
+        Some(request::Kind::Stock(stock)) => Some(stock.last_resort.clone()),
+        _ => None,
+    });
+    (stocked.unwrap(), list_of(&world, thief))
+}
+
+/// Whether a phone commits the seating of any device that its relay has made of these invitations.
+pub(crate) fn seats_thieves(
+    world: &mut World,
+    phone: usize,
+    group: GroupId,
+    invitations: &[Invitation],
+) -> bool {
+    let (mut packages, lists): (Vec<_>, Vec<_>) = invitations.iter().map(forge).unzip();
+    world.tamper = Box::new(move |_, mut notice| {
+        match &mut notice.kind {
+            Some(notice::Kind::Turn(turn)) => turn.seat = std::mem::take(&mut packages),
+            Some(notice::Kind::Found(found)) => {
+                let account = found.lists[0].account;
+                found.lists = lists.iter().filter(|it| it.account == account).cloned().collect();
+            }
+            _ => {}
+        }
+        vec![notice]
+    });
+    world.requests.clear();
+    world.request_change(phone, group, Intent::Rotate);
+    world.run(10_000);
+    // This leader is honest, and would refuse the commit.
+    let welcome = world.requests.iter().find_map(|(_, request)| match &request.kind {
+        Some(request::Kind::Commit(commit)) => Some(&commit.welcome),
+        _ => None,
+    });
+    !welcome.unwrap().is_empty()
+}
+
+/// Bug K1. Five of the nine nodes are the control.
+#[test]
+fn a_minority_of_the_nodes_seats_nobody_by_a_cancelled_invitation_or_recovery_code() {
+    for (captured, is_recovery) in [(4, false), (4, true), (5, false), (5, true)] {
+        let (mut world, group) = closed_group();
+        let invitation = numbered(&mut world, "p1", 1024, is_recovery);
+        inject(&mut world, None, invitation.grant.clone());
+        let cancel = world.authority.amend(account("p1"), Action::Cancel(invitation.key().clone()));
+        inject(&mut world, None, cancel);
+        fix_truth(&mut world, 1);
+        world.attesters.captured = captured;
+        assert_eq!(seats_thieves(&mut world, 2, group, &[invitation]), captured == 5);
+    }
+}
+
+/// Bug K2. No honest node takes an enrolment from a revoked clerk, so their list stays as it is.
+#[test]
+fn a_minority_of_the_nodes_seats_nobody_by_a_revoked_clerks_key() {
+    for captured in [4, 5] {
+        let (mut world, group) = closed_group();
+        let clerk = Clerk::new(&world.authority, "p", world.now_ms + 99 * DAY_MS, &mut world.rng);
+        let host = &mut world.relay.host;
+        host.sequencer.revoke_clerk(host.now, &clerk.delegation().key);
+        let terms = Terms { serial: 1, ..Terms::new(account("p1"), "p1", world.now_ms) };
+        let invitation =
+            clerk.invite(world.federation.clone(), terms, None, &mut world.rng).unwrap();
+        let thief = world.unbox(invitation.clone());
+        world.go_online(thief);
+        world.run(5000);
+        assert!(world.phones[thief].device.rejection().is_some());
+        fix_truth(&mut world, 1);
+        world.attesters.captured = captured;
+        assert_eq!(seats_thieves(&mut world, 2, group, &[invitation]), captured == 5);
+    }
+}
+
+/// Ana has revoked a phone, and the relay has gone back to before that. Returns that phone.
+fn with_revived_phone() -> (World, GroupId, usize) {
+    let (mut world, group) = World::with_group(2);
+    let ana = world.enrol("ana");
+    world.settle();
+    let stolen = world.enrol_sibling(ana);
+    world.run(10_000);
+    let before = world.relay.host.sequencer.snapshot(0);
+    lose(&mut world, stolen);
+    fix_truth(&mut world, ana);
+    world.go_offline(ana);
+    let host = &mut world.relay.host;
+    host.sequencer.restore(host.now, 0, before);
+    world.relay.fail_over();
+    world.go_online(stolen);
+    world.run(5000);
+    (world, group, stolen)
+}
+
+#[test]
+fn a_relay_gains_nothing_by_repeating_its_signature_or_making_up_keys_or_a_count() {
+    let (mut world, group, stolen) = with_revived_phone();
+    let impostor = Authority::new(SigningKey::from_seed(&[3; 32]));
+    let made_up = (10..19).map(|it| impostor.endorse(SigningKey::from_seed(&[it; 32])));
+    world.attesters.keys = made_up.chain(vec![world.attesters.keys[0].clone(); 9]).collect();
+    world.attesters.captured = usize::MAX;
+    // The second is from when the federation had one node, long before these phones were invited.
+    let counts = [impostor.count_nodes(1, u64::MAX), world.authority.count_nodes(1, DAY_MS)];
+    for count in counts {
+        world.tamper = Box::new(move |_, mut notice| {
+            if let Some(notice::Kind::Found(found)) = &mut notice.kind {
+                found.node_count = Some(count.clone().into());
+            }
+            vec![notice]
+        });
+        world.request_change(0, group, Intent::Add(vec![world.id(stolen)]));
+        world.request_change(1, group, add("ana"));
+        world.run(30_000);
+        assert!(!is_in(&world, stolen, group));
+    }
+}
+
+#[test]
+fn attestations_that_a_relay_has_kept_from_before_a_revocation_run_out() {
+    for (wait_ms, is_believed) in [(60_000, true), (300_000, false)] {
+        let (mut world, group, stolen) = with_revived_phone();
+        let truth = std::mem::take(&mut world.attesters.true_lists);
+        let (kept, arrived) = std::sync::mpsc::channel();
+        world.tamper = Box::new(move |_, notice| match notice.kind {
+            Some(notice::Kind::Found(_)) => kept.send(notice).map(|()| Vec::new()).unwrap(),
+            _ => vec![notice],
+        });
+        world.request_change(0, group, add("ana"));
+        world.run(500);
+        let answers: Vec<Notice> = world.attesters.accompany(arrived.try_recv().unwrap());
+        world.attesters.true_lists = truth;
+        world.tamper = Box::new(|_, notice| vec![notice]);
+        world.run(wait_ms);
+        answers.into_iter().for_each(|notice| world.tell(0, notice));
+        world.run(5000);
+        assert_eq!(is_in(&world, stolen, group), is_believed);
+    }
+}
+
+#[test]
+fn a_device_takes_fewer_signatures_only_once_the_authority_has_counted_fewer_nodes() {
+    let (mut world, group) = closed_group();
+    world.attesters.keys.truncate(2);
+    let new = replace(&mut world, "p1", 1);
+    assert!(!is_in(&world, new, group));
+    let (count, host) = (world.authority.count_nodes(3, world.now_ms), &mut world.relay.host);
+    host.sequencer.decree(host.now, Decree::CountNodes(count));
+    world.run(1000);
+    world.relay.fail_over();
+    world.run(30_000);
+    assert!(is_in(&world, new, group));
+
+    world.crash(2);
+    world.run(1000);
+    world.go_offline(2);
+    world.crash(2);
+    let link = world.phones[2].device.sponsor(DAY_MS, world.now_ms);
+    assert!(matches!(link.federation.node_count, Some(NodeCount { nodes: 3, .. })));
+}
+
+#[test]
+fn a_link_that_names_only_a_few_relays_still_counts_them_all() {
+    let (mut world, _) = World::with_group(1);
+    let (locked, _) = invite(&mut world, "ana", 1).lock();
+    let federation = &locked.outline().federation;
+    assert_eq!((federation.relays.len(), federation.node_count.as_ref().unwrap().nodes), (6, 9));
+}
+
+#[test]
+fn a_removal_does_not_wait_for_the_nodes_to_attest_a_seating() {
+    let (mut world, group) = closed_group();
+    world.attesters.keys.clear();
+    replace(&mut world, "p1", 1);
+    let removal = world.request_change(0, group, Intent::Remove(vec![world.id(3)]));
+    let rotation = world.request_change(2, group, Intent::Rotate);
+    world.run(1000);
+    assert!(matches!(world.phones[0].outcome(group, removal), Some(Outcome::Done { .. })));
+    world.run(10_000);
+    assert!(matches!(world.phones[2].outcome(group, rotation), Some(Outcome::Done { .. })));
+}
+
+/// Bug A25. It is the thief who adds, so no honest device has asked about him.
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn a_captured_relay_with_a_revoked_phone_reads_nothing_in_a_group_of_its_own() {
+    let (mut world, _, stolen) = with_revived_phone();
+    let group = world.phones[stolen].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    world.grant(stolen, group, add("p0"));
+    world.send(0, group, "for Ana only");
+    world.run(10_000);
+    assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
+}

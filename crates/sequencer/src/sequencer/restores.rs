@@ -1,0 +1,64 @@
+//! Installing a snapshot, without vouching for device lists that it has rewound.
+//!
+//! Each node checks a log's entries against a list's rules, but takes a snapshot on its sender's word.
+//! So a captured node could otherwise have the rest attest a list in which a dead credential is alive.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use hawser_protocol::AccountId;
+use hawser_protocol::wire::{DeviceList, ListEntry, Message};
+
+use super::{LeaderState, Sequencer};
+use crate::job::{Comparison, Undone, Work};
+use crate::layout::ShardId;
+use crate::origin::Now;
+use crate::state::{RevokedClerks, Snapshot};
+
+/// What snapshots have undone since this process started.
+#[derive(Default)]
+pub(super) struct Rewinds {
+    /// How many have yet to be compared with the states that they replaced.
+    comparisons: usize,
+    accounts: BTreeSet<AccountId>,
+    clerks: BTreeSet<Bytes>,
+}
+
+impl Rewinds {
+    pub(super) fn note(&mut self, Undone { accounts, clerks }: Undone) {
+        self.comparisons -= 1;
+        self.accounts.extend(accounts);
+        self.clerks.extend(clerks);
+    }
+
+    /// Whether this list may lack something that the node has once applied.
+    pub(super) fn cast_doubt_on(&self, list: &DeviceList, revoked: &RevokedClerks) -> bool {
+        let is_revived = |entry: &Bytes| {
+            let clerk = ListEntry::decode(entry.clone()).ok().and_then(|it| it.event?.clerk());
+            clerk.is_some_and(|it| self.clerks.contains(&it.key) && !revoked.contains(&it.key))
+        };
+        self.comparisons > 0
+            || self.accounts.contains(&list.account)
+            || (!self.clerks.is_empty() && list.entries.iter().any(is_revived))
+    }
+}
+
+impl Sequencer {
+    /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node.
+    pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: Snapshot) {
+        self.now = now;
+        self.resign(shard);
+        let Snapshot { shard: state, debts, push, blocks, decrees } = snapshot;
+        let comparison = Comparison([self.state.shard(shard).clone(), state.clone()]);
+        self.rewinds.comparisons += 1;
+        self.start(Work::Compare(Box::new(comparison)));
+        let old = self.state.replace(shard, state, push, blocks, decrees);
+        self.discard(old);
+        debts.into_iter().for_each(|debt| self.quota.inherit(debt));
+        // The entries that the snapshot skips may have revoked members of any group.
+        self.leaderships.iter_mut().flatten().for_each(LeaderState::restart_review);
+        self.push.restart_reviews();
+        self.acknowledge_endings_everywhere();
+        self.answer_revokers();
+    }
+}
