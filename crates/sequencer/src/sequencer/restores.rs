@@ -10,10 +10,10 @@ use hawser_protocol::AccountId;
 use hawser_protocol::wire::{DeviceList, ListEntry, Message};
 
 use super::{LeaderState, Sequencer};
-use crate::job::{Comparison, Undone, Work};
+use crate::job::{Undone, Work};
 use crate::layout::ShardId;
 use crate::origin::Now;
-use crate::state::{RevokedClerks, Snapshot};
+use crate::state::{RevokedClerks, Shard, Snapshot};
 
 /// What snapshots have undone since this process started.
 #[derive(Default)]
@@ -49,9 +49,9 @@ impl Sequencer {
         self.now = now;
         self.resign(shard);
         let Snapshot { shard: state, debts, push, blocks, decrees } = snapshot;
-        let comparison = Comparison([self.state.shard(shard).clone(), state.clone()]);
+        let (before, after) = (self.state.shard(shard).clone(), state.clone());
         self.rewinds.comparisons += 1;
-        self.start(Work::Compare(Box::new(comparison)));
+        self.start(Work::Compare(Box::new(move || compare(&before, &after))));
         let old = self.state.replace(shard, state, push, blocks, decrees);
         self.discard(old);
         debts.into_iter().for_each(|debt| self.quota.inherit(debt));
@@ -61,4 +61,11 @@ impl Sequencer {
         self.acknowledge_endings_everywhere();
         self.answer_revokers();
     }
+}
+
+fn compare(old: &Shard, new: &Shard) -> Undone {
+    let lists = old.directory.lists();
+    let rewound = lists.filter(|(id, list)| !new.directory.entries(*id).starts_with(list));
+    let clerks = old.revoked_clerks.keys().filter(|it| !new.revoked_clerks.contains(it));
+    Undone { accounts: rewound.map(|(id, _)| id).collect(), clerks: clerks.cloned().collect() }
 }

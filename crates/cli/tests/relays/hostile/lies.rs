@@ -273,7 +273,7 @@ fn a_connected_device_saves_a_change_of_retention_at_once() {
 }
 
 #[test]
-fn an_old_removal_that_fools_a_late_joiner_is_exposed_by_those_who_know_better() {
+fn an_old_removal_does_not_fool_a_late_joiner() {
     let mut quay = Quay::open(3);
     let (victim, old) = (quay.id(2), removal_of(&quay, 2));
     quay.grant(0, Intent::Remove(vec![victim, quay.id(1)]));
@@ -281,10 +281,9 @@ fn an_old_removal_that_fools_a_late_joiner_is_exposed_by_those_who_know_better()
     quay.grant(0, Intent::Add(vec![quay.id(1)]));
     quay.say(0, "welcome back", 1..3);
     add_to_turns(&mut quay, old);
-    quay.grant(1, Intent::Rotate);
-    quay.run_until("alarms", |quay| {
-        [0, 2].iter().all(|at| quay.lies(*at) == [RelayMisbehaviour::OldRemoval])
-    });
+    quay.handsets[1].device.request_change(quay.group, Intent::Rotate, now_ms()).unwrap();
+    assert_eq!(first_lie(&mut quay), RelayMisbehaviour::UnwarrantedRemoval);
+    assert_eq!(quay.view(1).member_count(), 3);
 }
 
 #[test]

@@ -79,10 +79,17 @@ fn a_late_joiner_seats_neither_a_revoked_phone_nor_another_device_of_a_spent_inv
     let seat = turns.into_iter().find(|it| !it.seat.is_empty()).unwrap().seat;
     assert!(!dock.commits(late, Turn { seat, ..Turn::default() }));
     let open = dock.invite(3, false);
-    let [spent, unspent] = [used, open].map(|it| dock.forged_seating(&it));
+    let [spent, unspent] = [used, open.clone()].map(|it| dock.forged_seating(&it));
     assert!(!dock.commits(late, spent));
     assert_eq!(dock.anas_place(), Some(vec![]));
-    assert!(dock.commits(late, unspent), "the forged Turns are of no use at all");
+    assert!(!dock.commits(late, unspent), "no node attests a device that never enrolled");
+
+    let seat = Rc::new(RefCell::new(Vec::new()));
+    let withheld = Rc::clone(&seat);
+    dock.alter_turns(move |turn| withheld.borrow_mut().append(&mut turn.seat));
+    dock.enrol_with(open, 5000);
+    let enrolled = Turn { seat: seat.borrow()[..1].into(), ..Turn::default() };
+    assert!(dock.commits(late, enrolled), "the forged Turns are of no use at all");
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! What only the authority's key can tell the nodes, and devices about the nodes.
+
+use std::fs;
+use std::process::Command;
+
+use crate::fleet::{Fleet, eventually};
+use crate::member::{Member, text};
+use crate::rollback::copy_folders;
+
+fn rename(fleet: &Fleet, from: &str, to: &str) {
+    fs::rename(fleet.dir.path().join(from), fleet.dir.path().join(to)).unwrap();
+}
+
+/// Bug A25. The node runs alone, on a disk from before the revocation.
+#[test]
+fn one_node_of_three_gets_no_revoked_phone_added_unless_the_authority_says_that_it_is_the_last() {
+    let mut fleet = Fleet::start(3, "");
+    let (ada, stolen) = (Member::enrol(&fleet, "ada", 0), Member::at(&fleet, "stolen"));
+    let enrolled = stolen.ok(&["enrol", &fleet.invite(&["bram"]).to_code()]);
+    ada.ok(&["create", "Quay"]);
+    copy_folders(&mut fleet, &[0], "data", "backup");
+    fleet.admin(&["revoke", text(&enrolled[0]["device"])]);
+
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    rename(&fleet, "nodes/n0/data", "nodes/n0/true");
+    rename(&fleet, "nodes/n0/backup", "nodes/n0/data");
+    rename(&fleet, "authority", "offline");
+    fleet.launch(0);
+    eventually("n0", || fleet.get(0, "/healthz"));
+    eventually("n0 to run alone", || {
+        fleet.hawser(&["admin", "resume", "--keep-invitations", "--timeout=1s"]);
+        let order = ["admin", "declare-dead", "n1", "n2", "--accept-loss", "--timeout=3s"];
+        fleet.hawser(&order).status.success().then_some(())
+    });
+    let warnings = String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
+    assert!(warnings.contains("count-nodes"), "{warnings}");
+    ada.ok(&["send", "Quay", "the node works"]);
+    ada.fails(&["--timeout=5s", "add", "Quay", "bram"], 4, "not confirmed");
+
+    rename(&fleet, "offline", "authority");
+    fleet.admin(&["count-nodes"]);
+    ada.ok(&["send", "Quay", "welcome"]);
+    stolen.expect("Quay", &["ada: welcome"]);
+}
+
+#[test]
+fn a_device_that_slept_while_five_nodes_became_two_still_adds_people() {
+    let mut fleet = Fleet::start(5, "");
+    let [ada, _] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    fleet.admin(&["remove", "n2", "n3", "n4"]);
+    (2..5).for_each(|node| _ = fleet.end(node, "KILL"));
+    ada.ok(&["create", "Quay", "bram"]);
+}
+
+/// Bug K26.
+#[test]
+fn a_revoked_operator_is_refused_by_every_node_even_before_it_has_its_log() {
+    let mut fleet = Fleet::start(3, "");
+    let copy = "mkdir stolen && cp -a federation.toml operator stolen";
+    assert!(
+        Command::new("sh").args(["-c", copy]).current_dir(&fleet.dir).status().unwrap().success()
+    );
+    let status = ["status", "--federation=stolen"];
+    fleet.admin(&status);
+    fleet.admin_refuses(&["revoke-operators", "--federation=stolen"], "authority.key");
+    fleet.admin(&["revoke-operators"]);
+    fleet.admin_refuses(&status, "has been revoked");
+    fleet.admin_refuses(&["drain", "n0", "--federation=stolen"], "has been revoked");
+    fleet.admin(&["status"]);
+
+    // Both have lost their disks. One has only what it learned, and the other only the new file.
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    fs::copy(fleet.dir.path().join("stolen/federation.toml"), fleet.path(0, "federation.toml"))
+        .unwrap();
+    fs::remove_dir_all(fleet.path(1, "learned")).unwrap();
+    for node in 0..2 {
+        fs::remove_dir_all(fleet.path(node, "data")).unwrap();
+        fleet.launch(node);
+        eventually("a node", || fleet.get(node, "/healthz").filter(|it| it.0 == 200));
+        fleet.admin_refuses(
+            &status,
+            &format!("n{node}: this operator's certificate has been revoked"),
+        );
+    }
+}
