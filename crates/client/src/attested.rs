@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Attestation, Certificate, Found, Lookup};
+use hawser_protocol::wire::{Attestation, Found, Lookup};
 use hawser_protocol::{DeviceId, Trust};
 
 use crate::event::LookupId;
@@ -106,11 +106,12 @@ impl Verdicts {
     /// So it will if the device has been found valid, and a revocation of it has been heard of since.
     pub(crate) fn ask(
         &mut self,
-        certificate: &Certificate,
+        device: DeviceId,
+        handle: &str,
         is_accused: bool,
         now_ms: u64,
     ) -> Option<bool> {
-        let key = (certificate.device(), certificate.handle().to_owned());
+        let key = (device, handle.to_owned());
         let verdict =
             self.given.get(&key).filter(|it| is_fresh(**it, now_ms) && !(it.0 && is_accused));
         if verdict.is_none() {

@@ -128,8 +128,12 @@ impl Context {
     /// they have answered, which this asks them to.
     pub(crate) fn is_valid(&mut self, package: &KeyPackage) -> Option<bool> {
         let certificate = Certificate::in_leaf(&package.leaf_node);
-        let is_accused = self.revoked.contains(&certificate.device());
-        self.verdicts.ask(&certificate, is_accused, self.now_ms)
+        self.verdict(certificate.device(), certificate.handle())
+    }
+
+    /// The same for a device whose certificate has this handle.
+    pub(crate) fn verdict(&mut self, device: DeviceId, handle: &str) -> Option<bool> {
+        self.verdicts.ask(device, handle, self.revoked.contains(&device), self.now_ms)
     }
 
     pub(crate) fn arm(&mut self, repeat: &mut RetryTimer) {

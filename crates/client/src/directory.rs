@@ -15,7 +15,7 @@ use crate::retry_timer::RetryTimer;
 use crate::submissions::Submissions;
 
 /// The most Lookups for verdicts that are unanswered at once.
-const VALIDATIONS: usize = 128;
+pub(crate) const VALIDATIONS: usize = 128;
 
 #[derive(Debug, Default)]
 pub(crate) struct Directory {

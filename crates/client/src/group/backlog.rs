@@ -73,6 +73,7 @@ impl Group {
     /// Runs the lead of a reader that is behind, unless that is in an unusual state.
     pub(super) fn advance_lead(&mut self, cx: &mut Scope) {
         let is_usual = self.known.is_none()
+            && self.provenance.is_none()
             && self.seats.is_empty()
             && self.consent.request().is_none()
             && !self.delayed.is_active()

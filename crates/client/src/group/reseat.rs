@@ -141,7 +141,7 @@ impl Group {
         cx: &mut Scope,
     ) {
         let roster = verdict.next.clone();
-        let Some((member, extensions)) =
+        let Some((member, info)) =
             open_welcome(&body.welcome, &roster, record.time_ms, true, shelf, cx)
         else {
             if self.must_rejoin() && !self.has_current_keys() {
@@ -164,7 +164,7 @@ impl Group {
             );
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
-        self.name.learn_from_welcome(&extensions, cx.group, &roster);
+        self.name.learn_from_welcome(&info.extensions, cx.group, &roster);
         if self.must_rejoin() {
             self.stand(
                 Membership::Watching { roster, blind: self.is_blind(), unreadable: false },

@@ -222,7 +222,7 @@ impl Group {
                     Err(if is_early { Pass::Idle } else { Pass::Unwarranted })
                 }
                 true => {
-                    let welcome = self.mark_request(<_>::default());
+                    let welcome = self.mark_request(self.mark_checked());
                     let gifts = (&welcome, &self.name, &self.escrow);
                     member.commit(gifts, own, &turn, &mut self.pending_commits, cx)
                 }

@@ -1,7 +1,7 @@
 //! Fewer than half of the nodes, with a dead credential, get nobody added to a group.
 
 use bytes::Bytes;
-use hawser_client::{Device, Intent, Outcome};
+use hawser_client::{Device, Hold, Intent, Outcome};
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{DeviceList, Invitation, NodeCount, Notice, Policy, notice, request};
@@ -9,7 +9,7 @@ use hawser_protocol::{Authority, Clerk, GroupId, Terms};
 use hawser_sequencer::Decree;
 
 use crate::recovery::numbered;
-use crate::roll::{add, closed_group, inject, invite, is_in, lose, replace};
+use crate::roll::{add, closed_group, inject, invite, is_in, lose, replace, switch_on};
 use crate::world::{DAY_MS, World, account};
 
 fn list_of(world: &World, phone: usize) -> DeviceList {
@@ -26,7 +26,9 @@ pub(crate) fn fix_truth(world: &mut World, phone: usize) {
 pub(crate) fn show_truth(world: &mut World) {
     let lists = world.attesters.true_lists.clone();
     world.tamper = Box::new(move |_, mut notice| {
-        if let Some(notice::Kind::Found(found)) = &mut notice.kind {
+        if let Some(notice::Kind::Found(found)) = &mut notice.kind
+            && found.lists[0].account == lists[0].account
+        {
             found.lists.clone_from(&lists);
         }
         vec![notice]
@@ -220,13 +222,75 @@ fn a_removal_does_not_wait_for_the_nodes_to_attest_a_seating() {
     assert!(matches!(world.phones[2].outcome(group, rotation), Some(Outcome::Done { .. })));
 }
 
-/// Bug A25. It is the thief who adds, so no honest device has asked about him.
+/// A group that the thief has made with phone 0.
+fn thiefs_group(world: &mut World, stolen: usize) -> GroupId {
+    let group = world.phones[stolen].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    world.request_change(stolen, group, add("p0"));
+    world.run(5000);
+    assert!(is_in(world, 0, group));
+    group
+}
+
+/// Bug A25. Phone 1's adder is valid, but has no more reason to trust the group than phone 1 has.
 #[test]
-#[should_panic(expected = "the thief reads")]
 fn a_captured_relay_with_a_revoked_phone_reads_nothing_in_a_group_of_its_own() {
     let (mut world, _, stolen) = with_revived_phone();
-    let group = world.phones[stolen].device.create_group("", Policy::open(), world.now_ms).unwrap();
-    world.grant(stolen, group, add("p0"));
+    let group = thiefs_group(&mut world, stolen);
+    world.request_change(0, group, add("p1"));
+    world.run(5000);
+    for phone in [0, 1] {
+        world.crash(phone);
+        world.send(phone, group, "for Ana only");
+    }
+    world.run(30_000);
+    show_truth(&mut world);
+    assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
+}
+
+#[test]
+fn nor_does_a_phone_that_the_thief_has_linked_and_left_there() {
+    let (mut world, _, stolen) = with_revived_phone();
+    let link = world.phones[stolen].device.sponsor(DAY_MS, world.now_ms);
+    let impostor = switch_on(&mut world, link);
+    let group = thiefs_group(&mut world, stolen);
+    world.go_offline(0);
+    // The thief's own phones ask for no signatures.
+    world.attesters.captured = 9;
+    world.grant(stolen, group, Intent::Add(vec![world.id(impostor)]));
+    world.grant(impostor, group, Intent::Remove(vec![world.id(stolen)]));
+    world.attesters.captured = 1;
+    show_truth(&mut world);
+    world.go_online(0);
+    let message = world.send(0, group, "for Ana only");
+    world.run(30_000);
+    assert_eq!(world.view(0, group).hold(message), Some(Hold::Revocation));
+    assert_eq!(world.phones[impostor].heard(group), [""; 0], "the thief reads");
+}
+
+#[test]
+fn a_newcomer_whose_adder_has_been_revoked_since_writes_once_the_members_are_attested() {
+    let (mut world, group) = World::with_group(3);
+    let new = world.enrol("zoe");
+    world.settle();
+    world.go_offline(new);
+    world.grant(0, group, add("zoe"));
+    lose(&mut world, 0);
+    world.go_online(new);
+    world.settle();
+    world.send(new, group, "hello");
+    world.run(1000);
+    assert_eq!(world.phones[1].heard(group), ["hello"]);
+}
+
+/// Bug A25. The phone was attested when it was added, and nobody asks about it again.
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn a_captured_relay_cannot_hide_a_members_revocation_for_days() {
+    let (mut world, group, stolen) = with_revived_phone();
+    let truth = std::mem::take(&mut world.attesters.true_lists);
+    world.grant(0, group, add("ana"));
+    world.attesters.true_lists = truth;
+    world.skip_days(2);
     world.send(0, group, "for Ana only");
     world.run(10_000);
     assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
