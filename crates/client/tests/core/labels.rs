@@ -192,6 +192,8 @@ fn a_name_that_was_queued_inside_a_gap_does_not_undo_a_later_one() {
     world.crash(1);
     world.go_online(1);
     world.settle();
+    // The others repeat the name after a random wait, which does not keep them from settling.
+    world.run(10_000);
     (0..3).for_each(|phone| assert_eq!(label(&world, phone, group).0, "later"));
     assert_eq!(failures(&world, 1, group), 1);
 }
