@@ -68,6 +68,11 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable>
     postcard::from_bytes(body(bytes)?).map_err(|_| Unreadable::Malformed)
 }
 
+/// The same, with the version that wrote them.
+pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<(u8, T), Unreadable> {
+    decode(bytes).map(|value| (bytes[0], value))
+}
+
 /// What follows the version byte, if this build reads that version.
 #[inline]
 pub(crate) fn body(bytes: &[u8]) -> Result<&[u8], Unreadable> {
