@@ -200,7 +200,8 @@ impl Shelf {
             let renew = !self.stocked.last_resort
                 || self.stocked.batch != self.ledger.batch
                 || self.is_outlasted(cx)
-                || cx.log_ms().abs_diff(self.ledger.renewed_ms) > RESTOCK_MS;
+                || cx.log_ms().abs_diff(self.ledger.renewed_ms)
+                    > RESTOCK_MS.min(cx.identity.certificate().grant.term_ms / 2);
             if renew || self.is_stale || self.stocked.one_time < wanted.div_ceil(2) {
                 self.stock = Some((Box::new(self.make_stock(wanted, renew, cx)), false));
             }

@@ -111,9 +111,10 @@ fn a_thief_who_fills_a_list_with_links_leaves_its_owner_room_to_renew_for_a_cent
 }
 
 #[test]
-#[should_panic(expected = "a device in use has run out")]
-fn a_device_in_use_can_renew_however_long_its_list_has_grown() {
+fn a_device_can_still_revoke_long_after_its_list_had_room_for_a_renewal() {
     let (mut list, owner) = flooded_list();
-    let renews = (0..5000).all(|_| renew(&mut list, &owner).is_ok());
-    assert!(renews, "a device in use has run out");
+    assert!((0..5000).any(|_| renew(&mut list, &owner).is_err()));
+    let revocation = owner.amend(Action::Revoke(owner.device()), list.head());
+    let entry = ListEntry { event: Some(Event::Amended(revocation)), ..ListEntry::default() };
+    assert_eq!(list.append(entry, 5000 * 365 * DAY_MS), Ok(true), "a device in use has run out");
 }

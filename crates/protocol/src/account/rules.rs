@@ -215,12 +215,15 @@ impl Account {
     }
 
     /// The one test of a device's authority: it has enrolled, has not ended or been replaced, is
-    /// within its term, and signed over this same list.
+    /// within its term, and signed over this same list. A full list takes no renewal, so there a term
+    /// lasts until the relays end it.
     fn signer(&self, id: DeviceId, seen: &ListHead, time_ms: u64) -> Result<&ListedDevice, Denial> {
         let device = self.listed(id)?;
         match device.ended {
             Some((ending, _)) => Err(ending.denial(id)),
-            None if device.valid_until_ms < time_ms => Err(Ending::Expired.denial(id)),
+            None if device.valid_until_ms < time_ms && self.bytes < OPEN_LIST_BYTES => {
+                Err(Ending::Expired.denial(id))
+            }
             None if self.serials.has_replaced(device) => {
                 Err(Reason::Forbidden.because("a recovery code has replaced this device"))
             }

@@ -184,7 +184,7 @@ impl Federation {
         };
         let fallback = self.fallback_address.clone().map(wire::Relay::fallback);
         let mut federation = wire::Federation {
- node_count: None,
+            node_count: None,
             name: self.name.clone(),
             authority_key: self.authority_key.clone().into(),
             tls_root: self.root().to_vec().into(),

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_protocol::limits::OPEN_LIST_BYTES;
 use hawser_protocol::text::name_keys;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::list_entry::Event;
@@ -202,10 +203,22 @@ impl Directory {
         self.inviting.iter_from(&id).map(|(id, ())| *id)
     }
 
-    /// The valid devices whose terms ended before this time.
+    /// The valid devices whose terms ended before this time, but for those that are excused.
     pub(crate) fn overdue(&self, time_ms: u64) -> impl Iterator<Item = DeviceId> {
         let terms = self.terms.iter().map(|(term, ())| term);
-        terms.take_while(move |(until_ms, _)| *until_ms < time_ms).map(|(_, device)| *device)
+        let over = terms.take_while(move |(until_ms, _)| *until_ms < time_ms);
+        over.map(|(_, device)| *device).filter(move |device| !self.is_excused(*device, time_ms))
+    }
+
+    /// Whether a device is in use, and its list has no room for a renewal. Its term then runs from when
+    /// it last replaced its last resort, as every device does that connects after half a term, if not sooner.
+    fn is_excused(&self, id: DeviceId, time_ms: u64) -> bool {
+        self.device(id).is_some_and(|device| {
+            let grant = Certificate::decode(self.certificate(device)).unwrap_or_default().grant;
+            let bytes = || self.entries(device.account).iter().map(Bytes::len).sum::<usize>();
+            time_ms <= device.last_resort_ms.saturating_add(grant.term_ms)
+                && bytes() >= OPEN_LIST_BYTES
+        })
     }
 
     /// Refuses to open an account under a handle that is taken. That is final, as none is given up.
@@ -292,5 +305,42 @@ impl Directory {
         if ended.is_none() {
             self.terms.insert((valid_until_ms, id), ());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_mls::SigningKey;
+    use hawser_mls::rand_core::SeedableRng;
+    use hawser_protocol::limits::DAY_MS;
+    use hawser_protocol::{Authority, Identity, Terms};
+
+    use super::*;
+
+    /// Bug N114. The padding stands for thousands of entries.
+    #[test]
+    fn a_device_whose_list_is_full_expires_only_after_a_whole_term_unused() {
+        let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(1);
+        let (authority, id) =
+            (Authority::new(SigningKey::generate(rng)), AccountId::from_seed("ana", &[]));
+        let invitation = authority.invite(<_>::default(), Terms::new(id, "ana", 0), rng).unwrap();
+        let phone = Identity::enrol_unchecked(&invitation, SigningKey::generate(rng)).unwrap();
+        let entry =
+            ListEntry { event: Some(Event::Enrolled(phone.enrolment().clone())), ..<_>::default() };
+        let mut directory = Directory::default();
+        directory.append(id, entry, None, "ana", 0, Ok(())).unwrap();
+        directory.device_mut(phone.device()).unwrap().stock(
+            1,
+            0,
+            "package".into(),
+            700 * DAY_MS,
+            0,
+        );
+        let overdue = |it: &Directory| [731, 1431].map(|day| it.overdue(day * DAY_MS).count());
+        assert_eq!(overdue(&directory), [1, 1]);
+
+        let padded = [directory.entries(id), &[vec![0; OPEN_LIST_BYTES].into()]].concat();
+        directory.lists.insert(id, padded.into());
+        assert_eq!(overdue(&directory), [0, 1]);
     }
 }

@@ -44,7 +44,9 @@ fn is_added_after(term_days: u64, absences: &[u64]) -> bool {
         world.settle();
         world.go_offline(away);
         // The others connect in time to renew.
-        [days / 2, days - days / 2].into_iter().for_each(|days| world.skip_days_losing_commits(days));
+        [days / 2, days - days / 2]
+            .into_iter()
+            .for_each(|days| world.skip_days_losing_commits(days));
     }
     let outcome = world.grant(0, group, add("away"));
     world.go_online(away);
