@@ -4,7 +4,7 @@ Bug: A25
 
 Found by: the independent review of `48cb672`, by reading, for its ledger of known faults. SECURITY.md already stated it, and who first saw it is not recorded.
 
-Open: Someone who holds both a relay and a dead credential, such as a revoked phone or a used invitation, can pose as its owner to a device that has not been shown the credential's end in the owner's true list, has forgotten that list, or was shown a false one first, and so read what that device and the groups to which it adds the thief write.
+Open: A captured relay can hide a member's revocation from devices that hear no other relay, and a false snapshot from it revives dead credentials once most nodes have restarted.
 
 **How it showed.** It had only been read. In the first test, Ana revokes a stolen phone and goes offline. The relay goes back to its state from
 before that. A member who has not seen her list adds "ana" to a group, and the stolen phone reads the next message.
@@ -19,7 +19,7 @@ The thief could also revoke Ana's real phone in such a list, and a device that l
 **Cause.** A device list is signed and hash-chained, so a relay cannot forge an entry. But every prefix of the list is a valid list too, the keys of a revoked phone
 can continue that prefix, and only the relay says which list is the latest. Devices remembered revocations, and not the lists that held them.
 
-**Fix.** Once a device has seen a revocation in an account's list, it remembers that account's devices, their invitations, and which are revoked. In any later list, a new device is an
+**First fix.** Once a device has seen a revocation in an account's list, it remembers that account's devices, their invitations, and which are revoked. In any later list, a new device is an
 *impostor* if a revoked device or an impostor linked it, or if its invitation was another's. A revocation that one of those signed is not believed.
 
 - An adder leaves impostors out, and raises an alarm, as it does for a list in which the revoked phone is valid.
@@ -31,13 +31,18 @@ can continue that prefix, and only the relay says which list is the latest. Devi
 Pinning each list's head would have been simpler. But a list also forks when the relays are restored from a backup, and its owner could then never be added again.
 A shorter or forked list in which no dead credential is valid or has acted gains a thief nothing.
 
-**What cannot be fixed.** A device that has never heard of the revocation receives exactly the bytes that it would have received had Ana revoked nothing. A captured relay
-can keep it so, by dropping every message of those who know. No check on that device can tell the two cases apart. It needs word from a party that the relay does not control: an independent witness that co-signs
-the heads of lists, or a recent signature by each of Ana's valid devices. The first is a new service. The second would keep a person from being added
-while any device of theirs is offline, and the stolen phone could sign a list in which the others are revoked.
+**Second fix.** [A majority of the nodes attests each list](../decisions/a-majority-attests-device-lists.md), and a device adds nobody, and writes in no new group, without that. The first fix stays, for when all the nodes have been restored from a backup.
+The cases below that were expected to fail now pass while most nodes are honest. `one_node_of_three_gets_no_revoked_phone_added_unless_the_authority_says_that_it_is_the_last` shows it on real processes,
+and `a_captured_relay_with_a_revoked_phone_reads_nothing_in_a_group_of_its_own` covers a thief who does the adding.
+
+**Tried.** That fix leaves two cases.
+
+- Nobody asks again about a device that was valid when it was added. If it is then revoked, a captured relay can leave the departure out of the log that it shows (`a_captured_relay_cannot_hide_a_members_revocation_for_days`, expected to fail).
+  To close that, each sender would have to have every member attested every so often, or the nodes would have to sign each group's head. Neither was built.
+- Replication trusts a leader's snapshot. A node attests no list that one has rewound (`a_node_does_not_attest_a_list_that_a_snapshot_has_rewound`), but only until it restarts, and a node with an empty disk has nothing to compare.
 
 **What was tried and undone.** A device that has the evidence of the revocation, and was never shown the true list, refuses the revoked phone but not an impostor. To demand a list that reaches the head which the revoker signed gains nothing.
-The thief keeps that prefix, links a phone, and appends the owner's very revocation, which need not be signed over the latest head. `a_device_that_has_only_the_evidence_of_a_revocation_adds_no_phone_that_the_thief_has_enrolled` does that, and is expected to fail.
+The thief keeps that prefix, links a phone, and appends the owner's very revocation, which need not be signed over the latest head. `a_device_that_has_only_the_evidence_of_a_revocation_adds_no_phone_that_the_thief_has_enrolled` does that.
 
 We then built a stricter rule: add nothing that the revoked phone linked after that head. It made that test pass. But an honest relay serves the same list when a phone is linked just as its sponsor is revoked, and that phone was then never added.
 `a_phone_that_was_linked_just_as_its_sponsor_was_revoked_is_written_to` failed with the rule, and is kept. By reading, the thief also has three ways round it.
@@ -49,7 +54,7 @@ We then built a stricter rule: add nothing that the revoked phone linked after t
 **Lists with no revocation** were at first not remembered. So a device that had seen such a true list still believed one that started again from the used invitation, although SECURITY.md says that it refuses it.
 Now it remembers its own list and every one that it looks up by a whole handle, as it does to add somebody. `a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has_enrolled` fails without that.
 Such lists are forgotten first (`lists_with_no_revocation_do_not_crowd_out_one_that_has_one`). They hold no message and cause no Lookup, since otherwise every new phone in a group would cost a Lookup by each member that knows its owner.
-So they protect only the device's own additions, and only for the latest 1,024 accounts. `a_device_refuses_a_used_invitation_however_many_lists_it_has_seen_since` is expected to fail. Any bound on the device's storage leaves that case.
+So they protect only the device's own additions, and only for the latest 1,024 accounts. `a_device_refuses_a_used_invitation_however_many_lists_it_has_seen_since` needed the second fix.
 
 **That change, attacked independently,** had opened a hole. A device that was shown a fork first remembered the thief's phone as sound, and still wrote to it after it had seen the true list with the revocation.
 Now the list that has an account's first revocation takes the place of the earlier ones. A device that it lacks is judged afresh, and only its invitation is remembered.
@@ -57,12 +62,12 @@ Now the list that has an account's first revocation takes the place of the earli
 `an_invitation_stays_used_when_the_list_with_the_first_revocation_lacks_its_phone` and `a_phone_whose_enrolment_a_restore_of_the_relays_has_lost_is_added_when_it_is_back`.
 The reshaped test for the used invitation fails without its fix, and tests in `forks.rs` still fail when the rule for sponsors, for invitations, for a thief's revocations or for what is forgotten first is taken out.
 
-**A false list that comes first** still wins if it has a revocation of its own, or claims the invitation. Of two phones that claim one invitation, the device believes the one that it saw first, as nothing tells them apart, and refuses the other.
-`a_device_that_was_shown_a_false_list_first_adds_no_thief_once_it_has_seen_the_true_one` is expected to fail.
+**A false list that comes first,** and that most nodes attest, still wins if it has a revocation of its own, or claims the invitation. Of two phones that claim one invitation, the device believes the one that it saw first, as nothing tells them apart, and refuses the other.
+`a_device_that_was_shown_a_false_list_first_adds_no_thief_once_it_has_seen_the_true_one` needed the second fix.
 
 In one order of lists a device is worse off for remembering those with no revocation. If such a list is false and comes first, the true one looks like the fork, and its revocation is not believed.
-The device then writes to the thief, whom it used to refuse. `a_true_revocation_is_believed_after_a_false_list_that_has_none` is expected to fail, and its assertion holds if no such list is remembered.
-The change was kept, since that gives a thief no new power: a revocation of a spare phone in the false list always had the same effect (`a_true_revocation_is_believed_after_a_false_list_that_has_one_of_its_own`, also expected to fail).
+The device then writes to the thief, whom it used to refuse. `a_true_revocation_is_believed_after_a_false_list_that_has_none` needed the second fix.
+The change was kept, since that gives a thief no new power: a revocation of a spare phone in the false list always had the same effect (`a_true_revocation_is_believed_after_a_false_list_that_has_one_of_its_own`).
 To undo it would let the thief in after the true list too. The independent check that found this saw no honest phone evicted from an account that has had no revocation, after a false list or after a restore.
 
 **What was not built.** A member that finds an impostor and may not remove it does not tell the others. Its bare word would let any member halt a group, so it would have to send both lists, which can exceed a message.
@@ -77,7 +82,7 @@ take the second for an impostor. It then needs a new invitation.
 `the_owner_revokes_the_thiefs_new_phone_as_soon_as_she_is_shown_it` and `a_device_that_has_seen_a_revocation_does_not_believe_one_that_the_thief_has_made_since`.
 `a_replacement_phone_is_written_to_even_after_the_relays_have_been_restored_from_a_backup` is the control.
 `a_true_list_that_news_of_a_revocation_has_overtaken_raises_no_alarm` covers a race with an honest relay, after which the device asks again.
-`a_captured_relay_with_a_revoked_phone_cannot_add_a_reader`, in which no member has heard of the revocation, is expected to fail.
+`a_captured_relay_with_a_revoked_phone_cannot_add_a_reader`, in which no member has heard of the revocation, needed the second fix.
 
 **Attacked independently.** That found [N61](n61-a-relay-had-an-honest-phone-evicted.md) and [N70](n70-a-replacement-phone-kept-an-old-name.md). If a restore of the relays loses a revocation, members that know of it
 also hold their messages to that person's new devices, until it is made again (`messages_that_a_restore_of_the_relays_has_held_go_once_the_operator_revokes_again`).

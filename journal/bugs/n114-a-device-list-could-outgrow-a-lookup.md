@@ -4,8 +4,6 @@ Bug: N114
 
 Found by: not recorded.
 
-Open: A device cannot renew once its account's list has 3.75 MiB, so it expires although it is in use. That takes thousands of linked devices, and then hundreds of renewals.
-
 **How it showed.** An account that linked and revoked a phone every day for twelve years had a list of over 5 MB, and a relay refuses the Lookup of one over 4 MiB.
 A member that has seen a revocation in an account [writes nothing](a25-a-captured-relay-can-revive-a-revoked-phone.md) to a new device of it until it has the list. So, by reading, that account could hold its messages for as long as the device was a member.
 
@@ -22,8 +20,8 @@ So a thief could fill a fifteen-year-old account's list at once, and the owner's
 (`a_thief_who_fills_a_list_with_links_leaves_its_owner_room_to_renew_for_a_century`). After such a theft, her new phones need the authority's invitations.
 A second check saw that test fail with one limit for both, and found by reading no quicker way to use up the room between the two.
 
-**What is left.** Promise D36 says that a device in use never runs out, and in a full list it does. The expected failure is `a_device_in_use_can_renew_however_long_its_list_has_grown`.
-In it, the one phone that is left renews 1,272 times after links have stopped, which is as many years with the default term. More devices, or shorter terms, use that room sooner.
+**What that left.** Promise D36 says that a device in use never runs out, and in a full list it did.
+In a test, the one phone that is left renews 1,272 times after links have stopped, which is as many years with the default term. More devices, or shorter terms, use that room sooner.
 
 Two changes to the rules were built, and each made that test pass. Both were taken out again.
 
@@ -33,5 +31,10 @@ Two changes to the rules were built, and each made that test pass. Both were tak
   A thief can nearly fill a list, and D36 also promises expiry, so this gives up a protection against lost phones to keep a device in service.
 
 Larger limits only move the bound. While a term is finite, each renewal is an entry in an append-only list, and that list must fit in one notice, some renewal has to be refused.
-So a fix needs lists that are fetched in parts, or renewals that are kept outside the hash chain. The first lets any account make others download and verify a list of any length.
-The second changes how every device checks that a signer was within its term. Either is a new protocol, and neither was built.
+
+**Second fix.** A device in a full list needs no renewal. An expiry was always the relays' word, and they already log when each device last replaced its last resort, which it does whenever it connects after 20 days or half its term.
+So they expire it only a whole term after that, and a full list takes what it signs until then. A lost phone still expires.
+
+**Cost.** Such a device's own list shows a term that is over. Earlier releases refuse a full list once it has an entry that was signed after its signer's term.
+
+**Tests.** `a_device_whose_list_is_full_expires_only_after_a_whole_term_unused` and `a_device_can_still_revoke_long_after_its_list_had_room_for_a_renewal`. Neither runs a relay.

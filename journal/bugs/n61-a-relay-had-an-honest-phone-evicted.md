@@ -4,7 +4,7 @@ Bug: N61
 
 Found by: an independent attack on the fix of A25.
 
-Open: After a phone is revoked, a captured relay can make others distrust a phone that it had honestly linked, or with the revoked phone's keys any phone of that person; they do not add it, and hold their messages until it is removed, so its owner must enrol it afresh.
+Open: With a revoked phone's or clerk's key, a captured relay can put a false revocation in a group's log; the phone is removed there, and those who read it may refuse it until its owner enrols it afresh.
 
 **How it showed.** Ana's first phone linked a second, and the operator later revoked the first. The relay showed that revocation in a list from which it had cut the second phone, and then showed the true list.
 An admin's device removed the second phone from its group, and Ana's tablet revoked it. No thief took part, and no user was asked.
@@ -17,18 +17,22 @@ The same goes for the devices that it has linked. Any other is still not added a
 
 **Cost.** If the operator revoked the stolen phone, a member now has to remove the thief's new one by hand, or its owner has to revoke it. Messages wait until then.
 
-**What cannot be fixed.** The device is shown exactly the same two lists if the first is true, and a thief has linked the second phone in a fork. To believe the later list would bring A25 back.
-A head in the authority's order would narrow this, but the operator too has the list only from a relay.
+**Second fix.** [A majority of the nodes attests each list](../decisions/a-majority-attests-device-lists.md), so a cut list is not taken. A device remembers a revocation in its own list only once it has had that list attested too.
+And it forgets a revocation that no list has shown, if an attested list has the phone as valid and the revoker is known to be revoked. That costs one Lookup by each of a person's devices after each revocation.
 
-For the same reason, a relay can still have a phone evicted if the device that revoked its sponsor had never been shown it. That is what the revoker signed, and a relay that was captured earlier could have
+A relay can still have a phone evicted if the device that revoked its sponsor had never been shown it. That is what the revoker signed, and a relay that was captured earlier could have
 put the enrolment after the revocation.
 
-**Tests.** `a_relay_alone_cannot_have_an_honest_phone_removed` and `a_relay_alone_cannot_have_an_honest_phone_revoked`. `a_relay_alone_cannot_have_an_honest_phone_refused_for_good` is expected to fail.
+**Tests.** `a_relay_alone_cannot_have_an_honest_phone_removed` and `a_relay_alone_cannot_have_an_honest_phone_revoked`. `a_relay_alone_cannot_have_an_honest_phone_refused_for_good` and
+`a_revocation_that_the_thief_has_put_in_a_groups_log_is_not_believed_for_good` needed the second fix.
 
 **Attacked independently.** The fix held against cut lists. But a device still revoked an honest phone [on a relay's word that it had expired](n86-a-phone-repeated-the-wrong-revocations.md), and the command line [could not revoke](n88-an-impostor-could-not-be-revoked.md) an impostor by hand. Both are fixed.
 
-One more way is open. A revocation that the revoked phone signs is not believed in a list, but it is in a group's log, and for good. To disbelieve it there would gain nothing, as the thief can have a new phone sign it, which a member cannot tell from the owner's without a list.
-It would also let a thief who strikes first have the owner's true revocation disbelieved, and so read on. To refuse both phones is the safe side. `a_revocation_that_the_thief_has_put_in_a_groups_log_is_not_believed_for_good` is expected to fail.
+**Proof.** One way is open: the thief links a phone in his fork, and that one signs the revocation. A member then holds a revocation of phone X by phone Y, and an attested list in which X is valid and Y is absent.
+It holds the same if Y is Ana's new phone, X is stolen, and a restore of the relays has lost Y's enrolment and its revocation. To forget the revocation in the first case is to write to the thief in the second, which takes no captured relay.
+So X stays refused. A clerk's revocation is the same, as the clerk may have been revoked after it signed. Nor can members have a revocation attested before they remove the phone, without making every removal of a stolen phone wait
+for all shards and a majority's signatures. `a_revocation_by_a_phone_that_the_thief_has_linked_is_not_believed_for_good` is expected to fail.
+This covers what a device can decide unaided. A statement by the authority that clears X would work, and was not built: it asks as much of the operator as a new invitation does.
 
 **A narrowing that was undone.** When devices began to remember [lists that have no revocation](a25-a-captured-relay-can-revive-a-revoked-phone.md), one that had seen the honest phone in such a list went on trusting it after the cut list.
 But it also went on trusting a thief's phone that it had first seen in a fork, as the two cases look the same. So that was undone, and with it its test and a change to the scene of the first three tests above, which is again as it was.
