@@ -15,5 +15,5 @@ The test is `a_revoked_operator_is_refused_by_every_node_even_before_it_has_its_
 The test is `an_old_removal_does_not_fool_a_late_joiner`, which used to assert that it did. A Removal of a whole person that release 0.1.0 signed can still mislead a late joiner, as that release kept no record of when a person joined.
 
 **The room for files.** The daily allowance was each node's own, in memory, and nothing counted what a person held. Each stored part now names its payer and size in spare bits of its mark, so the count is replicated
-and needs no new format. A person is refused once she holds more than is left, of `files.total_gib` or on a majority of the disks. So she gets at most half. The disks' room is counted as if each node held a whole copy,
+and needs no new format. A person is refused once she holds more than is left, of `files.total_gib` or on a majority of the disks. So she gets at most half, but always 25 MiB, which is one file. The disks' room is counted as if each node held a whole copy,
 which understates it in a large cluster. Parts that earlier releases stored count against nobody. The test is `one_person_leaves_room_for_the_files_of_others_until_hers_expire`.

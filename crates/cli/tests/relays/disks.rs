@@ -127,11 +127,8 @@ fn a_full_cluster_refuses_files_then_messages_still_removes_and_resumes_when_his
     fs::write(&path, &file).unwrap();
     let attach = || attempt(&ada, &["attach", "Quay", path.to_str().unwrap()]);
     let (code, error) = std::iter::repeat_with(attach).take(40).find(|it| it.0 != 0).unwrap();
-    assert!(code == 3 && error.contains("left for others"), "{code}: {error}");
-    volumes.iter().for_each(|volume| volume.leave_free(8 * MIB));
-    await_status(&fleet, "files are refused");
-    let (code, error) = attempt(&bram, &["attach", "Quay", path.to_str().unwrap()]);
     assert!(code == 3 && error.contains("no room for more files"), "{code}: {error}");
+    await_status(&fleet, "files are refused");
     ada.ok(&["send", "Quay", "texts still go"]);
 
     // The fleet's reserve is 6 MiB. With few texts before it, trimming the log gives little back.

@@ -3,6 +3,7 @@
 mod backlog;
 mod losses;
 mod removals;
+mod shares;
 mod trees;
 
 use hawser_archive::SpaceLevel;
@@ -26,13 +27,6 @@ fn has_seen(world: &World, test: impl Fn(&Event) -> bool) -> bool {
     world.phones[0].diary.events.iter().any(|(_, event)| test(event))
 }
 
-fn was_refused(world: &World, phone: usize, saying: &str) -> bool {
-    world.phones[phone].diary.events.iter().any(|(_, event)| {
-        matches!(event, Event::Group(_, GroupEvent::Failed { failure: Failure::Refused(why), .. })
-            if why.detail.contains(saying))
-    })
-}
-
 fn unsent(world: &World, group: GroupId) -> usize {
     world.phones[0].device.group(group).unwrap().unsent().count()
 }
@@ -46,10 +40,10 @@ fn request_change(world: &mut World, group: GroupId, intent: Intent) {
     run_for(world, 5000);
 }
 
-fn attach(world: &mut World, phone: usize, group: GroupId, name: String) {
+fn attach(world: &mut World, group: GroupId, name: String) {
     let file = file_content(&name, 200_000);
     let text = Text { file: Some(Attachment { name, ..Attachment::default() }), ..Text::default() };
-    world.with_device(phone, |phone, now_ms| {
+    world.with_device(0, |phone, now_ms| {
         let (id, payload) = phone.device.send_file(group, text, &file, now_ms).unwrap();
         phone.diary.commands.push(Command { group, id, order: Order::Send(payload) });
     });
@@ -67,9 +61,13 @@ fn talk(world: &mut World, group: GroupId, label: String) {
 
 /// Phones 0 and 1 are one person's. Phone 0 has made a group of all four.
 fn small_cluster(seed: u64) -> (World, GroupId) {
+    cluster_with_disks(seed, CAPACITY_BYTES)
+}
+
+fn cluster_with_disks(seed: u64, capacity_bytes: u64) -> (World, GroupId) {
     let mut dice = Dice::new(seed);
     let drawn = Shape::draw(&mut dice, Variant::default());
-    let (nodes, volume_bytes) = (3 + 2 * (seed as usize % 2), Some(CAPACITY_BYTES));
+    let (nodes, volume_bytes) = (3 + 2 * (seed as usize % 2), Some(capacity_bytes));
     let shape = Shape { nodes, phones: 4, credit_bytes: 1 << 20, volume_bytes, ..drawn };
     let mut world = World::new(shape, dice);
     run_for(&mut world, 10_000);
@@ -89,18 +87,18 @@ fn files_stop_and_then_messages_but_not_removals_and_expiry_lets_all_resume() {
     for seed in 0..8 {
         let (mut world, group) = small_cluster(seed);
         let world = &mut world;
+        let is_refusal = |it: &Event| {
+            matches!(it, Event::Group(_, GroupEvent::Failed { failure: Failure::Refused(_), .. }))
+        };
         for count in 0.. {
             assert!(count < 200, "seed {seed}: files are never refused");
-            attach(world, 0, group, format!("f{count}"));
-            // Her share of the room ends first, so messages fill the rest.
-            if was_refused(world, 0, "") {
-                talk(world, group, format!("in place of f{count}"));
-                run_for(world, 2000);
-            }
-            if was_refused(world, 0, "no room for more files") && level(world) > SpaceLevel::Ample {
+            attach(world, group, format!("f{count}"));
+            if has_seen(world, is_refusal) {
                 break;
             }
         }
+        talk(world, group, "after the last file".into());
+        run_for(world, 2000);
         assert_eq!((level(world), unsent(world, group)), (SpaceLevel::NoFiles, 0), "seed {seed}");
 
         // Trimming the log gives back some room, so the first refusals do not last.
@@ -132,25 +130,4 @@ fn files_stop_and_then_messages_but_not_removals_and_expiry_lets_all_resume() {
         assert_eq!(unsent(world, group), 0);
         assert!(has_seen(world, |it| *it == Event::RelaysFull(false)));
     }
-}
-
-/// Bug K26.
-#[test]
-fn one_person_leaves_room_for_the_files_of_others_until_hers_expire() {
-    let (mut world, group) = small_cluster(0);
-    let world = &mut world;
-    (0..40).for_each(|count| attach(world, count % 2, group, format!("f{count}")));
-    attach(world, 2, group, "another's".into());
-    assert_eq!([0, 1, 2].map(|phone| was_refused(world, phone, "")), [true, true, false]);
-
-    let person = world.phones[0].device.account().high;
-    let held = |world: &World| world.servers[1].node().unwrap().archive().blob_bytes_of(person);
-    let before = held(world);
-    world.stop(1, crate::world::End::Killed);
-    world.start(1);
-    run_for(world, 20_000);
-    assert!(before > 0 && held(world) == before);
-    world.skipped_ms += 32 * DAY_MS;
-    run_for(world, 60_000);
-    assert_eq!(held(world), 0);
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_archive::{Blob, BlobName, ShardId, SpaceLevel};
-use hawser_protocol::limits::{PART_BYTES, PERSON_UPLOADS, SLICE_BYTES};
+use hawser_protocol::limits::{FILE_BYTES, PART_BYTES, PERSON_UPLOADS, SLICE_BYTES};
 use hawser_protocol::wire::{Reason, Receipt, Request, Upload};
 use hawser_protocol::{AccountId, Denial, DeviceId};
 use hawser_sequencer::Origin;
@@ -143,8 +143,9 @@ impl Node {
         if self.space_level() >= SpaceLevel::NoFiles || left == 0 {
             return Err(Reason::TooLarge.because("the relays have no room for more files"));
         }
-        // So one person gets at most half of the room, and the next half of the rest.
-        if self.archive.blob_bytes_of(person.high) > left.min(self.file_room_bytes()) {
+        // So one person gets at most half of the room, and the next half of the rest, or else one file.
+        let share = left.min(self.file_room_bytes()).max(FILE_BYTES as u64);
+        if self.archive.blob_bytes_of(person.high) > share {
             return Err(Reason::TooLarge
                 .because("your files take more of the relays' room than is left for others"));
         }
