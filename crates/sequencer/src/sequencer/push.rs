@@ -6,12 +6,17 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use super::Sequencer;
 use crate::entry::{Action, Alert};
 use crate::origin::{Now, Origin};
-use crate::push::{Push, PushOutcome};
+use crate::push::{Push, PushOutcome, Reported};
 
 impl Sequencer {
     /// The next push to send. Each must be answered with [`Self::handle_push_outcome`].
     pub fn poll_push(&mut self) -> Option<Push> {
         self.push.pushes.pop_front()
+    }
+
+    /// The next [check](Push::is_check) to make, which is answered in the same way.
+    pub fn poll_push_check(&mut self) -> Option<Push> {
+        self.push.services.checks.pop_front()
     }
 
     /// Takes the end of a try at a push.
@@ -27,11 +32,22 @@ impl Sequencer {
         report: PushReport,
     ) -> Result<(), Denial> {
         let id = report.id;
-        if self.push.handle_report(from, report, &self.state, self.now.instant)? {
-            self.notify(from, PushSaved { id });
+        match self.push.handle_report(from, report, &self.state, self.now.instant)? {
+            Reported::Saved => self.answer_push_report(from, id),
+            Reported::Proposed => {}
+            Reported::Overtaken(time_ms) => {
+                self.notify(from, PushSaved { id, is_forbidden: None, overtaken_ms: Some(time_ms) })
+            }
         }
         self.propose_for_push();
         Ok(())
+    }
+
+    pub(super) fn answer_push_report(&mut self, to: Origin, id: u64) {
+        let subscriber = self.state.subscriber(to.device);
+        let is_forbidden =
+            subscriber.and_then(|it| self.push.services.is_forbidden(&it.subscription));
+        self.notify(to, PushSaved { id, is_forbidden, overtaken_ms: None });
     }
 
     /// What to log with an alerting message. It can mention only other people's members who can read it.
