@@ -11,15 +11,18 @@ use crate::disks::await_status;
 use crate::fleet::{FORGETFUL, Fleet, eventually};
 use crate::phone::{GROUP, Phone, texts};
 
+pub(crate) fn has_stored_all(fleet: &Fleet, node: usize) -> bool {
+    ["archive_unsettled_shards", "archive_unstored_bytes"].map(|it| fleet.metric(node, it))
+        == [0; 2]
+}
+
 /// Waits until these nodes have all of the group in the archive, and next to none in the log.
 pub(crate) fn await_archived(fleet: &Fleet, nodes: Range<usize>) {
     for node in nodes {
         eventually("history to leave the log", || {
             let shard = fleet.shard(node, GROUP);
             let kept = (shard["applied"].as_u64()? + 1) - shard["first_index"].as_u64()?;
-            let settled = fleet.metric(node, "archive_unsettled_shards") == 0;
-            (kept < 20 && settled && fleet.metric(node, "archive_unstored_bytes") == 0)
-                .then_some(())
+            (kept < 20 && has_stored_all(fleet, node)).then_some(())
         });
     }
 }

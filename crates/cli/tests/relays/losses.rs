@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::disks::{Volume, await_status, volumes};
 use crate::fleet::{FORGETFUL, Fleet, HAWSER, eventually};
-use crate::history::await_archived;
+use crate::history::{await_archived, has_stored_all};
 use crate::member::Member;
 use crate::phone::{Phone, texts};
 
@@ -231,7 +231,8 @@ fn with_two_of_seven_dead_and_one_file_stored_every_change_finishes() {
     rand::fill(&mut file[..]);
     fs::write(&path, &file).unwrap();
     ada.ok(&["attach", "Quay", path.to_str().unwrap()]);
-    await_archived(&fleet, 0..7);
+    // Too little has been logged for the logs to be trimmed, and no file is in them.
+    eventually("the archive", || (0..7).all(|node| has_stored_all(&fleet, node)).then_some(()));
     (0..2).for_each(|node| _ = fleet.end(node, "KILL"));
     (0..2).for_each(|_| fleet.spare());
 
