@@ -18,6 +18,7 @@ use rustls::pki_types::CertificateDer;
 use super::acks::{Ack, Held};
 use super::config::{self, FROM_RELAY_BYTES, MOST_TRANSMITS, PACKET_BYTES};
 use super::framing::{self, Reassembler};
+use super::goodput::Goodput;
 use super::socket::Socket;
 use super::stream::Stream;
 use super::waiting::{Clock, QUEUED};
@@ -65,6 +66,7 @@ impl Dialer {
             progress,
             failure,
             owes_ack: false,
+            goodput: Goodput::default(),
         };
         let mut client = Client { socket, state };
         client.transmit(now);
@@ -90,6 +92,7 @@ struct State {
     held: Option<Held>,
     heard: Option<Instant>,
     progress: u64,
+    goodput: Goodput,
     /// A packet has come that must not wait, so no later one in its batch may begin a delay.
     owes_ack: bool,
     failure: Option<io::Error>,
@@ -153,6 +156,11 @@ impl Client {
         self.state.held.is_some() || self.state.stream.connection.poll_timeout().is_none()
     }
 
+    /// Whether its path has dropped packets while carrying little, although there was more to carry.
+    pub fn is_throttled(&self) -> bool {
+        self.state.goodput.is_throttled
+    }
+
     /// Has a queued handshake send again, which will show if its relay has gone.
     pub fn end_waiting(&mut self) {
         self.state.clock.set_stopped(false);
@@ -176,6 +184,10 @@ impl Client {
 
     /// Tells the relay that the connection is over, in one packet that is not sent again.
     pub fn close(&mut self) {
+        // A relay keeps nothing of a handshake before its Retry has been answered.
+        if self.state.heard.is_none() {
+            return;
+        }
         let now = self.state.clock.now();
         self.state.held = None;
         self.state.stream.connection.close(now, 0u8.into(), Bytes::new());
@@ -221,12 +233,21 @@ impl State {
         let (from, len) = (connection.remote_address(), packet.len());
         let event = self.endpoint.handle(now, from, None, None, packet, &mut Vec::new());
         let Some(DatagramEvent::ConnectionEvent(_, event)) = event else { return };
+        let lost = connection.stats().path.lost_packets;
         connection.handle_event(event);
+        let lost = connection.stats().path.lost_packets - lost;
         let is_first = self.heard.replace(Instant::now()).is_none();
         let has_advanced =
             self.stream.handle_events(&mut self.endpoint) && self.read(limit, arrived);
         self.progress += u64::from(is_first || has_advanced);
         // Any other packet follows a gap, or is a probe.
+        let follows_gap = !has_advanced && len > PACKET_BYTES / 2;
+        if !self.stream.connection.is_handshaking() {
+            let is_sending =
+                held.is_none() && !has_advanced && self.stream.connection.poll_timeout().is_some();
+            let is_busy = follows_gap || is_sending || self.reassembler.held_bytes() > 0;
+            self.goodput.note_packet(now, lost + u64::from(follows_gap), is_busy);
+        }
         let may_wait = has_advanced && self.reassembler.ack() == Ack::Delayed;
         self.held = held.filter(|_| may_wait && !self.owes_ack).and_then(|held| held.and(len));
         self.owes_ack = self.held.is_none();

@@ -93,6 +93,10 @@ impl Quic {
         self.lock().client.heard().is_some()
     }
 
+    pub(super) fn is_throttled(&self) -> bool {
+        self.lock().client.is_throttled()
+    }
+
     pub(super) fn certificate(&self) -> Option<CertificateDer<'static>> {
         self.lock().client.certificate()
     }
