@@ -10,8 +10,8 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use super::Replica;
+use super::confirmation::Rounds;
 use super::dissemination::Dissemination;
-use super::lease::Lease;
 use super::replication::{Follower, LAG_BEATS};
 use crate::context::Context;
 use crate::event::Event;
@@ -39,7 +39,9 @@ pub enum ProposeError {
 pub(super) struct Leadership {
     term: u64,
     pub(super) phase: Phase,
-    pub(super) lease: Lease,
+    /// On the context's waking clock.
+    pub(super) elected: Duration,
+    pub(super) rounds: Rounds,
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
     pub(super) dissemination: Dissemination,
@@ -54,6 +56,8 @@ pub(super) enum Phase {
     Open {
         uncommitted_bytes: usize,
     },
+    /// Closed while it commits its backlog, and then changes the voters.
+    Reconfiguring,
     /// Handing over, and giving up on that at this time.
     Transferring(Duration),
 }
@@ -117,12 +121,6 @@ impl Replica {
         self.leadership.as_ref().map(|leadership| leadership.phase)
     }
 
-    /// The lease of a leader that is open. A quorum has then answered it since its election.
-    pub(super) fn lease(&self) -> Option<&Lease> {
-        let leadership = self.leadership.as_ref();
-        leadership.filter(|it| matches!(it.phase, Phase::Open { .. })).map(|it| &it.lease)
-    }
-
     /// Tells the application if this opens or closes the leader.
     pub(super) fn set_phase(&mut self, phase: Phase, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
@@ -145,10 +143,11 @@ impl Replica {
     pub(super) fn begin_leadership(&mut self, context: &mut Context) {
         let (term, phase) = (self.node.term(), Phase::Opening(self.end().index));
         tracing::info!(shard = self.shard.0, term, "elected");
-        let lease = Lease::new(context);
-        let (followers, dissemination) = Default::default();
+        let elected = context.awake;
+        let (rounds, followers, dissemination) = Default::default();
         let ends = [self.node.committed(); LAG_BEATS];
-        self.leadership = Some(Leadership { term, phase, lease, followers, dissemination, ends });
+        self.leadership =
+            Some(Leadership { term, phase, elected, rounds, followers, dissemination, ends });
         self.enlist_voters(context);
         self.skip_probes(context);
     }
@@ -192,6 +191,7 @@ impl Replica {
             return self.step_down(context);
         }
         self.node.ping();
+        self.repeat_round(context);
         self.dirty = true;
         self.review_followers(context);
         self.drop_lost_learners();
@@ -199,6 +199,7 @@ impl Replica {
             self.freshness.aim(self.node.committed(), context.now);
         }
         self.change_voters(None, context);
+        self.make_way_for_votes(context);
         self.pass_on(context);
     }
 
