@@ -11,8 +11,10 @@ mod forecast;
 mod halts;
 mod holdings;
 mod inspect;
+mod node_count;
 mod nodes;
 mod offboard;
+mod operators;
 mod reconcile;
 mod resume;
 mod retention;
@@ -122,10 +124,17 @@ enum Command {
         #[command(flatten)]
         mode: Mode,
     },
+    /// Tell devices how many nodes there are, after a change that was made without the authority's key
+    CountNodes,
     /// Give nodes new keys and certificates, which they take up on SIGHUP
     Renew {
         /// [default: every node of the cluster, and the operator]
         nodes: Vec<String>,
+        #[command(flatten)]
+        lifetime: Lifetime,
+    },
+    /// Give this directory a new operator's key, and end all earlier ones. It needs the authority's key
+    RevokeOperators {
         #[command(flatten)]
         lifetime: Lifetime,
     },
@@ -246,6 +255,9 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
                 Vec::from_iter(views.flat_map(|it| joiners(&directory.federation, it)).cloned());
             certificates::renew(&directory, &joining, &nodes, lifetime.valid_for, json)
         }
+        Command::RevokeOperators { lifetime } => {
+            operators::revoke(directory, lifetime.valid_for, console)
+        }
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::EnablePush => {
             let (directory, survey) = refreshed(directory)?;
@@ -267,6 +279,12 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
             nodes::change(console(directory)?, all(Goal::Removed, nodes), mode)
         }
         Command::Replace { pairs, mode } => nodes::replace(console(directory)?, pairs, mode),
+        Command::CountNodes => {
+            load_authority(&directory.path, &directory.federation)?;
+            let console = reconciled(directory)?;
+            node_count::publish(&console)?;
+            console.say(serde_json::json!({ "counted": true }), "Devices are told as they connect.")
+        }
         Command::CallOff => call_off::run(console(directory)?),
         Command::AcknowledgeCallOff => call_off::acknowledge(console(directory)?),
         Command::DeclareDead { nodes, accept_loss, mode } => {

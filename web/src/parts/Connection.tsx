@@ -37,8 +37,8 @@ export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) 
         <p className="banner">
           <TriangleAlert size={18} />
           <span>
-            A later invitation of yours was used first, so this device does not join your present
-            groups by itself. Add it under “You and your devices” on your other one.
+            A later invitation of yours was used first, so this device joins your present groups
+            only when that one connects. Or add it under “You and your devices” on another.
           </span>
           <button className="quiet" onClick={() => attempt(call("dismissPassedOver", {}))}>
             Dismiss

@@ -58,6 +58,11 @@ impl Archive {
         annexes.map(|annex| self.context.catalog(annex).stored_bytes()).sum()
     }
 
+    /// How much of that is [charged](Blob::charged_to) to one payer.
+    pub fn blob_bytes_of(&self, payer: u64) -> u64 {
+        self.context.shards.iter().map(|shard| shard.register().bytes_of(payer)).sum()
+    }
+
     /// Whether the latest blob of some shard has yet to be stored, by the logs.
     pub fn is_blob_waiting(&self) -> bool {
         self.context.shard_ids().filter(|shard| shard.is_annex()).any(|annex| {

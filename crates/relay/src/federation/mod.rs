@@ -57,6 +57,10 @@ pub struct Federation {
     /// devices to dial when all the relays that they know are gone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fallback_address: Option<String>,
+    /// An operator's certificate is revoked if its validity starts before this second. Nodes learn
+    /// that from the log too, so this is for one that has yet to catch up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operators_from_s: Option<u64>,
     /// Every node that was ever certified.
     #[serde(rename = "node")]
     pub nodes: Vec<Member>,
@@ -179,7 +183,8 @@ impl Federation {
             retired: false,
         };
         let fallback = self.fallback_address.clone().map(wire::Relay::fallback);
-        wire::Federation {
+        let mut federation = wire::Federation {
+            node_count: None,
             name: self.name.clone(),
             authority_key: self.authority_key.clone().into(),
             tls_root: self.root().to_vec().into(),
@@ -191,7 +196,9 @@ impl Federation {
                 .map(relay)
                 .chain(fallback)
                 .collect(),
-        }
+        };
+        federation.fix_node_count();
+        federation
     }
 
     /// Checks that the file could list just these nodes.

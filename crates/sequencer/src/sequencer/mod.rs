@@ -4,6 +4,7 @@ mod additions;
 mod blocks;
 mod clerks;
 mod commits;
+mod decrees;
 mod devices;
 mod entries;
 mod expulsions;
@@ -23,6 +24,7 @@ mod push;
 mod queries;
 mod quota;
 mod reseats;
+mod restores;
 mod retention;
 mod review;
 mod rollbacks;
@@ -119,6 +121,7 @@ pub struct Sequencer {
     quota: Quota,
     group_rate: u64,
     revokers: Revokers,
+    rewinds: restores::Rewinds,
     shut_out: ShutOutChecks,
     push: Dispatcher,
     now: Now,
@@ -148,6 +151,7 @@ impl Sequencer {
             quota: Quota::new(),
             group_rate: GROUP_BYTES_PER_S,
             revokers: Revokers::default(),
+            rewinds: Default::default(),
             shut_out: ShutOutChecks::default(),
             push: Dispatcher::new(layout),
             now,
@@ -275,10 +279,7 @@ impl Sequencer {
                 self.report_rollback(&cursor);
                 Ok(())
             }
-            Some(Kind::Lookup(lookup)) => {
-                self.notify(origin, lookups::look_up(&self.state, origin.device, &lookup)?);
-                Ok(())
-            }
+            Some(Kind::Lookup(lookup)) => self.answer_lookup(origin, &lookup),
             Some(
                 Kind::PackedPost(_)
                 | Kind::ChunkCredit(_)
@@ -388,21 +389,8 @@ impl Sequencer {
             debts: self.quota.large_debts(),
             push: self.state.push(shard).clone(),
             blocks: self.state.block_lists(shard).clone(),
+            decrees: self.state.decrees(shard).clone(),
         }
-    }
-
-    /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node.
-    pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: Snapshot) {
-        self.now = now;
-        self.resign(shard);
-        let old = self.state.replace(shard, snapshot.shard, snapshot.push, snapshot.blocks);
-        self.discard(old);
-        snapshot.debts.into_iter().for_each(|debt| self.quota.inherit(debt));
-        // The entries that the snapshot skips may have revoked members of any group.
-        self.leaderships.iter_mut().flatten().for_each(LeaderState::restart_review);
-        self.push.restart_reviews();
-        self.acknowledge_endings_everywhere();
-        self.answer_revokers();
     }
 
     /// Takes the items that an [`Output::Read`] found, each with its number: as many as is
@@ -441,6 +429,7 @@ impl Sequencer {
         self.job_quota.repay(done.1);
         match done.0 {
             Outcome::Nothing => {}
+            Outcome::Compared(undone) => self.rewinds.note(undone),
             Outcome::Notice(to, notice) => self.notify(to, *notice),
             Outcome::Checked { origin, about, request } => self.checked(origin, about, request),
             Outcome::Founded(origin, about, founded) => self.founded(origin, about, *founded),

@@ -50,6 +50,12 @@ impl From<Snapshot> for super::Snapshot {
             clock_doubts: <_>::default(),
             gap_notes: <_>::default(),
         };
-        Self { shard, debts: old.debts, push: old.push, blocks: old.blocks }
+        Self {
+            shard,
+            debts: old.debts,
+            push: old.push,
+            blocks: old.blocks,
+            decrees: <_>::default(),
+        }
     }
 }

@@ -51,6 +51,12 @@ impl From<Snapshot> for super::Snapshot {
             clock_doubts: old.clock_doubts,
             gap_notes: <_>::default(),
         };
-        Self { shard, debts: old.debts, push: old.push, blocks: old.blocks }
+        Self {
+            shard,
+            debts: old.debts,
+            push: old.push,
+            blocks: old.blocks,
+            decrees: <_>::default(),
+        }
     }
 }

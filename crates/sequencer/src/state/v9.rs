@@ -85,7 +85,13 @@ impl From<Snapshot> for super::Snapshot {
             clock_doubts: <_>::default(),
             gap_notes: <_>::default(),
         };
-        Self { shard, debts: old.debts, blocks: <_>::default(), push: <_>::default() }
+        Self {
+            shard,
+            debts: old.debts,
+            blocks: <_>::default(),
+            push: <_>::default(),
+            decrees: <_>::default(),
+        }
     }
 }
 
