@@ -276,37 +276,27 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 
 Each says whether a fix has been tried since `414cbc76`.
 
-- [A24: A deposed leader writes old-epoch messages after a removal](bugs/a24-a-deposed-leader-writes-old-epoch-messages.md) (not reached)
-- [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (not reached)
+- [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
 - [C9: What a region missed in a long outage crosses to it several times](bugs/c9-what-a-region-missed-in-a-long.md) (not reached)
-- [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (not reached)
-- [FB8: A killed program's forked worker keeps the device locked](bugs/fb8-a-forked-worker-keeps-a-killed-programs-lock.md) (not reached)
+- [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
 - [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
 - [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (tried)
-- [JB2: Somebody who was removed and added again between two commands was told that they were out](bugs/jb2-somebody-who-was-removed-and-added-again.md) (tried)
-- [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md) (not reached)
-- [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md) (not reached)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
-- [K25: Behind a backlog, refusals come late, previews are printed twice](bugs/k25-behind-a-backlog-refusals-come-late-previews.md) (not reached)
-- [K26: An operator's key cannot be revoked, a captured relay can replay an old removal](bugs/k26-an-operators-key-cannot-be-revoked-a.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (not reached)
-- [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (not reached)
+- [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (not reached)
 - [N84: An idle device can take minutes to find the one relay that is back](bugs/n84-an-idle-device-is-slow-to-find-the-last-relay.md) (not reached)
 - [N85: Additions with messages between them are made one after another](bugs/n85-additions-wait-behind-their-own-queue.md) (not reached)
-- [N114: A device list could grow too long to be fetched](bugs/n114-a-device-list-could-outgrow-a-lookup.md) (not reached)
 - [N122: A removal gave a stolen phone masks that its disk had erased](bugs/n122-a-removal-gave-erased-masks.md) (not reached)
 - [N135: A restored victim of poison cannot get its gap again](bugs/n135-a-restored-victim-cannot-ask-again.md) (not reached)
 - [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md) (not reached)
 - [N161: A device whose enrolment and revocation were both lost enrolled again](bugs/n161-a-forgotten-device-enrolled-again.md) (not reached)
-- [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](bugs/n166-a-loss-during-a-change-stops-archiving.md) (not reached)
 - [N198: A stranger's devices overtook a rejoin of the stranger's group](bugs/n198-a-strangers-devices-overtook-a-rejoin.md) (not reached)
 - [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md) (not reached)
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md) (not reached)
@@ -322,18 +312,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N613: Overload misses its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md) (not reached)
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
 - [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md) (not reached)
-- [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md) (tried)
-- [O11: Any gateway reveals the reset token of another's QUIC connection](bugs/o11-any-gateway-reveals-the-reset-token-of.md) (not reached)
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md) (not reached)
-- [R21: With the largest minority dead, one restart stops the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (not reached)
-- [SB3: During a handover, an order says that a cold start waits for nodes that are running](bugs/sb3-during-a-handover-an-order-says-that.md) (not reached)
-- [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md) (tried)
-- [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (tried)
-- [VA12: A cancelled `open` in Kotlin can leave a client that nothing can stop](bugs/va12-a-cancelled-open-in-kotlin-can-leave.md) (not reached)
-- [WK4: The web app promises pushes although the relays refuse its push service](bugs/wk4-the-web-app-promises-pushes-although-the.md) (tried)
+- [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (not reached)
 - [WK7: A reply that is written in a backlog can fail out of its writer's sight](bugs/wk7-a-reply-that-is-written-in-a.md) (tried)
-- [WP12: Several small displays about people are wrong](bugs/wp12-several-small-displays-about-people-are-wrong.md) (tried)
-- [WT14: Several small displays in a chat are wrong](bugs/wt14-several-small-displays-in-a-chat-are.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
 - [Y4: After a year, one unused device made every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (tried)
 
@@ -362,6 +343,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A21: Deleted words stayed in the browser](bugs/a21-deleted-words-stayed-in-the-browser.md)
 - [A22: An admin who was being removed still added a stranger](bugs/a22-an-admin-who-was-going-still-added.md)
 - [A23: Two handles could be drawn alike, or differ only in case](bugs/a23-handles-that-are-drawn-alike.md)
+- [A24: A deposed leader wrote old-epoch messages after a removal](bugs/a24-a-deposed-leader-writes-old-epoch-messages.md)
 - [B1: After an upgrade that kept the votes, a restore let revoked phones back in](bugs/b1-a-restore-after-a-warm-upgrade.md)
 - [B2: After a rollback, a person's devices keep different block lists](bugs/b2-after-a-rollback-a-persons-devices-keep.md)
 - [B3: `relay --check` does not try the UDP port](bugs/b3-relay-check-does-not-try-the-udp.md)
@@ -378,6 +360,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C1, F2: A relay that needed many snapshots fetched their first parts for ever](bugs/c1-snapshots-never-arrive.md)
 - [C2: A relay caught up only from its neighbour](bugs/c2-a-relay-catches-up-only-from-its.md)
 - [C3: A relay with no neighbour was never ready again while people kept writing](bugs/c3-a-lone-relay-never-draws-level.md)
+- [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md)
 - [C5: A clean restart on a full disk cost a relay its votes](bugs/c5-a-clean-restart-on-a-full-disk.md)
 - [C6: A starting relay did not treat truncated fragments or a damaged log as damage](bugs/c6-a-starting-relay-does-not-treat-truncated.md)
 - [C7: A relay with a slow disk queues files in memory without bound](bugs/c7-a-relay-with-a-slow-disk-queues.md)
@@ -399,7 +382,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [FB4: A roster filled a worker's group that he had renamed](bugs/fb4-a-roster-filled-a-renamed-group.md)
 - [FB5: `remove --from` ignored a second column of handles](bugs/fb5-a-second-column-of-handles-was-ignored.md)
 - [FB6: A list was refused for a comma in a cell's second line](bugs/fb6-a-two-line-address-was-refused.md)
+- [FB7: Only the command line says that an invitation was passed over](bugs/fb7-only-the-command-line-says-that-an-invitation-was-passed-over.md)
+- [FB8: A killed program's forked worker keeps the device locked](bugs/fb8-a-forked-worker-keeps-a-killed-programs-lock.md)
 - [FB10: `attach --once` called another file saved](bugs/fb10-a-key-passed-for-another-file.md)
+- [FC4: The audit's scene of expiry crashed](bugs/fc4-the-audits-scene-of-expiry-crashed.md)
 - [G2: `admin offboard --successor` could drop the successor in silence](bugs/g2-admin-offboard-successor-can-drop-the-successor.md)
 - [G3: A roster on another of the clerk's devices made every group again](bugs/g3-a-roster-that-is-applied-from-a.md)
 - [G4: Anybody's group of the same name stopped a roster](bugs/g4-anybodys-group-of-the-same-name-stops.md)
@@ -463,7 +449,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JA3: The last seated device's leave ended a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md)
 - [JA4: On full disks or over the quota, a recovery said "not enrolled yet"](bugs/ja4-on-full-disks-or-over-quota-a.md)
 - [JB1: One removal a second shuts out a slow sender for as long as it lasts](bugs/jb1-one-removal-a-second-shuts-out-a.md)
+- [JB2: Somebody who was removed and added again between two commands was told that they were out](bugs/jb2-somebody-who-was-removed-and-added-again.md)
 - [JB3: `read` gave up after 5 s in a moving backlog that spanned many seats](bugs/jb3-read-gives-up-after-5-s-in.md)
+- [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md)
+- [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md)
 - [K3: A revoked clerk's key could reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md)
 - [K4: `admin resume` from an old copy of the folder could fork a group](bugs/k4-admin-resume-from-an-old-copy-of.md)
 - [K5: Somebody whose leave an operator's revocation overrode was seated again](bugs/k5-somebody-whose-leave-an-operators-revocation-overrode.md)
@@ -481,8 +470,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md)
 - [K23: Names and mentions that dated from 0.1.0 were wrong](bugs/k23-names-and-mentions-that-date-from-0.md)
 - [K24: A failover delays a push by 12 s](bugs/k24-a-failover-delays-a-push-by-12.md)
+- [K25: Behind a backlog, refusals come late, previews are printed twice](bugs/k25-behind-a-backlog-refusals-come-late-previews.md)
+- [K26: An operator's key cannot be revoked, a captured relay can replay an old removal](bugs/k26-an-operators-key-cannot-be-revoked-a.md)
 - [K28: Some figures and verdicts in the guides are out of date](bugs/k28-some-figures-and-verdicts-in-the-guides.md)
 - [LC1: `resume` took old disks for recent ones just after their start](bugs/lc1-resume-took-old-disks-just-after-their-start.md)
+- [LC2: The audit had fallen behind the fixes](bugs/lc2-the-audit-had-fallen-behind-the-fixes.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
@@ -608,6 +600,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N111: An unread record kept its whole page of history alive](bugs/n111-an-unread-record-kept-its-page.md)
 - [N112: A lying relay could still be rid of a queued revocation](bugs/n112-a-relay-could-still-end-a-revocation.md)
 - [N113: `hawser devices` found no device in a list that lacked a revocation](bugs/n113-no-device-could-be-revoked-after-a-restore.md)
+- [N114: A device list could grow too long to be fetched](bugs/n114-a-device-list-could-outgrow-a-lookup.md)
 - [N115: A new home folder was not synced in its parent](bugs/n115-a-new-home-was-not-synced.md)
 - [N116: The simulator timed a phone while a fault was still in force](bugs/n116-a-siege-began-on-a-dead-link.md)
 - [N117: The simulator expected an expired phone to be added with its owner](bugs/n117-an-expired-phone-was-expected.md)
@@ -655,6 +648,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N163: Commands refused a member by what its device last knew](bugs/n163-a-member-was-refused-by-stale-state.md)
 - [N164: A suspended holder of the device made exit codes 4 and 6 false](bugs/n164-a-suspended-holder-made-exit-codes-false.md)
 - [N165: `leave` took an earlier departure for its own](bugs/n165-leave-took-an-old-departure-for-its-own.md)
+- [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](bugs/n166-a-loss-during-a-change-stops-archiving.md)
 - [N167: A person whom the operator had suspended could remove everybody else](bugs/n167-a-suspended-person-removed-everybody.md)
 - [N168: A node with a full disk was counted as spare](bugs/n168-a-full-node-was-counted-as-spare.md)
 - [N169: Of two rollbacks, only the later was reported](bugs/n169-an-earlier-rollback-went-unreported.md)
@@ -742,6 +736,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [O6: One push service's way of throttling silences a group](bugs/o6-one-push-services-way-of-throttling-silences.md)
 - [O7: A push that its service keeps only briefly silences a group](bugs/o7-a-push-that-its-service-keeps-only.md)
 - [O8: Python's `multiprocessing` locks the device](bugs/o8-pythons-multiprocessing-locks-the-device-or-hangs.md)
+- [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md)
+- [O11: Any gateway reveals the reset token of another's QUIC connection](bugs/o11-any-gateway-reveals-the-reset-token-of.md)
 - [R1: Nodes that were only cut off were counted as lost, and a minority then lost history](bugs/r1-cut-off-nodes-were-written-off.md)
 - [R2: During a replacement, a shard could shrink to one voter](bugs/r2-voters-were-a-mixture-of-two-lists.md)
 - [R4: A second `declare-dead` destroyed history without `--accept-loss`, and status called it readable](bugs/r4-declare-dead-destroyed-history-unasked.md)
@@ -789,10 +785,21 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SA5: A suspended person who had tried a change could neither send nor leave](bugs/sa5-a-suspended-person-who-tries-to-link.md)
 - [SB1: At relays of `414cbc76`, this release's `admin remove` returns before history is safe](bugs/sb1-at-relays-of-414cbc76-this-releases-admin.md)
 - [SB2: Relays of `414cbc76` open disks that this release has upgraded](bugs/sb2-relays-of-414cbc76-open-disks-that-this.md)
+- [SB3: During a handover, an order says that a cold start waits for nodes that are running](bugs/sb3-during-a-handover-an-order-says-that.md)
+- [SC1: A slow clock that was put right gradually made messages expire early](bugs/sc1-a-slow-clock-that-was-mended-gradually.md)
+- [SC2: Newer disks on a majority lost an acknowledged message to the restored minority](bugs/sc2-newer-disks-on-a-majority-lost.md)
+- [SC3: `resume --last-ran` was ignored for disks from release 0.1.0, and a group forked](bugs/sc3-last-ran-was-ignored-for-old-images.md)
+- [SC4: With three histories, a majority of relays set their data aside](bugs/sc4-three-histories-emptied-a-majority.md)
+- [SC5: A minority from a lost period did not rejoin](bugs/sc5-a-diverged-minority-never-rejoined.md)
+- [SC6: `relay --check` did not warn a cluster of one](bugs/sc6-the-check-did-not-warn-a-cluster-of-one.md)
+- [SC7: Damage to a log deleted a history that had been set aside](bugs/sc7-damage-deleted-a-history-that-was-set-aside.md)
+- [SC8: After an even split, shards could keep different histories](bugs/sc8-shards-could-keep-different-histories.md)
+- [SP1: A request is erased when its group passes to a blocked person](bugs/sp1-a-request-is-erased-when-its-group-passes-to-a-blocked-person.md)
 - [T2: A test's browser sent a message while it was meant to be offline](bugs/t2-a-browser-that-was-offline-sent-a-message.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
 - [T15: Just after an outage, a short connection left another group's old messages to expire](bugs/t15-on-a-starved-machine-a-short-connection.md)
 - [U1, O2: A limit on a nearly full disk stopped the device](bugs/u1-a-limit-on-a-full-disk-stopped-the-device.md)
+- [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md)
 - [U4: Where TCP is dropped, one silent relay costs ten minutes offline](bugs/u4-where-tcp-is-dropped-one-silent-relay.md)
 - [U5: After a mistyped code, the right one no longer worked in that home](bugs/u5-after-a-mistyped-code-the-right-one.md)
 - [U6: No push comes for a request that was accepted on another device](bugs/u6-no-push-comes-for-a-request-that.md)
@@ -804,6 +811,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [U12: `relay --check` passes a `data_dir` that links to an unmounted volume](bugs/u12-relay-check-passes-a-data-dir-that.md)
 - [V1: `hawser read | less` took the device off the network](bugs/v1-read-into-a-pager-takes-the-whole.md)
 - [V2: Listeners waited in silence behind a suspended command](bugs/v2-listeners-wait-in-silence-behind-a-suspended.md)
+- [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md)
 - [V5: On a thin link, `read` never got past one long message](bugs/v5-on-a-thin-link-read-never-gets.md)
 - [V6: A bookmark was the read mark](bugs/v6-a-bookmark-was-the-read-mark.md)
 - [V7: Failures used up the storage limit](bugs/v7-failures-used-up-the-storage-limit.md)
@@ -831,6 +839,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VA9: Some Korean and Japanese links are cut short](bugs/va9-some-korean-and-japanese-links-are-cut.md)
 - [VA10: The web app cannot send a file whose original has been deleted, until it is reloaded](bugs/va10-the-web-app-cannot-send-a-file.md)
 - [VA11: A client that was opened on a relative path fails once the program changes directory](bugs/va11-a-client-that-was-opened-on-a.md)
+- [VA12: A cancelled `open` in Kotlin can leave a client that nothing can stop](bugs/va12-a-cancelled-open-in-kotlin-can-leave.md)
 - [VA13: A queued edit undoes a later one from another device](bugs/va13-a-queued-edit-undoes-a-later-one.md)
 - [VA14: `chat` sent the line after a `/remove` that it had turned down](bugs/va14-chat-sends-the-line-after-a-remove.md)
 - [VA15: A list of people to remove took the user's own other devices](bugs/va15-a-list-of-people-to-remove-that.md)
@@ -850,6 +859,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WK1: The limit wiped a whole chat](bugs/wk1-the-limit-wiped-a-whole-chat.md)
 - [WK2: Failed files used up the limit](bugs/wk2-failed-files-used-up-the-limit.md)
 - [WK3: A browser deleted newer messages first](bugs/wk3-a-browser-deleted-newer-messages-first.md)
+- [WK4: The web app promises pushes although the relays refuse its push service](bugs/wk4-the-web-app-promises-pushes-although-the.md)
 - [WK5: The web app promises pushes although the relays have no push key](bugs/wk5-the-web-app-promises-pushes-although-the.md)
 - [WK8: A file that is sent in a backlog holds up all later words](bugs/wk8-a-file-that-is-sent-in-a.md)
 - [WK9: Search showed trimmed words](bugs/wk9-search-showed-trimmed-words.md)
@@ -867,6 +877,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WP9: A revoked phone ignores a new invitation or recovery code](bugs/wp9-a-revoked-phone-ignores-a-new-invitation.md)
 - [WP10: Somebody who has been removed is shown wrong details](bugs/wp10-somebody-who-has-been-removed-is-shown.md)
 - [WP11: Two members are shown different lists of epochs](bugs/wp11-two-members-are-shown-different-lists-of.md)
+- [WP12: Several small displays about people are wrong](bugs/wp12-several-small-displays-about-people-are-wrong.md)
 - [WT1: Messages disappeared unread in a browser](bugs/wt1-messages-disappeared-unread.md)
 - [WT2: A queued message that is corrected loses its place in the order](bugs/wt2-a-queued-message-that-is-corrected-loses.md)
 - [WT3: A double tap cancelled two messages](bugs/wt3-a-double-tap-cancelled-two-messages.md)
@@ -880,6 +891,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WT11: A queued message's buttons were hidden](bugs/wt11-a-queued-messages-buttons-were-hidden.md)
 - [WT12: The actions sheet and the reply bar show words from before an edit](bugs/wt12-the-actions-sheet-and-the-reply-bar.md)
 - [WT13: "Go to the latest" left the count](bugs/wt13-going-to-the-latest-left-the-count.md)
+- [WT14: Several small displays in a chat are wrong](bugs/wt14-several-small-displays-in-a-chat-are.md)
 - [X1: After a poisoned commit, members dropped messages whose keys they held](bugs/x1-poison-cost-the-keys-of-earlier-epochs.md)
 - [X2: A poisoner switched recovery off by reseating one device](bugs/x2-a-partial-reseat-switched-recovery-off.md)
 - [X4: One member's key packages made every reseat outlast its lease](bugs/x4-unfit-packages-multiplied-a-reseat.md)

@@ -75,7 +75,12 @@ impl Messages {
             message.due = unseated.due(message.sender, message.stamp.at);
             messages.index.insert((message.sender, message.stamp.n), index);
             let (seat, unseen) = (Seat::of(seats, message.sender), message.due..message.first_seen);
-            message.offline = offline::before_heard(scope.plan, message.sender, seat, unseen);
+            message.offline = offline::before_heard(
+                scope.plan,
+                message.sender,
+                seat.map_or(&[], |it| it.events),
+                unseen,
+            );
             if let (Some(pressed), Some(seat)) = (message.pressed, seat) {
                 message.ended_well(scope, seat, pressed);
                 message.is_not_stale(scope, chain, pressed);

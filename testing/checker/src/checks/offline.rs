@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use hawser_workload::{Change, DeviceId, Plan, Request, Time};
 
-use super::seat::Seat;
 use crate::event::Event;
+use crate::record::Seen;
 
 /// What a device reads this soon after it asks for something may have been on its way already.
 const IN_FLIGHT: Duration = Duration::from_secs(1);
@@ -29,17 +29,17 @@ pub(super) fn of_device(plan: &Plan, device: DeviceId, span: Range<Time>) -> Dur
 pub(super) fn before_heard(
     plan: &Plan,
     device: DeviceId,
-    seat: Option<&Seat<'_>>,
+    events: &[Seen],
     span: Range<Time>,
 ) -> Duration {
-    of_device(plan, device, span.start..heard_from(plan, device, seat, span))
+    of_device(plan, device, span.start..heard_from(plan, device, events, span))
 }
 
-fn heard_from(plan: &Plan, device: DeviceId, seat: Option<&Seat<'_>>, span: Range<Time>) -> Time {
+fn heard_from(plan: &Plan, device: DeviceId, events: &[Seen], span: Range<Time>) -> Time {
     if span.end == Time::NEVER || plan.online(device, span.start, span.end) {
         return span.start;
     }
-    let read = seat.iter().flat_map(|seat| seat.events).filter(|seen| {
+    let read = events.iter().filter(|seen| {
         seen.t > span.start + IN_FLIGHT
             && matches!(
                 seen.event,
@@ -58,7 +58,7 @@ fn heard_from(plan: &Plan, device: DeviceId, seat: Option<&Seat<'_>>, span: Rang
 pub(super) fn in_change(
     plan: &Plan,
     request: &Request,
-    asker: &Seat<'_>,
+    askers_events: &[Seen],
     span: Range<Time>,
     committed: Time,
 ) -> Duration {
@@ -77,7 +77,7 @@ pub(super) fn in_change(
         // Somebody committed it, so the group had members that the plan does not.
         None => return Duration::ZERO,
     };
-    let heard = heard_from(plan, request.asker, Some(asker), span.start..committed.min(span.end));
+    let heard = heard_from(plan, request.asker, askers_events, span.start..committed.min(span.end));
     periods.retain_mut(|period| {
         period.start = period.start.max(heard);
         !period.is_empty()

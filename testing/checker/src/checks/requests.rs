@@ -76,8 +76,13 @@ pub(super) fn check(
             if let Some(done) = done.filter(|_| scope.plan.online(asker, at, at + Plan::STEADY)) {
                 let link = story.ending.and_then(|(_, epoch)| chain.links.get(&epoch?));
                 let committed = link.map_or(done, |link| link.first_seen);
-                let offline =
-                    offline::in_change(scope.plan, request, story.seat, due..done, committed);
+                let offline = offline::in_change(
+                    scope.plan,
+                    request,
+                    story.seat.events,
+                    due..done,
+                    committed,
+                );
                 measures.changes[change.kind() as usize].record(Wait::between(due + offline, done));
                 if !offline.is_zero() {
                     measures.offline_in_change.record(offline.into());

@@ -72,7 +72,8 @@ impl<'a> Unseated<'a> {
         // Nobody is adding it while the adder is offline with its request unheard.
         let heard = |it: &Addition<'_>| {
             let (adder, due) = (it.0.asker, asked(it));
-            due + offline::before_heard(self.plan, adder, Seat::of(self.seats, adder), due..added)
+            let events = Seat::of(self.seats, adder).map_or(&[][..], |seat| seat.events);
+            due + offline::before_heard(self.plan, adder, events, due..added)
         };
         let first = additions.iter().filter(may_have_added).map(heard).min()?;
         // One that came to nothing was still the system's to answer, for as long as it took.
