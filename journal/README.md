@@ -281,23 +281,19 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
 - [C9: What a region missed in a long outage crosses to it several times](bugs/c9-what-a-region-missed-in-a-long.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
-- [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (not reached)
+- [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
 - [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (tried)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
-- [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (not reached)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
-- [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (not reached)
+- [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (tried)
 - [N84: An idle device can take minutes to find the one relay that is back](bugs/n84-an-idle-device-is-slow-to-find-the-last-relay.md) (not reached)
 - [N85: Additions with messages between them are made one after another](bugs/n85-additions-wait-behind-their-own-queue.md) (not reached)
-- [N122: A removal gave a stolen phone masks that its disk had erased](bugs/n122-a-removal-gave-erased-masks.md) (not reached)
-- [N135: A restored victim of poison cannot get its gap again](bugs/n135-a-restored-victim-cannot-ask-again.md) (not reached)
 - [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md) (not reached)
 - [N161: A device whose enrolment and revocation were both lost enrolled again](bugs/n161-a-forgotten-device-enrolled-again.md) (not reached)
-- [N198: A stranger's devices overtook a rejoin of the stranger's group](bugs/n198-a-strangers-devices-overtook-a-rejoin.md) (not reached)
 - [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md) (not reached)
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md) (not reached)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (not reached)
@@ -368,6 +364,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-clock-that-missed-an-outage-makes.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
+- [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
+- [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
 - [F6: A roster added the wrong person](bugs/f6-a-roster-can-add-somebody-whose-handle.md)
 - [F7: One flipped bit stopped every group](bugs/f7-one-flipped-bit-stopped-every-group.md)
@@ -466,6 +464,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K15: Members who connected only briefly never seated a new phone](bugs/k15-members-who-connect-only-briefly-never-seat.md)
 - [K17: A clerk's groups beyond 128](bugs/k17-a-clerks-groups-beyond-128-and-a.md)
 - [K18: Disappearing messages went unseen, or stayed](bugs/k18-disappearing-messages-went-unseen-or-stayed.md)
+- [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md)
 - [K20: `call-off` through a cut-off node undoes a confirmed order](bugs/k20-call-off-through-a-cut-off-node.md)
 - [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md)
 - [K23: Names and mentions that dated from 0.1.0 were wrong](bugs/k23-names-and-mentions-that-date-from-0.md)
@@ -608,6 +607,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N119: A device's own change to a delayed message counted for everybody else only](bugs/n119-a-devices-own-change-to-a-delayed-message.md)
 - [N120: An update of the web app erased the next build's cache](bugs/n120-an-update-erased-the-next-builds-cache.md)
 - [N121: An open edit outlasted the deletion of its message](bugs/n121-an-edit-outlasted-a-deletion.md)
+- [N122: A removal gave a stolen phone masks that its disk had erased](bugs/n122-a-removal-gave-erased-masks.md)
 - [N123: Messages were lost although the removal had brought their keys](bugs/n123-a-removal-ended-the-seat-before-the-fetch.md)
 - [N124: A purge that met a write which replaced entries stopped the node](bugs/n124-a-purge-met-a-write-that-replaced-entries.md)
 - [N125: A withdrawn order undid its own repetition](bugs/n125-a-withdrawn-order-undid-its-repetition.md)
@@ -620,6 +620,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N132: A new leader that lagged behind the directory removed a person in part](bugs/n132-a-lagging-leader-removed-a-person-in-part.md)
 - [N133: A relay's new data folder was not synced in its parent](bugs/n133-a-new-data-folder-was-not-synced-in-its-parent.md)
 - [N134: A removal gave a device the mask of the epoch that added it](bugs/n134-a-removal-gave-the-mask-of-the-addition.md)
+- [N135: A restored victim of poison cannot get its gap again](bugs/n135-a-restored-victim-cannot-ask-again.md)
 - [N136: Rejoins after a spoilt Welcome used up their victims' rate of changes](bugs/n136-spoilt-welcomes-used-up-their-victims-rate.md)
 - [N137: The drain of a node that was leaving was forgotten](bugs/n137-a-leaving-nodes-drain-was-forgotten.md)
 - [N138: `call-off` left the end of a drain waiting, and withdrew its own undoing](bugs/n138-the-end-of-a-drain-was-not-withdrawn.md)
@@ -680,6 +681,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N195: A node that cannot write fragments is counted as spare](bugs/n195-a-node-that-cannot-write-fragments-is-counted-as-spare.md)
 - [N196: A confirmed move is lost to an addition that overlaps it](bugs/n196-an-overlapping-addition-undoes-a-move.md)
 - [N197: A repeat that was due in a lost group cut every later catching up short](bugs/n197-a-stale-repeat-cut-catching-up-short.md)
+- [N198: A stranger's devices overtook a rejoin of the stranger's group](bugs/n198-a-strangers-devices-overtook-a-rejoin.md)
 - [N199: Work that waits in one group ends a command before its device has rejoined another](bugs/n199-a-busy-group-cuts-catching-up-short.md)
 - [N200: A drained node can take devices](bugs/n200-a-drained-node-can-take-devices.md)
 - [N210: `resume` made a second cluster after an interrupted `add`](bugs/n210-resume-made-a-second-cluster.md)
