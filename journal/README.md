@@ -267,6 +267,7 @@ Measurements, soaks and independent checks.
 - [The first fixes after 414cbc76, and what is left of them](runs/the-first-fixes-after-414cbc76.md)
 - [The second fixes after 414cbc76, and what is left of them](runs/the-second-fixes-after-414cbc76.md)
 - [Do the arguments that no whole fix exists hold?](runs/four-arguments-checked.md)
+- [Changed checks and new proofs were reviewed](runs/changed-checks-and-new-proofs-were-reviewed.md)
 
 ## Bugs
 
