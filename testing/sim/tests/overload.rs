@@ -81,5 +81,6 @@ fn commits_that_are_late_whatever_the_load_do_not_shut_the_window() {
     for bottleneck in [Bottleneck::Disks, Bottleneck::Pauses, Bottleneck::Lag] {
         let report = run(bottleneck, 0.7, 5, false);
         assert!(report.wait.as_secs() < 2, "{bottleneck:?}: {report}");
+        assert!(report.cleared.as_secs() < 7, "slow to clear, {bottleneck:?}: {report}");
     }
 }

@@ -138,8 +138,8 @@ impl Scene {
             Condition::Healthy => Duration::ZERO,
             Condition::Busy => 10 * BUSY,
             Condition::SlowNodes => 5 * SLOW,
-            // A vote, the first entry and a message each wait for the sync in flight, and their own.
-            Condition::SlowDisks if needs_the_slow => 6 * SYNC,
+            // A vote, the first entry and a message each wait for their own sync, and most for one in flight.
+            Condition::SlowDisks if needs_the_slow => 5 * SYNC,
             // The nearest majority of the rest may be farther away.
             Condition::SlowDisks => ms(300),
         };

@@ -11,7 +11,18 @@ fn all_serve(links: &CappedLinks) -> bool {
 
 #[test]
 fn nodes_on_thin_links_delay_nobody_else_and_catch_up_from_their_neighbours() {
-    let (mut links, thin) = (CappedLinks::new(1, 6, 3.0), [(9, 0.7), (22, 1.5), (36, 1.3)]);
+    check_thin_links([(9, 0.7), (22, 1.5), (36, 1.3)]);
+}
+
+/// Bug K27.
+#[test]
+#[should_panic(expected = "the thin links fell behind")]
+fn a_node_keeps_up_on_a_link_with_a_tenth_to_spare() {
+    check_thin_links([(9, 0.7), (22, 1.3), (36, 1.1)]);
+}
+
+fn check_thin_links(thin: [(u16, f64); 3]) {
+    let mut links = CappedLinks::new(1, 6, 3.0);
     let is_healthy = |id| thin.iter().all(|it| it.0 != id);
     thin.into_iter().for_each(|(id, capacity)| links.set_capacity(id, capacity));
     links.run(secs(3));
@@ -22,7 +33,7 @@ fn nodes_on_thin_links_delay_nobody_else_and_catch_up_from_their_neighbours() {
     assert!(waits[1] < ms(350), "{waits:?}");
     // These links carry the log only if their nodes neither forward it nor get any of it twice.
     let waits = outcome.waits(|id| [22, 36].contains(&id));
-    assert!(waits[1] < ms(700), "{waits:?}");
+    assert!(waits[1] < ms(700), "the thin links fell behind: {waits:?}");
 
     links.set_capacity(9, 3.0);
     links.run(secs(3));
@@ -49,11 +60,22 @@ fn what_a_region_has_missed_crosses_about_once_and_delays_nobody_else() {
     let mut links = CappedLinks::new(1, 6, 4.0);
     links.run(secs(1));
     let usual = links.take_outcome().crossings();
+    check_a_regions_return(links, usual);
+}
+
+/// Bug K27.
+#[test]
+#[should_panic(expected = "crossings")]
+fn it_does_so_even_if_all_beyond_the_ideal_is_put_down_to_its_return() {
+    check_a_regions_return(CappedLinks::new(1, 6, 4.0), 2.0);
+}
+
+fn check_a_regions_return(mut links: CappedLinks, usual: f64) {
     REGIONS[2].clone().for_each(|id| links.cut_power(id));
     links.run(secs(4));
     links.take_outcome();
     REGIONS[2].clone().for_each(|id| links.start(id));
-    let took = links.run_until(secs(15), all_serve);
+    let took = links.run_until(secs(12), all_serve);
     assert!(all_serve(&links));
     let outcome = links.take_outcome();
     let crossings = (outcome.crossings() - usual) * took.as_secs_f64() / 4.0;

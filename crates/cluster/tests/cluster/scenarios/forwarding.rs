@@ -59,10 +59,20 @@ fn small_entries_go_straight_to_every_node() {
     assert!(figures.crossings > 6.0, "{figures:?}");
 }
 
+const SMALL_MESSAGES: Load =
+    Load { regions: [5; 3], message_bytes: 400, messages_per_s: 30_000, ..FORTY };
+
+/// Bug K27.
+#[test]
+#[should_panic(expected = "too many packets")]
+fn sharing_frames_halves_a_large_clusters_packets() {
+    let figures = warmed_up(SMALL_MESSAGES).run(ms(400), Fault::None);
+    assert!(figures.packets_per_s[0] < 2000.0, "too many packets: {figures:?}");
+}
+
 #[test]
 fn a_large_clusters_datagrams_share_frames() {
-    let load = Load { regions: [5; 3], message_bytes: 400, messages_per_s: 30_000, ..FORTY };
-    let figures = warmed_up(load).run(ms(400), Fault::None);
+    let figures = warmed_up(SMALL_MESSAGES).run(ms(400), Fault::None);
     // Each node sends 2,000 a second, and the mean node receives as many. Alone they would be 4,000.
     assert!(figures.packets_per_s[0] < 2500.0 && figures.interface_busy[0] < 0.1, "{figures:?}");
 }

@@ -213,6 +213,16 @@ mod tests {
         }
     }
 
+    /// Bug K27.
+    #[test]
+    #[should_panic(expected = "the log idled")]
+    fn at_any_overload_the_log_idles_for_under_two_percent() {
+        for offered in [1500, 4000, 100_000] {
+            let held = play(offered, |_| 1000)[9999].0;
+            assert!(10_000 * offered - held > 9_800_000, "the log idled");
+        }
+    }
+
     #[test]
     fn a_load_that_fits_is_held_back_only_at_its_start_and_around_a_pause() {
         let run = play(1500, |time_ms| if (5000..5800).contains(&time_ms) { 0 } else { 20_000 });
